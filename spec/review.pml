@@ -34,7 +34,7 @@ bit ended;                   /* site 0 has heard of either again */
 #define STEP(guard, action) :: d_step { (guard) -> action; CLAIM(1, !(ALL && twin)) }
 #define ALL                 (answered[1] && answered[2] && answered[3])
 #define HELD                (BREAK != 1 && !ALL && (BREAK != 2 || !answered[1]))
-#define SUSPENDED           (BREAK != 4 && !answered[1] && (BREAK != 5 || !answered[2]))
+#define SUSPENDED           (BREAK != 4 && !ALL && (BREAK != 5 || !answered[2]))
 
 #define SITE(i) \
   STEP(at != i && epoch < 4 && (at != 0 || !restored), epoch++; seen[at] = epoch; seen[i] = epoch; at = i) \
@@ -46,7 +46,7 @@ end:
   do
   STEP(at != 0, seen[1] = epoch)
   STEP(!restored, restored = 1; twin = (at != 0); own = (FORCED -> 1 + LEAD : 2))
-  /* it is moved, copied ahead, announced or deleted */
+  /* it boots, or is moved, copied ahead, announced or deleted */
   STEP(restored && twin && !HELD, CLAIM(8, false))
   STEP(!restored && at == 0, revoked = 1)
   STEP(!restored && at == 0, reassigned = 1)

@@ -23,6 +23,28 @@ func TestEachRuleOfAReviewIsNeeded(t *testing.T) {
 	})
 }
 
+// The claim is C8 again, for a review that some sites never answer.
+const witness = "witness.pml"
+
+func TestWitnessesMayEndAHold(t *testing.T) { holds(t, witness, "") }
+
+func TestAWitnessMayBeLost(t *testing.T) { holds(t, witness, "CHANGE=2 SERIALS=2") }
+
+func TestEachRuleOfWitnessesIsNeeded(t *testing.T) {
+	eachRuleIsNeeded(t, witness, []counterexample{
+		{"a move does not wait for its serial", "", "8"},
+		{"one witness confirms a serial", "", "8"},
+		{"one witness ends the hold", "", "8"},
+		{"a pending move's destination need not answer", "", "8"},
+		{"a serial has no stamp", "", "8"},
+		{"a witness keeps the first of two with one count", "", "8"},
+		{"a move that was pending at a restart needs no new serial", "", "8"},
+		{"witnesses that are no longer the rightful ones end the hold", "CHANGE=1 SERIALS=2", "8"},
+		{"a lost site does not count as silent", "CHANGE=2 SERIALS=2", "8"},
+		{"the serial that hands over covers a move", "CHANGE=1", "8"},
+	})
+}
+
 // The claims are C3, that no node gives up an entry which it knows to be committed, C5, that no node leaves a log that has a quorum,
 // and C6, that logs with one term have one origin.
 const fork = "fork.pml"

@@ -143,7 +143,7 @@ func ConfirmRoster(ctx context.Context, handle *site.Handle, members *roster.Kee
 	var others []cluster.Site
 	handle.Do(func() {
 		state := handle.Agent.State()
-		if handle.Agent.Joined() == 0 || state.Unconfirmed() && !state.Directory.Review.Old {
+		if handle.Agent.Joined() == 0 || state.Unconfirmed() && !state.Directory.Review.Old && !state.Directory.Review.Excused {
 			others = slices.DeleteFunc(slices.Clone(members.Roster().Sites()), func(s cluster.Site) bool { return s == state.Site || state.LostSites[s] })
 		}
 	})

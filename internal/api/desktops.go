@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -62,10 +63,10 @@ func (s *server) booted(ctx context.Context, name string) (*apiv1.Desktop, error
 		switch {
 		case v.Started || v.Stopped:
 			return true, nil
-		case v.hosting.Trouble == nil:
+		case v.hosting.Trouble == nil && v.unproven == nil:
 			well = time.Now()
 		case time.Since(well) > troubleAfter:
-			return false, s.errNotBooted(name, v.hosting.Trouble)
+			return false, s.errNotBooted(name, cmp.Or(v.unproven, v.hosting.Trouble))
 		}
 		return false, nil
 	})

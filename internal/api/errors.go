@@ -42,6 +42,7 @@ var codes = []struct {
 	{ledger.ErrDraining, connect.CodeFailedPrecondition},
 	{ledger.ErrTooNew, connect.CodeFailedPrecondition},
 	{ledger.ErrTooFew, connect.CodeFailedPrecondition},
+	{ledger.ErrHalted, connect.CodePermissionDenied},
 	{ledger.ErrStoppedByOperator, connect.CodePermissionDenied},
 	{ledger.ErrNotStopped, connect.CodeFailedPrecondition},
 	{ledger.ErrShrinks, connect.CodeInvalidArgument},

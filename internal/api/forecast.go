@@ -26,7 +26,7 @@ func (s *server) ForecastMove(ctx context.Context, q *apiv1.ForecastMoveRequest)
 			return &apiv1.ForecastMoveResponse{AlreadyThere: true}, nil
 		case !v.hostLive && v.hosting.Epoch == 0:
 			return &apiv1.ForecastMoveResponse{Wait: fmt.Sprintf("its host %s is down, and must return or be replaced first", v.Host.Node)}, nil
-		case v.Recovering():
+		case v.Recovering() || !v.Started && v.trouble() != "":
 			return &apiv1.ForecastMoveResponse{Wait: v.trouble()}, nil
 		case v.GuestTrouble() == guest.Hung || v.GuestTrouble() == guest.EmulatorHung:
 			return &apiv1.ForecastMoveResponse{Refusal: v.GuestTrouble() + ", so it cannot be paused"}, nil

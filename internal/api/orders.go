@@ -88,6 +88,8 @@ func describeOrder(c ledger.Command) ledger.Event {
 		return event("node.lose", "")
 	case ledger.LoseSilentSite:
 		return event(ledger.ActionSiteLost, "")
+	case ledger.Dismiss:
+		return event("site.recover", "went on without its witnesses")
 	case ledger.Vouch:
 		return event("site.recover", "said that the site was not restored from a backup")
 	case ledger.Salvage, ledger.Permit:

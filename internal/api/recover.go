@@ -174,6 +174,9 @@ func (s *server) planRecovery(ctx context.Context) (*acceptance, error) {
 func (s *server) planRepairs() (p *recovery.Repairs, review uint64, err error) {
 	err = s.read(func(state *ledger.State) {
 		p, review = recovery.PlanRepairs(state, s.Site.Agent.Look(), s.Site.Agent.Unsettled), state.Directory.Review.Round
+		if s.Site.Agent.Directory().ErrIfUnwitnessed() != nil {
+			p.Dismiss(state)
+		}
 	})
 	return p, review, err
 }

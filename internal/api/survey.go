@@ -76,16 +76,7 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 		}
 	}
 	status.Alarms = append(status.Alarms, owedAlarms(state)...)
-	if waited := agent.Directory().SyncingNames() > recovery.StuckAfter; waited && agent.Directory().ReviewAwaitsNode() {
-		alarm("new desktops' names and moves must wait until this site has compared its ledger with the others', which it does once it has a second node: add one with 'driftdesk invite'")
-	} else if waited && state.Unconfirmed() {
-		alarm("since the whole site has restarted, moves away from it and some new desktops' names must wait until this site has heard from %s, and agrees with them on which sites there are; "+
-			"run 'driftdesk site declare-lost SITE' for one that will not return%s", enumerate(state.Directory.Awaited),
-			prose.Either(state.Directory.Review.Old || state.Directory.Review.Copied, "", fmt.Sprintf(", or 'driftdesk site recover %s --not-restored' if no backup was put back here", state.Site)))
-	} else if waited && (!state.Directory.Review.Vouched || len(state.Directory.Departed) > 0 || !state.Directory.Founded) {
-		alarm("some new desktops' names must wait until this site has heard from %s, and agrees with them on which sites there are; "+
-			"run 'driftdesk site declare-lost SITE' for one that will not return", enumerate(state.Directory.Awaited))
-	}
+	status.Alarms = append(status.Alarms, reviewAlarms(state, agent.Directory())...)
 	surveyOrders(state, status)
 	troubles := prose.Findings{}
 	for _, d := range state.Desktops {
@@ -106,9 +97,12 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 				troubles.Add(twinTrouble(d, twin.Site), d.Name)
 			}
 		}
-		if awaited := state.AccessAwaits(d); len(awaited) > 0 && d.InUse() && len(d.Unrevoked()) > 0 && agent.Directory().SyncingNames() > recovery.StuckAfter {
-			troubles.Add("users are kept out of these until one of their names' registrars has answered, since a restore may have brought ended tokens back "+
-				"(a new token from 'driftdesk token issue' works at once)", d.Name)
+		if state.MayBeStale(d) && d.InUse() && len(d.Unrevoked()) > 0 && agent.Directory().SyncingNames() > recovery.StuckAfter {
+			troubles.Add("users are kept out of these until other sites have answered, since a restore may have brought ended tokens back "+
+				"(a new token from 'driftdesk token issue' opens one that runs)", d.Name)
+		}
+		if d.Halted != "" && d.InUse() {
+			troubles.Add("these are stopped since a restore may have put their disks back: see why with 'driftdesk desktop show', and go on from those disks with 'driftdesk desktop start'", d.Name)
 		}
 		if d.Deletion.Reprieved() {
 			troubles.Add("these deleted desktops do not expire, since the site's ledger may have lost an order that restored them "+

@@ -26,10 +26,11 @@ type view struct {
 	hosting  site.Hosting  // empty unless this node owns the desktop
 	due      time.Duration // see Config.DueWithin
 	scale    policy.Scale
+	unproven error // see ledger.State.ErrIfMayBeStale
 }
 
 func (s *server) viewOf(state *ledger.State, d *ledger.Desktop) view {
-	return view{d, state.Live(d.Host), failsOver(state, d, s.Site.Agent.FailoverAfter()), s.Site.Agent.InDoubt(d.Name, verdictWithin), s.Site.Agent.Hosting(d.Name), s.DueWithin, s.Scale}
+	return view{d, state.Live(d.Host), failsOver(state, d, s.Site.Agent.FailoverAfter()), s.Site.Agent.InDoubt(d.Name, verdictWithin), s.Site.Agent.Hosting(d.Name), s.DueWithin, s.Scale, state.ErrIfMayBeStale(d)}
 }
 
 // HeldUp falls back on the host's own word, since the ledger may be waiting for the same disks as the desktop.

@@ -61,7 +61,7 @@ Without --yes, it only says what would happen. With --yes, it gives up no more t
 		Args: takes("SITE or NODE"),
 	}
 	yes := yesFlag(cmd)
-	notRestored := cmd.Flags().Bool("not-restored", false, "only let desktops leave a site that has restarted and waits for a silent one; unsafe if its disks came from a backup")
+	notRestored := cmd.Flags().Bool("not-restored", false, "only boot the desktops, and let people in, at a site that has restarted and waits for a silent one; unsafe if its disks came from a backup")
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
 		api, node, err := api.At(cmd.Context(), args[0])
 		if err != nil {

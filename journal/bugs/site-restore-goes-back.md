@@ -1,13 +1,16 @@
-# A restored disk boots though another site has a later checkpoint
+# A restored disk booted though another site had a later checkpoint
 
 **Found by** an outside check of the promises at 044f7a6.
 
-**Status** open, and not yet attempted.
+**How it showed.** The desktop booted from the backup, and the later checkpoint was set aside only when something would replace it.
 
-**How it shows.** The desktop boots from the backup, and the later checkpoint is set aside only when something would replace it.
+**Cause.** The review compared epochs, and no positions of disks.
 
-**Cause.** The review compares epochs, and no positions of disks.
+**Fix.** Rule N8. A keeper records its checkpoint's position in its ledger, since the node that answers a review may hold no copy. A desktop that is behind it is stopped, and the checkpoint is set aside.
+The disk's position is that of its first failover since the hold began: a later one has a record of its new term, and would hide the gap after a second power cut. A checkpoint from before an earlier setback does not count again.
 
-**The fix to try.** Have answers to the review carry each checkpoint's position, and hold a disk that is behind one until an operator chooses.
+**Cost.** One ledger entry for each checkpoint of a disk that has changed. Going on from the checkpoint takes an export and an import, under another name.
 
-**Test.** `TestARestoredDiskThatIsBehindItsCheckpointWaitsForAnOperator`.
+**What is left.** If whole disks are put back, no serial was issued since, and the standby's site is silent or on the last release, nothing knows of the later checkpoint. The desktop boots, and the checkpoint is set aside later.
+
+**Tests.** `TestARestoredDiskThatIsBehindItsCheckpointWaitsForAnOperator` in the simulation, and `TestASiteThatIsRestoredWithinOneEpochReplacesNoLaterCheckpoint` on real nodes.

@@ -13,7 +13,7 @@ An erasure now says whether its site had ruled a twin out, and no other stops a 
 
 Two fixes by epochs alone [gave up](upgrade-surrenders-real-desktop.md) and [erased](upgrade-erases-real-desktop.md) the real desktop. Raising one desktop's epoch before knowing which is real would send users to the twin.
 
-**Cost.** A stale copy from a backup of version 2 boots, and runs until both sites are in version 3. There are two new ledger commands. The rule has no model.
+**Cost.** A cluster that comes from version 2 boots nothing until all its sites are up. There are two new ledger commands. The rule has no model.
 
 **Three cases were left,** each for want of a fact that a site in version 2 never stored or sends.
 
@@ -23,6 +23,8 @@ Two fixes by epochs alone [gave up](upgrade-surrenders-real-desktop.md) and [era
 | The move that tells them apart is no longer among the last 12, or the stale copy has left and come back. Both ran, under an alarm | Each site sends its own exit with its question, so the answer can say that the other has not been shown stale either. Only then are both stopped, until an operator has deleted one. Stopping at the first answer would have stopped a real desktop whose twin was about to give way. It costs the memory of both |
 | A site is restored from before a desktop left, and was erased elsewhere in version 2. It ran it again, since a twin's erasure looks the same | The review at the upgrade has by then raised a real desktop above any erased twin. So every later review takes an erasure in a later epoch for the desktop's own, and sets the disk aside |
 
-What is open is the last case with a backup from version 2 itself: the ledger that starts from it is byte for byte that of a real desktop whose site is upgraded. It could be stopped for an operator, as `TestADesktopThatAnEarlierReleaseErasedElsewhereWaitsForAnOperator` asks.
+With a backup from version 2 itself, the ledger in the last case is byte for byte that of a real desktop whose site is upgraded. So that desktop is stopped with its disk, until an operator starts or erases it.
+
+A stale copy from such a backup also used to boot before the sites had compared. Now nothing boots from a ledger of version 2 until every site has answered, and any twin has been settled.
 
 **Test.** `twins_test.go` in `internal/control/ledger` and in `internal/lab/sim`.

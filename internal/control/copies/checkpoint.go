@@ -18,6 +18,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/base/wire"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/port"
 	"github.com/driftdesk/driftdesk/internal/storage/record"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
@@ -145,6 +146,7 @@ func (h *Holding) SyncCheckpoint() {
 	if next := k.wanted; next != nil && rec.KeptBy(h.node.Self) {
 		h.folders.trace(ledger.Trace{Name: h.name, ID: h.replicaID, Descent: next.Descent(), Resumptions: next.Resumptions}, func() {})
 	}
+	h.reportCheckpoint()
 	if k.wanted != nil && k.mark == nil && !h.node.State().Orphaned(rec) && h.replica.Holds(k.wanted.Root) {
 		k.mark = new(h.replica.Store().Mark())
 	}
@@ -161,6 +163,16 @@ func (h *Holding) SyncCheckpoint() {
 		k.wanted, k.mark = nil, nil
 	case rec.Presence == ledger.Away && k.mark != nil:
 		h.saveCheckpoint()
+	}
+}
+
+// reportCheckpoint has a keeper tell its ledger how far the checkpoint has come, for the reviews of other sites (N8).
+func (h *Holding) reportCheckpoint() {
+	if kept := h.checkpoints.kept; kept != nil && h.record.KeptBy(h.node.Self) {
+		c := ledger.Checkpointed{Name: h.name, ID: h.replicaID, Site: h.node.Site(), Level: kept.Checkpoint.Level(), At: kept.Checkpoint.At}
+		if c.IsNews(h.node.State()) {
+			port.ProposeOnce(h.node, c, nil)
+		}
 	}
 }
 

@@ -38,6 +38,7 @@ type Directory struct {
 	questions map[string]*Questions // by name
 	nameSync  nameSync
 	muster    muster
+	lodging   lodging
 }
 
 // New returns a directory that tells the standing of the losses that it hears of.
@@ -45,6 +46,7 @@ func New(node *port.Node, p Port, standing *Standing, revocations Revocations) *
 	d := &Directory{node: node, port: p, standing: standing, searches: map[uint64]*search{}, questions: map[string]*Questions{}}
 	d.nameSync = nameSync{node: node, standing: standing, revocations: revocations, alarm: loop.NewAlarm(node.Loop, d.nameSync.repeat)}
 	d.muster = muster{node: node, alarm: loop.NewAlarm(node.Loop, d.muster.ask)}
+	d.lodging = lodging{node: node, alarm: loop.NewAlarm(node.Loop, d.lodging.repeat)}
 	return d
 }
 
@@ -52,6 +54,7 @@ func New(node *port.Node, p Port, standing *Standing, revocations Revocations) *
 func (d *Directory) Follow() {
 	d.nameSync.follow()
 	d.muster.follow()
+	d.lodging.follow()
 }
 
 // Elected is called when the ledger has a new leader.
@@ -97,6 +100,10 @@ func (d *Directory) Receive(from cluster.Node, msg any) {
 		if msg.After == "" && msg.View == d.node.State().Directory.View {
 			d.nameSync.revocations.Syncing(from.Site(), msg.Recall.Asks)
 		}
+	case Lodge:
+		d.lodging.asked(from, msg)
+	case Lodged:
+		d.lodging.answered(from.Site(), msg)
 	case NameList:
 		d.nameSync.answered(from, msg)
 	}

@@ -15,6 +15,10 @@ import (
 
 const maxRoll = 128 // sightings in one message
 
+// answersWithin is how long a review waits for more answers, before the witnesses' word will do.
+// The others may know of a revocation or a checkpoint that no witness has heard of.
+const answersWithin = 2 * time.Second
+
 // The messages of a name sync (N2). Any node answers for its site, with a roll once its ledger has the same View.
 // Both name the sites that their sender has lost, since a site that is new, or was cut off, has not been told of them (N3).
 type (
@@ -35,8 +39,11 @@ type (
 	NameList struct {
 		ListNames
 		Roll        []ledger.Sighting
-		Revocations []ledger.Revocation `cbor:",omitempty"`
-		Graves      []ledger.Sighting   `cbor:",omitempty"` // for a review, of the names in Roll
+		Revocations []ledger.Revocation   `cbor:",omitempty"`
+		Graves      []ledger.Sighting     `cbor:",omitempty"` // for a review, of the names in Roll
+		Checkpoints []ledger.Checkpointed `cbor:",omitempty"` // likewise
+		Kept, Own   ledger.Serial         `cbor:",omitzero"`  // as in ledger.Enrol
+		Granting    bool                  `cbor:",omitempty"` // likewise
 	}
 )
 
@@ -49,6 +56,7 @@ type nameSync struct {
 	view        uint64
 	round       uint64 // of the review
 	began       clock.Time
+	progressed  clock.Time                 // when it began, or a part of a roll last came for the first time
 	parts       map[cluster.Site]*rollCall // nil while there is no name sync
 }
 
@@ -56,6 +64,8 @@ type rollCall struct {
 	after     string        // all up to this name is in the ledger
 	recall    access.Recall // likewise for revocations
 	proposing bool
+	again     bool // the roll has been read to its end before
+	partial   bool // the site was not granting when it read some part
 	busy      bool // a desktop in an earlier part was in a cutover, so the roll must be read again
 }
 
@@ -66,6 +76,7 @@ func (m *nameSync) follow() {
 		m.parts = nil
 	case m.parts == nil || m.view != dir.View || m.round != dir.Review.Round:
 		m.view, m.round, m.began, m.parts = dir.View, dir.Review.Round, m.node.Now(), map[cluster.Site]*rollCall{}
+		m.progressed = m.began
 		m.alarm.In(0)
 	}
 }
@@ -77,6 +88,9 @@ func (m *nameSync) repeat() {
 	if m.node.Leading() && !m.awaitsNode() {
 		for _, site := range m.node.State().Directory.Awaited {
 			m.ask(site)
+		}
+		if m.node.Now().Sub(m.progressed) >= answersWithin && m.node.State().Corroborated() {
+			port.ProposeOnce(m.node, ledger.Corroborate{}, nil)
 		}
 	}
 	m.alarm.In(port.BackOff(m.node.Now().Sub(m.began)))
@@ -99,8 +113,10 @@ func (m *nameSync) asked(from cluster.Node, q ListNames) {
 	answer := NameList{ListNames: ListNames{m.node.State().Directory.View, q.After, m.node.State().Lost(), q.Review, q.Recall}}
 	if q.View == answer.View && !m.node.State().Settling() && (q.Review == 0 || !m.node.State().Expecting(from.Site())) {
 		answer.Roll = m.node.State().Roll(from.Site(), q.After, maxRoll, q.Review != 0)
+		serials := m.node.State().Witnessing
+		answer.Kept, answer.Own, answer.Granting = serials.Kept[from.Site()], serials.Latest(), m.node.State().Granting()
 		if answer.Revocations = m.revocations.Answer(q.Recall); q.Review != 0 {
-			answer.Graves = m.node.State().GravesAt(from.Site(), answer.Roll)
+			answer.Graves, answer.Checkpoints = m.node.State().GravesAt(from.Site(), answer.Roll), m.node.State().Checkpoints(answer.Roll)
 		}
 	} else {
 		answer.View = 0 // or the asker could take it for an empty roll, if its own view has changed meanwhile
@@ -133,12 +149,16 @@ func (m *nameSync) answered(from cluster.Node, msg NameList) {
 // enrol records a part of a site's roll and revocations, and asks for the next.
 func (m *nameSync) enrol(site cluster.Site, call *rollCall, part NameList) {
 	roll, revocations := part.Roll, part.Revocations
+	if call.partial = call.partial || !part.Granting; !call.again {
+		m.progressed = m.node.Now()
+	}
 	m.revocations.Recalled(revocations)
 	recall, recalled := call.recall.Next(revocations)
 	last := len(roll) < maxRoll && recalled
-	c := ledger.Enrol{Site: site, View: m.view, Roll: roll, Last: last && !call.busy, Review: m.round}
+	c := ledger.Enrol{Site: site, View: m.view, Roll: roll, Last: last && !call.busy, Review: m.round, Kept: part.Kept, Own: part.Own, Granting: !call.partial}
 	if c.Review != 0 {
 		c.Roll = slices.DeleteFunc(append(m.node.State().Exhumed(part.Graves), roll...), func(seen ledger.Sighting) bool { return !m.node.State().Concerns(site, seen) })
+		c.Checkpoints = slices.DeleteFunc(slices.Clone(part.Checkpoints), func(kept ledger.Checkpointed) bool { return !m.node.State().Challenges(kept) })
 	}
 	call.proposing = true
 	m.node.Propose(c, func(err error) {
@@ -146,7 +166,7 @@ func (m *nameSync) enrol(site cluster.Site, call *rollCall, part NameList) {
 		switch call.proposing = false; {
 		case err != nil && !busy, m.parts[site] != call:
 		case last:
-			*call = rollCall{}
+			*call = rollCall{again: true}
 		default:
 			if call.recall, call.busy = recall, call.busy || busy; len(roll) > 0 {
 				call.after = roll[len(roll)-1].Name

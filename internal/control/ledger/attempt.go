@@ -25,7 +25,7 @@ type Open struct {
 func (c Open) apply(t *txn) error {
 	return t.editSettled(c.Name, func(d *Desktop) error {
 		m := d.Pending()
-		if !d.HostedBy(t.by) || d.Epoch != c.Epoch || !d.Started || m == nil || m.ID != c.MoveID {
+		if !d.HostedBy(t.by) || d.Epoch != c.Epoch || !d.Started || m == nil || m.ID != c.MoveID || d.Unwitnessed != 0 {
 			return ErrStale
 		}
 		if err := t.Pause.Err(t.Site); err != nil {
@@ -87,6 +87,9 @@ func (c Accept) apply(t *txn) error {
 		}
 		if t.Version < Version5 {
 			a.History.Tenancy = Tenancy{}
+		}
+		if t.Version < Version5 {
+			a.History.Halted = ""
 		}
 		if t.Version < Version4 {
 			a.History.Booted, a.History.Undeleted = 0, false

@@ -64,6 +64,7 @@ func (c Register) apply(t *txn) error {
 			d.become(Spec{ID: c.ID})
 			d.Highest++
 			d.Presence, d.Site, d.Epoch = Away, c.Site, d.Highest
+			t.withhold(d)
 		}
 		if d.Presence == Away && d.Spec.ID == c.ID && d.Site == c.Site { // perhaps by an earlier registrar
 			d.tell(c.Site)

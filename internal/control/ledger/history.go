@@ -29,6 +29,9 @@ var ErrTooManyMoves = fmt.Errorf("has been asked to move %d times within a minut
 
 // History travels from site to site with its desktop.
 type History struct {
+	// Halted says why a site has stopped it for an operator to decide on, until it is started.
+	Halted string `cbor:",omitempty"`
+
 	Moves  []Move  // oldest first; only the last can be pending
 	Stalls []Stall // oldest first
 

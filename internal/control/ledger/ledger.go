@@ -227,6 +227,7 @@ func (s *State) apply(index, term uint64, entry []byte) (changed []string, resul
 		}
 	}
 	t.relieveAll()
+	t.issueSerial()
 	slices.Sort(t.changed)
 	return slices.Compact(t.changed), results, s.followable()
 }

@@ -14,6 +14,9 @@ const PowerOffSince = 2
 // ErrStoppedByOperator refuses a user the start of their desktop.
 var ErrStoppedByOperator = errors.New("was stopped by an operator, and only an operator can start it")
 
+// ErrHalted does the same for one that its site has stopped.
+var ErrHalted = errors.New("waits for an operator to start it")
+
 // PowerOff is a host's word that the guest of Epoch has shut itself down.
 type PowerOff struct {
 	Name  string
@@ -47,6 +50,9 @@ func (c Wake) apply(t *txn) error {
 
 // ErrIfStoppedByOperator says why Wake would be refused, if it would.
 func (d *Desktop) ErrIfStoppedByOperator() error {
+	if d.Halted != "" {
+		return fmt.Errorf("desktop %s %w: %s", d.Name, ErrHalted, d.Halted)
+	}
 	if d.Stopped && !d.PoweredOff {
 		return fmt.Errorf("desktop %s %w", d.Name, ErrStoppedByOperator)
 	}
@@ -62,6 +68,7 @@ func (t *txn) power(d *Desktop, on bool) error {
 		return err
 	}
 	d.Stopped, d.Crowded, d.Outage, d.Overhead = !on, false, Stall{}, t.overhead(d.Spec)
+	d.Halted = ""
 	d.renew(t.Index)
 	switch {
 	case !on || d.Recovering():

@@ -154,6 +154,7 @@ func (c Reregister) apply(t *txn) error {
 		if d.Spec.ID == c.ID && d.Presence != Deleted && !t.Exists(d) {
 			d.Highest = max(d.Highest, c.Epoch) + epochLead // the lost site may have gone through epochs that nobody has heard of
 			d.Presence, d.Site, d.Epoch = Away, c.Site, d.Highest
+			t.withhold(d)
 		}
 		if d.Presence == Away && d.Spec.ID == c.ID && d.Site == c.Site {
 			d.tell(c.Site)

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -17,7 +18,7 @@ const registrars = 2
 //
 // Sites change that set at different times, so a site could take itself for a name's registrar while another still
 // does, or has granted the name. It therefore grants no name that is new to it until it has held a name sync: every
-// other site, once it has the same set, has handed over what it knows of this site's names (N2).
+// other site, once it has the same set, has handed over what it knows of this site's names. A new site needs less (N2).
 type Directory struct {
 	Sites []cluster.Site // sorted; every site that the roster of one of this site's nodes has listed, unless it is lost
 	View  uint64         // the hash of Sites
@@ -25,6 +26,9 @@ type Directory struct {
 	Founded  bool           // the first nameSync has ended
 	Departed []cluster.Site // lost since the last one ended
 	Awaited  []cluster.Site // by the one under way
+
+	// Predecessors are the sites that have answered the first name sync while they were Granting.
+	Predecessors []cluster.Site `cbor:",omitempty"`
 
 	Review Review `cbor:",omitzero"`
 }
@@ -43,11 +47,21 @@ func (s *State) Registrar(name string) cluster.Site {
 // Grants reports whether this site has the last word on whether a name is free.
 func (s *State) Grants(name string) bool {
 	dir := s.Directory
-	if !dir.Founded || s.Registrar(name) != s.Site || s.Unconfirmed() {
+	if s.Registrar(name) != s.Site || s.Unconfirmed() || !dir.Founded && !s.inherited(name) {
 		return false
 	}
 	// A desktop that was last seen at a lost site may have moved on.
 	return rank(name, slices.Concat(dir.Departed, []cluster.Site{s.Site}))[0] == s.Site && !slices.Contains(dir.Departed, s.Desktop(name).Site)
+}
+
+// Granting reports whether Grants holds for every name of which this site is, or was until a site was added, the first registrar.
+func (s *State) Granting() bool {
+	return s.Directory.Founded && len(s.Directory.Departed) == 0 && !s.Unconfirmed()
+}
+
+// inherited reports whether a new site has been handed one of its names by the site that had it, which is now its second registrar.
+func (s *State) inherited(name string) bool {
+	return slices.ContainsFunc(s.Registrars(name), func(site cluster.Site) bool { return slices.Contains(s.Directory.Predecessors, site) })
 }
 
 // rank is rendezvous hashing, so a site that comes or goes changes the order of no others. The hash is part of the ledger's format.
@@ -56,7 +70,7 @@ func rank(name string, sites []cluster.Site) []cluster.Site {
 	var scores [registrars]uint64
 	seed := hashOf(name)
 	for _, site := range sites {
-		score := scramble(seed + scramble(hashOf(string(site))))
+		score := scoreOf(seed, site)
 		for i := range best {
 			if best[i] == "" || score > scores[i] {
 				best[i], site = site, best[i]
@@ -65,6 +79,16 @@ func rank(name string, sites []cluster.Site) []cluster.Site {
 		}
 	}
 	return best[:min(len(sites), registrars)]
+}
+
+// ranked is rank for all of the sites.
+func ranked(name string, sites []cluster.Site) []cluster.Site {
+	seed := hashOf(name)
+	return slices.SortedStableFunc(slices.Values(sites), func(a, b cluster.Site) int { return cmp.Compare(scoreOf(seed, b), scoreOf(seed, a)) })
+}
+
+func scoreOf(seed uint64, site cluster.Site) uint64 {
+	return scramble(seed + scramble(hashOf(string(site))))
 }
 
 func hashOf(name string) uint64 {
@@ -108,7 +132,7 @@ func (t *txn) addSites(roster []cluster.Site) (unasked []cluster.Site) {
 		return nil
 	}
 	known := dir.Sites
-	if dir.setSites(sites); !dir.Founded || len(dir.Awaited) > 0 {
+	if t.setSites(sites); !dir.Founded || len(dir.Awaited) > 0 {
 		t.startNameSync()
 		return nil
 	}
@@ -118,26 +142,27 @@ func (t *txn) addSites(roster []cluster.Site) (unasked []cluster.Site) {
 func (t *txn) removeSite(site cluster.Site) {
 	dir := &t.Directory
 	if i := slices.Index(dir.Sites, site); i >= 0 {
-		dir.setSites(slices.Concat(dir.Sites[:i], dir.Sites[i+1:]))
+		t.setSites(slices.Concat(dir.Sites[:i], dir.Sites[i+1:]))
 		dir.Departed = append(dir.Departed, site)
 		t.startNameSync()
 	}
 }
 
-func (d *Directory) setSites(sites []cluster.Site) {
+func (t *txn) setSites(sites []cluster.Site) {
 	sum := sha256.Sum256(fmt.Append(nil, sites))
-	d.Sites, d.View = sites, binary.BigEndian.Uint64(sum[:])
+	t.Directory.Sites, t.Directory.View = sites, binary.BigEndian.Uint64(sum[:])
+	t.appoint()
 }
 
 func (t *txn) startNameSync() {
-	t.Directory.Awaited = slices.Clone(t.Directory.Sites)
+	t.Directory.Awaited, t.Directory.Predecessors = slices.Clone(t.Directory.Sites), nil
 	t.heard(t.Site)
 }
 
 func (t *txn) heard(site cluster.Site) {
 	d := &t.Directory
 	if d.Awaited = slices.DeleteFunc(d.Awaited, func(s cluster.Site) bool { return s == site }); len(d.Awaited) == 0 {
-		d.Founded, d.Departed, d.Awaited = true, nil, nil
+		d.Founded, d.Departed, d.Awaited, d.Predecessors = true, nil, nil, nil
 	}
 	if d.Review.Round != 0 {
 		t.reviewed()
@@ -177,6 +202,15 @@ type Enrol struct {
 
 	// Review is the Round that the roll was read for. Such a part takes effect even if it ends in ErrBusy, but for the desktops that were.
 	Review uint64 `cbor:",omitempty"`
+
+	// Kept is this ledger's serial as that site has it, and Own is that site's, which this ledger may have kept and lost.
+	Kept, Own Serial `cbor:",omitzero"`
+
+	// Checkpoints are those of that site's that Challenges.
+	Checkpoints []Checkpointed `cbor:",omitempty"`
+
+	// Granting means that the site had the last word on all the names of which it was the first registrar.
+	Granting bool `cbor:",omitempty"`
 }
 
 func (c Enrol) apply(t *txn) error {
@@ -185,7 +219,11 @@ func (c Enrol) apply(t *txn) error {
 	}
 	take := func(c Enrol) error { return t.enrol(c.Roll) }
 	if c.Review != 0 {
-		take = t.weighAll
+		if take = t.weighAll; t.Version >= Version5 {
+			t.compareSerial(c.Kept)
+			t.weighCheckpoints(c.Checkpoints)
+			_ = Witness{c.Site, c.Own}.apply(t) // refused unless it is news
+		}
 	}
 	if err := take(c); err != nil {
 		return err
@@ -194,6 +232,9 @@ func (c Enrol) apply(t *txn) error {
 		if t.missedHandover(seen) {
 			t.noteHandover(seen.HandedOver)
 		}
+	}
+	if c.Last && c.Granting && !t.Directory.Founded && t.Version >= Version5 {
+		t.Directory.Predecessors = append(t.Directory.Predecessors, c.Site)
 	}
 	if c.Last {
 		t.heard(c.Site)

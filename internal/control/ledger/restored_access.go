@@ -3,29 +3,15 @@ package ledger
 import (
 	"slices"
 
-	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
-// A ledger that has gone back lists tokens that have been ended since, and cannot tell that from a power cut. So a held desktop
-// lets no user in until one of its name's registrars has answered the review (N7). Every site is told of a revocation, and the
-// registrars of a change of user, a deletion and a move too. So one of them is enough, and no other site's silence keeps anybody out.
-
-// AccessAwaits returns the sites of which one must answer before the desktop's tokens open it again, if any.
-func (s *State) AccessAwaits(d *Desktop) []cluster.Site {
-	if !d.Held {
-		return nil
-	}
-	others := slices.DeleteFunc(s.Registrars(d.Name), func(site cluster.Site) bool { return site == s.Site })
-	if slices.ContainsFunc(others, func(site cluster.Site) bool { return !slices.Contains(s.Directory.Awaited, site) }) {
-		return nil
-	}
-	return others
-}
+// A ledger that has gone back lists tokens that have been ended since, and cannot tell that from a power cut.
+// So a desktop lets no user in while it MayBeStale (N7). One site's answer is too little, since that may have been restored too.
 
 // Suspends reports whether the desktop lists the token as live, and lost entries may have ended it.
 func (s *State) Suspends(d *Desktop, id pki.TokenID) bool {
-	return len(s.AccessAwaits(d)) > 0 && d.Standing(id) == Welcome && !s.reissued(id)
+	return s.MayBeStale(d) && d.Standing(id) == Welcome && !s.reissued(id)
 }
 
 func (s *State) reissued(id pki.TokenID) bool { return s.Reissued[id] > s.Directory.Review.Round }

@@ -66,6 +66,7 @@ func (rs Resumptions) with(r Resumption) Resumptions {
 
 // noteResumption follows a failover. One with no floor counts as sure, but its ledger may be from before the desktop's first boot.
 func (t *txn) noteResumption(d *Desktop, c Assign) {
+	t.noteResumed(d, c.From)
 	if t.Guarded() && (c.Certainty != Sure || d.Floor == store.Position{}) {
 		d.Resumptions = d.Resumptions.with(Resumption{Reach{t.Site, c.From}, d.Epoch})
 		t.fork(d, d.Reached(c.From))

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
@@ -22,8 +23,14 @@ type Review struct {
 	// Wary means that some site has yet to answer any review in protocol version 3, so that any resident may have a twin (N6).
 	Wary bool `cbor:",omitempty"`
 
-	// Vouched is an operator's word that the site was not restored, so that nothing waits for the answers unless one shows that it was.
+	// Vouched is the witnesses' word that nothing has left in lost entries (W3), and before Version5 an operator's. It ends the hold of a ledger that is not Old.
 	Vouched bool `cbor:",omitempty"`
+
+	// Excused is an operator's word that the site was not restored. Its desktops run, and stay held.
+	Excused bool `cbor:",omitempty"`
+
+	// Contradicted means that something has shown what the site has lost, such as a serial that the ledger does not know. No word outweighs that.
+	Contradicted bool `cbor:",omitempty"`
 
 	// Copied means that two of some desktop's replicas have come back as copies of their files, which no such word outweighs.
 	Copied bool `cbor:",omitempty"`
@@ -47,11 +54,38 @@ func (s *State) ErrIfHeld(d *Desktop) error {
 	if !d.Held {
 		return nil
 	}
-	return fmt.Errorf("site %s has restarted, and waits for %v to confirm that it still owns the desktop", s.Site, s.Directory.Awaited)
+	return fmt.Errorf("site %s has restarted, and waits for %s to confirm that it still owns the desktop", s.Site, prose.Enumerate(s.Directory.Awaited))
+}
+
+// Holding returns the names of the desktops that are Held.
+func (s *State) Holding() []string { return s.matching(func(d *Desktop) bool { return d.Held }) }
+
+// Discredited reports whether there is a sign of a restore, so that only every site's answer will do.
+func (r Review) Discredited() bool { return r.Copied || r.Contradicted }
+
+// MayBeStale reports whether a desktop may have left, or its tokens ended, in entries that were lost. It then does not boot, and lets no user in (N5, N7).
+func (s *State) MayBeStale(d *Desktop) bool {
+	r := s.Directory.Review
+	cleared := r.Excused || r.Vouched && len(s.awaited(d.Bound)) == 0
+	return d.Held && (!cleared || r.Discredited() || s.Version < Version5)
+}
+
+// ErrIfMayBeStale says why a desktop that is due to boot must wait for other sites, if it must.
+func (s *State) ErrIfMayBeStale(d *Desktop) error {
+	switch {
+	case d.Presence != Resident || d.Started || d.Stopped:
+	case s.MayBeStale(d):
+		return s.ErrIfHeld(d)
+	case d.Unmatched && len(d.Twins) > 0:
+		return fmt.Errorf("site %s may have the desktop too, and has yet to show which of the two is stale", d.Twins[0].Site)
+	case !s.Guarded() && s.speaks >= Version5 && len(s.Directory.Sites) > 1:
+		return fmt.Errorf("site %s has restarted, and must ask the others whether it still owns the desktop, but %w", s.Site, s.admits(Version5))
+	}
+	return nil
 }
 
 // Unconfirmed reports whether a review has yet to show that the ledger knows all that became of its desktops and names.
-// That takes every site's word, since one that was cut off may have told no other what it has.
+// That takes the witnesses' word or else every site's, since one that was cut off may have told no other what it has.
 func (s *State) Unconfirmed() bool {
 	r := s.Directory.Review
 	return r.Round != 0 && (r.Old || !r.Vouched)
@@ -66,13 +100,27 @@ func (c Vouch) apply(t *txn) error {
 	r := &t.Directory.Review
 	if r.Round == 0 {
 		return nil
-	} else if r.Round != c.Round || r.Old || r.Copied {
+	} else if r.Round != c.Round || !t.TakesWord() {
 		return fmt.Errorf("the review of site %s %w: look at it again before you repeat the order", t.Site, ErrOvertaken)
+	}
+	if t.Version >= Version5 {
+		r.Excused = true
+		t.touchHeld()
+		return nil
 	}
 	r.Vouched = true
 	t.editAll(func(d *Desktop) bool { return d.Held }, func(d *Desktop) { d.Held = false })
 	return nil
 }
+
+// TakesWord reports whether a Vouch would count. A ledger that was only forced is Old, and may yet have lost nothing.
+func (s *State) TakesWord() bool {
+	r := s.Directory.Review
+	return !r.Discredited() && (!r.Old || s.Version >= Version5)
+}
+
+// touchHeld has the hosts of held desktops look at them again.
+func (t *txn) touchHeld() { t.changed = append(t.changed, t.Holding()...) }
 
 // distrust follows a sign that the site was restored. Its files may only have been moved, so that is no proof, and no epoch is lifted.
 func (t *txn) distrust() {
@@ -95,8 +143,9 @@ func (t *txn) suspect() {
 		}
 		d.Unproven, d.Held = d.Sighting().Epoch, true
 	})
+	t.editAll(func(d *Desktop) bool { return len(t.Witnessing.Witnesses) > 0 && t.leavingFor(d) != "" }, t.withhold) // a copy of the ledger may go on from the same serial
 	r := &t.Directory.Review
-	r.Round, r.Vouched = max(t.Index, r.Round+1), false
+	r.Round, r.Vouched, r.Excused = max(t.Index, r.Round+1), false, false
 	for _, name := range t.matching(t.misplaced) {
 		r.miss(t.Desktop(name).Sighting())
 	}
@@ -141,16 +190,16 @@ func (t *txn) repeatFailover(d *Desktop) {
 }
 
 // reviewUpgraded begins the review that a ledger could not hold if it was restored or forced in an earlier version.
-// It holds nothing, since an upgrade waits for no other site. The boot after a restore has taken an epoch already, so that one is not proof either.
+// An upgrade to version 3 waited for no other site, and so held nothing. The boot after a restore has taken an epoch already, so that one is not proof either.
 // Only a desktop whose host has just restarted is in question, but any may have a twin.
 func (t *txn) reviewUpgraded() {
 	t.suspect()
 	t.editAll(func(d *Desktop) bool { return d.Held }, func(d *Desktop) {
-		if d.Unproven, d.Held = max(d.Unproven, 2)-1, false; d.Started || !d.Outage.Rebooted {
-			d.Unproven = 0
+		if d.Unproven, d.Held = max(d.Unproven, 2)-1, t.Version >= Version5; d.Started || !d.Outage.Rebooted {
+			d.Unproven, d.Held = 0, false
 		}
 	})
-	t.Directory.Review.Vouched, t.Directory.Review.Wary = true, true
+	t.Directory.Review.Vouched, t.Directory.Review.Wary = t.Version < Version5, true
 	t.startNameSync()
 }
 
@@ -164,7 +213,7 @@ func (t *txn) reviewWith(sites []cluster.Site) {
 
 // lift follows the proof that entries were lost, which may have used any of the next epochs.
 func (t *txn) lift() {
-	if t.Directory.Review.Old {
+	if t.Directory.Review.Contradicted = t.Version >= Version5; t.Directory.Review.Old {
 		return
 	}
 	t.Directory.Review.Old = true
@@ -334,7 +383,7 @@ func (t *txn) surrender(seen Sighting) {
 
 // letGo makes a record ready to learn the sighting, and has every node set its copy aside.
 func (t *txn) letGo(d *Desktop, seen Sighting) {
-	d.Stale, d.Doubted = slices.Concat(d.Former, d.Copies()), time.Time{}
+	d.Stale, d.Doubted, d.Unmatched = slices.Concat(d.Former, d.Copies()), time.Time{}, false
 	d.vacate()
 	d.Presence, d.Site, d.Epoch, d.Outranks, d.Purged = Away, seen.Site, 0, 0, 0
 	d.Term, d.Attempt, d.Tell, d.History = store.Term{Epoch: max(d.Highest, seen.Epoch), Index: t.Index}, nil, nil, History{}
@@ -343,6 +392,7 @@ func (t *txn) letGo(d *Desktop, seen Sighting) {
 // reviewed follows a site's answer, and ends the review after the last.
 func (t *txn) reviewed() {
 	dir := &t.Directory
+	t.releaseUnbound()
 	if r := &dir.Review; len(dir.Awaited) == 0 && r.Again {
 		r.Round, r.Again = r.Round+1, false
 		t.startNameSync()

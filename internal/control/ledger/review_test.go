@@ -173,9 +173,11 @@ func TestAForgottenDesktopIsLostUnlessSomeSiteHasSeenItSince(t *testing.T) {
 	require.Equal(t, []cluster.Site{"b", "c", "d"}, f.Desktop(gone.Name).Tell)
 }
 
-func (f fixture) upgradeAll() {
+func (f fixture) upgradeAll() { f.upgradeAllTo(GuardedSince) }
+
+func (f fixture) upgradeAllTo(version int) {
 	for node, n := range f.Nodes {
-		n.Version = GuardedSince
+		n.Version = version
 		f.Nodes[node] = n
 	}
 	(&txn{State: f.State}).agree()

@@ -54,6 +54,8 @@ type State struct {
 	Directory Directory
 	Events    Events `cbor:"-"`
 
+	Witnessing Witnessing `cbor:",omitzero"`
+
 	Users     Users                              `cbor:",omitempty"`
 	OwedUsers map[cluster.Site]map[string]uint64 `cbor:",omitempty"` // the entry since which each record is owed to each registrar
 	Reissued  map[pki.TokenID]uint64             `cbor:",omitempty"` // the entry that issued each token, if that was during a review

@@ -93,6 +93,9 @@ type Remains struct {
 	// Landed is the epoch in which a Resident came from another site. Traced is that of the Lineage of a desktop that is Away.
 	Landed, Traced cluster.Epoch `cbor:",omitempty"`
 
+	// Checkpointed is what a standby's keeper last said of its checkpoint.
+	Checkpointed Checkpointed `cbor:",omitzero"`
+
 	// Worth is how likely a standby was to be used, when its desktop's host last said, at Valued.
 	Worth  float64
 	Valued time.Time
@@ -107,6 +110,19 @@ type Authenticity struct {
 	// Until that is ruled out it is Held: no other site is told of it or sent it, so that nothing done to it can harm the real one.
 	Unproven cluster.Epoch `cbor:",omitempty"`
 	Held     bool          `cbor:",omitempty"`
+
+	// Bound are the sites to which it was moving as it came to be Held. They must answer, whatever the witnesses say. The slice is replaced, never changed.
+	Bound []cluster.Site `cbor:",omitempty"`
+
+	// Unwitnessed is the Count of the serial for which its pending move, or the news of its grant or its erasure, waits.
+	Unwitnessed uint64 `cbor:",omitempty"`
+
+	// Resumed is how far the disk of a desktop that is Held had come, and Later is the furthest checkpoint that may be beyond that.
+	Resumed Level        `cbor:",omitzero"`
+	Later   Checkpointed `cbor:",omitzero"`
+
+	// Unmatched means that the Review has found this very desktop at another site too, and that their moves have yet to show which is stale (N6).
+	Unmatched bool `cbor:",omitempty"`
 
 	// UserUnproven is the epoch from which the Review under way may find such a change that the ledger has lost. An order that assigns the desktop ends that.
 	UserUnproven cluster.Epoch `cbor:",omitempty"`

@@ -72,6 +72,13 @@ func (NoteTwin) needs() int { return GuardedSince }
 
 func (c NoteTwin) apply(t *txn) error {
 	return t.editSettled(c.Name, func(d *Desktop) error {
+		switch _, known := d.Twin(c.Site); {
+		case t.Version < Version5 || known || c.ID != d.Spec.ID:
+		case !c.Deleted:
+			d.Unmatched = d.Unmatched || d.Held
+		case d.InUse():
+			t.halt(d, fmt.Sprintf("site %s has erased it, or a twin of it, in protocol version 2", c.Site))
+		}
 		d.addTwin(Twin{c.Site, c.Epoch, d.Unproven != 0})
 		return nil
 	})
@@ -184,7 +191,7 @@ func (c SettleTwin) contest(t *txn) func(*Desktop) error {
 		if d.Contested = ""; !c.Contests {
 			return nil
 		}
-		d.Contested, d.PoweredOff = c.By, false
+		d.Contested, d.PoweredOff, d.Unmatched = c.By, false, false
 		t.note(Event{Action: "desktop.contested", Subject: d.Name, Detail: fmt.Sprintf("site %s has it too, and nothing shows which is stale", c.By)})
 		return t.power(d, false)
 	}
@@ -211,7 +218,7 @@ func (t *txn) prevail(d *Desktop, gone Twin) {
 	if len(d.Twins) > 0 {
 		return
 	}
-	if gone.Epoch >= d.Sighting().Epoch {
+	if d.Unmatched = false; gone.Epoch >= d.Sighting().Epoch {
 		d.Highest = max(d.Highest, gone.Epoch) + epochLead
 		d.Outranks = d.Highest
 		t.note(Event{Action: "desktop.prevailed", Subject: d.Name, Detail: fmt.Sprintf("site %s no longer has a desktop of this name", gone.Site)})

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // settle has site d say that it owns the desktop in epoch 2.
@@ -65,13 +64,35 @@ func TestATwinFromBeforeAnUpgradeStopsNoRealDesktopLater(t *testing.T) {
 func TestADesktopThatAnEarlierReleaseErasedElsewhereWaitsForAnOperator(t *testing.T) {
 	f, name := newReviewFixture(t)
 	f.Version = GuardedSince - 1
-	f.upgradeAll()
+	f.upgradeAllTo(Version5)
 	erased := Sighting{Name: name, ID: specOf(name).ID, Site: "d", Epoch: 4, Deleted: true}
 	f.hear("d", erased)
 	f.answer("b", "c")
 	f.says(SettleTwin{By: "d", Sighting: erased})
 	require.Equal(t, Resident, f.Desktop(name).Presence)
-	openbug.Shows(t, "twin-outlives-upgrade", func(t openbug.T) { require.True(t, f.Desktop(name).Stopped) })
+	require.True(t, f.Desktop(name).Stopped)
+	require.ErrorIs(t, f.Desktop(name).ErrIfStoppedByOperator(), ErrHalted)
+	f.do(SetPower{Name: name, On: true})
+	require.NoError(t, f.Desktop(name).ErrIfStoppedByOperator())
+	require.NoError(t, f.ErrIfMayBeStale(f.Desktop(name)))
+}
+
+func TestALedgerOfVersion2BootsNothingUntilEverySiteHasCompared(t *testing.T) {
+	f, name := newReviewFixture(t)
+	f.Version = GuardedSince - 1
+	f.do(Start{Name: name, Epoch: 1})
+	f.do(Reboot{Name: name, Epoch: 1})
+	waits := func() error { return f.ErrIfMayBeStale(f.Desktop(name)) }
+	require.ErrorIs(t, waits(), ErrTooNew)
+	f.upgradeAllTo(Version5)
+	f.answer("b", "c")
+	require.ErrorContains(t, waits(), "waits for d")
+	twin := Sighting{Name: name, ID: specOf(name).ID, Site: "d", Epoch: 2}
+	f.hear("d", twin)
+	require.ErrorContains(t, waits(), "site d may have the desktop too")
+	twin.Site = "a"
+	f.says(SettleTwin{By: "d", Sighting: twin})
+	require.NoError(t, waits())
 }
 
 // The upgrade finds the erasure, and the desktop outranks it for every later review.

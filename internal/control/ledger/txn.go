@@ -30,6 +30,7 @@ func (t *txn) edit(name string, change func(*Desktop) error) error {
 		t.count(old, 1)
 		return err
 	}
+	t.compareDisk(old, d)
 	t.followTokens(old, d)
 	t.registerDropped(old, d)
 	t.markRevoked(d)
@@ -41,6 +42,7 @@ func (t *txn) edit(name string, change func(*Desktop) error) error {
 	t.bequeath(d)
 	t.recruit(d)
 	t.track(old, d)
+	t.testify(old, d)
 	t.count(d, 1)
 	t.chronicle(old, d)
 	t.Desktops[name] = d

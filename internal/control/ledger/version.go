@@ -71,6 +71,7 @@ func (t *txn) raise(founding bool) {
 		t.beginLineages()
 	}
 	t.registerAll()
+	t.appoint()
 	t.noteUnwitnessed() // it may have been restored from before the upgrade
 	if used || !founding {
 		t.note(Event{Action: "site.upgraded", Subject: string(t.Site), Detail: fmt.Sprint("to protocol version ", t.Version)})

@@ -14,12 +14,15 @@ import (
 // StuckAfter outlasts the settling of an attempt, and the reading of a failover's replicas.
 const StuckAfter = 3 * time.Second
 
+const nothingStuck = "none: the ledger has a quorum, and no failover is stuck"
+
 // Repairs is the plan for a site whose ledger has a quorum.
 type Repairs struct {
 	Plan
 	site    cluster.Site
 	look    ledger.Look
 	repairs []repair
+	dismiss *ledger.Dismiss
 }
 
 // A repair frees a desktop's failover or cutover, or its disk from a rotten block, or reports it as lost.
@@ -72,9 +75,26 @@ func PlanRepairs(state *ledger.State, look ledger.Look, unsettled func(name stri
 		p.repairs = append(p.repairs, r)
 	}
 	if p.Consequences = found.Sentences(); len(found) == 0 {
-		p.Say("none: the ledger has a quorum, and no failover is stuck")
+		p.Say(nothingStuck)
 	}
 	return p
+}
+
+// dismissal says what it does to go on without the witnesses, and riskWitnesses names that.
+const (
+	dismissal = "desktops may leave the site, and names are granted, though its witnesses do not answer; " +
+		"if the site is then restored from an earlier backup, a desktop that has left may come to run twice for good"
+	riskWitnesses = "witnesses"
+)
+
+// Dismiss adds to the plan that the site goes on without witnesses that have not confirmed its serial, if anything waits for them (W4).
+func (p *Repairs) Dismiss(state *ledger.State) {
+	if len(state.Withheld()) == 0 {
+		return
+	}
+	p.dismiss = &ledger.Dismiss{Serial: state.Witnessing.Pending}
+	p.Risks.Add(riskWitnesses, p.dismiss.Serial.Count)
+	p.Consequences = append(slices.DeleteFunc(p.Consequences, func(c string) bool { return c == nothingStuck }), dismissal)
 }
 
 // Thin returns a state that is the caller's own, with the desktops that would boot from what is left of their disks.
@@ -116,7 +136,13 @@ func (p *Repairs) Steps(accepted Risks) (steps []Step, consequences []string) {
 	if len(permit.Leaves) > 0 {
 		steps = append(steps, Step{Command: permit})
 	}
-	return steps, said.Sentences()
+	consequences = said.Sentences()
+	if risks := (Risks{}); p.dismiss != nil {
+		if risks.Add(riskWitnesses, p.dismiss.Serial.Count); risks.Within(accepted) {
+			steps, consequences = append(steps, Step{Command: *p.dismiss}), append(consequences, dismissal)
+		}
+	}
+	return steps, consequences
 }
 
 // WithoutAnyDisk says how to go on without replicas that are all silent.

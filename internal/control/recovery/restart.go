@@ -125,18 +125,23 @@ func (p *Plan) SayCheckpoints(known Sightings, desktops []*ledger.Desktop) {
 // PlanVouch says what it does to end the wait for a review's answers (N5), and whether there is any such wait.
 func PlanVouch(state *ledger.State) (p Plan, waits bool, _ error) {
 	review := state.Directory.Review
-	if p = newPlan(); !state.Unconfirmed() {
+	if p = newPlan(); !state.Unconfirmed() && len(state.Holding()) == 0 {
 		p.Say("none: the site waits for no other to confirm its ledger")
 		return p, false, nil
 	}
 	switch {
-	case review.Old:
+	case !state.TakesWord() && !review.Copied:
 		return p, true, refuse("the ledger of site %s is known to have lost changes, so every other site must answer it or be declared lost", state.Site)
 	case review.Copied:
 		return p, true, refuse("site %s has restarted on copies of its disks' files, as after a restore, so every other site must answer it or be declared lost", state.Site)
 	}
 	p.Risks.Add("review", review.Round)
 	silent := prose.Enumerate(state.Directory.Awaited)
+	if state.Version >= ledger.Version5 {
+		p.Say("desktops boot, and their users are let in, though %s has not answered since the site restarted; none can leave yet", silent)
+		p.Say("if the site's ledger has gone back after all, a desktop that had since moved to %s runs twice until that answers, and ended tokens work until then", silent)
+		return p, true, nil
+	}
 	p.Say("desktops may leave the site, and names are granted, though %s has not answered since the site restarted", silent)
 	p.Say("if the site's disks were restored from a backup after all, a desktop that had since moved to %s may come to run twice for good", silent)
 	return p, true, nil

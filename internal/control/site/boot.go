@@ -65,6 +65,7 @@ func (d *desktop) syncBoot() {
 		}
 		d.propose(reboot)
 	case rec.Started || d.creating:
+	case needsProcess && d.agent.ledger.ErrIfMayBeStale(rec) != nil: // N5
 	case needsProcess && d.blank == nil && !d.agent.ledger.CanRun(d.agent.cfg.Self.Node, rec.Spec):
 		d.propose(ledger.Reboot{Name: d.name, Epoch: rec.Epoch})
 	case needsProcess && d.blank == nil:

@@ -12,6 +12,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/port"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
 )
 
@@ -39,6 +40,8 @@ type Departure struct {
 	events DepartureEvents
 	epoch  cluster.Epoch
 	source *handoff.Source // once the ledger has opened the attempt
+
+	unproposed *ledger.Open // while the move waits for its witnesses
 
 	frozen   bool
 	pausedAt clock.Time
@@ -71,17 +74,38 @@ func (a *Agent) Depart(name, moveID string, to cluster.Node, events DepartureEve
 			return nil, err
 		}
 	}
-	d.noteLapse()
-	a.recordStalls(name) // the history leaves as it is when the attempt opens
-	p := &Departure{d: d, events: events}
+	p := &Departure{d: d, events: events, unproposed: &open}
+	if err := p.errIfUnwitnessed(); err != nil {
+		return nil, err
+	}
 	d.departure = p
+	p.propose()
+	return p, nil
+}
+
+func (p *Departure) errIfUnwitnessed() error {
+	if p.d.record.Unwitnessed == 0 {
+		return nil
+	}
+	return cmp.Or(p.d.agent.ledger.ErrIfHeld(p.d.record), p.d.agent.directory.ErrIfUnwitnessed())
+}
+
+// propose asks the ledger to open the attempt, once the move is witnessed (W2).
+func (p *Departure) propose() {
+	d, a, open := p.d, p.d.agent, *p.unproposed
+	if d.record.Unwitnessed != 0 {
+		d.alarm.By(a.now().Add(port.Repeat))
+		return
+	}
+	p.unproposed = nil
+	d.noteLapse()
+	a.recordStalls(d.name) // the history leaves as it is when the attempt opens
 	a.Propose(open, func(err error) {
 		if d.departure == p && p.source == nil {
 			p.end(fmt.Errorf("%w: %w", ErrStayed, cmp.Or(err, ledger.ErrStale)))
 			d.reconcile()
 		}
 	})
-	return p, nil
 }
 
 // inStep returns this node and then the live replicas that its writer keeps up to date.
@@ -157,6 +181,14 @@ func (p *Departure) end(err error) {
 func (d *desktop) syncDeparture() {
 	p, rec := d.departure, d.record
 	if p == nil {
+		return
+	}
+	if p.unproposed != nil {
+		if err := p.errIfUnwitnessed(); err != nil || p.reason != "" {
+			p.end(fmt.Errorf("%w: %w", ErrStayed, cmp.Or(err, errors.New(p.reason))))
+		} else {
+			p.propose()
+		}
 		return
 	}
 	if a := rec.Attempt; p.source == nil && a != nil && a.From == d.agent.cfg.Self {

@@ -77,7 +77,7 @@ func lettersOf(rec *ledger.Desktop) (letters []outbox.Letter) {
 		letters = append(letters, outbox.Letter{To: owed.Site, About: owed, Message: handoff.Verdict{ID: handoff.ID{Desktop: rec.Name, Epoch: owed.Epoch}, Moved: true}})
 	}
 	for _, site := range rec.Tell {
-		if news := rec.News(); !rec.Held {
+		if news := rec.News(); !rec.Held && rec.Unwitnessed == 0 {
 			letters = append(letters, outbox.Letter{To: site, About: news.Epoch, Message: directory.Notice{Sighting: news}})
 		}
 	}

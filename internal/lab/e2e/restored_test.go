@@ -66,19 +66,30 @@ func TestAMoveThatWaitsForARestartedSitesReviewSaysSo(t *testing.T) {
 	move(d, west)
 }
 
-func TestAnOperatorLetsDesktopsLeaveARestartedSiteWhileAnotherIsOff(t *testing.T) {
+func TestAnOperatorBootsARestartedSitesDesktopsWhileAnotherIsOff(t *testing.T) {
 	w := onLoopback(t)
 	d := w.idle(newName())
 	w.whole()
-	w.hit(w.Kill, w.Nodes(south)...)
+	comeBack := w.hit(w.Kill, w.Nodes(south)...)
 	w.hit(w.Kill, w.Nodes(north)...)()
 	w.alarm(north, "site recover north --not-restored")
+	w.listed("waits for south to confirm")
 	require.Contains(t, w.must("site", "recover", "north", "--not-restored"), "though south has not answered")
 	w.hit(w.Kill, w.Nodes(north)...)()
 	w.alarm(north, "site recover north --not-restored")
 	require.Contains(t, w.fails(refused, "site", "recover", "north", "--not-restored", "--yes"), "gives up more", "the plan was of another restart")
 	w.must("site", "recover", "north", "--not-restored", "--yes")
+	w.listed("running")
+	require.Contains(t, w.on(desk).run("move", d.name, string(west), "--dry-run").stdout, "waits for south to confirm")
+	comeBack()
 	w.must("move", d.name, string(west))
+}
+
+// listed waits until the list of north's desktops has the text.
+func (w *world) listed(text string) {
+	w.eventually(func(c *assert.CollectT) {
+		assert.Contains(c, w.on(desk).run("desktop", "list", "--site", "north", "--retry-for", "0s").stdout, text)
+	})
 }
 
 func TestASiteThatIsRestoredWithinOneEpochReplacesNoLaterCheckpoint(t *testing.T) {
@@ -94,11 +105,11 @@ func TestASiteThatIsRestoredWithinOneEpochReplacesNoLaterCheckpoint(t *testing.T
 	alice.checkpointed(west, written)
 
 	w.hit(w.Rollback, w.Nodes(north)...)()
-	w.eventually(func(c *assert.CollectT) {
-		assert.Contains(c, w.on(desk).run("desktop", "list", "--site", "north", "--retry-for", "0s").stdout, "running")
-	})
-	w.must("move", "alice", string(west))
+	w.listed("site west has a later checkpoint")
+	w.alarm(north, "desktop start.*alice")
 	w.alarm(west, "has set aside copies of disks that may be later.*alice")
+	w.must("desktop", "start", "alice")
+	w.must("move", "alice", string(west))
 	var folders []string
 	for _, node := range w.Nodes(west) {
 		found, _ := filepath.Glob(filepath.Join(w.nodes[node].DataDir, "aside", "alice.*"))
@@ -140,7 +151,6 @@ func TestADiscardErasesNoDiskThatIsSetAside(t *testing.T) {
 	})
 }
 
-// The desktop boots before the standby's site answers, and that answer raises its sighting within the epoch.
 func TestADesktopWhoseResizeARestoreHasUndoneStillMovesToItsStandby(t *testing.T) {
 	w := onLoopback(t)
 	d := w.idle(newName())
@@ -164,9 +174,9 @@ func TestADesktopWhoseResizeARestoreHasUndoneStillMovesToItsStandby(t *testing.T
 
 	comeBack := w.hit(w.KillDaemon, w.Nodes(south)...)
 	w.hit(w.Rollback, w.Nodes(north)...)()
-	w.eventually(func(c *assert.CollectT) {
-		assert.Contains(c, w.on(desk).run("desktop", "list", "--site", "north", "--retry-for", "0s").stdout, "running")
-	})
+	w.listed("waits for south to confirm")
 	comeBack()
+	w.listed("site south has a later checkpoint")
+	w.must("desktop", "start", d.name)
 	w.must("move", d.name, string(south))
 }

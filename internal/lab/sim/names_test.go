@@ -222,3 +222,34 @@ func TestANodeThatLagsDeniesNoDesktop(t *testing.T) {
 		cut.heal()
 	})
 }
+
+func TestANewSiteGrantsNamesWhileAnotherIsSilent(t *testing.T) {
+	eachSeed(t, *plays, func(seed uint64, trace io.Writer) error {
+		return simulate(seed, trace, func(w *world) {
+			s := stage{world: w}
+			w.build(fourSites)
+			w.stormy = true
+			for _, n := range others(w.nodes, w.site("d")...) {
+				n.roster = w.rosterOf("a", "b", "c")
+			}
+			w.run(soon)
+			taken := s.nameOf("d", "a")
+			w.create(taken, "c")
+			w.run(soon)
+			w.cut("c", "", bothWays)
+			for _, site := range []cluster.Site{"a", "b", "c"} {
+				w.giveRoster(site, nil, soon)
+			}
+			w.run(2 * soon)
+			free, unknown := s.nameOf("d", "a"), s.nameOf("d", "c")
+			for _, name := range []string{taken, free, unknown} {
+				w.create(name, "b")
+			}
+			w.run(soon)
+			require.EqualValues(s, "c", w.named(taken).record.Site)
+			require.NotNil(s, w.named(free))
+			require.Nil(s, w.named(unknown), "the silent site may have granted it")
+			w.finish()
+		})
+	})
+}

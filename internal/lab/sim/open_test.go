@@ -28,18 +28,6 @@ func showsARun(t *testing.T, bug string, script func(stage)) {
 	openbug.Shows(t, bug, func(t openbug.T) { require.NoError(t, err) })
 }
 
-func TestARestoredSiteThatIsCutOffBootsNoDesktopThatHasLeft(t *testing.T) {
-	err := staged(withStandbys, func(s stage) {
-		backups := s.backups()
-		s.tour("b")
-		s.powerCut("a", func(n *node) { n.fs = backups[n] })
-		s.cut("a", "", bothWays)
-		s.run(4 * soon)
-	})(0, nil)
-	breaksOnly(t, err, "runs beside")
-	openbug.Shows(t, "restored-site-runs-stale-copy", func(t openbug.T) { require.NoError(t, err) })
-}
-
 func TestALostSiteThatStaysCutOffStopsADesktopThatOthersCouldRecover(t *testing.T) {
 	showsARun(t, "declared-lost-site-still-runs", func(s stage) {
 		s.checkpoints()
@@ -49,16 +37,6 @@ func TestALostSiteThatStaysCutOffStopsADesktopThatOthersCouldRecover(t *testing.
 			s.command(site, ledger.LoseSite{Site: "a"})
 		}
 		s.run(soon)
-	})
-}
-
-func TestARestoredDiskThatIsBehindItsCheckpointWaitsForAnOperator(t *testing.T) {
-	showsARun(t, "site-restore-goes-back", func(s stage) {
-		backups, disk := s.backups(), s.d.disk.clone()
-		s.keepsWriting(time.Second)
-		s.checkpoints()
-		s.powerCut("a", func(n *node) { n.fs, s.d.disk = backups[n], disk })
-		s.run(4 * soon)
 	})
 }
 

@@ -120,6 +120,9 @@ func (n *node) unrest() error {
 	if len(state.Erasures) > 0 {
 		return errors.New("a copy still waits to be erased")
 	}
+	if names := state.Withheld(); len(names) > 0 {
+		return fmt.Errorf("%v wait for its witnesses", names)
+	}
 	if len(state.Directory.Awaited) > 0 {
 		return fmt.Errorf("its name sync waits for %v", state.Directory.Awaited)
 	}

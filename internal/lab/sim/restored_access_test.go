@@ -15,7 +15,7 @@ import (
 
 // opens reports whether the desktop's host lets a token in.
 func (s stage) opens(token pki.TokenID) bool {
-	host := s.node(s.d.record.Host.Node)
+	host := s.node(s.record("a/1").Host.Node)
 	return host.daemon.agent.State().CheckToken(host.name, s.d.name, token, wall(s.now)) == nil
 }
 
@@ -55,7 +55,7 @@ func TestARestoredSiteNeverLetsAnEndedTokenIn(t *testing.T) {
 				token := s.issueAtA()
 				s.run(time.Second)
 				require.True(s, s.opens(token))
-				restore := s.backUpA()
+				backups, disk := s.backups(), s.d.disk.clone()
 				end(s, token)
 				s.run(2 * soon)
 				others := s.registrarsLast()
@@ -63,7 +63,7 @@ func TestARestoredSiteNeverLetsAnEndedTokenIn(t *testing.T) {
 					slices.Reverse(others)
 				}
 				first, rest := s.silence(others[0]), s.silence(others[1:]...)
-				restore()
+				s.powersUp("a", func(n *node) { n.fs, s.d.disk = backups[n], disk })
 				for _, heal := range []func(){func() {}, first, rest} {
 					heal()
 					end := s.now + 2*soon
@@ -77,20 +77,14 @@ func TestARestoredSiteNeverLetsAnEndedTokenIn(t *testing.T) {
 	}
 }
 
-// backUpA returns what restores site a, and waits for the desktop to boot there.
-func (s stage) backUpA() (restore func()) {
-	backups, disk := s.backups(), s.d.disk.clone()
-	return func() { s.reboots(func(n *node) { n.fs, s.d.disk = backups[n], disk }) }
-}
-
-func TestAfterAPowerCutAUserWaitsForOneRegistrarOrAnOperator(t *testing.T) {
+func TestAfterAPowerCutAUserWaitsForTheWitnessesOrAnOperator(t *testing.T) {
 	for name, wayIn := range map[string]func(s stage, token pki.TokenID, heal func()) pki.TokenID{
-		"a registrar": func(_ stage, token pki.TokenID, heal func()) pki.TokenID {
+		"the witnesses": func(_ stage, token pki.TokenID, heal func()) pki.TokenID {
 			heal()
 			return token
 		},
 		"not restored": func(s stage, token pki.TokenID, _ func()) pki.TokenID {
-			s.command("a", ledger.Vouch{Round: s.node("a/1").daemon.agent.State().Directory.Review.Round})
+			s.saysNotRestored("a")
 			return token
 		},
 		"a new token": func(s stage, token pki.TokenID, _ func()) pki.TokenID {
@@ -102,10 +96,10 @@ func TestAfterAPowerCutAUserWaitsForOneRegistrarOrAnOperator(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			playOn(t, withStandbys, *plays, func(s stage) {
 				token, others := s.issueAtA(), s.registrarsLast()
-				registrar, rest := s.silence(others[2]), s.silence(others[:2]...)
+				witnesses, rest := s.silence(others[1:]...), s.silence(others[0])
 				defer rest()
-				defer registrar()
-				s.reboots(func(*node) {})
+				defer witnesses()
+				s.powersUp("a", func(*node) {})
 				require.False(s, s.opens(token))
 				var refusal error
 				d := s.node("a/2").daemon
@@ -115,7 +109,7 @@ func TestAfterAPowerCutAUserWaitsForOneRegistrarOrAnOperator(t *testing.T) {
 				s.until("the search ends", 2*soon, func() bool { return refusal != nil })
 				require.ErrorIs(s, refusal, directory.ErrUnreachable)
 
-				token = wayIn(s, token, registrar)
+				token = wayIn(s, token, witnesses)
 				s.until("the user is let in", 2*soon, func() bool { return s.opens(token) })
 			})
 		})
@@ -133,7 +127,7 @@ func TestABackupThatWasMadeInAReviewBringsNoEndedTokenBack(t *testing.T) {
 				heal := s.silence(s.registrarsLast()[0])
 				s.reboots(func(*node) {})
 				if s.run(soon); s.chance(0.5) {
-					s.command("a", ledger.Vouch{Round: s.node("a/1").daemon.agent.State().Directory.Review.Round})
+					s.saysNotRestored("a")
 				}
 				token := s.issueAtA()
 				s.reboots(func(*node) {})
@@ -157,20 +151,23 @@ func TestABackupThatWasMadeInAReviewBringsNoEndedTokenBack(t *testing.T) {
 	}
 }
 
-func TestARegistrarThatIsRestoredTooLetsAnEndedTokenInUntilAnotherSiteAnswers(t *testing.T) {
+func TestARegistrarThatIsRestoredTooLetsNoEndedTokenIn(t *testing.T) {
 	playOn(t, withStandbys, *plays, func(s stage) {
 		token, others := s.issueAtA(), s.registrarsLast()
 		s.run(time.Second)
-		restore, backups := s.backsUp(), s.backups()
+		backups, disk := s.backups(), s.d.disk.clone()
 		s.command("a", ledger.Revoke{Revocations: []ledger.Revocation{{Token: token}}, Tell: others})
 		s.run(soon)
 		heal := s.net.sever(func(from, to *node) bool {
 			return slices.Contains(others[:2], from.site) != slices.Contains(others[:2], to.site)
 		})
 		s.powerCut(others[2], func(n *node) { n.fs = backups[n] })
-		restore()
-		s.until("the token opens the desktop", 2*soon, func() bool { return s.opens(token) })
+		s.powersUp("a", func(n *node) { n.fs, s.d.disk = backups[n], disk })
+		s.until("the registrar has answered", 2*soon, func() bool { return !slices.Contains(s.state("a").Directory.Awaited, others[2]) })
 		heal()
-		s.until("it has ended again", 2*soon, func() bool { return !s.opens(token) })
+		s.until("the desktop runs", 3*soon, func() bool {
+			require.False(s, s.opens(token))
+			return s.d.running() != nil
+		})
 	})
 }

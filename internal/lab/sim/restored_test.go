@@ -56,7 +56,7 @@ func TestASiteThatIsRestoredWithinOneEpochReplacesNoLaterCheckpoint(t *testing.T
 				backups, disk := s.backups(), s.d.disk.clone()
 				s.keepsWriting(time.Second)
 				s.checkpoints()
-				s.reboots(func(n *node) { n.fs, s.d.disk = backups[n], disk })
+				s.goesBack(func(n *node) { n.fs, s.d.disk = backups[n], disk })
 				then(s)
 				s.run(time.Second)
 				s.hasSetLaterAside(s.site("b")...)
@@ -154,7 +154,7 @@ func TestASiteThatIsRestoredBeforeARegistrarHasHeardOfAMoveHarmsNoOther(t *testi
 	})
 }
 
-func TestAnOperatorsWordEndsTheWaitForASilentSiteAfterAPowerCut(t *testing.T) {
+func TestAnOperatorsWordBootsADesktopButDoesNotLetItLeave(t *testing.T) {
 	play(t, func(s stage) {
 		s.reboots(func(*node) {})
 		s.rest()
@@ -162,13 +162,14 @@ func TestAnOperatorsWordEndsTheWaitForASilentSiteAfterAPowerCut(t *testing.T) {
 			s.after(time.Second, n.crash().heal)
 		}
 		s.stormy = true
-		s.cut("c", "", bothWays)
-		s.run(time.Second)
-		s.failsOver("a")
+		silence := s.cut("c", "", bothWays)
+		s.staysStopped(3 * soon)
+		s.saysNotRestored("a")
+		s.runsOn("a", soon)
 		s.command("a", ledger.RequestMove{Name: s.d.name, ID: "held", To: "b"})
 		s.keepsWriting(soon)
 		s.runsOn("a", 0)
-		s.command("a", ledger.Vouch{Round: s.node("a/1").daemon.agent.State().Directory.Review.Round})
+		silence.heal()
 		s.runsOn("b", 2*soon)
 	})
 }
@@ -182,7 +183,7 @@ func TestAnErasureReachesAStandbyThatWasMadeSinceTheBackup(t *testing.T) {
 			s.d.copyAhead("c")
 			return s.d.errIfNoCheckpoint("c", since)
 		})
-		s.reboots(func(n *node) { n.fs, s.d.disk = backups[n], disk })
+		s.goesBack(func(n *node) { n.fs, s.d.disk = backups[n], disk })
 		s.d.remove()
 		s.until("the standby is erased", 2*soon, func() bool { return !slices.ContainsFunc(s.site("c"), func(n *node) bool { return n.holds(s.d) }) })
 	})
@@ -244,7 +245,7 @@ func TestASiteThatIsRestoredToTheMiddleOfAnArrivalDefersToTheOthers(t *testing.T
 // Tuesday's ledger and disk have higher terms than those that the site has gone on with since Monday's.
 func TestANodeThatIsPutBackToWhatARestoreUndidFollowsItsSite(t *testing.T) {
 	playOn(t, withStandbys, 2**plays, func(s stage) {
-		monday := s.backsUp()
+		monday := s.backsUpUnseen()
 		for range 1 + s.rand.IntN(3) {
 			s.reboots(func(*node) {})
 		}
@@ -252,10 +253,9 @@ func TestANodeThatIsPutBackToWhatARestoreUndidFollowsItsSite(t *testing.T) {
 		if s.chance(0.5) { // so that the review lifts the epochs, but only after the boot
 			s.checkpoints()
 		}
-		tuesday, deaf := s.backups(), lose[directory.NameList](s)
+		tuesday := s.backups()
 		clear(s.listings)
 		monday()
-		deaf.stop()
 		s.rest()
 		n := pick(s.world, s.runsOn("a", 0), s.node("a/3"))
 		s.stormy = true
@@ -275,7 +275,7 @@ func TestARestoreDoesNotGiveADesktopBackToItsLastUser(t *testing.T) {
 		backups, disk := s.backups(), s.d.disk.clone()
 		s.command("a", ledger.SetUser{Name: s.d.name, User: "max"})
 		s.run(time.Second)
-		s.reboots(func(n *node) { n.fs, s.d.disk = backups[n], disk })
+		s.goesBack(func(n *node) { n.fs, s.d.disk = backups[n], disk })
 		s.until("it has its new user", soon, func() bool { return s.record("a/1").User == "max" })
 		require.Equal(s, ledger.Stranger, s.record("a/1").Standing(token))
 	})

@@ -13,7 +13,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
 	"github.com/driftdesk/driftdesk/internal/control/copies"
-	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
@@ -29,9 +28,10 @@ type saga struct {
 type roots map[page.Hash]bool
 
 type siteBackup struct {
-	restore func()
-	disks   map[*node]*memfs.FS
-	past    roots
+	restore, restoreUnseen func()
+	traced                 bool // it has a lineage, without which only a true word of the operator keeps checkpoints
+	disks                  map[*node]*memfs.FS
+	past                   roots
 }
 
 // The world also fails a boot that lacks a write which was acknowledged, and which no restore has undone.
@@ -79,7 +79,7 @@ func (g *saga) elsewhere() cluster.Site {
 }
 
 func (g *saga) backUp() {
-	g.backups = append(g.backups, siteBackup{g.backsUp(), g.world.backups(), maps.Clone(g.past)})
+	g.backups = append(g.backups, siteBackup{g.backsUp(), g.backsUpUnseen(), len(g.d.record.Lineage) > 0, g.world.backups(), maps.Clone(g.past)})
 }
 
 func (g *saga) refresh() {
@@ -103,10 +103,11 @@ func (g *saga) restore() {
 		maps.DeleteFunc(g.undone[n], func(root page.Hash, _ bool) bool { return g.past[root] })
 	}
 	clear(g.listings)
-	if g.chance(0.5) { // so that it boots before the review has shown anything
-		defer lose[directory.NameList](g.stage).stop()
+	if g.chance(0.5) && b.traced { // so that it boots before the review has shown anything
+		b.restoreUnseen()
+	} else {
+		b.restore()
 	}
-	b.restore()
 }
 
 // restart cuts the site's power, and may put one node back to any of its backups.

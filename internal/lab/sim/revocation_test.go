@@ -245,7 +245,7 @@ func TestASweepEndsAReplacementAfterAPowerCut(t *testing.T) {
 	playOnce(t, func(s stage) {
 		old, replacement, heal := s.replaceAtA()
 		cut := s.silence("c")
-		s.reboots(func(*node) {})
+		s.powersUp("a", func(*node) {})
 		heal()
 		cut()
 		require.False(s, s.spares("a/1", old, replacement))

@@ -49,7 +49,7 @@ func TestAStrayWhoseClockWasAheadCostsNoWrite(t *testing.T) {
 // Tuesday has had more elections and more epochs than the present, in fewer entries.
 func TestAStrayThatTheLineageHasForgottenCostsNoWrite(t *testing.T) {
 	restartsWithAStray(t, twoSites, 1, func(s stage) map[*node]*memfs.FS {
-		monday := s.backsUp()
+		monday := s.backsUpUnseen()
 		for range 2 * forgetful {
 			s.reboots(func(*node) {})
 		}
@@ -60,7 +60,7 @@ func TestAStrayThatTheLineageHasForgottenCostsNoWrite(t *testing.T) {
 		monday()
 		s.lengthensLedger(int(last))
 		for range forgetful {
-			s.reboots(func(*node) {})
+			s.rebootsUnanswered(func(*node) {})
 		}
 		require.Greater(s, uint64(s.node("a/1").daemon.agent.State().Lineage[0].From), last)
 		return tuesday

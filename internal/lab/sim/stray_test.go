@@ -7,13 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
-	"github.com/driftdesk/driftdesk/internal/control/directory"
 )
 
 // undoesTuesday restores the desktop's site to Monday, and returns the backups of the history that this undoes.
 // That has restarted so many times, and is longer than the one that follows.
 func (s stage) undoesTuesday(restarts int) (tuesday map[*node]*memfs.FS) {
-	monday := s.backsUp()
+	monday := s.backsUpUnseen()
 	for range restarts {
 		s.reboots(func(*node) {})
 	}
@@ -21,10 +20,9 @@ func (s stage) undoesTuesday(restarts int) (tuesday map[*node]*memfs.FS) {
 	if s.chance(0.5) { // so that the review lifts the epochs, but only after the boot
 		s.checkpoints()
 	}
-	tuesday, deaf := s.backups(), lose[directory.NameList](s)
+	tuesday = s.backups()
 	clear(s.listings)
 	monday()
-	deaf.stop()
 	s.rest()
 	return tuesday
 }

@@ -23,7 +23,7 @@ import (
 func (s stage) backsUp() (restore func()) {
 	backups, disk, record := s.backups(), s.d.disk.clone(), s.d.record
 	return func() {
-		s.reboots(func(n *node) {
+		s.goesBack(func(n *node) {
 			n.fs, s.d.disk, s.d.record, s.d.epoch, s.d.index = backups[n].Clone(), disk.clone(), record, 0, 0
 		})
 	}
@@ -75,7 +75,7 @@ func TestAStandbyIsNotEvictedWhileItsDesktopsSiteMayHaveBeenRestored(t *testing.
 	playOn(t, withStandbys, *plays, func(s stage) {
 		s.checkpoints()
 		deaf := lose[directory.NameList](s)
-		s.reboots(func(*node) {})
+		s.rebootsUnanswered(func(*node) {})
 		require.False(s, s.evicts())
 		deaf.stop()
 		s.rest()
@@ -109,14 +109,12 @@ func TestABackupThatWasMadeInAFailoverReplacesNoLaterCheckpoint(t *testing.T) {
 // The desktop boots before the review has shown how many epochs were lost, and so in one that is below its checkpoint's.
 func TestARestoredDesktopGetsNewCheckpointsThoughItsEpochHasGoneBack(t *testing.T) {
 	playOn(t, withStandbys, *plays, func(s stage) {
-		restore := s.backsUp()
+		restore := s.backsUpUnseen()
 		for range 2 {
 			s.reboots(func(*node) {})
 		}
 		s.checkpoints()
-		deaf := lose[directory.NameList](s)
 		restore()
-		deaf.stop()
 		s.checkpoints()
 		s.hasSetLaterAside(s.site("b")...)
 		s.d.remove()

@@ -53,6 +53,7 @@ func (m *migration) open() (err error) {
 	})
 	if err != nil {
 		a.over()
+		handle.Do(func() { s.mover.Changed(handle.Agent.State().Desktop(s.source.Record.Name)) }) // witnesses fall overdue with no change of the record
 		return fmt.Errorf("%w: %w", site.ErrStayed, err)
 	}
 	m.attempt = a

@@ -34,13 +34,17 @@ func (g goal) idle() bool { return g.worth == 0 || g.held != "" }
 
 // goalsOf returns where a desktop should be copied. While it is being moved, that is nowhere else.
 // While its site's moves are paused, only one whose attempt is open may go on, and the ledger opens no other.
-func goalsOf(state *ledger.State, record *ledger.Desktop, now time.Time, link policy.Uplink) map[target]goal {
+// Overdue says why the site's witnesses have yet to confirm its serial, if they are late.
+func goalsOf(state *ledger.State, record *ledger.Desktop, now time.Time, link policy.Uplink, overdue error) map[target]goal {
 	var held string
 	if err := state.Pause.Err(state.Site); err != nil && record.Attempt == nil {
 		held = err.Error()
 	}
 	if err, m := state.ErrIfHeld(record), record.Pending(); err != nil && record.Attempt == nil && (m == nil || m.To != state.Site) {
 		held = cmp.Or(held, err.Error())
+	}
+	if overdue != nil && record.Unwitnessed != 0 {
+		held = cmp.Or(held, overdue.Error())
 	}
 	if m := record.Pending(); m != nil {
 		sites := len(state.Drains[ledger.WholeSite].To)

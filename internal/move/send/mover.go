@@ -150,7 +150,7 @@ func (m *Mover) Changed(record *ledger.Desktop) {
 	var goals map[target]goal
 	hosted := m.hosts(record)
 	if hosted {
-		goals = goalsOf(m.cfg.Site.Agent.State(), record, time.Now(), m.cfg.Link.Settings())
+		goals = goalsOf(m.cfg.Site.Agent.State(), record, time.Now(), m.cfg.Link.Settings(), m.cfg.Site.Agent.Directory().ErrIfUnwitnessed())
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()

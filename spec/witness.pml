@@ -1,0 +1,100 @@
+/*
+ * A restarted site that goes on without every other's answer (rules W1 to W4 of docs/ownership.md). review_test.go lists the searches.
+ *
+ * A desktop begins at site 0, whose witnesses are sites 1 to 3. Site 4 is no witness. Site 0 keeps one backup at a time,
+ * and restarts twice: on its own ledger, or on the backup, in which case the ledger that it had becomes the backup.
+ *
+ * Flags
+ *   CHANGE  site 4 takes the place of witness 1 at some time: 1 because it outranks it, 2 because that is lost
+ *   SERIALS how many are issued
+ *   BREAK   removes one rule; review_test.go names each
+ *
+ * Abstractions
+ *   Move     One step, to site 3 or 4. Only its destination knows of it, and the desktop does not come back.
+ *   Serial   Its count times 16, plus its stamp. One that was pending at a restore may arrive later.
+ *   Grant    A name's is not modelled. It is in the ledger before its serial is, so it is a move that needs no destination's answer.
+ */
+#ifndef BREAK
+#define BREAK 0
+#endif
+#ifndef SERIALS
+#define SERIALS 3
+#endif
+#ifndef CHANGE
+#define CHANGE 0
+#endif
+
+typedef Ledger {
+  bit owns;
+  byte to;                   /* the destination of its pending move */
+  byte waits;                /* for a serial of this count */
+  byte confirmed, pending, highest;
+  bit held, doubted;
+  bit set;                   /* its witnesses are sites 2 to 4 */
+  byte bound;                /* the destination as the review began */
+  byte answered              /* a bit for each site */
+}
+
+Ledger live, backup, spare;
+byte kept[5];                /* by each witness */
+byte acks;                   /* of the pending serial */
+byte late;                   /* an earlier serial that is still on its way */
+byte at;                     /* the site of the real desktop */
+byte stamps, restarts;
+bit changed;
+
+#define COUNT(s)    ((s) / 16)
+#define BIT(i)      (1 << (i))
+#define OF_3(bits)  (((bits) >> 1 & 1) + ((bits) >> 2 & 1) + ((bits) >> 3 & 1))
+#define JURY(bits)  OF_3((bits) >> live.set)
+#define LOST        (CHANGE == 2 && changed -> BIT(1) : 0)
+#define UP(i)       !(LOST & BIT(i))
+#define OF_4(bits)  (OF_3(bits) + ((bits) >> 4 & 1))
+#define VOUCHED     (live.set == changed || BREAK == 8 -> JURY(live.answered) >= (BREAK == 3 -> 1 : 2) : OF_4(live.answered | (BREAK == 9 -> LOST : 0)) >= 3)
+#define SAME(a, b)  (BREAK == 5 -> COUNT(a) == COUNT(b) : (a) == (b))
+#define KNOWS(s)    (COUNT(s) < COUNT(live.confirmed) || SAME(s, live.confirmed) || SAME(s, live.pending))
+#define CLAIM(c, p) assert(c && (p))
+
+#define COPY(a, b) a.owns = b.owns; a.to = b.to; a.waits = b.waits; a.confirmed = b.confirmed; a.pending = b.pending; a.highest = b.highest; \
+  a.held = b.held; a.doubted = b.doubted; a.bound = b.bound; a.set = b.set
+#define CLEAR(a) a.owns = 0; a.to = 0; a.waits = 0; a.confirmed = 0; a.pending = 0; a.highest = 0; a.held = 0; a.doubted = 0; a.bound = 0; a.set = 0
+
+#define ISSUE   stamps++; live.highest++; live.pending = 16 * live.highest + stamps; acks = 0
+#define MAY_ISSUE (!live.held && live.pending == 0 && stamps < SERIALS)
+#define KEEP(i, s) kept[i] = (COUNT(s) > COUNT(kept[i]) -> s : (COUNT(s) == COUNT(kept[i]) && s != kept[i] && BREAK != 6 -> 16 * COUNT(s) : kept[i]))
+#define RESTART restarts++; acks = 0; live.answered = 0; live.bound = (live.held -> live.bound : live.to); live.held = 1; \
+  live.waits = (live.to != 0 && BREAK != 7 -> live.highest + 1 : live.waits)
+
+#define WITNESS(i) \
+  :: d_step { UP(i) && JURY(BIT(i)) && !live.held && live.pending != 0 && COUNT(live.pending) >= COUNT(kept[i]) -> KEEP(i, live.pending); acks = acks | BIT(i) } \
+  :: d_step { UP(i) && (i < 4 || changed) && late != 0 -> KEEP(i, late) }
+
+#define SITE(i, serial) \
+  :: d_step { MAY_ISSUE && live.owns && i >= 3 -> live.to = i; ISSUE; live.waits = live.highest } \
+  :: d_step { UP(i) && restarts > 0 && !(live.answered & BIT(i)) -> live.answered = live.answered | BIT(i); live.owns = live.owns && at != i; \
+       if \
+       :: !KNOWS(serial) -> live.doubted = 1; live.pending = 0; live.highest = (COUNT(serial) > live.highest -> COUNT(serial) : live.highest) \
+       :: else \
+       fi }
+
+active proctype world() {
+  live.owns = 1; backup.owns = 1;
+end:
+  do
+  WITNESS(1) WITNESS(2) WITNESS(3) WITNESS(4)
+  SITE(1, kept[1]) SITE(2, kept[2]) SITE(3, kept[3]) SITE(4, kept[4])
+  :: d_step { CHANGE && !changed -> changed = 1; live.answered = 0 }
+  /* another desktop is asked for */
+  :: d_step { MAY_ISSUE -> ISSUE }
+  :: d_step { live.pending != 0 && JURY(acks | LOST) >= (BREAK == 2 -> 1 : 2) && !live.held -> live.confirmed = live.pending; live.pending = 0; acks = 0;
+       live.waits = (live.waits > COUNT(live.confirmed) || live.set != changed && BREAK != 10 -> live.waits : 0); live.set = changed }
+  /* it leaves */
+  :: d_step { live.owns && !live.held && live.to != 0 && (!live.waits || BREAK == 1) -> CLAIM(8, at == 0); at = live.to; live.owns = 0; live.to = 0; live.waits = 0 }
+  :: d_step { COPY(backup, live) }
+  :: d_step { restarts < 2 -> RESTART }
+  :: d_step { restarts < 2 -> late = live.pending; COPY(spare, live); COPY(live, backup); COPY(backup, spare); CLEAR(spare); RESTART }
+  :: d_step { live.held && (live.answered | LOST) == 30 -> live.held = 0; live.doubted = 0; live.bound = 0 }
+  :: d_step { live.held && !live.doubted && VOUCHED && (live.bound == 0 || live.answered & BIT(live.bound) || BREAK == 4) ->
+       live.held = 0; live.bound = 0; CLAIM(8, !live.owns || at == 0) }
+  od
+}
