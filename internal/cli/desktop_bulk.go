@@ -54,6 +54,9 @@ so the command may be run again. 'desktop ready' shows how far the copying has c
 		if err != nil {
 			return fmt.Errorf("cannot check %s: %w", path, err)
 		}
+		if err := incomplete(found.silent); err != nil {
+			show.Line(cmd.ErrOrStderr(), "%s: %v, so rows whose desktops are there are left for another run", path, err)
+		}
 		steps, err := found.plan(rows, *image, wish, func(typed, known string) { show.Line(cmd.ErrOrStderr(), "%s: taking %s as %s", path, typed, known) })
 		if err != nil {
 			return refuseSheet(cmd, path, err)

@@ -15,8 +15,10 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/show"
 	"github.com/driftdesk/driftdesk/internal/cli/sheet"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/guest/choice"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu"
@@ -27,6 +29,7 @@ import (
 // An inventory is what a cluster has before a sheet changes anything.
 type inventory struct {
 	sites    []string
+	silent   []string
 	drained  map[string]bool
 	images   []*apiv1.Image
 	desktops map[string]*apiv1.Desktop
@@ -36,7 +39,7 @@ type inventory struct {
 	siteNames, imageNames, desktopNames, userNames spelling
 }
 
-// takeInventory needs every site, since one that is silent may have any of the desktops.
+// takeInventory does without sites that are silent. A desktop that is at one seems new, and its name is then refused.
 func takeInventory(ctx context.Context, api *client.Client) (*inventory, error) {
 	v := &inventory{drained: map[string]bool{}, desktops: map[string]*apiv1.Desktop{}, siteNames: spelling{}, imageNames: spelling{}, desktopNames: spelling{}, userNames: spelling{}}
 	status, err := api.Status(ctx, &apiv1.StatusRequest{})
@@ -64,7 +67,33 @@ func takeInventory(ctx context.Context, api *client.Client) (*inventory, error) 
 		v.desktopNames.add(d.GetName())
 		v.userNames.add(d.GetUser())
 	}
-	return v, cmp.Or(err, incomplete(desktops.GetUnreachableSites()), incomplete(images.GetUnreachableSites()))
+	v.addSilent(slices.Concat(desktops.GetUnreachableSites(), images.GetUnreachableSites()))
+	return v, err
+}
+
+func (v *inventory) addSilent(sites []string) {
+	v.silent = slices.Compact(slices.Sorted(slices.Values(append(v.silent, sites...))))
+	for _, site := range v.silent {
+		if !slices.Contains(v.sites, site) {
+			v.sites = append(v.sites, site)
+			v.siteNames.add(site)
+		}
+	}
+}
+
+// errIfSilent says which silent site a new desktop must wait for, if any.
+func (v *inventory) errIfSilent(row sheet.Row) error {
+	if slices.Contains(v.silent, row.Home) {
+		return incomplete([]string{row.Home})
+	}
+	var names ledger.State
+	for _, site := range v.sites {
+		names.Directory.Sites = append(names.Directory.Sites, cluster.Site(site))
+	}
+	if registrar := names.Registrar(row.Name); slices.Contains(v.silent, string(registrar)) {
+		return exitf(exitUnreachable, "desktop %s cannot be created until site %s can grant its name", row.Name, registrar)
+	}
+	return nil
 }
 
 // addLost adds the desktops that were lost with a site, and of which another has a copy.
@@ -74,7 +103,8 @@ func (v *inventory) addLost(ctx context.Context, api *client.Client) error {
 	for _, d := range list.GetDesktops() {
 		v.lost[d.GetName()] = v.lost[d.GetName()] || len(d.GetStandbySites()) > 0
 	}
-	return cmp.Or(err, incomplete(list.GetUnreachableSites()))
+	v.addSilent(list.GetUnreachableSites())
+	return err
 }
 
 // inspectOnce asks about each image once, whichever sites have it.
@@ -103,6 +133,7 @@ type step struct {
 	wish     guestWish
 	chosen   guestChoice    // from the image, if nobody has named a guest
 	existing *apiv1.Desktop // or nil
+	waits    error          // for a silent site
 }
 
 // plan returns a step for each row, or else an error that joins one for each row that cannot be carried out.
@@ -127,6 +158,9 @@ func (v *inventory) plan(rows []sheet.Row, image string, flags guestWish, respel
 		}
 		v.userNames.add(row.User) // so a new user's first spelling holds for their other rows
 		s := step{Row: row, existing: v.desktops[row.Name]}
+		if s.existing == nil {
+			s.waits = v.errIfSilent(row)
+		}
 		s.wish = guestWish{kind: cmp.Or(row.Guest, flags.kind, s.existing.GetGuest()), memory: cmp.Or(row.Memory, flags.memory)}
 		if image := v.image(row.Home, row.Image); s.wish.kind == "" && image != nil {
 			if s.chosen, err = v.chooseOn(image, flags); err != nil {
@@ -184,7 +218,7 @@ func (v *inventory) check(s step) error {
 		return fmt.Errorf("site %s is drained, and takes no new desktop: see 'site undrain'", s.Home)
 	case s.Image == "":
 		return fmt.Errorf("desktop %s has no image: add an image column, or give --image", s.Name)
-	case v.image(s.Home, s.Image) == nil:
+	case v.image(s.Home, s.Image) == nil && !slices.Contains(v.silent, s.Home):
 		return fmt.Errorf("site %s has no image %s: see 'image list' and 'image push'", s.Home, s.Image)
 	case g.kind == qemu.Command:
 		return qemu.CheckHardware(int64(g.memory), g.args)
@@ -225,9 +259,10 @@ func (s step) checkExisting() error {
 func (s step) halfMade() bool { return s.User != "" && s.User == s.existing.GetIntendedUser() }
 
 const (
-	created   = "created"
-	updated   = "updated"
-	unchanged = "unchanged"
+	created      = "created"
+	updated      = "updated"
+	unchanged    = "unchanged"
+	leftForLater = "left for another run"
 )
 
 // commute takes the row's times in this machine's zone. An empty cell leaves a time as it is.
@@ -246,6 +281,8 @@ func (s step) commute() *apiv1.SetCommuteRequest {
 
 func (s step) effect() string {
 	switch d, c := s.existing, s.commute(); {
+	case s.waits != nil:
+		return leftForLater
 	case d == nil:
 		return created
 	case s.halfMade(), d.GetHomeSite() != s.Home || d.GetWorkSite() != s.Work || !proto.Equal(d.GetLeavesHome(), c.GetLeavesHome()) || !proto.Equal(d.GetLeavesWork(), c.GetLeavesWork()):
@@ -258,8 +295,8 @@ func (s step) effect() string {
 func (s step) apply(ctx context.Context, api *client.Client) (err error) {
 	var last desktopAnswer = &apiv1.GetDesktopResponse{Desktop: s.existing}
 	switch effect, g := s.effect(), s.wish.choose(); {
-	case effect == unchanged:
-		return nil
+	case effect == unchanged || effect == leftForLater:
+		return s.waits
 	case effect == created:
 		if s.chosen.kind == standin.Command { // naming it would let it write over anything
 			g.kind, g.args = "", s.chosen.args

@@ -56,6 +56,9 @@ A user whose client file is in the folder already, and still works, is left alon
 		if err != nil {
 			return fmt.Errorf("cannot check %s: %w", path, err)
 		}
+		if err := incomplete(found.silent); err != nil {
+			show.Line(cmd.ErrOrStderr(), "%s: %v, so no new token opens a desktop that is there", path, err)
+		}
 		grants, err := found.planTokens(rows, *folder, func(row sheet.Row) {
 			show.Line(cmd.ErrOrStderr(), "%s: %v", path, row.Errorf("there is no user, so no token"))
 		})
@@ -76,8 +79,8 @@ A user whose client file is in the folder already, and still works, is left alon
 		jobs := make([]rowJob, len(grants))
 		for i, g := range grants {
 			jobs[i] = rowJob{g.Row, g.path, g.effect(), func() error {
-				if g.kept {
-					return nil
+				if g.kept || g.waits != nil {
+					return g.waits
 				}
 				return createSecret(g.path, func(w io.Writer) error {
 					settings, _, err := api.NewTokenFor(cmd.Context(), g.User, *life, g.desktops)
@@ -99,10 +102,13 @@ type grant struct {
 	sheet.Row
 	desktops map[string]string // the revision of each
 	path     string
-	kept     bool // the file is there, and opens all those desktops
+	kept     bool  // the file is there, and opens all those desktops
+	waits    error // for the silent sites, since no other has a desktop of the user's
 }
 
-func (g grant) effect() string { return either(g.kept, unchanged, issued) }
+func (g grant) effect() string {
+	return either(g.waits != nil, leftForLater, either(g.kept, unchanged, issued))
+}
 
 // planTokens returns a grant for each user, or else an error that joins one for each who cannot have theirs.
 func (v *inventory) planTokens(rows []sheet.Row, folder string, nobody func(sheet.Row)) (grants []grant, err error) {
@@ -119,7 +125,9 @@ func (v *inventory) planTokens(rows []sheet.Row, folder string, nobody func(shee
 		} else if !planned[row.User] {
 			planned[row.User] = true
 			g := grant{Row: row, desktops: map[string]string{}, path: filepath.Join(folder, row.User+".toml")}
-			if err := g.check(owned[row.User]); err != nil {
+			if len(owned[row.User]) == 0 && len(v.silent) > 0 {
+				g.waits = incomplete(v.silent)
+			} else if err := g.check(owned[row.User]); err != nil {
 				faults = append(faults, row.Errorf("%w", err))
 			}
 			grants = append(grants, g)

@@ -6,15 +6,15 @@
 
 **Cause.** An assignment during a review is later than all that the review can find, and the record said so by clearing `UserUnproven`. That was kept through further restarts, on purpose, but such a restart may be a restore to a time after the assignment.
 
-**Fix.** A restart puts the assignment in question again. If the review then finds a later handover, the desktop's tokens end, and the two orders' dates decide whose it is. A deletion that the record lacks ends the tokens too.
+**Fix.** A restart puts the assignment in question again. If the review then finds a later handover, the desktop goes to nobody until an operator assigns it. A deletion that the record lacks ends the tokens too.
 
 | Option | Why not |
 |---|---|
 | Always carry the lost order out | A power cut after a real restore would undo what the operator had put right since |
 | Keep the user, and only end the tokens | The former user's next token, for any desktop, would open this one |
-| Give it to nobody | Tried. With right clocks too it takes the desktop from its rightful user, which the simulation's test refuses |
-| Count such assignments in each handover | It needs no clock, but a site in protocol version 3 would confirm the handover without the count |
+| Let the two orders' dates decide | Protocol version 4 does, and a wrong clock chooses the user |
+| Count such assignments in each handover | It needs no clock, but a site on the last release would confirm the handover without the count |
 
-**Cost.** After a restore, an assignment and a second restart, all before the review has found the lost order, the user needs a new token. If the clocks went back as well, the desktop goes to the lost order's user, who has no token for it either.
+**Cost.** After a restore, an assignment and a second restart, all before the review has found the lost order, even the rightful user needs `desktop assign` and a new token.
 
-**Tests.** `TestABackupThatWasMadeInAReviewBringsNoEndedTokenBack` in the simulation, and `TestDatesOrderAnAssignmentInAReviewAndALostOneButLeaveNoToken`. `TestNoDateChoosesBetweenAnAssignmentInAReviewAndALostOne` shows that dates still decide.
+**Tests.** `TestABackupThatWasMadeInAReviewBringsNoEndedTokenBack` in the simulation, and `TestNoDateChoosesBetweenAnAssignmentInAReviewAndALostOne`.

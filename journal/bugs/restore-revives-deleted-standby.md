@@ -1,13 +1,14 @@
-# A restored site brings back a deleted desktop's standby, and nothing lists it
-
-This is open.
+# A restored site brought back a deleted desktop's standby
 
 **Found by** a tester of the operator's tools.
 
-**How it shows.** A site that keeps a standby is backed up, the desktop is deleted at another, and the first is restored. The standby stays, with no alarm and no line in `desktop deleted`. Those of erased desktops do go. Whether the later erasure reaches this one is not known.
+**How it showed.** A site that kept a standby was backed up, the desktop was deleted at another, and the first was restored. The standby stayed, with no alarm and no line in `desktop deleted`.
 
-**Cause.** By reading: the desktop's site forgot its debt once the other had confirmed it. The restored site's review learns where the desktop is, and purges nothing.
+**Cause.** The desktop's site forgot its debt once the other had confirmed it. The review learned of the deletion, and purged nothing.
 
-**What a fix needs.** None has been tried. The review must learn of deletions too, and purge the standby.
+**Fix.** Rule N9. The restored site declares its copy, and the desktop's site sends the deletion again.
+Purging in the review itself would lack the desktop's lineage, which tells a later checkpoint and is not settled while that site is in a review too.
 
-**Test.** `TestARestoredSiteGivesUpTheStandbyOfADeletedDesktop`, in the simulation.
+**Cost.** A node reads all its records once for each answer to a review that holds nothing any more.
+
+**Test.** `TestARestoredSiteGivesUpTheStandbyOfADeletedDesktop`.

@@ -39,6 +39,7 @@ type Directory struct {
 	nameSync  nameSync
 	muster    muster
 	lodging   lodging
+	leftovers leftovers
 }
 
 // New returns a directory that tells the standing of the losses that it hears of.
@@ -47,6 +48,7 @@ func New(node *port.Node, p Port, standing *Standing, revocations Revocations) *
 	d.nameSync = nameSync{node: node, standing: standing, revocations: revocations, alarm: loop.NewAlarm(node.Loop, d.nameSync.repeat)}
 	d.muster = muster{node: node, alarm: loop.NewAlarm(node.Loop, d.muster.ask)}
 	d.lodging = lodging{node: node, alarm: loop.NewAlarm(node.Loop, d.lodging.repeat)}
+	d.leftovers = leftovers{node: node, alarm: loop.NewAlarm(node.Loop, d.leftovers.ask), awaited: -1, aside: map[Declare]bool{}, pending: map[Declare]bool{}}
 	return d
 }
 
@@ -55,6 +57,7 @@ func (d *Directory) Follow() {
 	d.nameSync.follow()
 	d.muster.follow()
 	d.lodging.follow()
+	d.leftovers.follow()
 }
 
 // Elected is called when the ledger has a new leader.
@@ -80,6 +83,8 @@ func (d *Directory) Receive(from cluster.Node, msg any) {
 	case Located:
 		if s := d.searches[msg.Search]; s != nil {
 			s.answered(msg)
+		} else if msg.Search == d.leftovers.search {
+			d.leftovers.located(msg)
 		} else if msg.Search == d.muster.search {
 			d.muster.answered(from.Site(), msg)
 		} else if q := d.questions[msg.Name]; q != nil && q.twinSearch != 0 && q.twinSearch == msg.Search {
@@ -100,6 +105,10 @@ func (d *Directory) Receive(from cluster.Node, msg any) {
 		if msg.After == "" && msg.View == d.node.State().Directory.View {
 			d.nameSync.revocations.Syncing(from.Site(), msg.Recall.Asks)
 		}
+	case Declare:
+		d.declared(from, msg)
+	case Declared:
+		delete(d.leftovers.pending, Declare(msg))
 	case Lodge:
 		d.lodging.asked(from, msg)
 	case Lodged:

@@ -19,7 +19,7 @@ var commands = wire.NewUnion(map[byte]any{
 	120: Trash{}, 121: Undelete{}, 122: Attest{}, 123: Erase{}, 124: Purge{}, 125: Purged{}, 126: Erased{}, 127: CountDown{},
 	130: Adopt{}, 131: Recover{}, 132: Reregister{}, 133: LoseSilentNode{}, 134: LoseSilentSite{}, 135: EndDoubt{}, 136: Permit{},
 	160: SetAside{}, 161: EraseAside{}, 162: Outdated{}, 163: Vouch{}, 164: Disown{}, 167: NoteTwin{}, 168: SettleTwin{},
-	140: Witness{}, 141: Witnessed{}, 142: Corroborate{}, 143: Dismiss{}, 144: Checkpointed{},
+	140: Witness{}, 141: Witnessed{}, 142: Corroborate{}, 143: Dismiss{}, 144: Checkpointed{}, 145: Enlist{},
 	170: Trace{}, 171: Outrank{},
 	180: OweMismatch{}, 181: MismatchDelivered{}, 182: LearnUsers{}, 183: UsersDelivered{}, 184: RetellUsers{},
 	195: SetDetours{},

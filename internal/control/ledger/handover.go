@@ -90,10 +90,16 @@ func (t *txn) recallHandover(r Revocation) bool {
 		if d.HandedOver, d.Highest = r, max(d.Highest, r.Handover.Epoch); d.UserUnproven == 0 {
 			return nil
 		}
-		if user := r.Handover.User; d.User != user && !d.Assigned.IsZero() && d.Assigned.After(r.Before) { // which only the clocks say
+		switch user := r.Handover.User; {
+		case d.User == user:
+		case !d.Assigned.IsZero() && t.Version >= Version5: // only clocks could say which came last
+			t.note(Event{Action: "desktop.reassigned", Subject: d.Name, Detail: fmt.Sprintf("to nobody, since nothing shows whether it was last given to %q or to %q: see 'driftdesk desktop assign'", d.User, user)})
+			t.changeUser(d, "")
+			return nil
+		case !d.Assigned.IsZero() && d.Assigned.After(r.Before):
 			t.endTokens(d, "a change of user that the site's ledger had lost, and which seems to be from before its present one")
 			return nil
-		} else if d.User != user {
+		default:
 			t.changeUser(d, user)
 			t.note(Event{Action: "desktop.reassigned", Subject: d.Name, Detail: fmt.Sprintf("to user %q, by an order that the site's ledger had lost", user)})
 		}

@@ -53,6 +53,12 @@ func (t *txn) withdraw(name string) {
 	delete(t.Images, name)
 }
 
+// Published reports whether a layer that the site no longer needs may have been an image's here, and so have been pushed to a site that has yet to fetch it.
+func (s *State) Published(layer page.Hash) bool {
+	return s.Version < Version5 || slices.Contains(s.ReplacedLayers, layer) ||
+		slices.ContainsFunc(s.Withdrawals, func(w Withdrawal) bool { return !w.Image.Private && slices.Contains(w.Image.Layers, layer) })
+}
+
 // eraseLayer has every node erase a user's disk that became no desktop.
 func (t *txn) eraseLayer(name, id string, layer page.Hash) {
 	t.amend(name, id, func(e *Erasure) {

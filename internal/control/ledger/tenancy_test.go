@@ -138,7 +138,7 @@ func TestNoDateChoosesBetweenAnAssignmentInAReviewAndALostOne(t *testing.T) {
 		f.answer("c", "d")
 		users = append(users, f.Desktop(name).User)
 	}
-	openbug.Shows(t, "backup-in-review-keeps-user", func(t openbug.T) { require.Equal(t, users[0], users[1]) })
+	require.Equal(t, []string{"", ""}, users)
 }
 
 func TestANodeWhoseClockIsBehindTakesNoExpiredToken(t *testing.T) {

@@ -65,13 +65,14 @@ func (c *Maintainer) sweep(ctx context.Context, before map[page.Hash]time.Time, 
 }
 
 // Erase removes a deleted desktop's private layer at once, unless the site needs the very same for something else.
-// It fails while another site needs it and has fewer than two copies, as for an image that was imported from the same file, or does not say.
+// It fails while another site needs it and has fewer than two copies, as for an image that was imported from the same file.
+// A silent site counts as such only if the layer has been an image's here, since no desktop goes to a site that lacks its layers.
 func (c *Maintainer) Erase(ctx context.Context, layer page.Hash) error {
-	since, needed := time.Now(), false
+	since, needed, published := time.Now(), false, false
 	var others []cluster.Site
 	if !c.Read(func(state *ledger.State) {
 		all, _ := c.needed(state)
-		needed, others = all[layer], c.otherSites(state.LostSites)
+		needed, published, others = all[layer], state.Published(layer), c.otherSites(state.LostSites)
 	}) {
 		return errors.New("the node is out of touch with its site")
 	} else if needed {
@@ -81,7 +82,7 @@ func (c *Maintainer) Erase(ctx context.Context, layer page.Hash) error {
 		var asking errgroup.Group
 		for _, site := range others {
 			asking.Go(func() error {
-				if len(c.depot.scarceAt(ctx, site, []page.Hash{layer})) > 0 {
+				if scarce, answered := c.depot.heldByFewer(ctx, site, []page.Hash{layer}, ledger.LayerCopies); len(scarce) > 0 && (answered || published) {
 					return fmt.Errorf("site %s still needs a copy of its private layer, or does not answer", site)
 				}
 				return nil

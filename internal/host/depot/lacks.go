@@ -102,22 +102,25 @@ func (d *Depot) ask(ctx context.Context, node cluster.Node, service string, laye
 // lackedAt returns those of the layers that a site needs and that none of its nodes has, leaving this one out.
 // It returns them all if no node answers.
 func (d *Depot) lackedAt(ctx context.Context, site cluster.Site, layers []page.Hash) []page.Hash {
-	return d.heldByFewer(ctx, site, layers, 1)
+	lacked, _ := d.heldByFewer(ctx, site, layers, 1)
+	return lacked
 }
 
 // scarceAt returns those of the layers that a site may need, and might lose with one node. No copy of them may be removed.
 func (d *Depot) scarceAt(ctx context.Context, site cluster.Site, layers []page.Hash) []page.Hash {
-	return d.heldByFewer(ctx, site, layers, ledger.LayerCopies)
+	scarce, _ := d.heldByFewer(ctx, site, layers, ledger.LayerCopies)
+	return scarce
 }
 
-// heldByFewer returns the layers of which fewer than so many nodes of a site say that they do not lack them.
-func (d *Depot) heldByFewer(ctx context.Context, site cluster.Site, layers []page.Hash, nodes int) []page.Hash {
+// heldByFewer returns the layers of which fewer than so many nodes of a site say that they do not lack them, and whether any answered.
+func (d *Depot) heldByFewer(ctx context.Context, site cluster.Site, layers []page.Hash, nodes int) (_ []page.Hash, answered bool) {
 	layers, content := slices.Clone(layers), map[page.Hash]int{}
 	for node := range d.nodesOf(site) {
 		if len(layers) == 0 {
 			break
 		}
 		if lacks, err := d.ask(ctx, node, lackService); err == nil {
+			answered = true
 			before := maps.Clone(content) // a layer may be given twice
 			layers = slices.DeleteFunc(layers, func(layer page.Hash) bool {
 				if !slices.Contains(lacks, layer) {
@@ -127,5 +130,5 @@ func (d *Depot) heldByFewer(ctx context.Context, site cluster.Site, layers []pag
 			})
 		}
 	}
-	return layers
+	return layers, answered
 }

@@ -127,25 +127,3 @@ func TestASiteTakesAMoveWhileOneOfItsNodesGetsNoDatagrams(t *testing.T) {
 		s.d.remove()
 	})
 }
-
-func TestARestoredSiteGivesUpTheStandbyOfADeletedDesktop(t *testing.T) {
-	const back = "the standby is back"
-	showsWhenTriggered(t, "restore-revives-deleted-standby", back, func(s stage, restores bool) {
-		s.tour("b", "a")
-		s.run(soon)
-		require.Len(s, s.copies("b"), 3)
-		backups := s.backups()
-		require.NoError(s, s.wait(s.d.trash(week)))
-		s.until("the standby has gone", soon, func() bool { return len(s.copies("b")) == 0 })
-		s.run(soon)
-		s.powerCut("b", func(n *node) {
-			if restores {
-				n.fs = backups[n]
-			}
-		})
-		s.run(4 * soon)
-		if len(s.copies("b")) > 0 {
-			s.failf(back)
-		}
-	})
-}

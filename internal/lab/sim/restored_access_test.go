@@ -143,7 +143,7 @@ func TestABackupThatWasMadeInAReviewBringsNoEndedTokenBack(t *testing.T) {
 				restore()
 				s.rest()
 				require.NotEqual(s, ledger.Welcome, s.record("a/1").Standing(token))
-				require.Equal(s, name == "reassigned", s.record("a/1").User == "max")
+				require.Equal(s, name == "reassigned", s.record("a/1").User == "")
 				s.doubtful = true
 				s.d.remove()
 			})

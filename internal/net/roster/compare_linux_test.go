@@ -1,0 +1,27 @@
+package roster
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+)
+
+func TestOneNodeThatMayHaveBeenExpelledConfirmsNoRoster(t *testing.T) {
+	r := newRig(t, "a/1", "b/1", "b/2", "b/3")
+	k := newKeeper(Config{Book: r.book(r.first), Identity: r.identities["a/1"], Log: slog.New(slog.DiscardHandler), Send: func(cluster.Node, []byte) {}})
+	answering := []cluster.Node{"b/1"}
+	k.ask = func(_ context.Context, to cluster.Node, question any) (any, error) {
+		if !slices.Contains(answering, to) {
+			return nil, context.DeadlineExceeded
+		}
+		return k.answer("a/1", question), nil // from a book that is as old
+	}
+	require.ErrorIs(t, k.Compare(t.Context(), []cluster.Site{"b"}), ErrUncompared)
+	answering = append(answering, "b/3")
+	require.NoError(t, k.Compare(t.Context(), []cluster.Site{"b"}))
+}
