@@ -133,7 +133,7 @@ func (s *server) weighLastCopies(ctx context.Context, drain *apiv1.Drain) {
 	stocks := gather(ctx, others, layersWithin+neighboursWithin, func(ctx context.Context, site cluster.Site) (*apiv1.ListLayersResponse, error) {
 		return s.ListLayers(ctx, &apiv1.ListLayersRequest{Site: string(site)})
 	})
-	listed, elsewhere, silent := map[string]bool{}, map[string]int{}, map[cluster.Site]bool{}
+	lasting, elsewhere, silent := lastingImages{map[string]bool{}, map[string]int{}}, map[string]int{}, map[cluster.Site]bool{}
 	for _, r := range stocks {
 		countCopies(elsewhere, r.value)
 	}
@@ -148,17 +148,13 @@ func (s *server) weighLastCopies(ctx context.Context, drain *apiv1.Drain) {
 		if obstacle != "" {
 			drain.Done, drain.Obstacles = false, append(drain.Obstacles, obstacle)
 		}
-		for _, use := range r.value.GetUses() {
-			key := strings.Join(use.GetImage().GetLayers(), " ")
-			listed[key] = listed[key] || use.GetNamed()
-		}
+		lasting.add(r.value)
 	}
 	found := prose.Findings{}
 	s.Site.Read(func(state *ledger.State) {
 		for name, image := range state.Images {
-			layers := texts(image.Layers)
-			if !listed[strings.Join(layers, " ")] || slices.ContainsFunc(layers, func(layer string) bool { return elsewhere[layer] == 0 }) {
-				found.Add("no other site that answers has these images, so run 'driftdesk image push' and let them arrive before you remove this one", name)
+			if !lasting.has(texts(image.Layers)) {
+				found.Add("no other site that answers has these images, or only a drained one, so run 'driftdesk image push' and let them arrive before you remove this one", name)
 			}
 		}
 		for _, d := range state.Desktops {
@@ -168,6 +164,28 @@ func (s *server) weighLastCopies(ctx context.Context, drain *apiv1.Drain) {
 		}
 	})
 	drain.Cautions = append(drain.Cautions, found.Sentences()...)
+}
+
+// lastingImages are those of the sites that are not drained.
+type lastingImages struct {
+	named  map[string]bool
+	copies map[string]int
+}
+
+func (l lastingImages) add(stock *apiv1.ListLayersResponse) {
+	if stock.GetDrained() {
+		return
+	}
+	countCopies(l.copies, stock)
+	for _, use := range stock.GetUses() {
+		if use.GetNamed() {
+			l.named[strings.Join(use.GetImage().GetLayers(), " ")] = true
+		}
+	}
+}
+
+func (l lastingImages) has(layers []string) bool {
+	return l.named[strings.Join(layers, " ")] && !slices.ContainsFunc(layers, func(layer string) bool { return l.copies[layer] == 0 })
 }
 
 // thinlyHeld returns the images that another site needs this one for. A layer under its desktops must be on two of its own nodes.

@@ -28,3 +28,14 @@ func TestASiteIsNeededUntilTwoOtherCopiesAreKnown(t *testing.T) {
 		require.Equal(t, c.needed, len(thin) > 0, name)
 	}
 }
+
+func TestADrainedSiteKeepsNoImageForAnother(t *testing.T) {
+	for _, drained := range []bool{false, true} {
+		lasting, layers := lastingImages{map[string]bool{}, map[string]int{}}, []string{"top"}
+		lasting.add(&apiv1.ListLayersResponse{
+			Drained: drained, Holdings: []*apiv1.ListLayersResponse_Holding{{Layers: layers}},
+			Uses: []*apiv1.ListLayersResponse_Use{{Image: &apiv1.Image{Layers: layers}, Named: true}},
+		})
+		require.Equal(t, !drained, lasting.has(layers))
+	}
+}

@@ -96,6 +96,7 @@ func (s *server) ListLayers(ctx context.Context, q *apiv1.ListLayersRequest) (*a
 		return atSite(ctx, s, site, hedgeAfter, peer.ListLayers, q)
 	}
 	answer := new(apiv1.ListLayersResponse)
+	s.Site.Read(func(state *ledger.State) { _, answer.Drained = state.Drains[ledger.WholeSite] })
 	if answer.Uses, err = s.imageUses(ctx); err != nil {
 		return nil, err
 	}

@@ -66,6 +66,9 @@ It needs no cluster, and changes nothing there. Of a damaged copy it saves what 
 			if got.Rotten > 0 {
 				show.Line(out, "%d of its blocks had rotted, and have the image's content", got.Rotten)
 			}
+			if got.Zeroed > 0 {
+				show.Line(out, "%d blocks of its image had rotted, and are zeros: for those, give a good copy with --layers or --image", got.Zeroed)
+			}
 			return nil
 		},
 	}

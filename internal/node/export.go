@@ -39,6 +39,7 @@ type Exported struct {
 	Label  *copies.Label // nil if the folder has none
 	Whole  bool          // its lists of blocks are sound, and it was not catching up
 	Rotten int           // blocks, for which the image's were taken
+	Zeroed int           // blocks of the image that have no good copy
 
 	// Position tells which of a site's replicas is the latest. A host's disk may lag behind its peers'.
 	Position store.Position
@@ -57,7 +58,7 @@ func (e Export) To(ctx context.Context, f *os.File) (got Exported, err error) {
 		return got, err
 	}
 	defer os.RemoveAll(scratch)
-	base, err := e.openBase(scratch, got.Label)
+	base, err := e.openBase(ctx, scratch, got.Label)
 	if err != nil {
 		return got, err
 	}
@@ -85,6 +86,10 @@ func (e Export) To(ctx context.Context, f *os.File) (got Exported, err error) {
 		if rotten || err == nil && hashes[0] == page.Absent {
 			err = base.Read(n, block)
 		}
+		if _, rotten := errors.AsType[*image.CorruptError](err); rotten {
+			got.Zeroed, err = got.Zeroed+1, nil
+			continue
+		}
 		if err == nil && !page.IsZero(block) {
 			_, err = f.WriteAt(block, n.Offset())
 		}
@@ -94,7 +99,7 @@ func (e Export) To(ctx context.Context, f *os.File) (got Exported, err error) {
 }
 
 // openBase returns the blocks beneath the overlay. With a label they are always those of its layers, which go by their hashes.
-func (e Export) openBase(scratch string, label *copies.Label) (*image.Image, error) {
+func (e Export) openBase(ctx context.Context, scratch string, label *copies.Label) (*image.Image, error) {
 	folder, err := filepath.Abs(e.Folder)
 	if err != nil {
 		return nil, err
@@ -116,7 +121,13 @@ func (e Export) openBase(scratch string, label *copies.Label) (*image.Image, err
 		return library.Open(layers)
 	}
 	advice := "name a folder that has it with --layers, or give the image with --image"
-	if lacking := slices.IndexFunc(label.Layers, library.Lacks); lacking >= 0 && e.Image != nil {
+	lacking := -1
+	for i, layer := range slices.Backward(label.Layers) {
+		if !linkSound(ctx, scratch, folders, layer) {
+			lacking = i
+		}
+	}
+	if lacking >= 0 && e.Image != nil {
 		if _, err := importOnto(library, label.Layers[:lacking], e.Image); err != nil {
 			return nil, err
 		}
@@ -127,6 +138,18 @@ func (e Export) openBase(scratch string, label *copies.Label) (*image.Image, err
 		return nil, fmt.Errorf("%w; %s", err, advice)
 	}
 	return stack, nil
+}
+
+// linkSound has scratch lead to the first good copy of a layer, and reports whether there is one.
+func linkSound(ctx context.Context, scratch string, folders []string, layer page.Hash) bool {
+	return slices.ContainsFunc(folders, func(folder string) bool {
+		library, err := image.OpenLibrary(scratch, folder)
+		if err != nil || library.Verify(ctx, layer) != nil {
+			return false
+		}
+		path, err := filepath.Abs(image.LayerPath(folder, layer))
+		return err == nil && os.Symlink(path, image.LayerPath(scratch, layer)) == nil
+	})
 }
 
 func importOnto(library *image.Library, parent []page.Hash, disk *image.Source) ([]page.Hash, error) {

@@ -6151,7 +6151,9 @@ type ListLayersResponse struct {
 	Uses             []*ListLayersResponse_Use     `protobuf:"bytes,2,rep,name=uses,proto3" json:"uses,omitempty"`
 	UnreachableNodes []string                      `protobuf:"bytes,3,rep,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
 	// With this_node: the layers of its site's images that the site lacks, and that this node has tried for and no later porter will.
-	Unobtainable  []string `protobuf:"bytes,4,rep,name=unobtainable,proto3" json:"unobtainable,omitempty"`
+	Unobtainable []string `protobuf:"bytes,4,rep,name=unobtainable,proto3" json:"unobtainable,omitempty"`
+	// The site is drained, and may soon be switched off.
+	Drained       bool `protobuf:"varint,280,opt,name=drained,proto3" json:"drained,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6212,6 +6214,13 @@ func (x *ListLayersResponse) GetUnobtainable() []string {
 		return x.Unobtainable
 	}
 	return nil
+}
+
+func (x *ListLayersResponse) GetDrained() bool {
+	if x != nil {
+		return x.Drained
+	}
+	return false
 }
 
 // Roots of the hash trees at the pause point, in hex.
@@ -14864,12 +14873,13 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"whole_site\x18\x03 \x01(\bR\twholeSite\"D\n" +
 	"\x11ListLayersRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1b\n" +
-	"\tthis_node\x18\x02 \x01(\bR\bthisNode\"\x9a\x03\n" +
+	"\tthis_node\x18\x02 \x01(\bR\bthisNode\"\xb5\x03\n" +
 	"\x12ListLayersResponse\x12D\n" +
 	"\bholdings\x18\x01 \x03(\v2(.driftdesk.v1.ListLayersResponse.HoldingR\bholdings\x128\n" +
 	"\x04uses\x18\x02 \x03(\v2$.driftdesk.v1.ListLayersResponse.UseR\x04uses\x12+\n" +
 	"\x11unreachable_nodes\x18\x03 \x03(\tR\x10unreachableNodes\x12\"\n" +
-	"\funobtainable\x18\x04 \x03(\tR\funobtainable\x1a5\n" +
+	"\funobtainable\x18\x04 \x03(\tR\funobtainable\x12\x19\n" +
+	"\adrained\x18\x98\x02 \x01(\bR\adrained\x1a5\n" +
 	"\aHolding\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06layers\x18\x02 \x03(\tR\x06layers\x1a|\n" +

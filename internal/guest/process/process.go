@@ -1,6 +1,7 @@
 package process
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -68,8 +69,9 @@ type process struct {
 	news            atomic.Pointer[chan struct{}] // closed and replaced by announce
 	watcher         sync.WaitGroup
 
-	mu   sync.RWMutex    // held for reading while the control page is in use
-	page *memory.Mapping // nil once closed
+	mu          sync.RWMutex    // held for reading while the control page is in use
+	page        *memory.Mapping // nil once closed
+	lastCommand atomic.Uint32   // by then
 }
 
 // Attach takes charge of the guest whose folder is dir.
@@ -155,6 +157,7 @@ func (p *process) steer(use func(Control)) {
 
 func (p *process) permit() (now Permit) {
 	p.steer(func(c Control) { now = c.Permit() })
+	now.command = cmp.Or(now.command, p.lastCommand.Load())
 	return now
 }
 
@@ -318,6 +321,7 @@ func (p *process) Close() error {
 	p.watcher.Wait()
 
 	p.mu.Lock()
+	p.lastCommand.Store(newControl(p.page, p.bell).command.Load())
 	err = errors.Join(err, p.page.Close())
 	p.page = nil
 	p.mu.Unlock()

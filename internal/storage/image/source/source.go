@@ -7,6 +7,7 @@ import (
 	"io"
 	"iter"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 
@@ -102,6 +103,8 @@ func (s *Source) open(format Format) (err error) {
 	switch {
 	case format == Raw:
 		return nil
+	case has(head, 0, qcow2.Magic) && format == Detect && strings.EqualFold(filepath.Ext(s.file.Name()), ".raw"):
+		return errors.New("it is named as a raw disk and has a qcow2 header: say which it is with --format")
 	case has(head, 0, qcow2.Magic):
 		return s.openQcow2(content)
 	case format == Qcow2:

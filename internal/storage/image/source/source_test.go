@@ -184,3 +184,15 @@ func FuzzOpen(f *testing.F) {
 		}
 	})
 }
+
+func TestARawFileThatBeginsAsQcow2NeedsItsFormatSaid(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "export.RAW")
+	require.NoError(t, os.WriteFile(path, tinyQcow2(unedited), 0o600))
+	_, err := Open(path, Detect)
+	require.ErrorContains(t, err, "--format")
+	for _, format := range []Format{Raw, Qcow2} {
+		s, err := Open(path, format)
+		require.NoError(t, err)
+		require.NoError(t, s.Close())
+	}
+}
