@@ -12,4 +12,4 @@ The tester's case then still failed in half its runs. A guest that had been clea
 
 **Cost.** Such an upload can reach its server after the guest's lease has ended. All of it was taken under that lease, so it is like a packet in flight. It is still lost if the holder's node dies, and the server then sees no end of the data.
 
-**Test.** `TestAWholeUploadOutlivesItsGuest`.
+**Test.** `TestAWholeUploadOutlivesItsGuest` and `TestAGuestThatHasBeenClearedAwayStillSaysWhetherItEndedPaused`.
