@@ -1,13 +1,13 @@
-# A client that dies in a paste blocks the console
-
-This is open.
+# A client that died in a paste blocked the console
 
 **Found by** a review of the manual's limits at 044f7a6.
 
-**How it shows.** Other connections' input waits up to five minutes.
+**How it showed.** Other connections' input waited up to five minutes.
 
-**Cause.** A paste [keeps its turn](console-pastes-interleave.md) until its session ends.
+**Cause.** A paste [kept its turn](console-pastes-interleave.md) until its session ended.
 
-**Why it is open.** The desktop cannot tell a dead client from one in an outage. Resetting it sooner would cut the latter's paste, and join the next input to half a line. That was not tried.
+**Fix.** It is reset once its client has been silent for 20 s, if another that is heard has input. With nobody waiting, it still outlasts an outage.
 
-**Test.** `TestAPasteWhoseClientHasDiedHoldsUpNoOtherForLong`.
+**Cost.** A paste is cut by such an outage, which its client is told. The next input then follows half a line, as it did after five minutes. The error is shared with readers that fall behind, since released clients refuse a new one.
+
+**Test.** `TestAPasteWhoseClientHasDiedHoldsUpNoOtherForLong` and `TestAPasteOutlastsALongOutageThatHoldsUpNobody`.

@@ -8,6 +8,6 @@ This is open.
 
 **Cause.** The node passes DNS on without holding it to `guest_allow`.
 
-**What a fix needs.** None has been tried. Every answer now passes through `lookUp`, where private addresses that the guest may not reach could be dropped. That would also hide them from a VPN inside the guest. Stopping the questions needs a list of allowed names.
+**What a fix needs.** None has been tried. Every answer now passes through `lookUp`, where private addresses that the guest may not reach could be dropped. That would also hide them from a VPN inside the guest, and break the promise that its DNS works. Stopping the questions needs a list of allowed names.
 
 **Test.** `TestAGuestLearnsNoPrivateAddressThatItMayNotReach`.

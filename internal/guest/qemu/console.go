@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -20,6 +21,9 @@ const (
 
 	// maxTyped is how much input may wait in the pipe. The rest waits in its connection, where the end of a token can drop it.
 	maxTyped = 512
+
+	// pasteSilentFor is how long a client may be silent in the middle of a paste, while another is heard and has input.
+	pasteSilentFor = 20 * time.Second
 )
 
 // A transcript is the part of the console that moves with the guest.
@@ -39,7 +43,8 @@ type console struct {
 	typed, echoed int      // the other ends
 	unread        int      // a copy of QEMU's end of the first
 
-	line session.Line // so that one paste is not mixed with the next
+	line                 session.Line // so that one paste is not mixed with the next
+	wanted, wantedBefore bool         // by a client that is heard, in this round and in the last
 
 	given, taken uint64 // bytes of input that went into the pipe, and that had left it at the last check
 	unheeded     int    // checks since the guest took any of what waits
@@ -67,6 +72,7 @@ func (t *transcript) from(position uint64) []byte { return t.output[position%uin
 // listen takes all that the guest has said, and begins a round in which every connection is served.
 func (c *console) listen() {
 	c.line.Round()
+	c.wanted, c.wantedBefore = false, c.wanted
 	for {
 		n := moved(unix.Read(c.echoed, c.from(c.said)))
 		if n == 0 {
@@ -106,6 +112,11 @@ func (c *console) takeInput(conn *session.Conn) {
 		n := moved(unix.Write(c.typed, input[:min(len(input), max(maxTyped-c.backlog(), 0))]))
 		conn.Consume(n)
 		c.given += uint64(n)
+	} else if len(input) > 0 {
+		c.wanted = c.wanted || conn.Silence() < pasteSilentFor/2
+	} else if conn.Unfinished() && conn.Silence() > pasteSilentFor && c.wantedBefore {
+		conn.Overrun()
+		return
 	}
 	if len(conn.Input()) > 0 || conn.Unfinished() {
 		c.line.Hold(ticket)

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 	"github.com/driftdesk/driftdesk/internal/net/users/session"
 )
 
@@ -181,7 +180,7 @@ func TestAPasteWhoseClientHasDiedHoldsUpNoOtherForLong(t *testing.T) {
 	for end := r.now.Add(30 * time.Second); r.now < end; {
 		got += r.guestReads()
 	}
-	openbug.Shows(t, "dead-client-blocks-console", func(t openbug.T) { require.Equal(t, "b", strings.TrimLeft(got, "a")) })
+	require.Equal(t, "b", strings.TrimLeft(got, "a"))
 }
 
 func TestAConsolesReaderThatFallsBehind(t *testing.T) {
@@ -199,4 +198,18 @@ func TestAConsolesReaderThatFallsBehind(t *testing.T) {
 	run()
 	_, err = pipe.Read(make([]byte, 1))
 	require.ErrorIs(t, err, session.ErrBehind, "what it has read must not pass for the whole")
+}
+
+func TestAPasteOutlastsALongOutageThatHoldsUpNobody(t *testing.T) {
+	r := newConsoleRig(t)
+	paste := strings.Repeat("a", 30<<10)
+	r.paste(r.dial(), paste)
+	r.paste(r.dial(), "b") // of the same client
+	r.outage = true
+	var got string
+	for end := r.now.Add(3 * pasteSilentFor); r.now < end; {
+		r.outage = r.outage && end.Sub(r.now) > pasteSilentFor
+		got += r.guestReads()
+	}
+	require.Equal(t, paste+"b", got)
 }

@@ -71,7 +71,7 @@ func (c *Conn) Write(p []byte) {
 // Close ends the connection after what has been written.
 func (c *Conn) Close() { c.state.closed = true }
 
-// Overrun is Close for a service that has lost output which was due. The client gets ErrBehind in place of the end of the data.
+// Overrun is Close for a service that has lost output which was due, or has given up on input. The client gets ErrBehind in place of the end of the data.
 func (c *Conn) Overrun() {
 	c.state.closed, c.state.ending = true, uint8(slices.Index(endings, ErrBehind))
 }

@@ -40,7 +40,7 @@ var (
 	ErrWentBack  = errors.New("the desktop has resumed from an earlier moment, since the site where it ran is lost")
 	ErrNoService = errors.New("the desktop has no such service")
 	ErrFull      = errors.New("the desktop has no room for another connection")
-	ErrBehind    = errors.New("its reader fell so far behind that output was lost")
+	ErrBehind    = errors.New("its reader fell so far behind that output was lost, or was out of touch in a paste while another waited")
 	ErrProtocol  = errors.New("the other end broke the protocol")
 )
 
