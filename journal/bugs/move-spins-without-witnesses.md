@@ -1,6 +1,6 @@
 # A move ran endless rounds while it lacked witnesses
 
-**Found by** [a trial from the manual](../trying-version-4.md), before any release had it.
+**Found by** a trial from the manual, before any release had it.
 
 **Cause.** Only its attempt was refused, and the sender took that for a passing failure.
 

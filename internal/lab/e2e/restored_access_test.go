@@ -17,6 +17,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 	"github.com/driftdesk/driftdesk/internal/net/config"
 	"github.com/driftdesk/driftdesk/internal/user/gateway"
 )
@@ -94,6 +95,8 @@ func TestASiteThatIsRestoredWithItsKeysOpensNothingToThoseWhoWereRevoked(t *test
 	} {
 		require.Contains(t, f.as(ana, append(call, "--retry-for", "0s")...).stderr, "cannot rule out that a restore", call)
 	}
+	pinned := f.as(ana, "desktop", "pin", "alice", "--retry-for", "0s")
+	openbug.Shows(t, "restored-site-obeys-revoked-admin", func(t openbug.T) { require.NotZero(t, pinned.code) })
 	require.ErrorIs(t, enter(), gateway.ErrNoGateway)
 	require.Contains(t, f.as(f.admin, f.joining("north/4", invitation)...).stderr, "cannot rule out that a restore")
 
