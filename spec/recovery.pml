@@ -5,7 +5,7 @@
  * The desktop runs at a site that may end. Two other sites hold standbys, and a third is its name's registrar.
  *
  * Flags
- *   HASTY  1 lets an operator declare the site lost while it is only cut off
+ *   HASTY  1 lets the site run on once it counts as lost, which sitelease.pml rules out
  *   CUT    1 lets it come back while it can reach no other
  *   BREAK  removes one rule; recovery_test.go names each
  *

@@ -82,4 +82,5 @@ func (t *table) group(kind string, g sim.Group) {
 	t.add(kind+" node: callbacks/s idle, rush", "%.1f, %.1f", g.Idle.Callbacks, g.Rush.Callbacks)
 	t.add(kind+" node: CPU µs/s idle, rush", "%d, %d", g.Idle.CPU.Microseconds(), g.Rush.CPU.Microseconds())
 	t.add(kind+" node: WAN bytes/s idle, rush", "%.0f, %.0f", g.Idle.WANBytes, g.Rush.WANBytes)
+	t.add(kind+" node: WAN bytes/s for the lease between sites", "%.0f", g.Rush.LeaseBytes)
 }

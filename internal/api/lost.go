@@ -72,6 +72,9 @@ func (s *server) DeclareLost(ctx context.Context, q *apiv1.DeclareLostRequest) (
 	if answer.Desktops = convert(known.Lost(), describeLost); len(known.Unreachable) > 0 {
 		answer.Consequences = append(answer.Consequences, fmt.Sprintf("the list of its desktops lacks what only %s knows", enumerate(known.Unreachable)))
 	}
+	if q.GetConfirm() {
+		s.fence(ctx, site, answer)
+	}
 	return answer, nil
 }
 
@@ -109,7 +112,8 @@ func (s *server) loseNode(ctx context.Context, node cluster.Node, confirm bool, 
 
 // loseSite asks every other site. One that refuses makes the call fail, and one that is silent is listed.
 func (s *server) loseSite(ctx context.Context, lost cluster.Site, q *apiv1.DeclareLostRequest) (*apiv1.DeclareLostResponse, error) {
-	answer := declared(recovery.PlanSiteLoss(lost))
+	var answer *apiv1.DeclareLostResponse
+	s.Site.Do(func() { answer = declared(recovery.PlanSiteLoss(s.Site.Agent.State(), lost)) })
 	others := slices.DeleteFunc(s.sites(), func(site cluster.Site) bool { return site == lost && site != s.self.Site() })
 	for i, r := range gather(ctx, others, 3*answerWithin, func(ctx context.Context, site cluster.Site) (*apiv1.DeclareLostResponse, error) {
 		if site == s.self.Site() {
@@ -156,7 +160,23 @@ func (s *server) loseSiteHere(ctx context.Context, lost cluster.Site, q *apiv1.D
 	default:
 		err = s.applyNow(ctx, ledger.LoseSilentSite{Site: lost, Look: look, Proof: proof}, string(lost))
 	}
+	if err == nil && q.GetConfirm() {
+		err = s.giveUpCutovers(ctx, lost, p.Risks, q.GetAcceptedRisks())
+	}
 	return declared(p), err
+}
+
+// giveUpCutovers lets the desktops in doubt resume that the answer names, or if the operator has read a plan, those that it named (R6).
+func (s *server) giveUpCutovers(ctx context.Context, lost cluster.Site, named recovery.Risks, read []string) error {
+	if len(read) > 0 {
+		named = recovery.RisksOf(read)
+	}
+	var leaves []ledger.GiveUpCutover
+	err := s.read(func(state *ledger.State) { leaves = recovery.GiveUpCutovers(state, lost, named) })
+	for _, c := range leaves {
+		err = cmp.Or(err, s.commit(ctx, c))
+	}
+	return err
 }
 
 // proveLoss returns the caller's signature, or nothing if the roster has no key to check it with.

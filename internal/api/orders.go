@@ -92,6 +92,8 @@ func describeOrder(c ledger.Command) ledger.Event {
 		return event("site.recover", "went on without its witnesses")
 	case ledger.Vouch:
 		return event("site.recover", "said that the site was not restored from a backup")
+	case ledger.WaiveSiteLease:
+		return event("site.recover", "desktops run without word from the other sites")
 	case ledger.Salvage, ledger.Permit:
 		return event("site.recover", "stuck failovers may use any disk")
 	}

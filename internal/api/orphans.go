@@ -214,10 +214,11 @@ func (s *server) decide(ctx context.Context, lost *apiv1.LostDesktop, discard bo
 			return nil, err
 		}
 	}
+	s.outwaitLease(ctx, s.leaseLeft())
 	began := time.Now()
 	err := s.until(ctx, name, func() (bool, error) {
 		if d = s.Site.Record(name); d.Recovery != nil && time.Since(began) > settleWithin {
-			return false, passing(fmt.Errorf("desktop %s will be %s once its name's registrar agrees, for which every site must have heard of the loss: see 'driftdesk status'",
+			return false, passing(fmt.Errorf("desktop %s will be %s once its name's registrar agrees, for which every site must have heard of the loss, and waited out its lease: see 'driftdesk status'",
 				name, prose.Either(discard, "discarded", "recovered")))
 		}
 		return d.Recovery == nil && (len(d.Tell) == 0 || time.Since(began) > eraseWithin), nil

@@ -85,7 +85,10 @@ func (s *server) vouch(ctx context.Context, accepted *acceptance, read []string)
 	var p recovery.Plan
 	var waits bool
 	var refusal error
-	err := s.read(func(state *ledger.State) { p, waits, refusal = recovery.PlanVouch(state) })
+	err := s.read(func(state *ledger.State) {
+		p, waits, refusal = recovery.PlanVouch(state)
+		p.Waive(state, s.Site.Agent.CutOff)
+	})
 	switch err = cmp.Or(err, refusal); {
 	case err != nil:
 	case accepted == nil:
@@ -93,6 +96,9 @@ func (s *server) vouch(ctx context.Context, accepted *acceptance, read []string)
 	default:
 		if err = s.errIfUnread(ctx, siteVouching, &p, read); err == nil && waits {
 			err = s.applyNow(ctx, ledger.Vouch{Round: accepted.review}, string(s.self.Site()))
+		}
+		if err == nil {
+			err = s.waive(ctx, p.Risks)
 		}
 		if err == nil {
 			s.carriedOut(ctx, siteVouching)
@@ -177,6 +183,7 @@ func (s *server) planRepairs() (p *recovery.Repairs, review uint64, err error) {
 		if s.Site.Agent.Directory().ErrIfUnwitnessed() != nil {
 			p.Dismiss(state)
 		}
+		p.Waive(state, s.Site.Agent.CutOff)
 	})
 	return p, review, err
 }
@@ -226,7 +233,7 @@ func (s *server) recoverSite(ctx context.Context, accepted *acceptance) (consequ
 	}
 	repaired, err := s.repair(ctx, p, accepted.Risks)
 	if restart == nil {
-		return p.Consequences, err
+		return p.Consequences, cmp.Or(err, s.waive(ctx, p.Risks))
 	} else if err != nil {
 		return nil, errorf(connect.CodeAborted, "the ledger goes on, but its failovers were not freed, so run the command again: %s", client.Message(err))
 	}

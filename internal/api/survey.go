@@ -268,8 +268,11 @@ func stuckOn(state *ledger.State, d *ledger.Desktop, silent silence) string {
 			return fmt.Sprintf("a cutover waits for the word of %s (%s)", enumerate(away), silent.advice(away, "to lock it out, run 'driftdesk site declare-lost NODE'"))
 		}
 		return "a cutover waits for the word of its replicas"
+	case state.AwaitsLeave(d):
+		return fmt.Sprintf("a cutover to site %s, which is lost, stays paused, since the desktop may have run there "+
+			"(to give up what it did there, run 'driftdesk site declare-lost %[1]s' again)", a.To.Site())
 	case state.Stranded(d):
-		return fmt.Sprintf("a cutover to site %s, which is lost, stays paused until every other site has said whether the desktop went on to it "+
+		return fmt.Sprintf("a cutover to site %s, which is lost, stays paused until its lease has run out and every other site has said whether the desktop went on to it "+
 			"(bring back those that are silent, or if they are gone for good too, run 'driftdesk site declare-lost SITE')", a.To.Site())
 	case a != nil:
 		return fmt.Sprintf("a cutover waits for the verdict of site %s (check the network first, since a fault there heals without loss; "+

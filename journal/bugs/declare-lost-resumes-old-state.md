@@ -1,13 +1,18 @@
-# A desktop in doubt resumes in its old epoch after it has run at a lost site
+# A desktop in doubt resumed in its old epoch after it had run at a lost site
 
 **Found by** an outside check of the promises at 044f7a6.
 
-**Status** open, and not yet attempted.
+**How it showed.** The destination was cut off as ownership passed, ran the desktop, and was then declared lost. The source resumed from its pause, in a lower epoch and without those writes. It did so even if it had missed the order, so that no plan had named the desktop.
 
-**How it shows.** The destination is cut off as ownership passes, runs the desktop, and is then declared lost. The source resumes from its pause, without those writes.
+**Cause.** R6 closed the attempt as STAYED on any news of the loss.
 
-**Cause.** The destination runs before the source's site has recorded the move, and R6 then closes the attempt as STAYED.
+**Fix.** The desktop stays paused, under an alarm, until an operator has accepted a plan of `site declare-lost` that gives up its writes, and the lost site's lease has run out. Its process then takes an epoch that is 2^20 higher. It ends its users' sessions, since their clients may have seen what it has lost.
 
-**The fix to try.** Acknowledge no write at the destination until the source's site has recorded MOVED, and resume in a higher epoch.
+| Option | Why not |
+|---|---|
+| Acknowledge nothing at the destination until the source has recorded MOVED | It adds a round trip and a commit to every move's first write, and a cut would then hold both copies. The writes that it saves are ones that it never let happen |
+| Reboot the desktop in a new epoch | It would lose its memory too, although the cutover may never have arrived |
 
-**Test.** `TestADesktopThatHasWrittenAtALostSiteDoesNotResumeFromItsPause`.
+**Cost.** If the source's site missed the order, it must be repeated, and recoveries wait until then. A guest process that 044f7a6 started does not end its sessions, so a `connect` that had reached the lost site must be started again.
+
+**Test.** `TestADesktopThatHasWrittenAtALostSiteWaitsForLeaveAndResumesInAHigherEpoch` in the simulation, and `connect_doubt_test.go` on real nodes.

@@ -29,7 +29,7 @@ func (q *Questions) Canvass(turn int) {
 	for _, site := range d.silent {
 		q.node.SendSite(site, turn, Locate{Search: d.search, Seeker: q.node.Self.Node, Name: q.name})
 	}
-	if len(d.silent) == 0 {
+	if state := q.node.State(); len(d.silent) == 0 && !state.LostMayRun() && !state.AwaitsLeave(q.record()) {
 		q.propose(ledger.EndDoubt{Name: q.name, Epoch: epoch, View: d.view, Seen: d.latest})
 	}
 }

@@ -62,9 +62,9 @@ func (m *muster) answered(by cluster.Site, l Located) {
 		return
 	}
 	rec := m.node.State().Desktop(l.Name)
-	if rec.Presence != ledger.Away || rec.Recovery != nil || l.ID != rec.Spec.ID || l.Site == m.node.Site() || l.Epoch <= rec.Epoch {
+	if rec.Presence != ledger.Away || l.ID != rec.Spec.ID || l.Site == m.node.Site() || l.Epoch <= rec.Epoch {
 		delete(m.pending, l.Name)
-	} else {
+	} else if rec.Recovery == nil { // or it is asked for again, once that has been refused
 		port.ProposeOnce(m.node, ledger.Learn{Sighting: l.Sighting}, nil)
 	}
 }

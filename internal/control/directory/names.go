@@ -43,7 +43,7 @@ func (d *Directory) noticed(from cluster.Node, n Notice) {
 }
 
 func (d *Directory) claimed(from cluster.Node, c Claim) {
-	if !d.node.State().Grants(c.Name) {
+	if !d.node.State().Grants(c.Name) || c.Lost != 0 && d.node.State().LostMayRun() {
 		return
 	}
 	answer := func(err error) {

@@ -28,7 +28,7 @@ const (
 	// askAfter is how long a node must have been without a lease to ask. Declaring its site lost takes longer.
 	askAfter = 3 * time.Second
 
-	// A node asks a few sites at a time, and goes on if none has answered within askFor, since a site that is cut off runs its desktops.
+	// A node asks a few sites at a time, and goes on if none has answered within askFor, since a site that is cut off runs the desktops that no other could boot.
 	askSites  = 3
 	askRepeat = 100 * time.Millisecond
 	askFor    = 600 * time.Millisecond
@@ -52,7 +52,16 @@ type Lost struct {
 // The messages by which a node asks whether another site is there, and still counts its own. One that does not answers any message with Lost.
 type (
 	// AmILost asks.
-	AmILost struct{ Nonce uint64 }
+	AmILost struct {
+		Nonce uint64
+
+		// For, if it is set, is the node that asks, and wants the lease between sites. Lease is the length that the answer grants (R10).
+		For   cluster.Node  `cbor:",omitempty"`
+		Lease time.Duration `cbor:",omitempty"`
+
+		// Ended, if it is set too, asks for no lease, and is answered only once those granted to that lost site have run out (R11).
+		Ended cluster.Site `cbor:",omitempty"`
+	}
 
 	// NotLost answers.
 	NotLost AmILost
@@ -159,7 +168,7 @@ func (s *Standing) ask() {
 
 func (s *Standing) askSome(sites []cluster.Site, nonce uint64) {
 	for _, i := range s.node.Rand.Perm(len(sites))[:min(len(sites), askSites)] {
-		s.node.SendSite(sites[i], s.node.Rand.IntN(1<<16), AmILost{nonce})
+		s.node.SendSite(sites[i], s.node.Rand.IntN(1<<16), AmILost{Nonce: nonce})
 	}
 }
 

@@ -53,6 +53,9 @@ type Desktop struct {
 	// Outranks takes Epoch's place in sightings while it is higher, to overrule those of a site that has been lost.
 	Outranks cluster.Epoch `cbor:",omitempty"`
 
+	// Rebound is the last change of epoch that the desktop's process has outlived (R6).
+	Rebound EpochChange `cbor:",omitzero"`
+
 	// Host alone writes to the replicas, in Term. It runs a Resident, and keeps
 	// the standby of a desktop that is Away. It is one of the Replicas.
 	Host cluster.Member
@@ -90,6 +93,8 @@ type Attempt struct {
 	To    cluster.Node
 
 	Ceded bool `cbor:",omitempty"` // the source will not withdraw (P3)
+
+	GivenUp bool `cbor:",omitempty"` // an operator has accepted the loss of what the desktop did at the destination (R6)
 
 	// The fields below are set only in the destination's ledger.
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
 // Lost returns the sites that have been declared lost, sorted.
@@ -89,6 +90,7 @@ func (c LoseSite) apply(t *txn) error {
 	if c.Hearsay && !t.MayHearOf(c.Site) {
 		return ErrStale
 	}
+	t.awaitLease(c.Site)
 	t.LostSites[c.Site] = true
 	t.removeSite(c.Site)
 	t.forgiveDebts(c.Site)
@@ -110,12 +112,42 @@ func (c LoseSite) apply(t *txn) error {
 	return nil
 }
 
-// resume closes an attempt towards a lost site as STAYED. That site may have told the registrars of later epochs than the one that goes on here.
+// resume closes an attempt towards a lost site as STAYED. That site may have used later epochs, and told the registrars of them.
 func (t *txn) resume(d *Desktop) {
 	d.Highest += epochLead
 	t.fork(d, startOf(d.Attempt.Epoch))
 	d.Attempt, d.Outranks = nil, d.Highest
+	if t.Version >= Version5 {
+		d.Rebound = EpochChange{d.Epoch, d.Highest}
+		d.Epoch, d.Term = d.Highest, store.Term{Epoch: d.Highest, Index: t.Index}
+		t.note(Event{Action: "desktop.resumed", Subject: d.Name, Detail: "from the pause of its cutover to a lost site, without whatever it did there"})
+	}
 	t.announce(d)
+}
+
+// An EpochChange binds the process of one epoch to another.
+type EpochChange struct{ From, To cluster.Epoch }
+
+// GiveUpCutover is an operator's leave for a Stranded desktop to resume from its pause, without what it may have done at the lost site.
+type GiveUpCutover struct {
+	Name  string
+	Epoch cluster.Epoch // of the attempt
+}
+
+func (GiveUpCutover) needs() int { return Version5 }
+
+func (c GiveUpCutover) apply(t *txn) error {
+	return t.edit(c.Name, func(d *Desktop) error {
+		if t.Stranded(d) && d.Attempt.Epoch == c.Epoch { // or it has been found to have moved on
+			d.Attempt.GivenUp = true
+		}
+		return nil
+	})
+}
+
+// AwaitsLeave reports whether a desktop is Stranded, and may not resume without a GiveUpCutover.
+func (s *State) AwaitsLeave(d *Desktop) bool {
+	return s.Version >= Version5 && s.Stranded(d) && !d.Attempt.GivenUp
 }
 
 func (t *txn) failMove(d *Desktop, lost cluster.Site) {
@@ -146,7 +178,7 @@ func (c EndDoubt) apply(t *txn) error {
 			d.Attempt = nil
 			t.depart(d, a)
 			return d.learn(c.Seen)
-		case c.View != t.Directory.View:
+		case c.View != t.Directory.View || t.LostMayRun() || t.AwaitsLeave(d):
 			return ErrStale
 		}
 		t.resume(d)

@@ -22,6 +22,9 @@ func TestHearsayOfALossEndsNoDoubtAboutACutover(t *testing.T) {
 	doubt := EndDoubt{Name: "ann", Epoch: f.Desktop("ann").Attempt.Epoch}
 	require.ErrorIs(t, f.try(doubt), ErrStale, "the sites answered with another view")
 	doubt.View = f.Directory.View
+	f.do(GiveUpCutover{"ann", doubt.Epoch})
+	require.ErrorIs(t, f.try(doubt), ErrStale, "the lost site may still hold its lease")
+	f.do(EndSiteLease{"b"})
 	f.do(doubt)
 	require.True(t, f.Desktop("ann").Discontinued(&Seen{Revision: 1000}), "its disk may have been open at the lost site")
 	require.Nil(t, f.Desktop("ann").Attempt)

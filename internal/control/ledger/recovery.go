@@ -141,7 +141,7 @@ type Reregister struct{ Sighting }
 func (Reregister) needs() int { return CheckpointsSince }
 
 func (c Reregister) apply(t *txn) error {
-	if !t.Grants(c.Name) {
+	if !t.Grants(c.Name) || t.LostMayRun() {
 		return ErrStale
 	}
 	return t.edit(c.Name, func(d *Desktop) error {

@@ -72,6 +72,8 @@ type State struct {
 
 	LossProofs map[cluster.Site]cluster.Proof `cbor:",omitempty"` // of those of LostSites that have one
 
+	SiteLeases SiteLeases `cbor:",omitzero"`
+
 	Marks map[setting]mark `cbor:",omitempty"` // of the latest order for each
 
 	Erasures map[string]Erasure `cbor:",omitempty"` // whose slices are replaced, never changed

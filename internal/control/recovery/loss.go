@@ -104,10 +104,15 @@ func LoseNode(state *ledger.State, node cluster.Node, look ledger.Look) (ledger.
 }
 
 // PlanSiteLoss says what it does in any cluster to declare a site lost. Each of the others adds its PlanStranded.
-func PlanSiteLoss(lost cluster.Site) Plan {
+func PlanSiteLoss(state *ledger.State, lost cluster.Site) Plan {
 	p := newPlan()
 	p.Risks.Add("site")
-	p.Say("no other site hears from %s again; switch it off first, since if it is only cut off it goes on running its desktops", lost)
+	p.Say("no other site hears from %s again; if it is only cut off, it pauses the desktops that have standbys before any can boot elsewhere, "+
+		"but switch it off first if any site still runs an earlier release", lost)
+	left := slices.DeleteFunc(slices.Clone(state.Directory.Sites), func(site cluster.Site) bool { return site == lost })
+	if earlier := slices.DeleteFunc(state.Lost(), func(site cluster.Site) bool { return site == lost }); len(earlier) > 0 && len(earlier) >= len(left) {
+		p.Say("most sites are then lost, and would keep each other running, so make sure that %s is off or cannot reach %s", lost, prose.Enumerate(earlier))
+	}
 	p.Say("every desktop at %s loses its memory; 'driftdesk desktop recover' can then boot those that have a checkpoint, as their disks were at that time", lost)
 	p.Say("a desktop that has a standby keeps its name until it is recovered or discarded, and any other is lost for good")
 	return p
@@ -164,6 +169,16 @@ func PlanStranded(state, stranded *ledger.State, lost cluster.Site, known Sighti
 	}
 	p.Consequences = found.Sentences()
 	return p
+}
+
+// GiveUpCutovers returns the leaves for those of a site's Stranded desktops whose writes an operator has given up.
+func GiveUpCutovers(state *ledger.State, lost cluster.Site, accepted Risks) (leaves []ledger.GiveUpCutover) {
+	for _, name := range state.Names() {
+		if d := state.Desktop(name); d.LeavingFor(lost) && state.AwaitsLeave(d) && accepted.Has(RiskWrites, d.Spec.ID) {
+			leaves = append(leaves, ledger.GiveUpCutover{Name: name, Epoch: d.Attempt.Epoch})
+		}
+	}
+	return leaves
 }
 
 func neverErased[Place ~string](lost Place) string {

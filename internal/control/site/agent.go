@@ -28,6 +28,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/outbox"
 	"github.com/driftdesk/driftdesk/internal/control/port"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
+	"github.com/driftdesk/driftdesk/internal/control/sitelease"
 	"github.com/driftdesk/driftdesk/internal/control/vouch"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
@@ -75,6 +76,8 @@ type Agent struct {
 	chimes           chimes
 	space            ledger.Space // as last measured
 	standing         *directory.Standing
+	siteLeases       *sitelease.Holder
+	grantor          *sitelease.Grantor
 	steadiness       steadiness
 	mismatches       *mismatches
 	matches          *matches
@@ -99,6 +102,7 @@ func Open(cfg Config) (*Agent, error) {
 	a.uplink.Store(new(ledger.Uplink))
 	a.copying, a.tidying = replica.Throttle{Loop: cfg.Loop, Rest: cfg.Rest, Cutover: a.anyCutover}, replica.Throttle{Loop: cfg.Loop, Rest: cfg.Rest}
 	a.failureDetector.a = a
+	a.siteLeases, a.grantor = sitelease.NewHolder(a.node, siteLeasePort{a}, cfg.SiteLease), sitelease.NewGrantor(a.node, siteLeasePort{a}, cfg.SiteLease)
 	a.orderRunner = newOrderRunner(a)
 	a.voucher = vouch.New(a.node, a.Votes, a.refresh)
 	a.guard, a.chimes = access.New(a.node, guardPort{a}, access.Config{Outbox: a.outbox, FS: cfg.SpillFS, AgesPath: path.Join(cfg.MarkDir, "ages")}), chimes{}
@@ -149,6 +153,7 @@ func LedgerLeavesOut(fs vfs.FS, dir string, node cluster.Node) bool {
 func (a *Agent) Start() {
 	a.vitals = startVitals(a)
 	a.member.Start()
+	a.siteLeases.Start()
 }
 
 // Close closes the agent's files, once the loop has stopped. Desktops go on running while their leases last.

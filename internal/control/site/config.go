@@ -21,6 +21,7 @@ type Config struct {
 	Release       string
 	Memory        int64 // for desktops
 	FailoverAfter time.Duration
+	SiteLease     time.Duration
 	SnapshotEvery uint64 // entries of the ledger; zero for the default
 
 	// LeaseLoop, unless it is nil, is Loop at a higher priority, for the work that the node's lease waits for.

@@ -36,7 +36,11 @@ func (a *Agent) Write(name string, epoch cluster.Epoch, blocks []store.Block, mo
 				d.disk.stalled = a.now()
 				d.stalled(a.now().Sub(start), "a disk write waited for this node's disk, its peers or its lease")
 			}
-			done(err)
+			if err == nil && d.cutOff() { // it has outlasted the lease
+				a.Readable(name, epoch, false, func(_ *replica.Replica, err error) { done(err) })
+			} else {
+				done(err)
+			}
 			if d.departure != nil {
 				d.reconcile()
 			}
@@ -77,7 +81,7 @@ func (d *desktop) syncDisk() {
 		switch {
 		case r.epoch != d.owned() && !d.mayHold(r.epoch):
 			w = nil
-		case r.epoch != d.owned() || w == nil || w.Term() != d.opened || d.writesBlocked() || !d.agent.Current():
+		case r.epoch != d.owned() || w == nil || w.Term() != d.opened || d.writesBlocked() || !d.agent.Current() || d.cutOff():
 			return
 		}
 		d.disk.held = d.disk.held[1:]

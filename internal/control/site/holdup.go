@@ -43,6 +43,8 @@ func (d *desktop) ownDiskFails() bool {
 func (d *desktop) waitsFor() string {
 	self, w := d.agent.cfg.Self.Node, d.writer()
 	switch {
+	case d.cutOff() && (!d.record.Stopped || len(d.disk.held) > 0):
+		return d.agent.wordAwaited()
 	case d.cramped():
 		return "room on the disk of " + string(self)
 	case d.agent.now() < d.roomlessUntil:

@@ -25,7 +25,7 @@ type host struct {
 // adopt takes over the processes that an earlier daemon left and that the ledger has not revoked (X2).
 func (a *Agent) adopt() {
 	for _, m := range a.cfg.Adopted {
-		if d := a.desktop(m.Config().Desktop); d.mayHold(m.Epoch()) && d.machine == nil {
+		if d := a.desktop(m.Config().Desktop); d.mayKeep(m) && d.machine == nil {
 			if d.machine, d.adopted = m, true; m.Paused() {
 				d.pausedBy = m.LeaseEnd().Add(-consensus.Lease)
 			}
@@ -43,6 +43,14 @@ func (d *desktop) mayHold(epoch cluster.Epoch) bool {
 		return a.Epoch == epoch && !a.Revoked
 	}
 	return rec.HostedBy(self) && rec.Epoch == epoch && !rec.Stopped && !rec.Crowded
+}
+
+// mayKeep is mayHold for a process, which it first binds to the epoch in which the ledger has resumed it (R6).
+func (d *desktop) mayKeep(m guest.Control) bool {
+	if r := d.record.Rebound; r.From != 0 && r.From == m.Epoch() && d.mayHold(r.To) {
+		m.SetEpoch(r.To)
+	}
+	return d.mayHold(m.Epoch())
 }
 
 // owned returns the epoch in which this node owns the desktop, or zero.
@@ -88,10 +96,15 @@ func (d *desktop) enlist() {
 // The desktop has a machine only while mayHold is true of it, since syncMachine follows every change of its record.
 func (d *desktop) renew(lapsed bool) {
 	if m := d.machine; m != nil {
-		if lapsed {
+		now, until := d.agent.now(), d.leaseOf(m)
+		switch {
+		case until <= now:
+		case lapsed:
 			d.noteLapse()
+		case m.LeaseEnd() < now && !m.Paused():
+			d.stalled(now.Sub(m.LeaseEnd()), "its site was cut off from the others")
 		}
-		m.Lease(d.agent.lease)
+		m.Lease(until)
 	}
 	if d.waiting() {
 		d.reconcile()
@@ -109,7 +122,7 @@ func (d *desktop) noteLapse() {
 func (d *desktop) bind(m guest.Control, epoch cluster.Epoch) {
 	d.machine, d.pausedBy = m, 0
 	m.SetEpoch(epoch)
-	m.Lease(d.agent.lease)
+	m.Lease(max(d.leaseOf(m), min(d.agent.lease, d.agent.now()))) // a wait for other sites counts from now
 }
 
 // retire lets the process of a desktop that has moved away end by itself.
@@ -140,12 +153,12 @@ func (d *desktop) syncMachine() {
 	case m == nil:
 	case m.Exited():
 		d.machine = nil
-	case !d.mayHold(m.Epoch()):
+	case !d.mayKeep(m):
 		m.Lease(0)
 		m.Kill()
 		d.machine = nil
 	case m.Paused() && !d.frozen():
-		m.Lease(d.agent.lease)
+		m.Lease(d.leaseOf(m))
 		d.resumed = d.agent.now() // first, since the guest may take this thread's core
 		m.Resume()
 		if d.pausedBy != 0 {
@@ -167,14 +180,18 @@ type Hosting struct {
 // Hosting describes a desktop that this node owns. Its Epoch is zero for any other.
 func (a *Agent) Hosting(name string) Hosting {
 	d := a.desktops[name]
-	if d == nil || d.owned() == 0 {
-		return Hosting{}
+	var h Hosting
+	if rec := a.ledger.Desktop(name); !rec.Stopped && a.CutOff(rec) { // which any node knows before the ledger does
+		h.HeldUp = a.wordAwaited()
 	}
-	h := Hosting{Epoch: d.owned(), Machine: d.machine, Trouble: d.trouble}
+	if d == nil || d.owned() == 0 {
+		return h
+	}
+	h.Epoch, h.Machine, h.Trouble = d.owned(), d.machine, d.trouble
 	if d.heldSince != 0 && a.now().Sub(d.heldSince) >= heldAfter {
 		h.HeldUp = d.waitsFor()
 	}
-	h.Running = d.machine != nil && !d.machine.Paused() && a.Current()
+	h.Running = d.machine != nil && !d.machine.Paused() && a.Current() && !d.cutOff()
 	if d.held.Replica() != nil && d.held.Replica().Err() != nil {
 		h.Trouble = d.held.Replica().Err()
 	} else if d.record.Rotten() {

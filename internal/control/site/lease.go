@@ -34,6 +34,7 @@ func (a *Agent) leased(until clock.Time) {
 		return !d.enlisted
 	})
 	a.failureDetector.leased()
+	a.grantor.Follow()
 }
 
 func (a *Agent) quit(err error) {

@@ -11,6 +11,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/health"
 	"github.com/driftdesk/driftdesk/internal/control/logbook"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
+	"github.com/driftdesk/driftdesk/internal/control/sitelease"
 	"github.com/driftdesk/driftdesk/internal/control/vouch"
 	"github.com/driftdesk/driftdesk/internal/net/wan"
 )
@@ -47,6 +48,8 @@ var Messages = wire.NewUnion(map[byte]any{
 	93: copies.AskKept{}, 94: copies.Kept{}, 95: copies.Borrow{}, 96: copies.AskPart{}, 97: copies.Part{},
 
 	215: vouch.Ask{}, 216: vouch.Answer{},
+
+	220: sitelease.Ask{}, 221: sitelease.Held{},
 })
 
 // Lane returns how one of Messages travels. Within a site, Relayed is Datagram.

@@ -21,6 +21,12 @@ type directoryPort struct{ a *Agent }
 
 func (p directoryPort) Refresh(done func(bool)) { p.a.refresh(done) }
 
+type siteLeasePort struct{ a *Agent }
+
+func (p siteLeasePort) Leader() cluster.Node    { return p.a.Leader() }
+func (p siteLeasePort) Term() uint64            { return p.a.member.Term() }
+func (p siteLeasePort) Refresh(done func(bool)) { p.a.refresh(done) }
+
 type standingPort struct{ a *Agent }
 
 func (p standingPort) Offer(until clock.Time) { p.a.leased(until) }

@@ -8,6 +8,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/health"
 	"github.com/driftdesk/driftdesk/internal/control/logbook"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
+	"github.com/driftdesk/driftdesk/internal/control/sitelease"
 	"github.com/driftdesk/driftdesk/internal/control/vouch"
 )
 
@@ -48,6 +49,10 @@ func (a *Agent) Receive(from cluster.Member, msg any) {
 		a.logbook.Receive(from, msg)
 	case directory.NotLost:
 		a.standing.Answered(msg)
+		a.siteLeases.Receive(from.Node, msg)
+		a.grantor.Answered(from.Node, msg)
+	case sitelease.Ask, sitelease.Held:
+		a.siteLeases.Receive(from.Node, msg)
 	case consensus.Raft, consensus.Census, consensus.Standing, consensus.Reset, consensus.Leaving, consensus.Ticket:
 		if local {
 			a.survey.heard(from)
@@ -89,6 +94,12 @@ func (a *Agent) dispatch(from cluster.Member, local bool, msg any) {
 	case Sound, Sounding, Sounded:
 		if local {
 			a.soundingCame(from.Node, msg)
+		}
+	case directory.AmILost:
+		if msg.For == "" {
+			a.directory.Receive(from.Node, msg)
+		} else {
+			a.grantor.Asked(from.Node, msg)
 		}
 	case Read:
 		a.read(from.Node, msg)

@@ -90,6 +90,7 @@ func (u *users) resume(p process.Permit) {
 		}
 		u.lan.Arrive()
 	}
+	u.server.Resume(p.Epoch)
 }
 
 // serve does what is due while the guest runs, and returns how long to wait before the next call.

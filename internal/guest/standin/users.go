@@ -44,6 +44,7 @@ func (d *desktop) serveUsers(elapsed time.Duration) {
 			Apps:    apps.All(), Work: d.work, MemoryBytes: d.config.MemoryBytes, Site: u.site, Epoch: d.epoch, Send: u.port.Send,
 		})
 	}
+	u.services.Resume(d.epoch)
 	for _, l := range letters {
 		u.services.Receive(l.At, l.Route, l.Packet)
 	}

@@ -18,6 +18,7 @@ type trouble struct {
 	since, until time.Duration // of the last spell; faults less than a recovery apart are one spell
 	revocable    time.Duration // when the node last gave cause to revoke it
 	declaredLost bool
+	marooned     bool // its site is lost, and on
 	forked       bool // its ledger is not its site's
 	ahead        bool // it must begin again: its voters have been restored while it stayed on, or its own clock has
 }

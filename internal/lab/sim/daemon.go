@@ -21,6 +21,8 @@ const (
 	maxSync   = 50 * time.Millisecond
 	timerSlop = 200 * time.Microsecond // so timers of one instant fire in any order, as real ones do
 
+	defaultSiteLease = time.Minute
+
 	// A daemon that is called more often than this within a millisecond is spinning.
 	maxCalls = 20_000
 )
@@ -66,7 +68,7 @@ func openDaemon(n *node) (*daemon, error) {
 	var err error
 	d.agent, err = site.Open(site.Config{
 		Self: d.self, Roster: d.known, Memory: int64(cmp.Or(w.room, ampleRoom)) * desktopMemory, FailoverAfter: w.failoverAfter, SnapshotEvery: w.snapshotEvery,
-		Loop: d, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: n.logger(), FS: disk, LedgerFS: disk, Dir: dataDir,
+		SiteLease: cmp.Or(w.siteLease, defaultSiteLease), Loop: d, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: n.logger(), FS: disk, LedgerFS: disk, Dir: dataDir,
 		SpillFS: n.ram, SpillDir: "spills", MarkDir: "marks", SpillLimit: w.spillLimit,
 		Remaining: d.remaining,
 		Intact:    n.witness, Adopted: adopted, Stragglers: n.stragglers,

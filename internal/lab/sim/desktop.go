@@ -133,7 +133,7 @@ func (d *desktop) shutDown() bool {
 
 // lostMemory reports whether p held the desktop's memory, and met a fault that memory need not survive.
 func (d *desktop) lostMemory(p *process) bool {
-	return p.memory == d.memory && (p.doomed || p.node.revocableSince(p.created))
+	return p.memory == d.memory && (p.doomed || p.node.trouble.marooned || p.node.revocableSince(p.created))
 }
 
 func (d *desktop) stopped(p *process, at time.Duration) {

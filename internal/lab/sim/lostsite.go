@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -36,12 +37,16 @@ func (w *world) noteMoment(p packet) bool {
 	return false
 }
 
-// loseSite ends a site, perhaps in a cutover. Each other site is told in its own time, and any standby may be asked to recover a desktop.
+// loseSite ends a site or only cuts it off, perhaps in a cutover. Each other site is told in its own time, and any standby may be asked to recover a desktop.
 func (w *world) loseSite(lost cluster.Site) {
 	recoverable := map[*desktop]bool{}
 	w.inMove(lost, func() {
 		w.loss.site, w.doubtful = lost, true
-		w.writeOffNodes(w.site(lost)...)
+		if w.chance(0.5) {
+			w.writeOffNodes(w.site(lost)...)
+		} else {
+			w.maroon(lost)
+		}
 		for _, d := range w.desktops {
 			recoverable[d] = len(d.checkpointHolders()) > 0
 		}
@@ -49,6 +54,9 @@ func (w *world) loseSite(lost cluster.Site) {
 	operate := func() {
 		if n := pick(w, w.present()...); n.serving() {
 			w.late(n, ledger.LoseSilentSite{Site: lost, Look: n.daemon.agent.Look()})
+			for _, c := range n.leaves(lost) {
+				w.late(n, c)
+			}
 		}
 		for _, d := range w.desktops {
 			d.recover()
@@ -56,15 +64,20 @@ func (w *world) loseSite(lost cluster.Site) {
 	}
 	w.meanwhile(10*time.Second, w.present(), operate)
 	w.heal()
-	w.await(restWithin, func() error {
-		operate()
-		for _, n := range w.present() {
-			if !n.serving() || !n.daemon.agent.State().LostSites[lost] || n.daemon.agent.State().Settling() {
-				return fmt.Errorf("%s has not settled the loss of site %s", n, lost)
+	everywhere := func(limit time.Duration, what string, done func(*ledger.State) bool) {
+		w.await(limit, func() error {
+			operate()
+			for _, n := range w.present() {
+				if !n.serving() || !done(n.daemon.agent.State()) {
+					return fmt.Errorf("%s has not %s of site %s", n, what, lost)
+				}
 			}
-		}
-		return nil
-	})
+			return nil
+		})
+	}
+	everywhere(restWithin, "recorded the loss", func(s *ledger.State) bool { return s.LostSites[lost] })
+	w.outwaitLeases()
+	everywhere(restWithin, "settled the loss", func(s *ledger.State) bool { return !s.Settling() })
 	w.await(restWithin, func() error {
 		for _, d := range w.desktops {
 			if !d.exists() || d.record.Site != lost {
@@ -77,6 +90,35 @@ func (w *world) loseSite(lost cluster.Site) {
 		return nil
 	})
 	w.run(5 * time.Second) // for the last late order
+}
+
+// leaves returns the orders of an operator who accepts the plan for the desktops that the node's site has in doubt.
+func (n *node) leaves(lost cluster.Site) []ledger.GiveUpCutover {
+	state := n.daemon.agent.State()
+	return plans.GiveUpCutovers(state, lost, plans.PlanStranded(state, plans.Stranded(state, lost), lost, plans.Sightings{}).Risks)
+}
+
+// maroon cuts sites off from the rest for good. They stay on, and reach each other.
+func (w *world) maroon(sites ...cluster.Site) {
+	w.logf("world", "%v are cut off for good", sites)
+	w.net.sever(func(from, to *node) bool { return slices.Contains(sites, from.site) != slices.Contains(sites, to.site) })
+	for _, n := range w.nodes {
+		if slices.Contains(sites, n.site) {
+			n.trouble.declaredLost, n.trouble.marooned = true, true
+		}
+	}
+}
+
+// outwaitLeases lets time pass until no ledger that has recorded a loss waits for that site's lease.
+func (w *world) outwaitLeases() {
+	w.await(cmp.Or(w.siteLease, defaultSiteLease)*6/5, func() error {
+		for _, n := range w.present() {
+			if n.serving() && len(n.daemon.agent.State().SiteLeases.Running) > 0 {
+				return fmt.Errorf("%s still waits for a lost site's lease", n)
+			}
+		}
+		return nil
+	})
 }
 
 func (d *desktop) checkpointHolders() []*node {
@@ -149,11 +191,14 @@ func (d *desktop) goesBack(at *daemon) {
 	switch latest := max(d.epoch, d.record.Epoch); {
 	case rec.Revival.Epoch > latest:
 		d.disk = historyOf(l.moments[rec.Revival.Root])
-	case rec.Attempt == nil && rec.Outranks > latest && latest > rec.Epoch:
+	case rec.Rebound.To > latest && latest > rec.Rebound.From:
 		pause := l.pauses[d.name+string(rec.Site)]
-		d.disk, d.memory, d.epoch = historyOf(pause.disk), pause.memory, 0
+		d.disk, d.memory = historyOf(pause.disk), pause.memory
 	default:
 		return
+	}
+	if p := d.running(); p != nil && p.node.site == l.site {
+		d.w.failf("C1: %s goes on at site %s, and %v still runs", d.name, rec.Site, p)
 	}
 	d.w.logf("world", "%s goes back", d.name)
 	d.last, d.record, d.index = nil, rec, at.agent.State().Index

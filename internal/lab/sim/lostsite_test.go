@@ -49,6 +49,12 @@ func newDisaster(s stage) *disaster {
 }
 
 func (d *disaster) declare() {
+	d.tell()
+	d.outwaitLeases()
+}
+
+// tell has the other sites record the loss.
+func (d *disaster) tell() {
 	for _, site := range []cluster.Site{"a", "c", "d"} {
 		d.command(site, ledger.LoseSite{Site: "b"})
 	}

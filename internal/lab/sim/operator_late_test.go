@@ -223,6 +223,7 @@ func TestADesktopInDoubtResumesOnceTheSilentSiteIsLostToo(t *testing.T) {
 		s.faults = nil // the sites stay off
 		s.run(soon)
 		s.command("a", ledger.LoseSite{Site: "b"})
+		s.giveUpCutover()
 		s.staysStopped(time.Minute)
 		s.command("a", ledger.LoseSite{Site: "c"})
 		s.runsOn("a/1", soon)

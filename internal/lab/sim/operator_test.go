@@ -40,6 +40,9 @@ func TestSiteDeclaredLostFreesADesktopInDoubt(t *testing.T) {
 		for _, site := range []cluster.Site{"a", "c"} {
 			s.order(&order{site: site, command: ledger.LoseSite{Site: "b"}})
 		}
+		s.run(time.Second)
+		s.giveUpCutover()
+		s.outwaitLeases()
 		s.runsOn("a/1", soon)
 		require.Equal(s, ledger.Failed, s.d.record.Move("").Outcome)
 		s.tour("c")

@@ -59,17 +59,23 @@ func (p *process) String() string {
 	return fmt.Sprintf("%s in epoch %d on %s", p.desktop.name, p.epoch, p.node)
 }
 
-func (p *process) Config() guest.Config     { return guest.Config{Desktop: p.desktop.name} }
-func (p *process) Epoch() cluster.Epoch     { return p.epoch }
-func (p *process) SetEpoch(e cluster.Epoch) { p.epoch = e }
-func (p *process) LeaseEnd() clock.Time     { return p.lease }
-func (p *process) Paused() bool             { return !p.resumed }
-func (p *process) Exited() bool             { return p.exited }
-func (p *process) PoweredOff() bool         { return false }
-func (p *process) Trouble() string          { return p.trouble }
-func (p *process) Lease(until clock.Time)   { p.change(func() { p.lease = until }) }
-func (p *process) Pause()                   { p.change(func() { p.resumed = false }) }
-func (p *process) Resume()                  { p.change(func() { p.resumed = true }) }
+func (p *process) Config() guest.Config   { return guest.Config{Desktop: p.desktop.name} }
+func (p *process) Epoch() cluster.Epoch   { return p.epoch }
+func (p *process) LeaseEnd() clock.Time   { return p.lease }
+func (p *process) Paused() bool           { return !p.resumed }
+func (p *process) Exited() bool           { return p.exited }
+func (p *process) PoweredOff() bool       { return false }
+func (p *process) Trouble() string        { return p.trouble }
+func (p *process) Lease(until clock.Time) { p.change(func() { p.lease = until }) }
+func (p *process) Pause()                 { p.change(func() { p.resumed = false }) }
+func (p *process) Resume()                { p.change(func() { p.resumed = true }) }
+
+func (p *process) SetEpoch(e cluster.Epoch) {
+	if d := p.desktop; d.last == p && e > p.epoch { // no other has run since its pause
+		d.epoch = e
+	}
+	p.epoch = e
+}
 
 func (p *process) Retire() {
 	p.change(func() { p.retired = true })

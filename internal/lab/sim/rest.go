@@ -62,7 +62,9 @@ func (w *world) finish() {
 		switch p.msg.(type) {
 		case consensus.Raft, site.Heartbeat, health.Ping, health.Pong, logbook.Entered, directory.Lost:
 		default:
-			spoke, last = w.now, p
+			if !renewsLease(p.msg) && !w.byName[p.from.Node].trouble.marooned {
+				spoke, last = w.now, p
+			}
 		}
 		return false
 	})()

@@ -16,7 +16,8 @@ import (
 // opens reports whether the desktop's host lets a token in.
 func (s stage) opens(token pki.TokenID) bool {
 	host := s.node(s.record("a/1").Host.Node)
-	return host.daemon.agent.State().CheckToken(host.name, s.d.name, token, wall(s.now)) == nil
+	knows := s.record(host.name).Host.Node == host.name // or it has no process yet, and judges no token
+	return knows && host.daemon.agent.State().CheckToken(host.name, s.d.name, token, wall(s.now)) == nil
 }
 
 // silence cuts site a off from the sites. A power cut would heal a fault made by s.cut.

@@ -36,7 +36,7 @@ func (l logWriter) Write(line []byte) (int, error) {
 
 // traceMessage shows a message as it is sent, unless it is one of those that never cease.
 func (w *world) traceMessage(p packet) {
-	if w.trace == nil {
+	if w.trace == nil || renewsLease(p.msg) {
 		return
 	}
 	var text string

@@ -4,14 +4,17 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/site"
+	"github.com/driftdesk/driftdesk/internal/control/sitelease"
 )
 
 // usage is what a node's daemons have cost, in a world that is metered.
 type usage struct {
-	calls    int
-	busy     time.Duration // by the real clock, so it alone differs between runs of one seed
-	wanBytes int           // sent and received
+	calls      int
+	busy       time.Duration // by the real clock, so it alone differs between runs of one seed
+	wanBytes   int           // sent and received, but for leaseBytes
+	leaseBytes int           // for the lease between sites
 }
 
 func (n *node) meter(callback func()) {
@@ -29,9 +32,25 @@ func (n *node) meter(callback func()) {
 func (n *node) meterSend(to *node, msg any) {
 	if _, model := msg.(transferMessage); n.w.metered && !model && to.site != n.site {
 		size := len(site.Messages.Append(nil, msg))
-		n.usage.wanBytes += size
-		to.usage.wanBytes += size
+		for _, end := range []*usage{&n.usage, &to.usage} {
+			if renewsLease(msg) {
+				end.leaseBytes += size
+			} else {
+				end.wanBytes += size
+			}
+		}
 	}
+}
+
+// renewsLease reports whether a message is one of those by which the lease between sites is kept up, even at rest.
+func renewsLease(msg any) bool {
+	switch msg := msg.(type) {
+	case directory.AmILost:
+		return msg.For != "" && msg.Ended == ""
+	case directory.NotLost, sitelease.Ask, sitelease.Held:
+		return true
+	}
+	return false
 }
 
 // wanBytes returns all that has crossed the WAN since usage was last reset.
@@ -45,9 +64,10 @@ func (w *world) wanBytes() int {
 
 // A Cost is what the mean node of a group used each second.
 type Cost struct {
-	Callbacks float64
-	CPU       time.Duration
-	WANBytes  float64
+	Callbacks  float64
+	CPU        time.Duration
+	WANBytes   float64
+	LeaseBytes float64 // besides those, for the lease between sites
 }
 
 // costOf lets time pass, and returns what each group of nodes used meanwhile.
@@ -63,6 +83,7 @@ func (w *world) costOf(length time.Duration, groups ...[]*node) []Cost {
 			costs[i].Callbacks += share * float64(n.usage.calls)
 			costs[i].CPU += time.Duration(share * float64(n.usage.busy))
 			costs[i].WANBytes += share * float64(n.usage.wanBytes)
+			costs[i].LeaseBytes += share * float64(n.usage.leaseBytes)
 		}
 	}
 	return costs

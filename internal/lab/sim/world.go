@@ -24,6 +24,7 @@ import (
 type config struct {
 	sites         []int // the number of nodes in each
 	failoverAfter time.Duration
+	siteLease     time.Duration // zero for the default
 	snapshotEvery uint64
 	spillLimit    int           // bytes for one desktop; zero for the default
 	slowSyncs     float64       // the share of disk jobs that may take up to maxSync

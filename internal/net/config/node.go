@@ -53,6 +53,7 @@ type Node struct {
 	Listen        string       `toml:"listen,omitempty"`         // for other nodes; by default DefaultPort on all addresses
 	APIListen     string       `toml:"api_listen,omitempty"`     // for clients; by default DefaultAPIPort
 	FailoverAfter Duration     `toml:"failover_after,omitempty"` // how long a host may be silent before its desktops boot elsewhere
+	SiteLease     Duration     `toml:"site_lease,omitempty"`     // how long a site may be cut off before it pauses the desktops that others could boot
 	Memory        Size         `toml:"memory,omitempty"`         // for desktops; by default 80% of the machine's, or of its cgroup's limit
 	UplinkMbit    Mbit         `toml:"uplink_mbit,omitempty"`    // the rate of the site's uplink, each way
 	StandbyQuota  Size         `toml:"standby_quota,omitempty"`  // disk for desktops that run elsewhere; zero means whatever its own desktops do not need
@@ -110,6 +111,7 @@ func Defaults() (Node, error) {
 		APIListen:     fmt.Sprint(":", DefaultAPIPort),
 		Identity:      identityDir,
 		FailoverAfter: Duration(30 * time.Second),
+		SiteLease:     Duration(time.Minute),
 		Memory:        min(memory, cgroupLimit(os.DirFS("/"))) / 5 * 4,
 		UplinkMbit:    DefaultUplinkMbit,
 		ScrubEvery:    Duration(7 * 24 * time.Hour),
@@ -157,6 +159,8 @@ func (n *Node) check() error {
 		return errors.New("data_dir, run_dir, identity, authority and qemu cannot be empty: leave a key out for its default")
 	case n.FailoverAfter < Duration(time.Second):
 		return errors.New("failover_after must be at least 1s, or an election would reboot desktops")
+	case n.SiteLease < Duration(5*time.Second):
+		return errors.New("site_lease must be at least 5s, or an election at another site would pause desktops")
 	case n.ScrubEvery < Duration(time.Minute) || n.CollectAfter < Duration(time.Minute):
 		return errors.New("scrub_every and collect_after must be at least 1m")
 	case n.OnTime <= 0:

@@ -26,7 +26,7 @@ type Config struct {
 	Send        func(route, packet []byte)
 }
 
-// A Host runs a desktop's apps in one epoch, in memory that it borrows from the workload:
+// A Host runs a desktop's apps in one process, in memory that it borrows from the workload:
 //
 //	header  the session.Server's  for each app: its memory, the cache of its disk
 //
@@ -104,6 +104,12 @@ func (h *Host) place(offset int) int {
 		}
 	}
 	return offset
+}
+
+// Resume is as session.Server's.
+func (h *Host) Resume(epoch cluster.Epoch) {
+	h.cfg.Epoch = epoch
+	h.server.Resume(epoch)
 }
 
 // Receive acts on a user's packet.

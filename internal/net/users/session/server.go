@@ -44,7 +44,7 @@ type ServerConfig struct {
 	Claim func(offset, size int)
 }
 
-// A Server is a desktop's end of its sessions, in one epoch. Its memory changes only inside
+// A Server is a desktop's end of its sessions, in one process. Its memory changes only inside
 // its methods, and is whole between them. It is for one goroutine at a time.
 type Server struct {
 	cfg      ServerConfig
@@ -89,6 +89,19 @@ func NewServer(now clock.Time, cfg ServerConfig) *Server {
 		}
 	}
 	return s
+}
+
+// Resume goes on in the given epoch. A later one means that the desktop may have run elsewhere since, and lost that, so every session ends.
+func (s *Server) Resume(epoch cluster.Epoch) {
+	if epoch == s.cfg.Epoch {
+		return
+	}
+	s.cfg.Epoch = epoch
+	for _, p := range s.peers {
+		if p != nil {
+			s.drop(p)
+		}
+	}
 }
 
 func (s *Server) claim(offset, size int) {

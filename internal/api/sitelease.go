@@ -1,0 +1,54 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/port"
+	"github.com/driftdesk/driftdesk/internal/control/recovery"
+)
+
+// leaseWithin is how long a declaration of a loss waits for the site's lease. The ledgers hold recoveries back for any that is left.
+const leaseWithin = 20 * time.Second
+
+// leaseLeft returns the longest that recoveries may yet wait for a lost site's lease, if every other site answers (R11).
+func (s *server) leaseLeft() (longest time.Duration) {
+	s.Site.Do(func() {
+		if state := s.Site.Agent.State(); state.LostMayRun() {
+			longest = state.SiteLeases.Longest * 11 / 10
+		}
+	})
+	return longest
+}
+
+// outwaitLease waits for the lost sites' leases to run out, but no longer than patience.
+func (s *server) outwaitLease(ctx context.Context, patience time.Duration) {
+	for began := time.Now(); s.leaseLeft() > 0 && time.Since(began) < patience; {
+		if pause(ctx, port.Repeat, nil) != nil {
+			return
+		}
+	}
+}
+
+// fence follows the declaration of a site's loss. It waits for the site's lease, and says so if that has yet to run out.
+func (s *server) fence(ctx context.Context, lost cluster.Site, answer *apiv1.DeclareLostResponse) {
+	if len(answer.GetUnreachableSites()) == 0 {
+		s.outwaitLease(ctx, leaseWithin)
+	}
+	if left := s.leaseLeft(); left > 0 {
+		answer.Consequences = append(answer.Consequences,
+			fmt.Sprintf("no desktop of %s runs elsewhere until its lease has run out, which takes up to %v from when it last reached any site", lost, left))
+	}
+}
+
+// waive lets the site go on without its lease, if a plan that says so has been accepted.
+func (s *server) waive(ctx context.Context, accepted recovery.Risks) error {
+	if !accepted.Has(recovery.RiskUnleased) {
+		return nil
+	}
+	return s.applyNow(ctx, ledger.WaiveSiteLease{}, string(s.self.Site()))
+}

@@ -1,0 +1,88 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+)
+
+// SiteLeases is what a site must not forget of the leases between sites (R10, R11). The leases themselves are in its nodes' memory.
+type SiteLeases struct {
+	// Longest bounds every lease that the site has granted and that may still run.
+	Longest time.Duration `cbor:",omitempty"`
+
+	// Running are the lost sites that may still hold one, from this site or any other. The slice is replaced, never changed.
+	Running []cluster.Site `cbor:",omitempty"`
+
+	// Waived is an operator's word that this site has not been declared lost. It lasts until the site has heard from the others.
+	Waived bool `cbor:",omitempty"`
+}
+
+// Rivals returns those of a desktop's standbys whose sites could boot it, if they declared this one lost. With none it needs no site lease.
+func (s *State) Rivals(standbys []cluster.Site) []cluster.Site {
+	if s.Version < Version5 || s.SiteLeases.Waived {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(standbys), func(site cluster.Site) bool { return site == s.Site || s.LostSites[site] })
+}
+
+// StandbysOnArrival is Standbys, or what that becomes if the desktop's cutover to this site passes ownership.
+func (d *Desktop) StandbysOnArrival() []cluster.Site {
+	if a := d.Attempt; a.Inbound() && d.Presence != Resident {
+		return append(slices.Clip(a.History.Standbys), a.From.Node.Site())
+	}
+	return d.Standbys
+}
+
+// awaitLease comes before a site is recorded as lost.
+func (t *txn) awaitLease(lost cluster.Site) {
+	if t.Version >= Version5 && !t.LostSites[lost] {
+		t.SiteLeases.Running = append(slices.Clip(t.SiteLeases.Running), lost)
+	}
+}
+
+// LostMayRun reports whether a lost site may still run desktops that others could boot.
+func (s *State) LostMayRun() bool { return len(s.SiteLeases.Running) > 0 }
+
+// EndSiteLease is the leader's word that every lease which any site has granted to a lost one has run out.
+type EndSiteLease struct{ Site cluster.Site }
+
+func (EndSiteLease) needs() int { return Version5 }
+
+func (c EndSiteLease) apply(t *txn) error {
+	l := &t.SiteLeases
+	if l.Running = slices.DeleteFunc(slices.Clone(l.Running), func(site cluster.Site) bool { return site == c.Site }); len(l.Running) == 0 {
+		l.Running = nil
+	}
+	return nil
+}
+
+// BoundSiteLeases sets Longest. To lower it is the leader's word that no longer lease still runs.
+type BoundSiteLeases struct {
+	Longest time.Duration
+	Look    Look
+}
+
+func (BoundSiteLeases) needs() int { return Version5 }
+
+func (c BoundSiteLeases) apply(t *txn) error {
+	if err := t.errIfLate(c.Look); err != nil {
+		return err
+	}
+	t.SiteLeases.Longest = c.Longest
+	return nil
+}
+
+// WaiveSiteLease sets Waived, or with End clears it.
+type WaiveSiteLease struct{ End bool }
+
+func (WaiveSiteLease) needs() int { return Version5 }
+
+func (c WaiveSiteLease) apply(t *txn) error {
+	if c.End && !t.SiteLeases.Waived {
+		return ErrStale
+	}
+	t.SiteLeases.Waived = !c.End
+	return nil
+}

@@ -1,0 +1,39 @@
+package site
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/handoff"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/guest"
+)
+
+// A desktop that another site could boot runs, and its disk answers, only under the lease between sites (R10).
+
+// CutOff reports whether a desktop of this site waits for that lease, as far as this node knows.
+func (a *Agent) CutOff(d *ledger.Desktop) bool {
+	return a.now() >= a.siteLeases.End(d.StandbysOnArrival())
+}
+
+func (d *desktop) cutOff() bool { return d.agent.CutOff(d.record) }
+
+// wordAwaited names what such a desktop waits for.
+func (a *Agent) wordAwaited() string {
+	return fmt.Sprintf("word from other sites, which could boot a standby if they have declared this one lost (to go on without, see 'driftdesk site recover %s')", a.site())
+}
+
+// leaseOf returns until when the desktop's process may run. It keeps what an earlier daemon gave it, whose site leases this one has yet to learn.
+func (d *desktop) leaseOf(m guest.Control) clock.Time {
+	return min(d.agent.lease, max(d.agent.siteLeases.End(d.record.StandbysOnArrival()), m.LeaseEnd()))
+}
+
+// errIfCutOff refuses a desktop that would stand still as soon as it had arrived.
+func (a *Agent) errIfCutOff(from cluster.Site, p handoff.Prepare) error {
+	if a.siteLeases.End(append(slices.Clip(p.History.Standbys), from)) > a.now().Add(handoff.MinLease) {
+		return nil
+	}
+	return fmt.Errorf("site %s hears neither from most sites nor from all that have a standby of the desktop, so it could not run it", a.site())
+}

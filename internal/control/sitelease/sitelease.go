@@ -1,0 +1,39 @@
+// Package sitelease is the lease between sites, by which one that is cut off has stopped a desktop before another may boot it.
+//
+// A site's leader grants leases to the sites that its ledger has not lost, and after a loss tells the ledger when every site's have
+// run out (R11). Every node holds its site's leases in memory, and neighbours share them, so that they outlast
+// a daemon or a host while the site is cut off (R10). The labels are the rules of docs/ownership.md.
+//
+// A lease is asked for with directory.AmILost. A site in protocol version 4 answers that too, so it pauses no desktop of one that has been upgraded.
+package sitelease
+
+import (
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+)
+
+// drift is how far two nodes' clocks may differ over a length of time.
+func drift(length time.Duration) time.Duration { return length / 20 }
+
+// The messages by which the nodes of a site share its leases.
+type (
+	// Ask asks a neighbour for them.
+	Ask struct{ Nonce uint64 }
+
+	// Held answers, with what is left of the lease from each site.
+	Held struct {
+		Nonce uint64
+		Left  map[cluster.Site]time.Duration
+	}
+)
+
+// A Port is what a Holder and a Grantor need besides their node.
+type Port interface {
+	// Leader returns the node that leads the ledger as far as this one knows, and Term returns Raft's term.
+	Leader() cluster.Node
+	Term() uint64
+
+	// Refresh calls done once this node's ledger is as new as any node's is now, or with false once the node has no lease.
+	Refresh(done func(fresh bool))
+}

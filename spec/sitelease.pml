@@ -1,0 +1,63 @@
+/*
+ * The lease between sites (R10 and R11 of docs/ownership.md). sitelease_test.go lists the searches.
+ *
+ * Site 0 runs a desktop, is never switched off, and never hears that it is lost. Site 1 has the standby. There are four sites,
+ * and any message may be lost or late. Site 0 is declared lost, and site 3 may be too, which then goes on granting leases.
+ *
+ * Flags
+ *   MOST   1 lets site 2 be declared lost as well, so that most sites are, and still reach each other
+ *   BREAK  removes one rule; sitelease_test.go names each
+ *
+ * Abstractions
+ *   Ledger  Atomic, so that a leader's read barrier is one step. Each site records the loss in its own time.
+ *   Clocks  They tick together, and every time is what is left of it. The nodes of site 0 are one.
+ */
+#ifndef MOST
+#define MOST 0
+#endif
+#ifndef BREAK
+#define BREAK 0
+#endif
+
+#define LEASE 2
+
+byte asked;                  /* site 0: what a lease would have left that counts from its latest question */
+byte held[4];                /* site 0: its lease from each site */
+bit answer[4];               /* message: a grant for that question */
+byte wait[4];                /* each leader: of the last lease that its site may have granted */
+bit knows[4], ended[4];      /* each ledger: site 0 is lost, and its lease has run out */
+bit lost[4];                 /* site 1 has lost these too */
+bit recovered;
+
+#define HOLDS(i)    (held[i] > 0)
+#define ENOUGH      (BREAK == 1 -> 1 : 2)
+#define RUNS        (HOLDS(1) || HOLDS(2) + HOLDS(3) >= ENOUGH || BREAK == 2)
+#define SYNCED(i)   (ended[i] || lost[i] || BREAK == 3)
+#define CLAIM(c, p) assert(c && (p))
+#define STEP(guard, action) :: d_step { (guard) -> action; CLAIM(1, !(recovered && RUNS)) }
+#define TICK(t)     t = (t > 0 -> t - 1 : 0)
+
+#define SITE(i) \
+  /* R11 */ STEP(!knows[i] || BREAK == 4, answer[i] = 1; wait[i] = LEASE) \
+  /* R10 */ STEP(answer[i], answer[i] = 0; held[i] = (BREAK == 5 -> LEASE : asked)) \
+  /* an election */ \
+            STEP(true, wait[i] = (BREAK == 6 -> 0 : LEASE)) \
+  /* X5 */  STEP(!knows[i], knows[i] = 1) \
+  /* R11 */ STEP(knows[i] && (wait[i] == 0 || BREAK == 7), ended[i] = 1)
+
+active proctype world() {
+end:
+  do
+  STEP(true, TICK(asked); TICK(held[1]); TICK(held[2]); TICK(held[3]); TICK(wait[1]); TICK(wait[2]); TICK(wait[3]))
+  STEP(true, asked = LEASE; answer[1] = 0; answer[2] = 0; answer[3] = 0)
+  /* the whole of site 0 starts again */
+  STEP(true, asked = 0; held[1] = (BREAK == 8 -> LEASE : 0); held[2] = 0; held[3] = 0)
+  SITE(1)
+  SITE(2)
+  SITE(3)
+  STEP(true, lost[3] = 1)
+  STEP(MOST, lost[2] = 1)
+  /* R3 */
+  STEP(ended[1] && SYNCED(2) && SYNCED(3), recovered = 1)
+  od
+}
