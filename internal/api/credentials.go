@@ -117,15 +117,11 @@ func (s *server) untilEnded(ctx context.Context, c caller, body io.Closer) (_ co
 	watcher.Go(func() {
 		for ctx.Err() == nil {
 			stale := s.Members.View().Stale
-			err := s.unrevoked(c)
-			if c.id.Expired(time.Now()) {
-				err = coded(c.id.ExpiredError())
-			}
-			if err != nil && pause(ctx, moment, nil) == nil {
+			if err := cmp.Or(s.unexpired(c), s.unrevoked(c)); err != nil && pause(ctx, moment, nil) == nil {
 				cancel(err)
 				body.Close()
 			}
-			_ = pause(ctx, min(time.Until(c.Expires), time.Minute), stale) // the date may be set meanwhile
+			_ = pause(ctx, min(c.Expires.Sub(s.Site.Agent.Date()), time.Minute), stale) // the date may be set meanwhile
 		}
 	})
 	return ctx, func() {

@@ -17,6 +17,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
+	"github.com/driftdesk/driftdesk/internal/net/roster"
 )
 
 // The headers of a call that a node has passed on. They give no right that the token does not.
@@ -132,7 +133,7 @@ func (s *server) guard(next http.Handler) http.Handler {
 	refusals := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c, err := admit(s.Identity.Trust(), r)
-		if err = cmp.Or(err, c.checkSignature(r, s.self, s.Members.View(), s.freshness), s.unrevoked(c)); err == nil && c.Role != "" {
+		if err = cmp.Or(err, c.checkSignature(r, s.self, s.Members.View(), s.freshness), s.unrevoked(c), s.unexpired(c)); err == nil && c.Role != "" {
 			err = prove(r.Context(), c.id)
 		}
 		if err == nil && !rights[r.URL.Path].anytime {
@@ -167,6 +168,18 @@ func (s *server) guard(next http.Handler) http.Handler {
 		}
 		next.ServeHTTP(w, r.WithContext(context.WithValue(ctx, callerKey{}, c)))
 	})
+}
+
+// unexpired goes by the site's date, since this node's clock may be behind. A user's token is checked along with its desktop.
+func (s *server) unexpired(c caller) error {
+	date := s.Site.Agent.Date()
+	if invitation, err := pki.ParseInvitation(c.token); err == nil && !date.Before(invitation.Expires) {
+		return coded(roster.ErrExpired(invitation))
+	}
+	if c.Role != "" && c.id.Expired(date) {
+		return coded(c.id.ExpiredError())
+	}
+	return nil
 }
 
 // tellRemovals lets a client learn which nodes' keys it must no longer call.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -42,7 +41,7 @@ func (n *node) admit(ctx context.Context, id pki.TokenID, desktop string) (clust
 
 // checkToken believes only a current ledger, since one that is catching up takes a newer token for a stranger's.
 func (n *node) checkToken(desktop string, id pki.TokenID, asker uint64) (err error) {
-	if id.Expired(time.Now()) {
+	if id.Expired(n.site.Agent.Date()) {
 		return id.ExpiredError()
 	}
 	if id.IsOperator() {

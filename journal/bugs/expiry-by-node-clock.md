@@ -1,11 +1,14 @@
-# A node whose clock is behind takes expired tokens
+# A node whose clock was behind took expired tokens
 
-**Found by** a reading of the manual's limits. It is open.
+**Found by** a reading of the manual's limits.
 
-**How it shows.** A token works past its date, where the nodes that check it are behind.
+**How it showed.** A token, a credential or a join token worked past its date at such a node.
 
-**Cause.** Each node compares the expiry with its own clock.
+**Cause.** Each node compared the expiry with its own clock.
 
-**Fix.** None has been built. Going by the ledger's latest date would let one clock that is ahead end every token of its site. It needs a date that two nodes agree on, and entries to keep that fresh while the site is idle.
+**Fix.** The answers to the site's pings carry a date. A node goes by its own, or by a later one that two others have reached. So one clock that is ahead ends no token elsewhere.
+A date in the ledger would have needed entries while the site is idle, and would have kept a wrong date after the clocks were put right.
 
-**Test.** `TestANodeWhoseClockIsBehindTakesNoExpiredToken`.
+**Cost.** About 14 bytes in each answer. A node that hears fewer than two right clocks still goes by its own, since one against one shows nothing.
+
+**Test.** `TestANodeWhoseClockIsBehindTakesNoExpiredToken`, in the simulation.

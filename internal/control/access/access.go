@@ -3,6 +3,8 @@
 package access
 
 import (
+	"time"
+
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
@@ -15,6 +17,9 @@ import (
 type Port interface {
 	// Lease returns the end of the node's latest lease, or zero if it has had none.
 	Lease() clock.Time
+
+	// Date returns what tokens expire by.
+	Date() time.Time
 }
 
 // Config says what else a Guard works with.

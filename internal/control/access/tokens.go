@@ -45,7 +45,7 @@ type finding struct{ since, latest clock.Time }
 // Another node may have let it in, on an entry that this one has yet to get.
 func (g *Guard) CheckToken(name string, id pki.TokenID, asker uint64) error {
 	key, strangers := visit{asker, name, id}, g.strangers
-	err := g.node.State().CheckToken(g.node.Self.Node, name, id, g.node.Loop.Wall())
+	err := g.node.State().CheckToken(g.node.Self.Node, name, id, g.port.Date())
 	if !errors.Is(err, ledger.ErrStranger) {
 		delete(strangers, key)
 		return err

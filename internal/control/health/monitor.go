@@ -7,6 +7,7 @@ package health
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -49,6 +50,7 @@ type Pong struct {
 
 	Answered clock.Time `cbor:",omitempty"` // by the partner's clock
 	Steady   clock.Time `cbor:",omitempty"` // and as its Monitor.Steady
+	Date     int64      `cbor:",omitempty"` // in milliseconds since 1970
 }
 
 // Config says what a Monitor works with. Its functions are called on the loop, except for Sync.
@@ -83,6 +85,7 @@ type Monitor struct {
 	paths  map[cluster.Node]*path
 	vitals Vitals
 	judge  judge
+	zero   atomic.Pointer[time.Time] // the second latest of the paths'
 
 	probed   clock.Time    // when the last sync of a probe began
 	probing  bool          // it has not ended
@@ -110,10 +113,11 @@ func (m *Monitor) Receive(from cluster.Node, msg any) {
 	switch msg := msg.(type) {
 	case Ping:
 		m.asked = m.asked || msg.Probe
-		m.cfg.Send(from, Pong{msg.Sent, m.vitals, m.cfg.Loop.Now(), m.steady})
+		m.cfg.Send(from, Pong{msg.Sent, m.vitals, m.cfg.Loop.Now(), m.steady, m.cfg.Loop.Wall().UnixMilli()})
 	case Pong:
 		if p := m.paths[from]; p != nil {
 			p.answered(m.cfg.Loop.Now(), msg)
+			p.zero = time.UnixMilli(msg.Date).Add(-m.cfg.Loop.Now().Sub(0))
 		}
 	}
 }
@@ -160,6 +164,7 @@ func (m *Monitor) tick() {
 	}
 	m.paths = paths
 	m.measure(now)
+	m.compareDates(now)
 	m.cfg.Report(m.judge.weigh(now, m.vitals, theirs))
 
 	slow := m.vitals.Sync > slowSync || m.judge.ailment.Cause == ledger.SlowDisk

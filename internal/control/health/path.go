@@ -22,6 +22,8 @@ type path struct {
 	pings  []ping // oldest first
 	vitals Vitals
 	heard  clock.Time
+
+	zero time.Time // the partner's date when this node's own clock was at zero, or a little earlier
 }
 
 type ping struct {

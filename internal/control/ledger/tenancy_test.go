@@ -140,12 +140,3 @@ func TestNoDateChoosesBetweenAnAssignmentInAReviewAndALostOne(t *testing.T) {
 	}
 	require.Equal(t, []string{"", ""}, users)
 }
-
-func TestANodeWhoseClockIsBehindTakesNoExpiredToken(t *testing.T) {
-	f := annsFixture(t).upgraded()
-	id := f.issue(0)
-	for _, node := range []cluster.Node{"a/2", "a/3"} {
-		require.NoError(t, f.tryAt(noon.Add(48*time.Hour), node, Barrier{}))
-	}
-	openbug.Shows(t, "expiry-by-node-clock", func(t openbug.T) { require.ErrorIs(t, f.check(id), pki.ErrExpired) })
-}

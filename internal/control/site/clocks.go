@@ -94,3 +94,8 @@ func (a *Agent) chimesOf(members []cluster.Member) (known []Chime) {
 	}
 	return known
 }
+
+// Date is what tokens expire by. Any goroutine may call it.
+func (a *Agent) Date() time.Time { return a.vitals.monitor.Date() }
+
+func (p guardPort) Date() time.Time { return p.a.Date() }

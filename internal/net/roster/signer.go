@@ -27,6 +27,11 @@ var (
 	ErrBadToken = errors.New("the join token is refused")
 )
 
+// ErrExpired refuses a join token whose time is up.
+func ErrExpired(i pki.Invitation) error {
+	return fmt.Errorf("%w: it expired at %s", ErrBadToken, i.Expires.UTC().Format(time.RFC3339))
+}
+
 // A Grant is what a node is given when it joins.
 type Grant struct {
 	Certificate []byte // DER
@@ -142,7 +147,7 @@ func (s Signer) Enrol(token string, a Applicant) (Grant, error) {
 	}
 	now, site := stamp(invitation.By), invitation.Node.Site()
 	if !now.At.Before(invitation.Expires) {
-		return Grant{}, fmt.Errorf("%w: it expired at %s", ErrBadToken, invitation.Expires.UTC().Format(time.RFC3339))
+		return Grant{}, ErrExpired(invitation)
 	}
 	a.Node = invitation.Node
 	certificate, err := s.authority.Certify(a.Node, a.TLSKey, now.At)
