@@ -14,6 +14,6 @@ That also covers a token that came by `assign`, and a node whose daemon has rest
 | Ages travel with the desktop | An offer that is held up makes them too young, and every other way that a token travels would need them too. |
 | A token lists the sweeps that its issuer had heard of | The issuer in this case had heard of none. |
 
-**Cost.** An old token that the revocation's date misses, and whose age the node does not know, works for 1.5 s longer. [Ages are also passed on beforehand](sweep-forgets-token-age.md), in case no node that knows one answers in that time. There are two new messages, which a node of cf2d4c0 drops with a warning in its log.
+**Cost.** A token whose age the node does not know [is suspended](input-after-revocation.md) meanwhile. [Ages are also passed on beforehand](sweep-forgets-token-age.md), in case no node that knows one answers in that time. There are two new messages, which a node of cf2d4c0 drops with a warning in its log.
 
 **Test.** `TestASweepSparesAReplacementThatCameFromAnotherSite`.

@@ -11,6 +11,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/outbox"
 	"github.com/driftdesk/driftdesk/internal/control/port"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
 // A Port is what a Guard needs besides its node.
@@ -38,6 +39,7 @@ type Guard struct {
 	cfg  Config
 
 	tokenAges  tokenAges
+	suspended  map[pki.TokenID]clock.Time // until when
 	strangers  map[visit]finding
 	inheriting map[string]bool // desktops for which another site's tokens are on their way into the ledger
 
@@ -46,7 +48,7 @@ type Guard struct {
 
 // New returns a guard that knows the ages that the last daemon of this incarnation did.
 func New(node *port.Node, p Port, cfg Config) *Guard {
-	g := &Guard{node: node, port: p, cfg: cfg, tokenAges: newAges(), strangers: map[visit]finding{}, inheriting: map[string]bool{}, repeated: map[cluster.Site]clock.Time{}}
+	g := &Guard{node: node, port: p, cfg: cfg, tokenAges: newAges(), suspended: map[pki.TokenID]clock.Time{}, strangers: map[visit]finding{}, inheriting: map[string]bool{}, repeated: map[cluster.Site]clock.Time{}}
 	g.loadAges()
 	return g
 }

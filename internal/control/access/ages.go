@@ -17,12 +17,16 @@ const (
 	ageWait      = 500 * time.Millisecond
 )
 
+// suspendFor lasts from the first question until the ledger has the verdict.
+const suspendFor = (ageQuestions + 1) * ageWait
+
 // The messages by which a node learns the age of a token that was issued elsewhere, or before its daemon started.
 type (
 	// AskAges asks how old some tokens are.
 	AskAges struct {
 		Nonce  uint64
 		Tokens []pki.TokenID
+		Swept  bool `cbor:",omitempty"` // they are about to be revoked unless they are young, and open nothing meanwhile
 	}
 
 	// Ages answers it, for those of them that the node knows.
@@ -64,7 +68,7 @@ func (g *Guard) followAges(d *ledger.Desktop) {
 // fetchAges waits a little first, which keeps its messages out of a move's freeze.
 func (g *Guard) fetchAges(ids []pki.TokenID, from cluster.Site) {
 	if slices.ContainsFunc(ids, g.lacksAge) {
-		g.node.Loop.After(ageWait, func() { g.learnAges(ids, []cluster.Site{from}, func() {}) })
+		g.node.Loop.After(ageWait, func() { g.learnAges(ids, []cluster.Site{from}, nil) })
 	}
 }
 
@@ -73,22 +77,23 @@ func (g *Guard) lacksAge(id pki.TokenID) bool {
 	return !known
 }
 
-// learnAges asks the sites' nodes about the tokens, and calls done when the answers have had their time.
-func (g *Guard) learnAges(ids []pki.TokenID, sites []cluster.Site, done func()) {
+// learnAges asks the sites' nodes about the tokens, and goes on with the sweep, if there is one, when the answers have had their time.
+func (g *Guard) learnAges(ids []pki.TokenID, sites []cluster.Site, sweep func()) {
 	nonce := g.node.Rand.Uint64()
 	g.tokenAges.askedAt[nonce] = g.node.Now()
 	var ask func(left int)
 	ask = func(left int) {
 		if left == 0 {
-			delete(g.tokenAges.askedAt, nonce)
-			done()
+			if delete(g.tokenAges.askedAt, nonce); sweep != nil {
+				sweep()
+			}
 			return
 		}
 		lacking := slices.DeleteFunc(slices.Clone(ids), func(id pki.TokenID) bool { return !g.lacksAge(id) })
 		for _, site := range sites {
 			for _, node := range g.node.Roster.Nodes(site) {
 				for some := range slices.Chunk(lacking, ledger.MaxTokens*4) {
-					g.node.Send(node, AskAges{nonce, some})
+					g.node.Send(node, AskAges{nonce, some, sweep != nil})
 				}
 			}
 		}
@@ -98,8 +103,12 @@ func (g *Guard) learnAges(ids []pki.TokenID, sites []cluster.Site, done func()) 
 }
 
 func (g *Guard) askedForAges(from cluster.Node, q AskAges) {
+	maps.DeleteFunc(g.suspended, func(_ pki.TokenID, until clock.Time) bool { return until <= g.node.Now() })
 	ages := map[pki.TokenID]time.Duration{}
 	for _, id := range q.Tokens {
+		if q.Swept && from.Site() == g.node.Site() {
+			g.suspended[id] = g.node.Now().Add(suspendFor)
+		}
 		if after, known := g.tokenAges.issuedAfter[id]; known {
 			ages[id] = g.node.Now().Sub(after)
 		}

@@ -177,6 +177,27 @@ func TestASweepSparesAReplacementThatCameFromAnotherSite(t *testing.T) {
 	})
 }
 
+func TestATokenOpensNothingWhileASweepAsksItsAge(t *testing.T) {
+	play(t, func(s stage) {
+		old, replacement, heal := s.replaceAtA()
+		ages := lose[access.Ages](s)
+		s.command("a", ledger.RequestMove{Name: s.d.name, ID: "m", To: "b"})
+		s.runsOn("b", 2*soon)
+		s.run(soon)
+		ages.stop()
+		s.cut("a", "c", bothWays) // or a, which knows the ages, would end the token
+		heal()
+		host := s.node(s.record("b/1").Host.Node).daemon.agent
+		s.until("the host has heard", 3*soon, func() bool { return len(host.State().Revoked.Users) > 0 })
+		s.run(500 * time.Millisecond)
+		s.until("the sweep is done", soon, func() bool {
+			require.Error(s, host.Access().CheckToken(s.d.name, old, 0))
+			return host.State().Revoked.Tokens[old]
+		})
+		s.until("the replacement works", soon, func() bool { return host.Access().CheckToken(s.d.name, replacement, 0) == nil })
+	})
+}
+
 // replaceAtA has site c revoke ann's tokens while it is cut off, and site a issue her another. The function that it returns ends the cut.
 func (s stage) replaceAtA() (old, replacement pki.TokenID, heal func()) {
 	s.run(soon) // for the new sites to compare their ledgers
