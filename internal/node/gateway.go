@@ -66,3 +66,11 @@ func heir(d *ledger.Desktop, self cluster.Node) cluster.Node {
 	}
 	return ""
 }
+
+// predecessor returns the node that is trying to hand the desktop to self, if there is one.
+func predecessor(d *ledger.Desktop, self cluster.Node) cluster.Node {
+	if a := d.Attempt; a != nil && a.To == self {
+		return a.From.Node
+	}
+	return ""
+}

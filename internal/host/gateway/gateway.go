@@ -147,7 +147,9 @@ func (g *Gateway) dispatch(from cluster.Node, m relay) {
 		m.gateway = from
 		g.deliver(m)
 	case copied:
-		g.deliver(m)
+		if g.host.inherits(m.desktop, from) {
+			g.deliver(m)
+		}
 	case output:
 		g.passOut(from, m)
 	case unvouched:

@@ -20,6 +20,7 @@ func TestInputReachesTheHeirInAFreezeAndStaleOutputIsDropped(t *testing.T) {
 	r := newRig(t)
 	old, next, c := r.guest(source, 1), r.guest(heir, 2), r.user()
 	r.nodes[source].Leaving("alice", heir)
+	r.nodes[heir].Arriving("alice", source)
 	c.say(access.Carry, "", "while it runs")
 	route := old.expect("while it runs")
 	old.inside.Send(route, []byte("first"))

@@ -3,6 +3,7 @@ package gateway
 import (
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/net/users/access"
 	"github.com/driftdesk/driftdesk/internal/net/users/session"
 )
@@ -56,4 +57,27 @@ func (g *Gateway) shortcut(m relay) {
 		m.channel = a.ID
 		g.passOut(g.self, m)
 	}
+}
+
+// A predecessor is the one node whose copies of a desktop's input count. Any other could have its tickets by posing as the host.
+type predecessor struct {
+	node  cluster.Node
+	ended time.Time // of its attempt; some copies come later
+}
+
+// Arriving names the node that is trying to hand a desktop to this one, or with an empty name, says that there is none.
+func (g *Gateway) Arriving(desktop string, from cluster.Node) {
+	g.host.edit(func() {
+		if last, ok := g.host.sources[desktop]; from != "" {
+			g.host.sources[desktop] = predecessor{node: from}
+		} else if ok && last.ended.IsZero() {
+			g.host.sources[desktop] = predecessor{last.node, time.Now()}
+		}
+	})
+}
+
+func (h *host) inherits(desktop string, from cluster.Node) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.sources[desktop].node == from
 }

@@ -21,6 +21,7 @@ func TestAClientHearsTheNewHostDirectlyAndTurnsToItWithNoHandshake(t *testing.T)
 
 	pause()
 	r.nodes[source].Leaving("alice", heir)
+	r.nodes[heir].Arriving("alice", source)
 	_, err = conn.Write([]byte("typed in the freeze"))
 	require.NoError(t, err)
 	require.Eventually(t, func() bool {
@@ -49,6 +50,7 @@ func TestAnAttemptThatIsAbandonedLeavesTheClientWhereItWas(t *testing.T) {
 	c, err := r.openWith(client.Config{Token: "good", Site: source.Site(), Dial: path.dial})
 	require.NoError(t, err)
 	r.nodes[source].Leaving("alice", heir)
+	r.nodes[heir].Arriving("alice", source)
 	conn, err := c.Dial(t.Context(), "sink")
 	require.NoError(t, err)
 	require.Eventually(t, func() bool { return r.nodes[heir].Clients() == 1 }, patience, time.Millisecond)

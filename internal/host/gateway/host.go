@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -29,6 +30,7 @@ type host struct {
 	bearers map[string][]bearer // the latest of each desktop, likewise
 
 	heirs    map[string]cluster.Node
+	sources  map[string]predecessor
 	passed   map[pass]bool   // since the last sweep
 	labelled map[bearer]bool // likewise
 }
@@ -41,13 +43,16 @@ type pass struct {
 func newHost() host {
 	return host{
 		guests: map[string][]guest.Guest{}, bearers: map[string][]bearer{}, heirs: map[string]cluster.Node{},
-		passed: map[pass]bool{}, labelled: map[bearer]bool{},
+		sources: map[string]predecessor{}, passed: map[pass]bool{}, labelled: map[bearer]bool{},
 	}
 }
 
 func (h *host) forget() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	maps.DeleteFunc(h.sources, func(_ string, p predecessor) bool {
+		return !p.ended.IsZero() && time.Since(p.ended) > access.AwaitedFor
+	})
 	clear(h.passed)
 	clear(h.labelled)
 }

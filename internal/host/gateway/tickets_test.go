@@ -44,6 +44,7 @@ func (c *caller) sign(key *pki.Key, challenge []byte, now time.Time) (ticket str
 func TestAHostTakesNoGatewaysWordForAToken(t *testing.T) {
 	r, now := newRig(t), time.Now()
 	guest := r.guest(source, 1)
+	r.nodes[source].Arriving("alice", heir)
 	user, admin := userKey(t), r.operatorKey(pki.Admin)
 	old, oldID := pki.NewBearerToken(now.Add(time.Hour))
 	other, _ := pki.NewBearerToken(now.Add(time.Hour))
@@ -76,6 +77,16 @@ func TestAHostTakesNoGatewaysWordForAToken(t *testing.T) {
 	guest.expect("the token")
 }
 
+func TestANodeThatPosesAsTheHostCannotUseTheTicket(t *testing.T) {
+	r, key := newRig(t), userKey(t)
+	guest := r.guest(source, 1)
+	m := relay{kind: copied, channel: 7, desktop: "alice", gateway: entry, token: key.ID(), ticket: key.SignTicket("alice", entry, 7, 0, time.Now()), body: []byte("forged")}
+	r.nodes[source].Receive(heir, m.encode())
+	m.kind, m.body = input, []byte("genuine")
+	r.nodes[source].Receive(entry, m.encode())
+	guest.expect("genuine")
+}
+
 func TestEachKindOfTokenReachesADesktopAndItsHeir(t *testing.T) {
 	key, _ := pki.NewUserToken(time.Now().Add(time.Hour))
 	old, _ := pki.NewBearerToken(time.Now().Add(time.Hour))
@@ -84,6 +95,7 @@ func TestEachKindOfTokenReachesADesktopAndItsHeir(t *testing.T) {
 		admin, guest, next := r.operatorKey(pki.Admin), r.guest(source, 1), r.guest(heir, 2)
 		guest.paused.Store(true)
 		r.nodes[source].Leaving("alice", heir)
+		r.nodes[heir].Arriving("alice", source)
 		c := r.caller()
 		if c.shake(); handedOver == "" {
 			c.sign(admin, nil, time.Now())
