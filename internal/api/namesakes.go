@@ -25,6 +25,7 @@ type namesakes struct {
 
 func (s *server) namesakes(ctx context.Context, user string) namesakes {
 	found := s.listAs(ctx, s.sites(), &apiv1.ListDesktopsRequest{User: user, WithTokens: true, WithDeleted: true})
+	dropInvented(s.Roster, user, found)
 	silent, lost := found.GetUnreachableSites(), texts(s.lostSites())
 	unseen := slices.ContainsFunc(found.GetUserSites(), func(site string) bool { return slices.Contains(silent, site) || slices.Contains(lost, site) })
 	return namesakes{user, found.GetDesktops(), found.GetTokens(), silent, len(lost) > 0, unseen, found.GetFormerUserGeneration()}
@@ -132,7 +133,7 @@ func (n namesakes) give(desktop string, generation uint64) (ledger.SetUser, erro
 		if err != nil {
 			return c, fmt.Errorf("user %s has a bad token: %w", n.user, err)
 		}
-		c.Tokens = append(c.Tokens, ledger.Token{ID: id, Issued: t.GetIssued().AsTime(), IssuedBy: t.GetIssuedBy()})
+		c.Tokens = append(c.Tokens, ledger.Token{ID: id, Issued: t.GetIssued().AsTime(), IssuedBy: t.GetIssuedBy(), Endorsement: t.GetEndorsement()})
 	}
 	return c, nil
 }

@@ -29,7 +29,10 @@ func (s *server) IssueToken(ctx context.Context, q *apiv1.IssueTokenRequest) (*a
 		return nil, invalid("%w, by the clock of %s", id.ExpiredError(), s.self)
 	case time.Until(id.Expires()) > pki.MaxUserTokenLife:
 		return nil, invalid("a token may last %d days at most", pki.MaxUserTokenLife/(24*time.Hour))
+	case len(q.GetEndorsement()) > cluster.EndorsementSize:
+		return nil, invalid("an endorsement is %d bytes long", cluster.EndorsementSize)
 	case q.GetName() != "":
+		q.Endorsement = s.endorse(ctx, q, id)
 		return atDesktop(ctx, s, peer.IssueToken, q, func() (*apiv1.IssueTokenResponse, error) { return s.addToken(ctx, q, id) })
 	}
 	desktops, unreachable := s.listDesktops(ctx, s.sites(), q.GetUser())
@@ -55,7 +58,7 @@ func (s *server) IssueToken(ctx context.Context, q *apiv1.IssueTokenRequest) (*a
 		if names = append(names, d.GetName()); q.GetPlan() {
 			continue
 		}
-		if answer, err = s.IssueToken(ctx, &apiv1.IssueTokenRequest{User: q.GetUser(), TokenId: q.GetTokenId(), Name: d.GetName(), Seen: d.GetRevision()}); err != nil {
+		if answer, err = s.IssueToken(ctx, &apiv1.IssueTokenRequest{User: q.GetUser(), TokenId: q.GetTokenId(), Name: d.GetName(), Seen: d.GetRevision(), Endorsement: q.GetEndorsement()}); err != nil {
 			return nil, err
 		}
 	}
@@ -66,7 +69,7 @@ func (s *server) IssueToken(ctx context.Context, q *apiv1.IssueTokenRequest) (*a
 }
 
 func (s *server) addToken(ctx context.Context, q *apiv1.IssueTokenRequest, id pki.TokenID) (*apiv1.IssueTokenResponse, error) {
-	add := ledger.AddToken{Name: q.GetName(), User: q.GetUser(), ID: id, By: callerOf(ctx).Name}
+	add := ledger.AddToken{Name: q.GetName(), User: q.GetUser(), ID: id, By: callerOf(ctx).Name, Endorsement: q.GetEndorsement()}
 	d, err := s.describeAfter(add.Name, s.change(ctx, q, add))
 	if err != nil {
 		return nil, err

@@ -6,6 +6,6 @@
 
 **Cause.** Only a desktop's site knows whose tokens open it.
 
-**Fix.** None has been built. Refusing both would make the owner's `connect` exit in a cut. Saying "cannot be reached" for both would leave a mistyped name retrying whenever any site is silent. Registrars would have to know each desktop's tokens.
+**Fix.** None has been built. Refusing both would make the owner's `connect` exit in a cut. Saying "cannot be reached" for both would leave a mistyped name retrying whenever any site is silent. Telling registrars of each desktop's tokens is not enough: from outside the cut, a token that was issued inside it looks just like an invented one. So an unknown token must get one of those two answers for every name.
 
 **Test.** `TestAStrangerCannotTellThatADesktopIsAtASilentSite`.

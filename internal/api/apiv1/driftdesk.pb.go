@@ -2509,8 +2509,10 @@ type Token struct {
 	Desktops []string               `protobuf:"bytes,7,rep,name=desktops,proto3" json:"desktops,omitempty"`
 	// As in Desktop.
 	UserGeneration uint64 `protobuf:"varint,8,opt,name=user_generation,json=userGeneration,proto3" json:"user_generation,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in IssueTokenRequest.
+	Endorsement   []byte `protobuf:"bytes,12,opt,name=endorsement,proto3" json:"endorsement,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Token) Reset() {
@@ -2597,6 +2599,13 @@ func (x *Token) GetUserGeneration() uint64 {
 		return x.UserGeneration
 	}
 	return 0
+}
+
+func (x *Token) GetEndorsement() []byte {
+	if x != nil {
+		return x.Endorsement
+	}
+	return nil
 }
 
 type Stall struct {
@@ -11910,6 +11919,8 @@ type IssueTokenRequest struct {
 	Name string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	// With no name: issue nothing, and only answer with the desktops, to each of which the caller then sends a bound order.
 	Plan bool `protobuf:"varint,4,opt,name=plan,proto3" json:"plan,omitempty"`
+	// In a signed call: the admin's signature of the user and the ID, without which no other site believes in the token.
+	Endorsement []byte `protobuf:"bytes,12,opt,name=endorsement,proto3" json:"endorsement,omitempty"`
 	// Only with a name.
 	Seen string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	// In JSON, this must be set to leave name empty.
@@ -11974,6 +11985,13 @@ func (x *IssueTokenRequest) GetPlan() bool {
 		return x.Plan
 	}
 	return false
+}
+
+func (x *IssueTokenRequest) GetEndorsement() []byte {
+	if x != nil {
+		return x.Endorsement
+	}
+	return nil
 }
 
 func (x *IssueTokenRequest) GetSeen() string {
@@ -14527,7 +14545,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x03Pin\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x120\n" +
-	"\x05since\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\xa7\x02\n" +
+	"\x05since\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\xc9\x02\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12.\n" +
@@ -14536,7 +14554,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\tissued_by\x18\x05 \x01(\tR\bissuedBy\x124\n" +
 	"\aexpires\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12\x1a\n" +
 	"\bdesktops\x18\a \x03(\tR\bdesktops\x12'\n" +
-	"\x0fuser_generation\x18\b \x01(\x04R\x0euserGeneration\"\xdf\x01\n" +
+	"\x0fuser_generation\x18\b \x01(\x04R\x0euserGeneration\x12 \n" +
+	"\vendorsement\x18\f \x01(\fR\vendorsement\"\xdf\x01\n" +
 	"\x05Stall\x120\n" +
 	"\x05ended\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05ended\x121\n" +
 	"\x06length\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06length\x12\x14\n" +
@@ -15308,12 +15327,13 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"E\n" +
 	"\x12PinDesktopResponse\x12/\n" +
-	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"\x90\x01\n" +
+	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"\xb2\x01\n" +
 	"\x11IssueTokenRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x19\n" +
 	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x12\n" +
-	"\x04plan\x18\x04 \x01(\bR\x04plan\x12\x12\n" +
+	"\x04plan\x18\x04 \x01(\bR\x04plan\x12 \n" +
+	"\vendorsement\x18\f \x01(\fR\vendorsement\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\x12\x10\n" +
 	"\x03all\x18\x0e \x01(\bR\x03all\"\x97\x02\n" +
 	"\x12IssueTokenResponse\x12)\n" +

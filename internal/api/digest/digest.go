@@ -20,7 +20,7 @@ func Of(request proto.Message) (sum []byte, blank []string) {
 	case *apiv1.CreateDesktopRequest:
 		defaulted = append(defaulted, "request_id", "site", "guest")
 	case *apiv1.IssueTokenRequest:
-		defaulted = append(defaulted, "name")
+		defaulted, blank = append(defaulted, "name"), []string{"all"}
 	case *apiv1.CancelMoveRequest:
 		defaulted = append(defaulted, "id")
 	case *apiv1.RequestMoveRequest:

@@ -26,6 +26,9 @@ type Admins struct {
 
 	// KeylessUntil is when the last credential that has none expires.
 	KeylessUntil time.Time
+
+	// EndorsedAfter, unless it is zero, is when the last user's token that has no Endorsement expires.
+	EndorsedAfter time.Time
 }
 
 // Proves reports whether an admin has signed the loss of the site.

@@ -87,6 +87,7 @@ func (g *Guard) tokensCame(from cluster.Node, msg TokenList) {
 		return
 	}
 	g.inheriting[msg.Name] = true
-	c := ledger.Inherit{Name: msg.Name, User: msg.User, Epoch: msg.Epoch, From: from.Site(), Tokens: msg.Tokens}
+	genuine := slices.DeleteFunc(slices.Clone(msg.Tokens), func(t ledger.Token) bool { return !g.node.Roster.Genuine(t.Endorsement, msg.User, t.ID) })
+	c := ledger.Inherit{Name: msg.Name, User: msg.User, Epoch: msg.Epoch, From: from.Site(), Tokens: genuine}
 	g.node.Propose(c, func(error) { delete(g.inheriting, msg.Name) })
 }

@@ -51,6 +51,9 @@ type Token struct {
 
 	// Generation is that of its user. In a desktop's list it is zero, since the desktop's own holds.
 	Generation uint64 `cbor:",omitempty"`
+
+	// Endorsement is made only once every site is in protocol version 5. The slice is never changed.
+	Endorsement cluster.Endorsement `cbor:",omitempty"`
 }
 
 // Live reports whether the token has been neither revoked nor outlived.
@@ -225,6 +228,8 @@ type AddToken struct {
 	Name, User string
 	ID         pki.TokenID
 	By         string
+
+	Endorsement cluster.Endorsement `cbor:",omitempty"`
 }
 
 func (c AddToken) apply(t *txn) error {
@@ -232,7 +237,7 @@ func (c AddToken) apply(t *txn) error {
 		if d.User != c.User {
 			return fmt.Errorf("desktop %s %w", c.Name, ErrOtherUser)
 		}
-		token := Token{ID: c.ID, Issued: t.now, IssuedBy: c.By, After: t.owedSweeps(c.User)}
+		token := Token{ID: c.ID, Issued: t.now, IssuedBy: c.By, After: t.owedSweeps(c.User), Endorsement: c.Endorsement}
 		if before := t.Revoked.Users[c.User]; !token.Issued.After(before) { // it came earlier, whatever the clocks say
 			token.Issued = before.Add(time.Nanosecond)
 		}

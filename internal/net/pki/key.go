@@ -108,6 +108,11 @@ func (k *Key) ID() TokenID { return k.id }
 // ProveLoss signs an admin's declaration that a site is lost.
 func (k *Key) ProveLoss(site cluster.Site) cluster.Proof { return cluster.ProveLoss(k.private, site) }
 
+// Endorse signs an admin's issue of a user's token.
+func (k *Key) Endorse(user string, id TokenID) cluster.Endorsement {
+	return cluster.Endorse(k.private, user, id)
+}
+
 func (k *Key) sign(purpose string, message []byte) []byte {
 	signature, _ := k.private.Sign(nil, message, &ed25519.Options{Context: purpose}) // fails only for bad options
 	return signature

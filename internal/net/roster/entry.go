@@ -105,6 +105,13 @@ func (f heldKey) apply(v *View) { v.holders = append(v.holders, f.Node) }
 type issued struct{ Credential }
 
 func (f issued) apply(v *View) {
+	switch {
+	case !f.Signs || v.TakesKeys:
+	case f.Founder:
+		v.endorsedAfter = f.At
+	default: // with a day for clocks, and for this entry to spread
+		v.endorsedAfter = f.At.Add(pki.MaxUserTokenLife + 24*time.Hour)
+	}
 	v.Credentials[f.ID], v.TakesKeys = f.Credential, v.TakesKeys || f.Signs
 }
 

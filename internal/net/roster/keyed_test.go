@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
 func TestAnEarlierReleasesAdminSignsOnceItsKeyIsListed(t *testing.T) {
@@ -27,4 +28,17 @@ func TestAnEarlierReleasesAdminSignsOnceItsKeyIsListed(t *testing.T) {
 		require.Equal(t, !listed, now)
 	}
 	require.True(t, c.At.Equal(s.book.View().Credentials[c.ID].At), "or a revocation of all until some time would miss it")
+}
+
+func TestTokensNeedNoEndorsementForAYearAfterAnUpgrade(t *testing.T) {
+	r := newRig(t, "a/1")
+	s, ana := r.signer("a/1"), r.admin
+	_, last := pki.NewBearerToken(time.Now().Add(pki.MaxUserTokenLife))
+	_, later := pki.NewBearerToken(time.Now().AddDate(1, 1, 0))
+	require.True(t, s.book.Roster().Genuine(nil, "ann", later))
+	ana.Holder = pki.NewKey().Public()
+	_, _, err := s.Issue(ana, "admin", time.Now())
+	require.NoError(t, err)
+	require.True(t, s.book.Roster().Genuine(nil, "ann", last))
+	require.False(t, s.book.Roster().Genuine(nil, "ann", later))
 }

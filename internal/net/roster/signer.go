@@ -62,7 +62,9 @@ func checkReachable(setting, address string) error {
 // Each site that has enough nodes is founded by all of them.
 func Found(authority *pki.Authority, nodes []Applicant, signer cluster.Node, admin pki.Operator) [][]byte {
 	now := stamp(admin.Name)
-	all := []fact{heldKey{now, signer}, issued{describe(admin, now)}}
+	first := describe(admin, now)
+	first.Founder = first.Signs
+	all := []fact{heldKey{now, signer}, issued{first}}
 	sites := map[cluster.Site][]cluster.Node{}
 	for _, a := range nodes {
 		all = append(all, joined{now, a})

@@ -30,6 +30,7 @@ type Credential struct {
 	Expires  time.Time
 	Key      []byte `cbor:",omitempty"` // the public half of an admin's pki.Operator.Key, unless an earlier release issued it and it has not been used since
 	Signs    bool   `cbor:",omitempty"` // the token is a pki.Key, and Key is an admin's Holder
+	Founder  bool   `cbor:",omitempty"` // it Signs, and the cluster began with it
 }
 
 // A View is what a set of entries means. It is not changed once made.
@@ -42,7 +43,8 @@ type View struct {
 	retired     map[pki.CredentialID][]cluster.Site
 
 	// TakesKeys means that some credential is a pki.Key. None is issued while a node speaks protocol version 4.
-	TakesKeys bool
+	TakesKeys     bool
+	endorsedAfter time.Time // as in cluster.Admins
 
 	// Stale is closed once the book has a newer view.
 	Stale chan struct{}
@@ -147,6 +149,7 @@ func (v *View) membership() cluster.Membership {
 			m.Contacts = append(m.Contacts, member.Contact)
 		}
 	}
+	m.Admins.EndorsedAfter = v.endorsedAfter
 	for id, lost := range v.retired {
 		m.Admins.Retired[string(v.Credentials[id].Key)] = lost
 	}
