@@ -1,6 +1,6 @@
 # A recorded datagram is accepted once more after a restart
 
-**Found by** the review of cf2d4c0, from reading. It is true, and was left, since no kind of message does harm when it is replayed.
+**Found by** the review of cf2d4c0, from reading. It is open. No kind of message is known to do harm when it is replayed.
 
 A replay is a message that is late and repeated, which the network may cause by itself. Each kind was read for that:
 
@@ -15,4 +15,6 @@ A replay is a message that is late and repeated, which the network may cause by 
 | Users' packets | A session takes each offset once, and only a packet with no data can open one. `TestReplaysNeverRepeatInput` checks that. |
 
 This is from reading and from those tests. No recorded traffic was replayed at a real daemon.
-Binding datagrams to the receiver's run would cost a round trip after each restart, in which a restarted node hears nothing.
+Binding datagrams to the receiver's run would cost a round trip after each restart, in which a restarted node hears nothing. It would hear nothing at all over a path that is cut one way, and an expelled node would not get its farewell.
+
+**Test.** `TestARestartedNodeTakesNoRecordedDatagram`.

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/udp"
 )
@@ -87,6 +88,19 @@ func TestDatagramsOutliveARestart(t *testing.T) {
 		require.Equal(t, []byte{byte(run)}, b.next().payload)
 		a.stop()
 	}
+}
+
+func TestARestartedNodeTakesNoRecordedDatagram(t *testing.T) {
+	bed := newTestbed(t, "a")
+	a, b := bed.start("a/1"), bed.nodes["a/2"]
+	a.Send("a/2", Datagram, []byte("recorded"))
+	packet := b.capture()
+	bed.start("a/2").inject(packet)
+	b.next()
+	b.stop()
+	bed.start("a/2").inject(packet)
+	replayed := repeat(a, b, Datagram, "new")
+	openbug.Shows(t, "datagram-replayed-after-restart", func(t openbug.T) { require.Empty(t, replayed) })
 }
 
 func TestRelaysCarryWhatTheDirectPathLoses(t *testing.T) {
