@@ -90,6 +90,10 @@ func (s *reaper) expire() {
 	if s.votes > 0 || !s.node.Current() {
 		return
 	}
+	for _, c := range s.node.State().Reprieves() {
+		s.votes++
+		s.node.Propose(c, func(error) { s.votes-- })
+	}
 	s.countDown()
 	for _, name := range s.node.State().Unattested(s.node.Self.Node, s.node.Loop.Wall()) {
 		s.votes++

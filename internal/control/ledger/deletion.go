@@ -92,6 +92,7 @@ func (c Trash) apply(t *txn) error {
 		d.Deletion = &Deletion{By: t.actor, At: t.now, For: c.For, Until: t.now.Add(c.For), Dater: t.by.Node, Count: t.beginCount(c.For)}
 		if d.renew(t.Index); was != nil {
 			d.Deletion.By, d.Deletion.At = was.By, was.At
+			delete(t.undue, c.Name)
 			t.noteKept(d)
 			return nil
 		}

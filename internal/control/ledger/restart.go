@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -53,9 +54,28 @@ func (t *txn) reprieve(d *Desktop) {
 		if d.Deletion = new(*d.Deletion); t.Version >= Version5 {
 			d.Deletion.For = indefinitely
 		}
+		t.question(d)
 		d.Deletion.recount(t.now)
 		d.Deletion.Count = t.beginCount(d.Deletion.For)
 	}
+}
+
+func (s *State) question(d *Desktop) {
+	if !d.Deletion.Reprieved() {
+		s.undue = with(s.undue, d.Name, d.Trashed)
+	}
+}
+
+// Reprieves returns the commands that do what reprieve could not, since nodes of an earlier version had to follow.
+func (s *State) Reprieves() (commands []Trash) {
+	for _, name := range slices.Sorted(maps.Keys(s.deleted)) {
+		switch d := s.Desktops[name]; {
+		case d.Deletion.Reprieved():
+		case s.undue[name] == d.Trashed && d.Trashed != 0, s.Version < Version5 && s.Directory.Review.Old:
+			commands = append(commands, Trash{Name: name, Epoch: d.Epoch, For: indefinitely, Renew: true})
+		}
+	}
+	return commands
 }
 
 // Restart changes a state that no ledger is following. No epoch is used again afterwards.

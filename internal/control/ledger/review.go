@@ -127,6 +127,9 @@ func (t *txn) distrust() {
 	if t.Version >= Version5 { // also at a cluster's only site, whose review ends at once
 		t.editAll(func(d *Desktop) bool { return d.Presence == Resident && d.Deletion != nil && !d.Deletion.Reprieved() }, t.reprieve)
 	}
+	for name := range t.deleted {
+		t.question(t.Desktops[name])
+	}
 	t.revokeUnwitnessed()
 	if r := &t.Directory.Review; r.Round != 0 {
 		r.Copied, r.Vouched = true, false

@@ -95,7 +95,8 @@ type State struct {
 	// Derived from Desktops and Claims.
 	loads   map[cluster.Node]Load
 	pledges map[succession]pledge
-	deleted map[string]bool // residents that have a Deletion
+	deleted map[string]bool          // residents that have a Deletion
+	undue   map[string]cluster.Epoch // by Trashed, the deletions that were in question before Version5; no command reads it
 
 	forgotten int // desktops that were last seen Nowhere
 }

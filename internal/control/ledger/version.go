@@ -71,6 +71,9 @@ func (t *txn) raise(founding bool) {
 		t.beginLineages()
 	}
 	t.registerAll()
+	if t.Version >= Version5 {
+		t.editAll(func(d *Desktop) bool { return d.Presence == Resident && d.Trashed != 0 }, t.noteKept)
+	}
 	t.appoint()
 	t.noteUnwitnessed() // it may have been restored from before the upgrade
 	if used || !founding {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
@@ -91,4 +92,30 @@ func TestADeletionFromABackupOfTheOnlySiteDoesNotRunOut(t *testing.T) {
 	require.NotZero(t, copiesAfter((*world).backups))
 	left := copiesAfter((*world).diskImages)
 	openbug.Shows(t, "restored-deletion-runs-out", func(t openbug.T) { require.NotZero(t, left) })
+}
+
+func TestADeletionFromBeforeTheUpgradeDoesNotRunOut(t *testing.T) {
+	const keep = 5 * time.Minute
+	for name, c := range map[string]struct {
+		sites  []int
+		backUp func(*world) map[*node]*memfs.FS
+		speaks int // at one node, after the restore
+	}{
+		"snapshots":                       {[]int{3, 3}, (*world).diskImages, 0},
+		"snapshots, with a node behind":   {[]int{3, 3}, (*world).diskImages, ledger.Version4},
+		"an only site with a node behind": {[]int{3}, (*world).backups, ledger.Version4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, config{sites: c.sites, failoverAfter: shortFailover, version: ledger.Version4}, 1, func(s stage) {
+				require.NoError(s, s.wait(s.d.trash(keep)))
+				s.run(time.Second)
+				backups := c.backUp(s.world)
+				require.NoError(s, s.wait(s.d.restore()))
+				s.upgrades(s.nodes...)
+				s.node("a/3").speaks = c.speaks
+				s.powerCut("a", func(n *node) { n.fs = backups[n] })
+				s.until("it is kept", time.Minute, func() bool { return s.record("a/1").Deletion.Reprieved() })
+			})
+		})
+	}
 }
