@@ -143,7 +143,9 @@ func (t *txn) removeSite(site cluster.Site) {
 	dir := &t.Directory
 	if i := slices.Index(dir.Sites, site); i >= 0 {
 		t.setSites(slices.Concat(dir.Sites[:i], dir.Sites[i+1:]))
-		dir.Departed = append(dir.Departed, site)
+		if dir.Departed = append(dir.Departed, site); dir.Review.Discredited() {
+			t.revokeUnwitnessed()
+		}
 		t.startNameSync()
 	}
 }
@@ -235,6 +237,9 @@ func (c Enrol) apply(t *txn) error {
 	}
 	if c.Last && c.Granting && !t.Directory.Founded && t.Version >= Version5 {
 		t.Directory.Predecessors = append(t.Directory.Predecessors, c.Site)
+	}
+	if c.Last && c.Review != 0 {
+		t.Revoked.Unwitnessed = nil
 	}
 	if c.Last {
 		t.heard(c.Site)

@@ -46,9 +46,9 @@ func (t *txn) endTokens(d *Desktop, cause string) {
 	}
 }
 
-// noteUnwitnessed follows a restart or an upgrade of the whole site. If there is no other, nothing remembers what lost entries may have revoked.
+// noteUnwitnessed follows a restart or an upgrade of the whole site. Until another has answered, perhaps nothing remembers what lost entries may have revoked.
 func (t *txn) noteUnwitnessed() {
-	if t.Revoked.Unwitnessed = nil; t.Version < Version5 || len(t.Directory.Sites) > 1 {
+	if t.Revoked.Unwitnessed = nil; t.Version < Version5 || len(t.Directory.Sites) > 1 && t.Directory.Review.Round == 0 {
 		return
 	}
 	var all Access
@@ -61,9 +61,9 @@ func (t *txn) noteUnwitnessed() {
 	t.Revoked.Unwitnessed = slices.Compact(slices.SortedFunc(slices.Values(all.Unrevoked()), compareTokens))
 }
 
-// revokeUnwitnessed ends all those tokens, on a sign that the restart was a restore.
+// revokeUnwitnessed ends all those tokens, on a sign that the restart was a restore, once no site is left to answer.
 func (t *txn) revokeUnwitnessed() {
-	if len(t.Revoked.Unwitnessed) == 0 {
+	if len(t.Revoked.Unwitnessed) == 0 || len(t.Directory.Sites) > 1 {
 		return
 	}
 	var all Revoke

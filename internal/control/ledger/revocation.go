@@ -54,7 +54,7 @@ type Revocations struct {
 	// Dates has each node's date when it last changed these or a user's record.
 	Dates map[cluster.Node]time.Time `cbor:",omitempty"`
 
-	// Unwitnessed are the tokens that were live when a cluster's only site last restarted. The slice is replaced, never changed.
+	// Unwitnessed are the tokens that were live when the whole site last restarted, unless another has answered since. The slice is replaced, never changed.
 	Unwitnessed []pki.TokenID `cbor:",omitempty"`
 }
 

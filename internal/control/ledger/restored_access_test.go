@@ -1,0 +1,41 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
+)
+
+func TestARestoredSiteThatNoOtherLivesToAnswerEndsItsTokens(t *testing.T) {
+	copied := func(f fixture) { (&txn{State: f.State}).distrust() }
+	answered := func(f fixture) { f.answer("b") }
+	lost := func(f fixture) {
+		for _, site := range []cluster.Site{"b", "c", "d"} {
+			f.do(LoseSite{Site: site})
+		}
+	}
+	for history, c := range map[string]struct {
+		steps []func(fixture)
+		opens bool
+	}{
+		"the copies are found first": {[]func(fixture){copied, lost}, false},
+		"the sites are lost first":   {[]func(fixture){lost, copied}, false},
+		"a site has answered":        {[]func(fixture){copied, answered, lost}, true},
+		"a mere power cut":           {[]func(fixture){lost}, true},
+	} {
+		f, name := newReviewFixture(t)
+		f.Version = Version5
+		_, token := pki.NewUserToken(time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC))
+		f.do(SetUser{Name: name, User: "kim"})
+		f.do(AddToken{Name: name, User: "kim", ID: token})
+		f.coldStart()
+		for _, step := range c.steps {
+			step(f)
+		}
+		require.Equal(t, c.opens, f.Desktop(name).Standing(token) == Welcome, history)
+	}
+}
