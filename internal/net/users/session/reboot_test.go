@@ -48,3 +48,19 @@ func TestADesktopThatHasForgottenInputEndsItsConnections(t *testing.T) {
 	require.ErrorIs(t, err, ErrWentBack)
 	r.mustDial(c, "echo")
 }
+
+func TestADesktopThatResumesInALaterEpochEndsItsConnections(t *testing.T) {
+	r := newRig(t, 1, 2<<20)
+	c := r.client()
+	p, paused := r.mustDial(c, "echo"), r.desktop
+	r.move()
+	r.run(time.Second) // in which the client sends nothing, so that only the desktop can tell
+	r.desktop, r.epoch = paused, r.epoch+1
+	paused.Resume(r.epoch)
+	r.write(p, []byte("more"))
+	r.run(5 * time.Second)
+	_, err := r.drain(p)
+	require.ErrorIs(t, err, ErrRebooted)
+	r.mustDial(c, "echo")
+	require.Equal(t, 1, c.Reboots())
+}

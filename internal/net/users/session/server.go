@@ -48,6 +48,7 @@ type ServerConfig struct {
 // its methods, and is whole between them. It is for one goroutine at a time.
 type Server struct {
 	cfg      ServerConfig
+	resumed  cluster.Epoch // in which Resume last ended the sessions
 	table    *table
 	peers    []*peer // by session; nil where that is free
 	conns    []Conn
@@ -96,7 +97,7 @@ func (s *Server) Resume(epoch cluster.Epoch) {
 	if epoch == s.cfg.Epoch {
 		return
 	}
-	s.cfg.Epoch = epoch
+	s.cfg.Epoch, s.resumed = epoch, epoch
 	for _, p := range s.peers {
 		if p != nil {
 			s.drop(p)
@@ -138,6 +139,8 @@ func (s *Server) Receive(at clock.Time, route, packet []byte) {
 		answer := header{unknown, h.session, h.serial, s.cfg.Boot, s.cfg.Epoch}
 		if h.serial == 0 {
 			answer.purpose, p = refuse, s.admit(at, h.session)
+		} else if h.epoch < s.resumed { // which its user is told of as a reboot
+			answer.boot = s.resumed
 		}
 		if p == nil {
 			s.cfg.Send(route, answer.append(s.outgoing[:0]))
