@@ -19,6 +19,9 @@ type commit struct {
 	size    int // of all that awaits this sync
 	sync    bool
 
+	// promised means that a desktop's write may be acknowledged after the sync.
+	promised bool
+
 	// What is durable, before it and then after.
 	stamp store.Stamp
 	tree  *hashtree.Tree
@@ -109,8 +112,11 @@ func (c *commit) write(r *Replica, s *store.Store) error {
 	if !c.sync {
 		return nil
 	}
-	if !c.lazy {
-		if err := s.Sync(); err != nil {
+	if sync := s.Flush; !c.lazy {
+		if c.promised {
+			sync = s.Sync
+		}
+		if err := sync(); err != nil {
 			return err
 		}
 	}

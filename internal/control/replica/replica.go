@@ -68,6 +68,9 @@ type Config struct {
 	Room     *store.Room
 	Resident func() bool
 
+	// Feeds reports whether the term is that of a standby's keeper, of whose writes nothing is promised.
+	Feeds func(store.Term) bool
+
 	// MayWrite reports whether the ledger, as this node has it, lets the member write in the term.
 	MayWrite func(cluster.Member, store.Term) bool
 
@@ -264,6 +267,7 @@ func (r *Replica) commit() {
 	job := commit{changes: r.queue[r.stored:n:n], size: size, first: r.tree == nil, reopen: r.tree == nil || r.err != nil, staged: r.queue[:r.staged]}
 	job.stamp, job.tree, job.lazy = r.stamp, r.tree, job.first && r.cfg.Hosted
 	job.sync = job.reopen || size >= maxCommit || slices.ContainsFunc(job.changes, func(c change) bool { return !c.more })
+	job.promised = slices.ContainsFunc(r.queue[:n], func(c change) bool { return c.position != nil && !r.cfg.Feeds(c.position.Term) })
 	r.busy = true
 	r.cfg.Loop.Go(func() { job.run(r) }, func() { r.committed(&job) })
 }

@@ -123,7 +123,10 @@ func (d *desktop) openReplica(dir, spillDir, markPath string) *replica.Replica {
 		Marked:  d.marked(),
 		Excuses: func() bool { return !d.othersLive() },
 		Room:    &d.agent.diskRoom, Resident: func() bool { return d.record.Presence == ledger.Resident },
-		Moving:  d.awaited,
+		Moving: d.awaited,
+		Feeds: func(term store.Term) bool {
+			return d.record.Presence == ledger.Away && (d.record.Attempt == nil || term.Epoch < d.record.Attempt.Epoch)
+		},
 		Leaving: func() bool { return d.departure != nil && d.departure.frozen },
 		MayWrite: func(m cluster.Member, term store.Term) bool {
 			return d.held.Fits() && d.record.MayWrite(m, term)

@@ -82,7 +82,7 @@ func (m *Memory) write(batch map[page.Number]cached, version uint64) (err error)
 			return nil
 		})
 		began := time.Now()
-		err = errors.Join(s.Append(blocks, stamp), s.Sync())
+		err = errors.Join(s.Append(blocks, stamp), s.Flush())
 		m.slow.Store(time.Since(began) > slowSync)
 		page.Return(room)
 		for steps := 0; err == nil && s.Untidy() && steps < 16; steps++ {

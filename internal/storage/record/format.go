@@ -17,11 +17,10 @@
 // A sealed log ends with a summary: a record whose body is its own offset, in eight bytes.
 //
 // The watermark is an offset up to which the log has been synced. A bad record
-// before it is damage, and one after it that is short or has a blank sector is a write that a crash cut short.
-// It is overwritten after each sync and reaches the disk with the next, or by
-// writeback. So it is never too high, and is one sync behind only when the power
-// fails just after that sync. This relies on a sector being written whole or not
-// at all, as does appending to a sector that holds synced records, and on one that was never written reading as zeros.
+// before it is damage, and one after it is a write that a crash cut short.
+// It is overwritten once the records are durable, so it is never too high, and Sync
+// then syncs it too. This relies on a sector being written whole or not
+// at all, as does appending to a sector that holds synced records.
 package record
 
 import (

@@ -30,7 +30,7 @@ var (
 // A Log is an open log file. It is for one goroutine at a time, except that
 // ReadAt, and once it is sealed Summary, may run beside anything but Close.
 //
-// A crash keeps every record appended before the last Sync, and some prefix of
+// A crash keeps every record appended before the last Sync or Flush, and some prefix of
 // the rest. After a write or sync fails, the log refuses to change until it is
 // opened again.
 type Log struct {
@@ -38,10 +38,11 @@ type Log struct {
 	path string
 	file vfs.File
 
-	// Start <= synced <= end <= size.
-	synced int64 // the end of the durable records
-	end    int64 // the end of all records
-	size   int64 // the end of the zeros after them
+	// vouched <= synced <= end <= size.
+	vouched int64 // the watermark that is known to be durable
+	synced  int64 // the end of the durable records
+	end     int64 // the end of all records
+	size    int64 // the end of the zeros after them
 
 	smallRun int64 // bytes made durable by small syncs since the last large one
 	resumed  bool  // and not synced since
@@ -52,7 +53,7 @@ type Log struct {
 // The body ends at End.
 func (l *Log) Append(head []byte, body ...[]byte) error {
 	if l.resumed { // a record must not be written over a torn tail that a crash could bring back
-		_ = l.Sync()
+		_ = l.Flush()
 	}
 	if l.refusal != nil {
 		return l.refusal
@@ -71,8 +72,21 @@ func (l *Log) Append(head []byte, body ...[]byte) error {
 	return nil
 }
 
-// Sync makes all records durable. It costs nothing if they already are.
+// Sync makes all records durable, and then the watermark, so that their loss would be damage. It costs nothing if they already are.
 func (l *Log) Sync() error {
+	was := l.synced
+	if err := l.Flush(); err != nil || l.vouched == l.synced {
+		return err
+	}
+	if l.synced == was && l.fail(l.writeWatermark()) != nil { // again, since a sync of it may have failed
+		return l.refusal
+	}
+	l.vouched = l.synced
+	return l.fail(l.file.Sync())
+}
+
+// Flush is the first half of Sync, for records that nobody has been promised. If they rot after a power cut, they may pass for torn.
+func (l *Log) Flush() error {
 	if l.resumed && l.refusal == nil {
 		return l.fail(l.settle())
 	}
@@ -108,6 +122,10 @@ func (l *Log) sync() error {
 		return err
 	}
 	l.synced = l.end
+	return l.writeWatermark()
+}
+
+func (l *Log) writeWatermark() error {
 	_, err := l.file.WriteAt(encodePreamble(l.synced), 0)
 	return err
 }

@@ -79,7 +79,7 @@ func Create(fs vfs.FS, path string, heads ...[]byte) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Log{fs: fs, path: path, file: file, synced: size, end: size, size: size}, nil
+	return &Log{fs: fs, path: path, file: file, vouched: size, synced: size, end: size, size: size}, nil
 }
 
 // open returns a log that has yet to be replayed.
@@ -119,7 +119,7 @@ func (l *Log) replay(watermark int64, visit func(Record) error) error {
 	return nil
 }
 
-// recover visits the whole records past the watermark, even if their bodies have rotted.
+// recover visits the whole records past the watermark.
 func (l *Log) recover(visit func(Record) error) error {
 	for {
 		r, err := l.rewriteNext()

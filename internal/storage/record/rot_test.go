@@ -10,10 +10,9 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
-// afterPowerCuts returns disks whose log has synced a record just before the power failed. Some have its watermark.
+// afterPowerCuts returns disks whose log has synced a record just before the power failed.
 func afterPowerCuts(t *testing.T, head, body string) (disks []*memfs.FS, end int64) {
 	fs := memfs.New()
 	l, _ := mustLoad(t, fs)
@@ -45,22 +44,35 @@ func TestASyncedRecordThatRotsAfterAPowerCutIsNotTakenForTorn(t *testing.T) {
 	})
 }
 
+const sectorSize = 512
+
+func overwrite(t *testing.T, fs vfs.FS, offset int64, content []byte) {
+	f, err := fs.Open(path)
+	require.NoError(t, err)
+	_, err = f.WriteAt(content, offset)
+	require.NoError(t, err)
+}
+
 func TestASyncedRecordThatLosesASectorAfterAPowerCutIsNotTakenForTorn(t *testing.T) {
-	disks, _ := afterPowerCuts(t, strings.Repeat("head", 1000), "")
-	dropped := 0
-	for _, fs := range disks {
-		f, err := fs.Open(path)
-		require.NoError(t, err)
-		_, err = f.WriteAt(make([]byte, sectorSize), sectorSize)
-		require.NoError(t, err)
-		if _, contents, err := load(fs); err == nil { // its watermark had not reached the disk
-			require.Empty(t, contents)
-			dropped++
-		} else {
+	const itsLength = Start + 4
+	for offset, content := range map[int64][]byte{sectorSize: make([]byte, sectorSize), itsLength: {0xff, 0xff, 0xff, 0xff}} {
+		disks, _ := afterPowerCuts(t, strings.Repeat("head", 1000), "")
+		for _, fs := range disks {
+			overwrite(t, fs, offset, content)
+			_, _, err := load(fs)
 			require.ErrorIs(t, err, ErrDamaged)
 		}
 	}
-	openbug.Shows(t, "rot-taken-for-torn", func(t openbug.T) { require.Zero(t, dropped) })
+}
+
+func TestATornRecordThatShowsOldDataIsNotTakenForRot(t *testing.T) {
+	for sector := range int64(3) { // of its head, and of its body
+		fs, l := twoRecords(t)
+		require.NoError(t, l.Append([]byte(strings.Repeat("head", 256)), []byte(strings.Repeat("body", 256))))
+		overwrite(t, fs, (1+sector)*sectorSize, []byte(strings.Repeat("old!", sectorSize/4)))
+		_, contents := mustLoad(t, fs)
+		require.Equal(t, []string{"first", "secondbody"}, contents)
+	}
 }
 
 func TestResumingOnATornTailWaitsForNoSync(t *testing.T) {

@@ -65,7 +65,7 @@ func (s *Store) load(create bool, newest opener) error {
 		err = s.startSegment()
 	}
 	if err == nil && len(covered) > 0 {
-		err = s.Sync()
+		err = s.Flush()
 	}
 	if err != nil {
 		return err

@@ -138,7 +138,7 @@ func (s *Store) continueRewrite() error {
 		return nil
 	}
 	// Syncing as it goes leaves the disk little to flush when an Append needs it.
-	return s.dropIfFull(w, errors.Join(w.draft.Append(nil, data...), w.draft.Sync()))
+	return s.dropIfFull(w, errors.Join(w.draft.Append(nil, data...), w.draft.Flush()))
 }
 
 func (s *Store) finishRewrite(w *rewrite) error {

@@ -65,7 +65,7 @@ func (s *Store) Take(other *Store) error {
 			batch = append(batch, blocks...)
 		}
 		if n, more = other.Next(n + 1); !more || len(batch)*page.Size >= s.sizes.step {
-			if err := errors.Join(s.Append(batch, s.Stamp()), s.Sync()); err != nil {
+			if err := errors.Join(s.Append(batch, s.Stamp()), s.Flush()); err != nil {
 				return err
 			}
 			if _, err := s.Tidy(); err != nil {

@@ -83,11 +83,16 @@ func (s *Store) Append(blocks []Block, stamp Stamp) error {
 	})
 }
 
-// Sync makes every Append so far durable.
-func (s *Store) Sync() error {
+// Sync makes every Append so far durable, and its loss damage. It waits for the disk twice.
+func (s *Store) Sync() error { return s.persist((*segment).Sync) }
+
+// Flush is Sync with one wait, for a copy that nothing relies on yet. What rots after a power cut may be dropped unnoticed.
+func (s *Store) Flush() error { return s.persist((*segment).Flush) }
+
+func (s *Store) persist(how func(newest *segment) error) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	return s.change((*segment).Sync)
+	return s.change(how)
 }
 
 // change runs f on the newest segment, unless the store refuses changes. The caller holds writing.
