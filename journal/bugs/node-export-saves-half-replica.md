@@ -8,6 +8,8 @@
 
 **Fix.** A catch-up stores blocks without moving the position (D2). A store that ends in such blocks is not whole, and the command says to prefer another copy. It also prints the position. The manual had said to take the host's copy, which lags if that disk was slow.
 
-**Cost.** A replica whose last change was the repair of a rotten block gets the warning too. If compaction had rewritten all of a catch-up's blocks and none came after, only a replica that began empty does.
+Compaction lost the records that showed this. So a segment that begins during a catch-up now starts with a record that says so. A flag in the summary was rejected, since a node could then not go back to 044f7a6.
 
-**Test.** `TestAStoreThatWasCatchingUpIsNotSalvagedAsWhole`. `TestAStoreThatWasCompactedAsItCaughtUpIsNotSalvagedAsWhole` shows the case that is still open. It needs a flag in a segment's summary, and so a new format of the store.
+**Cost.** One more sync for each such segment. A replica whose last change was the repair of a rotten block gets the warning too.
+
+**Test.** `TestAStoreThatWasCatchingUpIsNotSalvagedAsWhole` and `TestAStoreThatWasCompactedAsItCaughtUpIsNotSalvagedAsWhole`.

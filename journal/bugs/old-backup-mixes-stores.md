@@ -8,6 +8,8 @@
 
 **Fix.** They are read first. Each must be sealed, and one that ends where the wider one does must have its stamp, and agree with it on the pages that both have. An ID in each segment was rejected, since the old backups would have none.
 
+That left two stores whose stamps were the same. Nor did anything notice a store's own backup, which puts an earlier end of the newest segment behind a later rewrite. So a rewrite now records its basis: a checksum of the last summary that it replaces, and how far the newest segment must reach. Earlier releases pass over that record, and their own rewrites have none.
+
 **Cost.** An open after a crash in a rewrite reads a few more summaries. If one has rotted, or is the newest of the same store's backup, the replica is copied from its peers.
 
-**Test.** `TestABackupThatIsCopiedOverAnotherStoreNeverMixesWithIt`.
+**Test.** `TestABackupThatIsCopiedOverAnotherStoreNeverMixesWithIt` and `TestABackupThatIsCopiedOverItsOwnStoreNeverMixesWithIt`.

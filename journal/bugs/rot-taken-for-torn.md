@@ -6,12 +6,20 @@
 
 **Cause.** The watermark reaches the disk with the next sync, and any bad record beyond it was taken for a torn write.
 
-**Fix.** Records are written over zeros or past the end of the file, so a torn one is short or has a blank sector. One that is bad in another way is now judged like one before the watermark: a bad head is damage, and a bad body is kept, so that its block is fetched from a peer.
+**Fix.** `Log.Sync` syncs the records, raises the watermark, and syncs that. So all that was promised lies before a durable watermark, and anything bad after it is torn. That holds for desktops' writes and for the ledger.
+Standbys, their memory, compaction and the records of a cutover promise no write, and sync once. So the freeze gains a sync only for writes that were in flight at the pause. A desktop's first record at a site covers all that was sent ahead.
 
-**Cost.** A file system that shows old data in unwritten sectors after a crash, as ext4 can with `data=writeback`, may now have a torn record taken for rot.
+**Cost.** `go test ./internal/storage/store -bench Synced`, on a shared virtual disk with ext4, in medians of three runs:
 
-**Status** open, for rot that turns a sector to zeros or spoils a record's length. A torn write leaves those very zeros, so only a second sync before each acknowledgement could tell them apart, which would double every write's wait.
-Taking a length that is over the format's limit for damage was tried, and passes the log's and the store's tests. It was not kept. Old data in an unwritten sector, as with `data=writeback`, nearly always reads as such a length, so a power cut there could mark all three replicas as damaged.
-It costs no write by itself. After a power cut the replica is unlisted, so it counts as an old disk, and the write's other copy is read. The ledger takes a census.
+| | Before | After |
+|---|---|---|
+| 4 KiB | 0.87 ms | 1.49 ms |
+| 1 MiB | 3.55 ms | 4.13 ms |
 
-**Test.** `TestASyncedRecordThatRotsAfterAPowerCutIsNotTakenForTorn` in `internal/storage/record`, and `TestASyncedRecordThatLosesASectorAfterAPowerCutIsNotTakenForTorn` for what is open.
+**Tried and rejected.**
+
+- The first fix took a record for torn only if it was short or had a blank sector. Rot that left zeros or spoiled a length still passed for torn. And where unwritten sectors show old data, as on ext4 with `data=writeback`, a torn record passed for rot.
+- One sync cannot do, since a sector that has rotted to what it held before is what a torn write leaves. Writing over a pattern would tell them apart, but that writes each byte twice, and a record's length would need a checksum, and so a format, of its own.
+- Parity mends one sector and no more. Waiting for all three replicas in place of the second sync brings the slowest disk into each write.
+
+**Test.** `TestASyncedRecordThatLosesASectorAfterAPowerCutIsNotTakenForTorn` and `TestATornRecordThatShowsOldDataIsNotTakenForRot`, in `internal/storage/record`.

@@ -81,6 +81,9 @@ type Record struct {
 	bodyChecksum uint32
 }
 
+// Has reports whether that is the record's body.
+func (r Record) Has(body []byte) bool { return Checksum(body) == r.bodyChecksum }
+
 func encodePreamble(watermark int64) []byte {
 	b := append(make([]byte, 0, Start), magic...)
 	b = binary.LittleEndian.AppendUint32(b, version)

@@ -193,6 +193,9 @@ func (l *Log) Summary() (Record, error) {
 	return r, nil
 }
 
+// Record returns the record at an offset.
+func (l *Log) Record(offset int64) (Record, error) { return readRecord(l.file, offset, l.end) }
+
 // ReadAt fills p with bodies in place, unchecked.
 func (l *Log) ReadAt(p []byte, offset int64) error { return readAt(l.file, p, offset) }
 

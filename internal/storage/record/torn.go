@@ -15,7 +15,7 @@ func readUnsynced(file io.ReaderAt, offset, limit int64, buffer *[]byte) (Record
 		*buffer = slices.Grow((*buffer)[:0], int(r.End-offset))[:r.End-offset]
 		err = readAt(file, *buffer, offset)
 	}
-	if errors.Is(err, ErrDamaged) || err == nil && Checksum((*buffer)[r.Body-offset:]) != r.bodyChecksum {
+	if errors.Is(err, ErrDamaged) || err == nil && !r.Has((*buffer)[r.Body-offset:]) {
 		return Record{}, errTorn
 	}
 	return r, err

@@ -16,7 +16,7 @@ import (
 // it is not sealed, or one of the copy's follows one of the other's. In that case the copy has a covered one that ends in the same place.
 func (s *Store) checkCovered(spans, covered []span) error {
 	for _, old := range covered {
-		was, err := s.summaryOf(old)
+		was, _, err := s.summaryOf(old)
 		if err != nil {
 			return err
 		}
@@ -24,7 +24,7 @@ func (s *Store) checkCovered(spans, covered []span) error {
 		if i < 0 {
 			continue
 		}
-		if now, err := s.summaryOf(spans[i]); err != nil || !now.rewrites(was) {
+		if now, b, err := s.summaryOf(spans[i]); err != nil || !now.rewrites(was) || b.end != 0 && b.source != record.Checksum(was.encode()) {
 			return cmp.Or(err, errMixed(s.dir))
 		}
 	}
@@ -35,13 +35,14 @@ func errMixed(dir string) error {
 	return fmt.Errorf("%w: the files of another store have been copied over those in %s", ErrDamaged, dir)
 }
 
-func (s *Store) summaryOf(name span) (head, error) {
+func (s *Store) summaryOf(name span) (head, basis, error) {
 	log, err := record.OpenSealed(s.fs, name.path(s.dir))
 	if err != nil {
-		return head{}, err
+		return head{}, basis{}, err
 	}
-	h, err := (&segment{Log: log}).summary()
-	return h, errors.Join(err, log.Close())
+	seg := &segment{Log: log}
+	h, err := seg.summary()
+	return h, seg.basis(), errors.Join(err, log.Close())
 }
 
 // rewrites reports whether the summary can be that of a run of segments which ended in last.

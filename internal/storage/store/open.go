@@ -96,7 +96,10 @@ func (s *Store) loadSegments(names []string, open opener) (covered []span, _ err
 			return nil, err
 		}
 	}
-	return covered, s.loadNewest(newest, reach(names), open)
+	if err := s.loadNewest(newest, reach(names), open); err != nil {
+		return nil, err
+	}
+	return covered, s.checkBases()
 }
 
 func (s *Store) loadSealed(name span, newest segmentID) (err error) {
@@ -125,8 +128,7 @@ func (s *Store) loadNewest(name span, reach segmentID, open opener) (err error) 
 			err = s.check(h, reach)
 		}
 		if err == nil {
-			seg.needs = h.needs
-			s.applyNewest(seg, h, r.End)
+			s.applyNewest(seg, h, r.Body, r.End)
 		}
 		return err
 	})

@@ -26,6 +26,7 @@ type rewrite struct {
 	draft   *segment
 	todo    []page.Number
 	summary head
+	basis   basis
 	taken   int64 // of the room
 	dropped bool
 }
@@ -49,7 +50,7 @@ func (s *Store) startRewrite(run []*segment, taken int64) (err error) {
 		if err != nil {
 			return err
 		}
-		w.summary.stamp = h.stamp
+		w.summary.stamp, w.basis.source = h.stamp, record.Checksum(h.encode())
 		for entries := range slices.Chunk(h.entries, lockedPages) {
 			for i, now := range s.lookUp(len(entries), func(i int) page.Number { return entries[i].number }) {
 				switch {
@@ -143,13 +144,13 @@ func (s *Store) continueRewrite() error {
 
 func (s *Store) finishRewrite(w *rewrite) error {
 	// Whatever replaced the blocks that were left out must be durable before they go.
-	if err := cmp.Or(s.Sync(), s.checkFiles()); err != nil {
+	s.mu.RLock()
+	w.summary.needs, w.basis.end = s.newest().last, max(s.newest().used, record.Start)
+	s.mu.RUnlock()
+	if err := cmp.Or(s.Flush(), s.checkFiles()); err != nil {
 		return err
 	}
-	s.mu.RLock()
-	w.summary.needs = s.newest().last
-	s.mu.RUnlock()
-	if err := w.draft.Seal(w.summary.encode()); err != nil {
+	if err := cmp.Or(w.draft.Append(nil, w.basis.encode()), w.draft.Seal(w.summary.encode())); err != nil {
 		return s.dropIfFull(w, err)
 	}
 	if err := s.fs.Rename(filepath.Join(s.dir, draftName), w.draft.path(s.dir)); err != nil {

@@ -12,6 +12,7 @@ import (
 type Room struct {
 	mu          sync.Mutex
 	free, floor int64
+	spent       int64 // since free was measured
 	taken       int64 // by rewrites under way
 }
 
@@ -19,7 +20,23 @@ type Room struct {
 func (r *Room) Set(free, floor int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.free, r.floor = free, floor
+	r.free, r.floor, r.spent = free, floor, 0
+}
+
+// Spend counts bytes that are about to be appended, until the next Set.
+func (r *Room) Spend(bytes int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.floor > 0 {
+		r.spent += int64(bytes)
+	}
+}
+
+// Short reports whether less than the floor may be free by now.
+func (r *Room) Short() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.free-r.spent < r.floor
 }
 
 // state returns the largest segment whose rewrite is sure to fit, or zero for any, and whether space is getting short.

@@ -25,25 +25,24 @@ func Salvage(fs vfs.FS, dir string, pages int) (_ *Store, whole bool, _ error) {
 		return nil, false, fmt.Errorf("%s holds no store", dir)
 	}
 	spans, covered, gap := widest(found)
-	unsealed := func(name span) bool { _, err := s.summaryOf(name); return err != nil }
+	unsealed := func(name span) bool { _, _, err := s.summaryOf(name); return err != nil }
 	whole = gap == nil && s.checkCovered(spans, covered) == nil && !slices.ContainsFunc(spans[:len(spans)-1], unsealed)
-	next, filling := firstSegment, false
+	next := firstSegment
 	for _, name := range found {
 		if name.last < next { // a rewrite has replaced it
 			continue
 		}
-		seg, sound, rewritten := s.newSegment(name), false, false
+		seg, sound := s.newSegment(name), false
 		seg.Log, sound, err = record.Salvage(fs, name.path(dir), func(r record.Record) {
 			if len(r.Head) == 0 { // a rewrite's data, which its summary lists
-				rewritten = true
 				return
 			}
 			h, err := decodeHead(seg.serial, r)
 			if err != nil || s.check(h, newest) != nil {
 				whole = false
 			}
-			if h.needs = 0; err == nil && s.check(h, 0) == nil {
-				filling = h.stamp.Position == s.stamp.Position && (filling || len(h.entries) > 0 && (!rewritten || h.stamp == Stamp{}))
+			if err == nil && s.check(h, h.needs) == nil {
+				s.filling = s.fills(h, r.Body, r.End)
 				s.apply(seg, h, r.End)
 			}
 		})
@@ -53,7 +52,7 @@ func Salvage(fs vfs.FS, dir string, pages int) (_ *Store, whole bool, _ error) {
 		s.adopt(seg)
 		s.segments, next, whole = append(s.segments, seg), name.last+1, whole && sound
 	}
-	return s, whole && !filling, nil
+	return s, whole && !s.filling && s.checkBases() == nil, nil
 }
 
 // Take durably adds the pages that only the other store has, but for those that have rotted. The stamp stays as it is.

@@ -39,7 +39,8 @@ type Store struct {
 
 	writing sync.Mutex    // held to change the newest segment
 	touched []page.Number // by its records
-	refusal error         // from Tidy or Close; the newest segment remembers its own failures
+	filling bool
+	refusal error // from Tidy or Close; the newest segment remembers its own failures
 
 	// Readers share files from before they consult the index until they have their
 	// data, so that no segment is closed under them.
@@ -78,7 +79,7 @@ func (s *Store) Append(blocks []Block, stamp Stamp) error {
 		if err := newest.Append(h.encode(), data...); err != nil {
 			return err
 		}
-		s.applyNewest(newest, h, newest.End())
+		s.applyNewest(newest, h, body, newest.End())
 		return nil
 	})
 }
@@ -111,8 +112,9 @@ func (s *Store) change(f func(newest *segment) error) error {
 
 func (s *Store) newest() *segment { return s.segments[len(s.segments)-1] }
 
-// applyNewest shows readers a record of the newest segment, which ends at end.
-func (s *Store) applyNewest(newest *segment, h head, end int64) {
+// applyNewest shows readers a record of the newest segment, whose body lies between the offsets.
+func (s *Store) applyNewest(newest *segment, h head, body, end int64) {
+	s.filling = s.fills(h, body, end)
 	for _, e := range h.entries {
 		s.touched = append(s.touched, e.number)
 	}
@@ -126,7 +128,7 @@ func (s *Store) apply(seg *segment, h head, end int64) {
 		s.index.set(e)
 		s.uncover(e.number)
 	}
-	seg.used, seg.stamp, s.stamp = end, h.stamp, h.stamp
+	seg.used, seg.needs, seg.stamp, s.stamp = end, h.needs, h.stamp, h.stamp
 }
 
 func (s *Store) checkRange(first page.Number, count int) error {

@@ -15,6 +15,7 @@ import (
 func TestABackupThatIsCopiedOverAnotherStoreNeverMixesWithIt(t *testing.T) {
 	t.Run("with its tag", func(t *testing.T) { copyOver(t, 0, "desktop/disk", "desktop") })
 	t.Run("from before tags", func(t *testing.T) { copyOver(t, 1, "desktop/disk") })
+	t.Run("from before tags, with the same stamps", func(t *testing.T) { copyOver(t, 0, "desktop/disk") })
 }
 
 // copyOver copies the folders. Each write moves a store's position by step.
@@ -43,13 +44,7 @@ func copyOver(t *testing.T, step uint64, folders ...string) {
 		backup, old := worked(2 * seed)
 		fs, current := worked(2*seed + 1)
 		for _, folder := range folders {
-			names, err := backup.List(folder)
-			require.NoError(t, err)
-			for _, name := range names {
-				if content, err := vfs.ReadFile(backup, filepath.Join(folder, name)); err == nil {
-					require.NoError(t, vfs.WriteFile(fs, filepath.Join(folder, name), content))
-				}
-			}
+			copyFolder(t, fs, backup, folder)
 		}
 		if s, err := open(fs); err != nil {
 			require.ErrorIs(t, err, ErrDamaged)
@@ -62,4 +57,35 @@ func copyOver(t *testing.T, step uint64, folders ...string) {
 		}
 	}
 	require.NotZero(t, whole, "a backup that replaces every segment is only old")
+}
+
+func TestABackupThatIsCopiedOverItsOwnStoreNeverMixesWithIt(t *testing.T) {
+	fs, random := memfs.New(), rand.New(rand.NewPCG(1, 0))
+	s := openSmall(t, fs)
+	var backups []*memfs.FS
+	var roots []page.Hash
+	for range 40 {
+		put(t, s, blockOf(page.Number(random.IntN(6)), rawContent+random.IntN(2)))
+		require.NoError(t, s.Sync())
+		backups, roots = append(backups, fs.Clone()), append(roots, s.Tree().Root())
+		for i := max(len(backups)-6, 0); i < len(backups); i++ {
+			restored := fs.Clone()
+			copyFolder(t, restored, backups[i], testDir)
+			if got, err := Open(restored, testDir, testPages); err == nil {
+				require.Contains(t, roots[i:], got.Tree().Root())
+			} else {
+				require.ErrorIs(t, err, ErrDamaged)
+			}
+		}
+	}
+}
+
+func copyFolder(t *testing.T, to, from vfs.FS, folder string) {
+	names, err := from.List(folder)
+	require.NoError(t, err)
+	for _, name := range names {
+		if content, err := vfs.ReadFile(from, filepath.Join(folder, name)); err == nil {
+			require.NoError(t, vfs.WriteFile(to, filepath.Join(folder, name), content))
+		}
+	}
 }

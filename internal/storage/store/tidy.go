@@ -24,7 +24,7 @@ const (
 	smallPart = 4
 
 	// emptySegment is the size of a sealed segment that holds nothing.
-	emptySegment = record.Start + record.SummaryOverhead + headSize
+	emptySegment = record.Start + record.Overhead + basisSize + record.SummaryOverhead + headSize
 )
 
 // sizes are in bytes. They affect what a store costs, and never what it holds.
@@ -202,7 +202,10 @@ func (s *Store) startSegment() (err error) {
 	defer s.writing.Unlock()
 	touched := distinct(s.touched)
 	h := head{needs: next.last, stamp: s.Stamp(), entries: s.lookUp(len(touched), func(i int) page.Number { return touched[i] })}
-	if err = s.change(func(*segment) error { return sealed.Seal(h.encode()) }); err == nil {
+	if err = s.carryFilling(next); err == nil {
+		err = s.change(func(*segment) error { return sealed.Seal(h.encode()) })
+	}
+	if err == nil {
 		err = next.Rename(next.path(s.dir))
 	}
 	if s.touched, s.refusal = nil, err; err != nil { // before an Append can meet the sealed segment
