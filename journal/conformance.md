@@ -41,7 +41,6 @@ Confirming entries to itself before they are durable departs from the library's 
 
 | Where | Difference | Why |
 |---|---|---|
-| Raft | A full disk still falls behind after 4,096 unacknowledged appends, or 1 MiB of entries since a probe began, until the leader's next snapshot. In a trial of 7,000 entries it lagged by up to 2,050, and so long a wait can cost its lease | These are the leader's flow control, which only a true acknowledgement releases. Each needs a disk that stays full for a thousand entries or more |
 | NBD | The server drops the connection where the specification would have `ESHUTDOWN`. The client drops it to cancel a request, and after a refused export | Only a request with no answer is repeated at the next daemon: see [nbd.md](nbd.md) |
 | NBD | The client does not disconnect on `ESHUTDOWN`. `NO_HOLE` is accepted, and reserves no space | The client talks only to this server. A zeroed range reads as zeros either way |
 | Kernel | Before `40de8160`, a scan skips a range that has lost its whole page table | That commit's case is `MADV_DONTNEED` on a huge page. Nothing here discards a guest's pages through its mapping, and QEMU has no balloon |

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -106,4 +107,26 @@ func TestAForcedLogOvertakesOneThatIsBeingWritten(t *testing.T) {
 	}
 	g.run(time.Second)
 	require.Equal(t, []string{"second"}, a.entries)
+}
+
+func TestAFullDiskKeepsItsLeaseThroughThousandsOfEntries(t *testing.T) {
+	g := newGroup(t, founded("a", "b", "c"))
+	a, c := g.nodes["a"], g.nodes["c"]
+	a.stand()
+	g.run(time.Second)
+	c.fillDisk()
+	entry := "e"
+	for i := range 4524 {
+		if i == 4500 { // from which on the leader only probes, with over 1 MiB
+			entry = strings.Repeat("e", 100<<10)
+			a.HandOver("b")
+			g.run(time.Second)
+		}
+		a.Submit([]byte(entry))
+		g.run(6*time.Millisecond + time.Duration(len(entry))*2*time.Microsecond)
+		require.Greater(t, c.leased, g.now, "after %d entries", i)
+	}
+	g.run(time.Second)
+	require.Error(t, c.DiskError())
+	require.Len(t, c.entries, 4524)
 }
