@@ -1,13 +1,15 @@
 # A peer that writes have filled stays full after they are trimmed
 
-This is open.
-
 **Found by** a tester of the core.
 
 **How it shows.** One node of three has less room than the others. A desktop on another writes until that disk is full, and trims it all. The others get their room back. The peer had none 90 s later, and the desktop stayed on two replicas.
 
 **Cause.** Writes go on while any one peer has room. The full replica repeats its failed writes for ever, with the trims queued behind them, and does not compact while it has an error.
 
-**What a fix needs.** None has been tried. A peer must stop taking writes at its floor, or give its copy up while two others are in step, and then catch up by the hash tree.
+**Fix.** A peer at its floor falls behind, while the other two replicas are listed, well and have room, and no cutover is open. It counts what it appends between two measurements of its disk. In each catch-up it takes only the blocks that free space, and never the position. So it keeps room to compact, and comes into step once the disk fits, or as soon as it is needed.
 
-**Test.** `TestAPeerThatWritesHaveFilledCatchesUpOnceTheyAreTrimmed`, in the simulation.
+**Rejected.** Giving the copy up would have every desktop copied again when something else fills a disk for a minute. Unlisting it would leave a failover with no quorum.
+
+**Cost.** While the disk does not fit, the host sends the difference again, for at most a tenth of the time or once in five minutes. Such a desktop has two current replicas from the floor on, and not only once the disk is full.
+
+**Test.** `TestAPeerThatWritesHaveFilledCatchesUpOnceTheyAreTrimmed` and `TestAPeerThatFallsBehindAtItsFloorCatchesUpOnceItIsNeeded`, in the simulation.

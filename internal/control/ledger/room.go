@@ -188,8 +188,10 @@ func (s *State) errNoHeir(memory int64) error {
 	return fmt.Errorf("site %s %w: with another desktop of %s, it would lack the memory to fail a node over", s.Site, ErrFull, size(memory))
 }
 
-func (s *State) errNoDisk(node cluster.Node) error {
-	space := s.Nodes[node].Space
+func (s *State) errNoDisk(node cluster.Node) error { return s.ErrTooLittle(node, s.Nodes[node].Space) }
+
+// ErrTooLittle refuses a copy for want of space on a node.
+func (s *State) ErrTooLittle(node cluster.Node, space Space) error {
 	return fmt.Errorf("site %s %w: %s has %s of %s of disk free, which is too little for another copy", s.Site, ErrFull, node, size(space.Free), size(space.Size))
 }
 

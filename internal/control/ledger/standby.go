@@ -22,7 +22,7 @@ const (
 	// A hint, and a standby's worth above Likely, last this long.
 	hintLife = 12 * time.Hour
 
-	// A request counts as a hint after this long, since the destination does not hear when one is cancelled.
+	// A request counts as a hint after this long, even if its keeper has not said that it has lapsed.
 	requestLife = time.Hour
 
 	// A standby that nobody refreshes loses half its worth in this time, which is longer than a long weekend.
@@ -97,6 +97,24 @@ func (c Keep) change(t *txn, d *Desktop) (cluster.Node, error) {
 	t.feed(d, c.Epoch)
 	d.Worth, d.Valued, d.Overhead = c.Worth, t.now, t.overhead(d.Spec)
 	return t.rekeep(d, c.On, d.memory(), t.storing(d.Spec, c.Bytes))
+}
+
+// Lapse is a keeper's word that no transfer has lately used a standby for which a move was requested. It then counts as hinted.
+type Lapse struct {
+	Name   string
+	Valued time.Time
+}
+
+func (Lapse) needs() int { return Version5 }
+
+func (c Lapse) apply(t *txn) error {
+	return t.edit(c.Name, func(d *Desktop) error {
+		if !d.KeptBy(t.by) || d.Attempt != nil || !d.Valued.Equal(c.Valued) {
+			return ErrStale
+		}
+		d.Worth = min(d.Worth, Hinted)
+		return nil
+	})
 }
 
 // errKnowsLater says what keeps the site from taking a copy of a desktop from a host that may be stale.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
@@ -13,6 +14,8 @@ type session struct {
 	Session
 	tree *hashtree.Tree // as the session found it; nil until earlier writes are synced, and once the copy has ended
 	seq  uint64         // the last Append queued
+
+	lacking clock.Time // when it first passed over a block for want of room, if it has
 }
 
 // admit is the fence (D1). A writer that passes it shuts out all earlier ones, this node's own included.
@@ -30,7 +33,7 @@ func (r *Replica) probe(from cluster.Member, p Probe) {
 		r.cfg.Send(from.Node, Busy{p.Session})
 		return
 	}
-	if !r.admit(from, p.Term) || len(p.Branches) > maxBranches {
+	if !r.admit(from, p.Term) || len(p.Branches) > maxBranches || r.rests() {
 		return
 	}
 	if r.session == nil || p.compare(r.session.Session) > 0 {
@@ -60,6 +63,10 @@ func (r *Replica) follow(from cluster.Member, a Append) {
 	case s == nil || s.Session != a.Session || a.Seq > s.seq+1:
 		r.cfg.Send(from.Node, Broken{a.Session})
 	case a.Seq == s.seq+1:
+		if a.Blocks = r.fitting(s, a.Blocks); a.Position != nil && s.lacking != 0 {
+			r.fallBehind(from.Node)
+			return
+		}
 		s.seq++
 		if r.whole = a.Position != nil; r.whole {
 			s.tree = nil

@@ -89,6 +89,9 @@ type Config struct {
 	// Dispensable reports whether the replica may be given up for a fault that might yet pass.
 	Dispensable func() bool
 
+	// Spared reports whether the other replicas can take the writes without this one.
+	Spared func() bool
+
 	// Excuses reports whether a peer may come into step without a block that has rotted here.
 	Excuses func() bool
 
@@ -126,6 +129,7 @@ type Replica struct {
 
 	writer    *Writer
 	session   *session
+	restUntil clock.Time
 	repairs   map[page.Number]*repair
 	lost      *store.RotError // one of them
 	reread    store.RotError  // the last that Mended has found sound
@@ -232,6 +236,7 @@ func (r *Replica) lastPosition() store.Position {
 func (r *Replica) enqueue(c change) {
 	c.queued = r.cfg.Loop.Now()
 	r.queue = append(r.queue, c)
+	r.cfg.Room.Spend(sizeOf(c.blocks))
 	r.work()
 }
 

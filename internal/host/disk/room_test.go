@@ -11,7 +11,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 func TestAWriteThatWaitedForRoomIsOnRecord(t *testing.T) {
@@ -36,7 +35,5 @@ func TestAWriteThatWaitedForRoomIsOnRecord(t *testing.T) {
 	require.NoError(t, <-written)
 
 	covers := func(s ledger.Stall) bool { return s.Ended.After(waiting) && s.Ended.Add(-s.Length).Before(waiting) }
-	openbug.Shows(t, "full-disk-wait-not-recorded", func(t openbug.T) {
-		require.Eventually(t, func() bool { return slices.ContainsFunc(d.site.Record(d.name).Stalls, covers) }, time.Second, 10*time.Millisecond, "no stall")
-	})
+	require.Eventually(t, func() bool { return slices.ContainsFunc(d.site.Record(d.name).Stalls, covers) }, time.Minute, 10*time.Millisecond, "no stall")
 }

@@ -55,6 +55,11 @@ func (in *intake) apply(ctx context.Context, st protocol.Step) error {
 	if st.Urgent || st.Seal != nil {
 		defer pace.Urgent()()
 	} else {
+		if len(st.Batches) > 0 && !in.local {
+			if err := in.awaitRoom(ctx); err != nil {
+				return err
+			}
+		}
 		defer pace.Begin().End()
 	}
 	if st.Load {

@@ -15,6 +15,9 @@ import (
 // A new standby displaces only those of less than this part of its worth. Equals would displace each other for ever.
 const displaces = 0.9
 
+// pinned is the worth of a standby that cannot be given up, so that others go in its place.
+const pinned = 2 * ledger.Coming
+
 // A holding is this node's part of one standby: a replica of its overlay, and on its keeper, its memory.
 type holding struct {
 	record *ledger.Desktop
@@ -35,6 +38,7 @@ type inventory struct {
 	holdings []holding
 	seconds  int64 // what the heir's copies of those standbys take besides
 	disk     int64 // what the file system leaves to the holdings, which is negative if it is too full even without them
+	lacking  int64 // of the free space below which desktops' writes are rationed
 	limit    int64 // the configured quota, or zero
 }
 
@@ -64,14 +68,17 @@ func (inv inventory) room(worth float64) int64 {
 }
 
 // excess returns the standbys that must go, which are those of least worth, the least first. A standby saves the
-// link about as many bytes as it takes on disk, so its size does not count. One that a move is using stays.
+// link about as many bytes as it takes on disk, so its size does not count. One that a move is using goes only for desktops' writes.
 func (inv inventory) excess() []holding {
 	holdings := slices.SortedFunc(slices.Values(inv.holdings), func(a, b holding) int { return cmp.Compare(a.worth, b.worth) })
-	over, count := inv.bytes()-inv.quota(), 0
-	for ; over > 0 && count < len(holdings) && holdings[count].worth < ledger.Coming; count++ {
-		over -= holdings[count].bytes
+	over, lacking := inv.bytes()-inv.quota(), inv.lacking
+	for i, h := range holdings {
+		if over <= 0 || h.worth == pinned || h.worth == ledger.Coming && lacking <= 0 {
+			return holdings[:i]
+		}
+		over, lacking = over-h.bytes, lacking-h.bytes
 	}
-	return holdings[:count]
+	return holdings
 }
 
 // inventory measures the node's standbys.
@@ -88,6 +95,7 @@ func (s *Shelf) inventory() inventory {
 	}
 	s.used.Store(inv.bytes() + inv.seconds)
 	sp := s.space()
+	inv.lacking = ledger.Space{Size: sp.size}.Floor() - sp.free - inv.disk
 	inv.disk += inv.bytes() + sp.free - sp.keptFree()
 	return inv
 }
@@ -102,8 +110,8 @@ func (s *Shelf) holdings() (holdings []holding) {
 			}
 			memory := filepath.Join(s.cfg.Dir, copies.Folder(d.Name, sized(d.Spec).ID))
 			h := holding{record: d, dirs: []string{agent.Copies().Dir(d.Name, d.Spec.ID), memory}, worth: d.WorthAt(time.Now())}
-			if h.orphaned = agent.State().Orphaned(d); d.Attempt != nil || h.orphaned { // so that others go in its place
-				h.worth = ledger.Coming
+			if h.orphaned = agent.State().Orphaned(d); d.Attempt != nil || h.orphaned {
+				h.worth = pinned
 			}
 			holdings = append(holdings, h)
 		}

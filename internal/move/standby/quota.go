@@ -107,12 +107,12 @@ func (s *Shelf) inventoryAfter(recent map[string]eviction) inventory {
 	inv := s.inventory()
 	for i, h := range inv.holdings {
 		if _, tried := recent[h.record.Name]; tried {
-			inv.holdings[i].worth = ledger.Coming
+			inv.holdings[i].worth = pinned
 			delete(freeing, h.record.Name)
 		}
 	}
 	for _, bytes := range freeing {
-		inv.disk += bytes
+		inv.disk, inv.lacking = inv.disk+bytes, inv.lacking-bytes
 	}
 	return inv
 }

@@ -85,3 +85,10 @@ func TestAStandbyGoesWhereItDisplacesNothingIfItCan(t *testing.T) {
 	require.EqualValues(t, "a/1", taker(rooms, 40))
 	require.Empty(t, taker(rooms, 90))
 }
+
+func TestTheStandbyOfARequestedMoveGivesWayOnlyToDesktopsWrites(t *testing.T) {
+	all := []holding{{worth: ledger.Hinted, bytes: 10}, {worth: ledger.Coming, bytes: 100}, {worth: pinned, bytes: 100}}
+	for lacking, gone := range map[int64]int{-5: 1, 10: 1, 11: 2, 500: 2} {
+		require.Equal(t, all[:gone], inventory{holdings: all, lacking: lacking}.excess())
+	}
+}
