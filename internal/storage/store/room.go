@@ -32,11 +32,11 @@ func (r *Room) Spend(bytes int) {
 	}
 }
 
-// Short reports whether less than the floor may be free by now.
+// Short reports whether less than the floor was free, or well less may be by now.
 func (r *Room) Short() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.free-r.spent < r.floor
+	return r.free < r.floor || r.free-r.spent < r.floor*3/4
 }
 
 // state returns the largest segment whose rewrite is sure to fit, or zero for any, and whether space is getting short.
