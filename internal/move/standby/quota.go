@@ -48,7 +48,9 @@ type eviction struct {
 func (s *Shelf) keepToQuota(ctx context.Context) {
 	recent := map[string]eviction{}
 	var before []holding
+	var idle idleness
 	for checked := (time.Time{}); rest(ctx, nil); {
+		idle = s.lapse(ctx, idle)
 		if sp := s.space(); len(before) == 0 && sp.free >= sp.keptFree() && (sp.quota == 0 || time.Since(checked) < checkQuotaEvery) {
 			continue
 		}

@@ -75,7 +75,7 @@ func OpenShelf(cfg Config) (*Shelf, error) {
 // Run keeps the copies where the ledger wants them, and the standbys within the quota, until ctx ends.
 func (s *Shelf) Run(ctx context.Context) error {
 	var g errgroup.Group
-	for _, work := range []func(context.Context){s.tidy, s.mend, s.keepToQuota, s.lapse} {
+	for _, work := range []func(context.Context){s.tidy, s.mend, s.keepToQuota} {
 		g.Go(func() error { work(ctx); return nil })
 	}
 	return g.Wait()
