@@ -19,7 +19,7 @@ func newMoveCommand() *cobra.Command {
 		Short: "Move a running desktop",
 		Long: `Move a running desktop to a site, or to a node given as SITE/NAME, and watch it go.
 
-The request is durable, and replaces any earlier move of the desktop that has not ended.
+The request is durable, and replaces any earlier move of the desktop that has not ended. A user's replaces no operator's.
 Ctrl-C stops only the watching. If the move is refused or fails, the desktop keeps running
 where it was.`,
 		Example: `  driftdesk move alice downtown
