@@ -15,12 +15,7 @@ import (
 
 // The fence needs its supervisor to run. So a backstop, which is a process of its own, stops QEMU if the fence falls silent.
 // Its input is a series of clock.Times by which to do that, each a big-endian int64 that replaces the last. Zero means never.
-const (
-	backstopVariable = "DRIFTDESK_BACKSTOP" // has QEMU's process ID
-
-	// backstopGrace leaves the end of a lease to the fence. The next owner starts many seconds later.
-	backstopGrace = 200 * time.Millisecond
-)
+const backstopVariable = "DRIFTDESK_BACKSTOP" // has QEMU's process ID
 
 func startBackstop(qemu *os.Process) (io.WriteCloser, error) {
 	cmd := &exec.Cmd{
@@ -52,21 +47,11 @@ func backstop(variable string) error {
 			times <- by
 		}
 	}()
-	var by clock.Time
-	for stopped, open := false, true; open; {
-		var look <-chan time.Time
-		// A signal fails only once QEMU has ended.
-		if due := by != 0 && clock.Now() >= by; due && !stopped {
-			_, stopped = qemu.Signal(syscall.SIGSTOP), true
-		} else if !due && stopped {
-			_, stopped = qemu.Signal(syscall.SIGCONT), false
-		}
-		if by != 0 && !stopped {
-			look = time.After(by.Sub(clock.Now()))
-		}
+	b := brake{qemu: qemu}
+	for by, open := clock.Time(0), true; open; {
 		select {
 		case by, open = <-times:
-		case <-look:
+		case <-time.After(b.apply(by)):
 		}
 	}
 	return nil

@@ -15,7 +15,8 @@ import (
 	"github.com/driftdesk/driftdesk/internal/guest/process"
 )
 
-func TestQEMUStopsWithItsLeaseThoughItsSupervisorStandsStill(t *testing.T) {
+// runningQEMU returns a guest that runs, its QEMU, and the test of whether that is stopped.
+func runningQEMU(t *testing.T) (vm, procfs.ProcStat, func() bool) {
 	r := newRig(t, process.TrackAuto)
 	v := r.create(false)
 	v.run()
@@ -30,8 +31,31 @@ func TestQEMUStopsWithItsLeaseThoughItsSupervisorStandsStill(t *testing.T) {
 	}
 	stat, err := qemu.Stat()
 	require.NoError(t, err)
-	stopped := func() bool { now, _ := qemu.Stat(); return now.State == "T" }
+	return v, stat, func() bool { now, _ := qemu.Stat(); return now.State == "T" }
+}
 
+func TestQEMUStopsBeforeItsLeaseEnds(t *testing.T) {
+	v, _, stopped := runningQEMU(t)
+	require.Eventually(t, func() bool {
+		inTime := stopped() && clock.Now() < v.LeaseEnd()
+		v.Lease(clock.Now().Add(190 * time.Millisecond))
+		return inTime
+	}, 20*time.Second, time.Millisecond)
+}
+
+func TestAStaleQEMUThatIsWokenWithoutItsSupervisorStopsAgain(t *testing.T) {
+	v, stat, stopped := runningQEMU(t)
+	v.Lease(0)
+	require.Eventually(t, stopped, patience, 10*time.Millisecond)
+	require.NoError(t, syscall.Kill(stat.PPID, syscall.SIGSTOP))
+	for range 3 {
+		require.NoError(t, syscall.Kill(stat.PID, syscall.SIGCONT))
+		require.Eventually(t, stopped, 20*time.Second, 10*time.Millisecond)
+	}
+}
+
+func TestQEMUStopsWithItsLeaseThoughItsSupervisorStandsStill(t *testing.T) {
+	v, stat, stopped := runningQEMU(t)
 	v.Lease(clock.Now().Add(3 * time.Second))
 	time.Sleep(time.Second) // in which the fence passes that on, and which nothing shows
 	require.NoError(t, syscall.Kill(stat.PPID, syscall.SIGSTOP))

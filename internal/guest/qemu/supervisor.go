@@ -74,7 +74,10 @@ func Main() error {
 	if err != nil {
 		return err
 	}
-	go func() { fail(v.fence.hold(ctx, v.qemu.cmd.Process)) }()
+	if v.fence.backstop, err = startBackstop(v.qemu.cmd.Process); err != nil {
+		return fmt.Errorf("start the fence's backstop: %w", err)
+	}
+	go v.fence.hold(ctx, v.qemu.cmd.Process)
 	go v.control.Watch(context.Background(), func() { v.fence.changed.nudge(); v.wake.nudge() })
 	go v.users.inbox.Fill(shell.Port, v.wake.nudge)
 	go func() { fail(shell.HandOver(listener)) }()
@@ -206,8 +209,7 @@ func (v *supervisor) run(p process.Permit) error {
 	v.time.start(clock.Now())
 	v.vitals.checkAt = p.Now.Add(checkEvery) // it has just answered, and a move's next stop should not wait for a check
 	v.users.resume(p)
-	v.fence.armed.Store(true)
-	v.fence.changed.nudge()
+	v.fence.arm(true)
 	v.running = true
 	return v.qemu.resume()
 }
@@ -232,7 +234,7 @@ func (v *supervisor) halt() error {
 	if err := v.disk.drain(v.qemu.stop); err != nil {
 		return err
 	}
-	v.fence.armed.Store(false)
+	v.fence.arm(false)
 	v.running = false
 	v.vitals.noteRestart(v.qemu) // of which the next QEMU would know nothing
 	v.tellRestart()
