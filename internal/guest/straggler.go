@@ -3,12 +3,15 @@ package guest
 import (
 	"context"
 	"fmt"
-	"time"
 )
 
-// A Straggler waits for a guest that is alive and has not answered its new daemon. It returns nil if the guest has ended,
-// or if it has ended that for not answering within the patience.
-type Straggler func(ctx context.Context, patience time.Duration) Guest
+// A Straggler is a guest that is alive and has not answered its new daemon.
+type Straggler struct {
+	Desktop string // empty if it may be any
+
+	// Await returns the guest once it answers, or nil if it has ended. It ends the guest if giveUp is closed first, and leaves it alive if ctx ends.
+	Await func(ctx context.Context, giveUp <-chan struct{}) Guest
+}
 
 // Stragglers is the error with which Adopt returns the guests that have answered, if some have not.
 type Stragglers []Straggler //nolint:errname // it is no failure

@@ -19,18 +19,23 @@ func (n *node) watchGuests(ctx context.Context) error {
 	return nil
 }
 
-// awaitStragglers gives the guests that did not answer this daemon as long as the site would give a silent host.
+// awaitStragglers keeps each guest that did not answer this daemon for as long as its desktop waits for it.
+// Any other may be owed an audit, and has as long as the site would give a silent host.
 func (n *node) awaitStragglers(ctx context.Context) error {
-	patience := time.Duration(n.cfg.FailoverAfter)
-	if !n.witness.intact { // none may run again
-		patience = 0
+	began := time.Now()
+	needed := func(desktop string) bool {
+		awaited := true // also if the agent has stopped
+		if time.Since(began) >= time.Duration(n.cfg.FailoverAfter) {
+			n.site.Do(func() { awaited = n.site.Agent.AwaitsProcess(desktop) })
+		}
+		return awaited && n.witness.intact // or else none may run again
 	}
-	n.machines.AwaitStragglers(ctx, patience, func(m guest.Control) {
+	n.machines.AwaitStragglers(ctx, needed, func(desktop string, m guest.Control) {
 		if late, ok := m.(*machine.Machine); ok {
 			n.mover.ResumeAudit(late)
 		}
 		if ctx.Err() == nil {
-			n.site.Do(func() { n.site.Agent.AdoptLate(m) })
+			n.site.Do(func() { n.site.Agent.AdoptLate(desktop, m) })
 		}
 	})
 	return nil

@@ -128,7 +128,7 @@ func (w *witness) attest(fs vfs.FS) error {
 	return nil
 }
 
-// renew attests again if the run folder has been emptied. It first leaves word of that, since no later daemon can find the guests from before.
+// renew attests again if the run folder has been emptied. It first leaves word of that, since a later daemon cannot find a guest from before until that has made its folder again.
 func (w *witness) renew() error {
 	if _, err := os.Stat(w.paths[1]); !errors.Is(err, os.ErrNotExist) || !w.attested.Load() {
 		return nil
@@ -141,7 +141,7 @@ func (w *witness) renew() error {
 
 func (w *witness) emptiedPath() string { return filepath.Join(filepath.Dir(w.paths[1]), "emptied") }
 
-// outwaitLostGuests returns once no guest that has lost its folder can be running, so that its desktop may boot again (L2).
+// outwaitLostGuests returns once each guest that has lost its folder has made another, or cannot be running, so that its desktop may boot again (L2).
 func (w *witness) outwaitLostGuests(ctx context.Context) error {
 	if _, err := os.Stat(w.emptiedPath()); errors.Is(err, os.ErrNotExist) {
 		return nil

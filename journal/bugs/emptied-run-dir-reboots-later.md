@@ -13,4 +13,4 @@ At first the witness was written only once the node was idle, which a busy node 
 
 **Cost.** One `stat` at each measuring of the free space, and 2.1 s at one restart.
 
-**Test.** `TestOnlyDesktopsFromBeforeARunFolderWasEmptiedRebootWithTheirDaemon` on real nodes, and `TestAfterARunFolderIsEmptiedOneDaemonWaitsOutALeaseAndKeepsItsIncarnation`.
+**Test.** `TestNoDesktopRebootsWithItsDaemonAfterARunFolderWasEmptied` on real nodes, and `TestAfterARunFolderIsEmptiedOneDaemonWaitsOutALeaseAndKeepsItsIncarnation`.

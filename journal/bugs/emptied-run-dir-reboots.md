@@ -1,13 +1,16 @@
-# After run_dir is emptied, the daemon's next restart reboots its desktops
-
-This is open.
+# After run_dir was emptied, the daemon's next restart rebooted its desktops
 
 **Found by** a review of 044f7a6.
 
-**How it shows.** `run_dir` is emptied under a running desktop. When the daemon later restarts, the desktop reboots and loses its memory.
+**How it showed.** `run_dir` was emptied under a running desktop. When the daemon later restarted, the desktop lost its memory.
 
-**Cause.** A daemon finds guests by the sockets in their folders. It can only [wait out the lease](emptied-run-dir-reboots-later.md) of one that has lost its own.
+**Cause.** A daemon finds guests by the sockets in their folders. It could only [wait out the lease](emptied-run-dir-reboots-later.md) of one that had lost its own.
 
-**What a fix needs.** None has been tried. A guest must listen again when its folder has gone. `TestOnlyDesktopsFromBeforeARunFolderWasEmptiedRebootWithTheirDaemon` waits for the reboot, and must change with that.
+**Fix.** A guest makes its folder and its socket again. It does so only under a lease, which the next daemon waits out, so none can appear after that daemon has looked.
+QEMU cannot listen again for its screen, so its supervisor holds that socket's file open, and connects through the descriptor.
 
-**Test.** `TestTheNextDaemonFindsAGuestWhoseFolderWasRemoved`.
+**Cost.** Each guest wakes twice a second for one `lstat`, where it woke every ten seconds.
+
+**Not covered.** A guest that 044f7a6 started, or that has no lease meanwhile, is still lost. So are a virtual machine's open outward connections at the restart, since their holder does not listen again.
+
+**Test.** `TestTheNextDaemonFindsAGuestWhoseFolderWasRemoved`, `TestNoDesktopRebootsWithItsDaemonAfterARunFolderWasEmptied` and `TestAPinnedSocketAnswersOnceItsFolderHasGone`.

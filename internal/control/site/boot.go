@@ -57,7 +57,7 @@ func (d *desktop) syncBoot() {
 	switch {
 	case d.machine != nil && d.machine.PoweredOff():
 		d.propose(ledger.PowerOff{Name: d.name, Epoch: rec.Epoch})
-	case needsProcess && mayHaveRun && d.agent.cfg.Stragglers > 0: // its process may be one of them
+	case needsProcess && mayHaveRun && d.agent.cfg.Stragglers.mayBe(d.name):
 	case needsProcess && mayHaveRun:
 		reboot := ledger.Reboot{Name: d.name, Epoch: rec.Epoch, Cause: "its process ended"}
 		if rec.Term.Index < d.agent.joined && !d.adopted {

@@ -46,8 +46,8 @@ type Config struct {
 	Intact  bool
 	Adopted []guest.Control
 
-	// Stragglers counts the processes that it also left, and that have yet to say which desktops they are. See AdoptLate.
-	Stragglers int
+	// Stragglers are those that it also left, and that have yet to answer. See AdoptLate.
+	Stragglers Stragglers
 
 	// Served means that Admitted has been called for this node before, whatever has become of Dir since.
 	Served bool

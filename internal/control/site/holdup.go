@@ -90,7 +90,7 @@ func (d *desktop) guestTrouble() string {
 	case d.record.Stopped || d.agent.ledger.Version < ledger.Version4:
 	case d.machine != nil:
 		return d.machine.Trouble()
-	case d.record.Started && d.agent.cfg.Stragglers > 0:
+	case d.record.Started && d.agent.cfg.Stragglers.mayBe(d.name):
 		return "no process of it has answered its host's new daemon"
 	}
 	return ""

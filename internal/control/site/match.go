@@ -86,8 +86,8 @@ func (m *matches) letters(name string) (letters []outbox.Letter) {
 	return letters
 }
 
-// receive is told how many processes have yet to answer this daemon, since any may be owed an audit.
-func (m *matches) receive(msg any, stragglers int) {
+// receive is told which processes have yet to answer this daemon, since any may be owed an audit.
+func (m *matches) receive(msg any, stragglers Stragglers) {
 	switch msg := msg.(type) {
 	case AskMatch:
 		switch here, health := msg.Source == m.node.Self.Node, m.node.State().Nodes[msg.Source].Health; {
@@ -95,7 +95,7 @@ func (m *matches) receive(msg any, stragglers int) {
 			m.node.Send(msg.Source, msg)
 		case slices.Contains(m.found, msg.Match):
 			m.node.Send(msg.From, Matched{Match: msg.Match})
-		case m.auditing[msg.Name] == 0 && stragglers == 0:
+		case m.auditing[msg.Name] == 0 && !stragglers.mayBe(msg.Name):
 			m.node.Send(msg.From, Matched{Match: msg.Match, Unknown: true})
 		default:
 			m.expectQuestion(2*port.RepeatAtMost + firstAskedWithin) // since one may be lost

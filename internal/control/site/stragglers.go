@@ -7,9 +7,27 @@ import (
 	"github.com/driftdesk/driftdesk/internal/guest"
 )
 
+// Stragglers has the desktop of each process that has yet to answer its new daemon. An empty name may be any.
+type Stragglers []string
+
+func (s Stragglers) mayBe(desktop string) bool {
+	return slices.Contains(s, desktop) || slices.Contains(s, "")
+}
+
+// AwaitsProcess reports whether a straggler of the desktop may have the only copy of its memory.
+func (a *Agent) AwaitsProcess(name string) bool {
+	d := a.desktops[name]
+	if a.joined == 0 || d == nil {
+		return a.joined == 0
+	}
+	rec := d.record
+	return d.machine == nil && (d.mayHold(rec.Epoch) || rec.Attempt.Inbound() && d.mayHold(rec.Attempt.Epoch))
+}
+
 // AdoptLate settles one of Config.Stragglers: it has answered, or with nil, it has ended.
-func (a *Agent) AdoptLate(m guest.Control) {
-	if a.cfg.Stragglers--; m != nil {
+func (a *Agent) AdoptLate(desktop string, m guest.Control) {
+	i := slices.Index(a.cfg.Stragglers, desktop)
+	if a.cfg.Stragglers = slices.Delete(a.cfg.Stragglers, i, i+1); m != nil {
 		a.cfg.Adopted = append(a.cfg.Adopted, m)
 	}
 	if a.joined == 0 {

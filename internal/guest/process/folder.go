@@ -136,15 +136,11 @@ func Spawn(dir, command string, spec any) (*os.Process, error) {
 		return nil, err
 	}
 	defer listening.Close()
-	log, err := os.OpenFile(filepath.Join(dir, LogName), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	folder, log, err := openFolder(dir)
 	if err != nil {
 		return nil, err
 	}
 	defer log.Close()
-	folder, err := os.Open(dir)
-	if err != nil {
-		return nil, err
-	}
 	defer folder.Close()
 	cmd := &exec.Cmd{
 		Path: "/proc/self/exe", // this very program, even after an upgrade has replaced its file
@@ -157,7 +153,7 @@ func Spawn(dir, command string, spec any) (*os.Process, error) {
 	}
 	if err = cmd.Start(); err == nil {
 		pace.Disinherit(cmd.Process)
-		_ = os.WriteFile(filepath.Join(dir, pidName), fmt.Append(nil, cmd.Process.Pid), 0o600) // without it, a straggler is killed only once it answers
+		notePID(dir, cmd.Process.Pid)
 	}
 	return cmd.Process, err
 }
@@ -201,7 +197,7 @@ func Adopt(ctx context.Context, root string, log *slog.Logger, dress func(Guest)
 		}
 		return nil, err
 	}
-	if late = slices.DeleteFunc(late, func(s guest.Straggler) bool { return s == nil }); len(late) > 0 {
+	if late = slices.DeleteFunc(late, func(s guest.Straggler) bool { return s.Await == nil }); len(late) > 0 {
 		return guests, late
 	}
 	return guests, nil

@@ -54,11 +54,15 @@ func Inherit(command string, spec any) (*net.UnixListener, error) {
 		return nil, err
 	}
 	inherited = listener.(*net.UnixListener)
-	return inherited, nil
+	inheritedDir, err = os.Readlink(fmt.Sprint("/proc/self/fd/", folderFD))
+	return inherited, err
 }
 
-// inherited is the listener of the guest that this whole process is.
-var inherited *net.UnixListener
+// The listener and the folder of the guest that this whole process is.
+var (
+	inherited    *net.UnixListener
+	inheritedDir string
+)
 
 // Self returns a pidfd of this process.
 func Self() (*os.File, error) {
@@ -158,8 +162,17 @@ func (s *Shell) HandOver(listener *net.UnixListener) error {
 		defer watching.Wait()
 		ctx, cancel := context.WithCancel(context.Background())
 		defer cancel()
-		watching.Go(func() { s.exitOnceAbandoned(ctx) })
+		watching.Go(func() {
+			s.stayFindable(ctx, inheritedDir, func(fresh *net.UnixListener) {
+				context.AfterFunc(ctx, func() { fresh.Close() })
+				watching.Go(func() { _ = s.answer(fresh) }) // it ends only as that is closed
+			})
+		})
 	}
+	return s.answer(listener)
+}
+
+func (s *Shell) answer(listener *net.UnixListener) error {
 	for {
 		conn, err := accept.Next(context.Background(), listener.AcceptUnix, nil)
 		if errors.Is(err, net.ErrClosed) {

@@ -2,27 +2,34 @@ package process
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
+	"sync"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/guest"
 )
 
-// abandonedAfter spaces a guest's looks at its lease and its socket. It ends at the second in a row that finds neither.
-const abandonedAfter = 10 * time.Second
-
 func straggler(dir string, log *slog.Logger, dress func(Guest) guest.Guest) guest.Straggler {
-	return func(ctx context.Context, patience time.Duration) guest.Guest {
-		waiting, cancel := context.WithTimeout(ctx, patience)
+	return guest.Straggler{Desktop: desktopOf(dir), Await: func(ctx context.Context, giveUp <-chan struct{}) guest.Guest {
+		var watching sync.WaitGroup
+		defer watching.Wait()
+		waiting, cancel := context.WithCancel(ctx)
 		defer cancel()
+		watching.Go(func() {
+			select {
+			case <-giveUp:
+				cancel()
+			case <-waiting.Done():
+			}
+		})
 		g, err := Attach(waiting, dir, log)
 		for err != nil && !Ended(err) && clock.Sleep(waiting, time.Second) == nil {
 			g, err = Attach(waiting, dir, log)
@@ -40,7 +47,7 @@ func straggler(dir string, log *slog.Logger, dress func(Guest) guest.Guest) gues
 		}
 		log.Warn("gave up a guest that did not answer", "guest", filepath.Base(dir), "error", err)
 		return nil
-	}
+	}}
 }
 
 func killOnceItAnswers(ctx context.Context, dir string, log *slog.Logger) {
@@ -50,8 +57,32 @@ func killOnceItAnswers(ctx context.Context, dir string, log *slog.Logger) {
 	}
 }
 
-// killOwner kills the process that Spawn started in a folder, and no other that has come to have its ID.
-func killOwner(dir string) error {
+func killOwner(dir string) error { return withOwner(dir, (*os.Process).Kill) }
+
+// desktopOf reads a guest's desktop from the spec that Spawn gave its process, which need not run for that. A tenant has no such spec.
+func desktopOf(dir string) string {
+	found := make(chan string, 1)
+	go func() { // the read waits for a process that is stuck in the kernel with its memory locked
+		var spec struct{ Config guest.Config }
+		_ = withOwner(dir, func(p *os.Process) error {
+			environment, err := os.ReadFile(fmt.Sprintf("/proc/%d/environ", p.Pid))
+			arguments, missing := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", p.Pid))
+			_, command, _ := strings.Cut(strings.TrimSuffix(string(arguments), "\x00"), "\x00")
+			_, text, _ := strings.Cut("\x00"+string(environment), "\x00"+specVariable(command)+"=")
+			return errors.Join(err, missing, json.NewDecoder(strings.NewReader(text)).Decode(&spec))
+		})
+		found <- spec.Config.Desktop
+	}()
+	select {
+	case desktop := <-found:
+		return desktop
+	case <-time.After(adoptTimeout):
+		return ""
+	}
+}
+
+// withOwner uses the process that Spawn started in a folder, and no other that has come to have its ID.
+func withOwner(dir string, use func(*os.Process) error) error {
 	text, err := os.ReadFile(filepath.Join(dir, pidName))
 	pid, malformed := strconv.Atoi(string(text))
 	if err = errors.Join(err, malformed); err != nil {
@@ -67,16 +98,5 @@ func killOwner(dir string) error {
 	if errors.Join(err, missing) != nil || !os.SameFile(own, held) {
 		return os.ErrProcessDone
 	}
-	return p.Kill()
-}
-
-// exitOnceAbandoned ends this process when no daemon leases it and none can find it again, as after run_dir has been emptied.
-func (s *Shell) exitOnceAbandoned(ctx context.Context) {
-	for was := false; clock.Sleep(ctx, abandonedAfter) == nil; {
-		abandoned := !s.Control.Permit().Leased() && errors.Is(unix.Fstatat(folderFD, SocketName, new(unix.Stat_t), 0), unix.ENOENT)
-		if abandoned && was {
-			os.Exit(1)
-		}
-		was = abandoned
-	}
+	return use(p)
 }

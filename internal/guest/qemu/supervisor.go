@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -117,6 +118,9 @@ func newSupervisor(ctx context.Context, s spec, shell *process.Shell) (v *superv
 			return []memory.View{ram, own.From(page.Number(ram.Pages))}, err
 		})
 	})
+	if err == nil {
+		v.users.display, err = socket.NewPin(filepath.Join(s.Dir, screenSocket))
+	}
 	return v, err
 }
 

@@ -1,9 +1,7 @@
 package qemu
 
 import (
-	"context"
 	"net"
-	"path/filepath"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -48,6 +46,7 @@ type users struct {
 	inbox   port.Inbox
 	console *console
 	screen  *vnc.Relay
+	display socket.Pin // QEMU's, which cannot listen again if its folder is removed
 	lan     *lan.LAN
 
 	server *session.Server // from the first run here
@@ -58,7 +57,7 @@ type users struct {
 func newUsers(s spec, r *reserve, shell *process.Shell, wake func()) (u *users, err error) {
 	const _ = uint(session.MinBuffer - vnc.MinRoom)
 	u = &users{reserve: r, control: shell.Control, port: shell.Port, screen: vnc.NewRelay(&r.locks, func() (*net.UnixConn, error) {
-		return socket.Dial(context.Background(), filepath.Join(s.Dir, screenSocket))
+		return u.display.Dial()
 	})}
 	if u.console, err = newConsole(&r.console); err != nil {
 		return nil, err

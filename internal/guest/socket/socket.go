@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 
 	"golang.org/x/sys/unix"
 )
@@ -46,4 +47,19 @@ func withShortPath(path string, use func(short string) error) error {
 		return fmt.Errorf("socket %s: %w", path, err)
 	}
 	return nil
+}
+
+// A Pin leads to a listening socket even after its file has been removed.
+type Pin struct{ file *os.File }
+
+// NewPin pins the socket at path, for as long as the result is in use.
+func NewPin(path string) (Pin, error) {
+	file, err := os.OpenFile(path, unix.O_PATH, 0)
+	return Pin{file}, err
+}
+
+// Dial connects to the socket.
+func (p Pin) Dial() (*net.UnixConn, error) {
+	defer runtime.KeepAlive(p.file)
+	return net.DialUnix("unix", nil, &net.UnixAddr{Net: "unix", Name: fmt.Sprint("/proc/self/fd/", p.file.Fd())})
 }

@@ -2,18 +2,22 @@ package standin
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/guest/process"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 func TestTheNextDaemonFindsAGuestWhoseFolderWasRemoved(t *testing.T) {
 	r := newRig(t, process.TrackAuto, mib, "")
-	r.create("g")
+	g := r.create("g")
+	g.SetEpoch(1)
+	g.Lease(clock.Now().Add(time.Hour))
 	found := func() bool {
 		guests, err := NewDriver(r.options).Adopt(t.Context())
 		require.NoError(t, err)
@@ -24,10 +28,11 @@ func TestTheNextDaemonFindsAGuestWhoseFolderWasRemoved(t *testing.T) {
 	}
 	require.True(t, found())
 
-	require.NoError(t, os.RemoveAll(r.options.Dir))
-	for end := time.Now().Add(time.Second); !found() && time.Now().Before(end); { // for it to listen again
-		time.Sleep(50 * time.Millisecond)
+	for range 2 {
+		require.NoError(t, os.Rename(r.options.Dir, filepath.Join(t.TempDir(), "gone"))) // all at once
+		require.EventuallyWithT(t, func(c *assert.CollectT) {
+			assert.FileExists(c, filepath.Join(r.options.Dir, "g", process.SocketName))
+		}, 30*time.Second, 10*time.Millisecond)
+		require.True(t, found())
 	}
-	again := found()
-	openbug.Shows(t, "emptied-run-dir-reboots", func(t openbug.T) { require.True(t, again, "no daemon can find the guest") })
 }

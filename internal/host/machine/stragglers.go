@@ -5,23 +5,38 @@ import (
 	"sync"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/guest"
 )
 
-// Stragglers counts the guests that were alive, and did not answer Adopt.
-func (p *Pool) Stragglers() int { return len(p.stragglers) }
+const askNeededEvery = 250 * time.Millisecond
 
-// AwaitStragglers calls settled with each of them that answers within the patience, and with nil for each that does not.
-func (p *Pool) AwaitStragglers(ctx context.Context, patience time.Duration, settled func(guest.Control)) {
+// Stragglers returns the desktop of each guest that was alive, and did not answer Adopt.
+func (p *Pool) Stragglers() (desktops []string) {
+	for _, s := range p.stragglers {
+		desktops = append(desktops, s.Desktop)
+	}
+	return desktops
+}
+
+// AwaitStragglers calls settled with each of them that answers, and with nil for each that ends. It ends those that are no longer needed.
+func (p *Pool) AwaitStragglers(ctx context.Context, needed func(desktop string) bool, settled func(desktop string, _ guest.Control)) {
 	var waiting sync.WaitGroup
 	defer waiting.Wait()
-	for _, await := range p.stragglers {
+	for _, s := range p.stragglers {
+		asking, stop := context.WithCancel(ctx)
 		waiting.Go(func() {
+			defer stop()
+			for needed(s.Desktop) && clock.Sleep(asking, askNeededEvery) == nil {
+			}
+		})
+		waiting.Go(func() {
+			defer stop()
 			var late guest.Control
-			if g := await(ctx, patience); g != nil {
+			if g := s.Await(ctx, asking.Done()); g != nil {
 				late = p.add(g)
 			}
-			settled(late)
+			settled(s.Desktop, late)
 		})
 	}
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/page"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
-	"github.com/driftdesk/driftdesk/internal/lab/check"
 	"github.com/driftdesk/driftdesk/internal/lab/testbed"
 	"github.com/driftdesk/driftdesk/internal/net/config"
 	"github.com/driftdesk/driftdesk/internal/node"
@@ -128,27 +127,29 @@ func TestADesktopThatCameAfterARunFolderWasEmptiedOutlivesItsDaemon(t *testing.T
 	require.Regexp(t, "alice +running +west +"+string(desk), w.must("desktop", "list"))
 }
 
-func TestOnlyDesktopsFromBeforeARunFolderWasEmptiedRebootWithTheirDaemon(t *testing.T) {
+func TestNoDesktopRebootsWithItsDaemonAfterARunFolderWasEmptied(t *testing.T) {
 	w := onLoopback(t)
 	before, after := w.boot("before", light()), w.boot("after", light())
 	host := before.host()
 	move(after, south)
 	run := w.nodes[host].RunDir
 	for _, name := range []string{"guests", "marks", "witness"} {
-		require.NoError(t, os.RemoveAll(filepath.Join(run, name)))
+		w.eventually(func(c *assert.CollectT) { assert.NoError(c, os.RemoveAll(filepath.Join(run, name))) }) // which fails if it is refilled meanwhile
 	}
-	w.eventually(func(c *assert.CollectT) { assert.FileExists(c, filepath.Join(run, "witness")) })
+	w.eventually(func(c *assert.CollectT) {
+		assert.FileExists(c, filepath.Join(run, "witness"))
+		marks, _ := filepath.Glob(filepath.Join(run, "marks", "before*"))
+		assert.Len(c, marks, 1)
+	})
 	move(after, host)
 	marks, _ := filepath.Glob(filepath.Join(run, "marks", "after*"))
 	require.Len(t, marks, 1, "without its mark, it reboots if a peer has a write that its host had yet to store")
 	w.hit(w.KillDaemon, host)()
-	before.await("boot again", func() bool { return len(before.starts) == 2 }) // which is the open bug emptied-run-dir-reboots
+	before.writes()
 	after.writes()
-	require.Zero(t, after.reboots())
+	require.Zero(t, before.reboots()+after.reboots())
+	before.judge()
 	after.judge()
-	for _, v := range before.verdict().Violations { // the checker knows of no fault that excuses the reboot
-		require.NotEqual(t, check.OneOwner, v.Promise, v.Detail)
-	}
 }
 
 func TestANodeComesBackFromAPlannedRebootWhileAnotherIsDown(t *testing.T) {

@@ -41,8 +41,8 @@ type node struct {
 	hasServed   bool                // as has one of any
 	daemon      *daemon             // nil while none runs
 	guests      []*process
-	stragglers  int  // guests of other desktops that do not answer its next daemon
-	frozen      bool // with all its processes
+	stragglers  []string // desktops whose guests do not answer its next daemon
+	frozen      bool     // with all its processes
 
 	diskFault  memfs.Hook    // may be nil
 	diskDelay  time.Duration // added to every job that syncs

@@ -18,19 +18,6 @@ func showsWhenTriggered(t *testing.T, bug, claim string, script func(s stage, tr
 	openbug.Shows(t, bug, func(t openbug.T) { require.NoError(t, err) })
 }
 
-func TestACrashedDesktopRebootsWhileAnothersGuestHangs(t *testing.T) {
-	showsWhenTriggered(t, "straggler-holds-reboots", "the desktop boots", func(s stage, hangs bool) {
-		s.stormy = true
-		host := s.node("a/1")
-		down := host.crashDaemon()
-		if s.d.last.crash(); hangs {
-			host.stragglers = 1
-		}
-		down.heal()
-		s.until("the desktop boots", soon, func() bool { return s.d.boots == 2 })
-	})
-}
-
 func TestASiteTakesAMoveWhileOneOfItsNodesGetsNoDatagrams(t *testing.T) {
 	showsWhenTriggered(t, "udp-blocked-node-shuts-site", "the desktop runs on b", func(s stage, getsStreams bool) {
 		s.stormy = true
