@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Not covered.** A boot that keeps failing for some other reason still stays on its node, with no alarm.
+A boot that keeps failing for some other reason [goes elsewhere](failing-boot-stays.md).
 
 **Test.** `TestAGuestNeedsNoTemporaryFolder`.

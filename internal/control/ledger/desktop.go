@@ -196,7 +196,7 @@ func (d *Desktop) renew(index uint64) {
 // vacate gives up the replicas.
 func (d *Desktop) vacate() {
 	d.Host, d.Revoked, d.Replicas, d.Joining, d.Leaving = cluster.Member{}, false, nil, "", ""
-	d.Shunned, d.Crowded = nil, false
+	d.Shunned, d.Crowded, d.Unbootable = nil, false, nil
 }
 
 func (d *Desktop) tell(site cluster.Site) {

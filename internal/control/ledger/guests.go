@@ -42,8 +42,16 @@ func (s *State) Inability(node cluster.Node, spec Spec) string {
 }
 
 // CanBoot reports whether a node could boot the desktop now, with the memory that it keeps for failovers if need be.
+// One that has failed to counts only if no other could.
 func (s *State) CanBoot(node cluster.Node, d *Desktop) bool {
-	return s.Free(node) >= d.memory() && (d.memory() == 0 || s.CanRun(node, d.Spec))
+	return s.hasMeans(node, d) && (!slices.Contains(d.Unbootable, node) || !s.BootsElsewhere(d, d.Unbootable...))
+}
+
+func (s *State) hasMeans(node cluster.Node, d *Desktop) bool {
+	if d.memory() == 0 {
+		return s.Free(node) >= 0 && s.CanStore(node, d.Spec)
+	}
+	return s.Free(node) >= d.memory() && s.CanRun(node, d.Spec)
 }
 
 // Able returns the nodes that are up and can run a desktop.

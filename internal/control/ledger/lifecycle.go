@@ -189,6 +189,7 @@ func (c Start) apply(t *txn) error {
 			t.stall(&d.History, o)
 		}
 		d.Started, d.Overlap, d.Floor, d.Outage = true, 0, c.Floor, Stall{}
+		d.Unbootable = nil
 		if t.root(d); t.Version >= Version4 {
 			d.Booted = d.Epoch
 		}

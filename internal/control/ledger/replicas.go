@@ -151,7 +151,7 @@ type Yield struct {
 
 func (c Yield) apply(t *txn) error {
 	return t.editHosted(c.Name, c.Epoch, func(d *Desktop) error {
-		if !d.Crowded || !t.CanBoot(c.To, d) {
+		if !d.Crowded && !t.Unreadable(d) || !t.CanBoot(c.To, d) {
 			return ErrStale
 		}
 		if indexOf(d.Replicas, c.To) < 0 {
@@ -161,7 +161,9 @@ func (c Yield) apply(t *txn) error {
 			return nil
 		}
 		d.Heir, d.Shunned = c.To, nil
-		t.failOver(d)
+		if t.failOver(d); d.Stopped { // the host may be serving its disk
+			d.Overlap = d.Epoch
+		}
 		return nil
 	})
 }

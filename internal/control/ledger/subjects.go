@@ -30,8 +30,11 @@ type Run struct {
 	// Overhead is what its emulator takes beside its memory. It is set as the desktop is admitted, so that an upgrade uses up no room that was promised.
 	Overhead int64 `cbor:",omitempty"`
 
-	// Crowded means that Host has the disk, but lacks the memory or the emulator to boot Epoch.
+	// Crowded means that Host has the disk, but lacks the memory or the emulator to boot Epoch, or has given up trying.
 	Crowded bool `cbor:",omitempty"`
+
+	// Unbootable has the nodes at which boots have kept failing, since the desktop last started. It is replaced, never changed.
+	Unbootable []cluster.Node `cbor:",omitempty"`
 
 	// Overlap, unless it is zero, is the epoch that followed the revocation of a host
 	// that may still be running. A boot must wait out a lease from when it first saw it.

@@ -33,6 +33,8 @@ type boot struct {
 	creating bool
 	createAt clock.Time // not before
 	trouble  error      // why the last could not be made
+
+	failures bootFailures
 }
 
 // syncBoot starts an epoch that has not begun, and replaces one that has lost its process (D3).
@@ -42,8 +44,13 @@ func (d *desktop) syncBoot() {
 		d.waited, d.bootAt = rec.Overlap, d.agent.now().Add(consensus.Lease+leaseMargin)
 	}
 	if m := d.blank; m != nil && (m.Exited() || !d.mayHold(d.blankFor)) {
-		d.blank = nil
+		if d.blank = nil; m.Exited() {
+			d.failures.add(d.agent.now())
+		}
 		m.Kill()
+	}
+	if !d.mayHold(rec.Epoch) {
+		d.failures = bootFailures{}
 	}
 	if d.timeStall(); !rec.HostedBy(d.agent.cfg.Self) || rec.Attempt != nil || d.resigning() {
 		return
@@ -54,11 +61,17 @@ func (d *desktop) syncBoot() {
 	writable := w != nil && w.Term() == d.opened
 	needsProcess := d.machine == nil && !rec.Stopped && !rec.Crowded
 	mayHaveRun := rec.Started || d.booted == rec.Epoch || rec.Term.Index < d.agent.joined
+	if d.agent.ledger.Unreadable(rec) {
+		if d.alarm.By(d.agent.now().Add(retryBoot)); writable && rec.Started {
+			d.yieldStopped()
+		}
+	}
 	switch {
 	case d.machine != nil && d.machine.PoweredOff():
 		d.propose(ledger.PowerOff{Name: d.name, Epoch: rec.Epoch})
 	case needsProcess && mayHaveRun && d.agent.cfg.Stragglers.mayBe(d.name):
 	case needsProcess && mayHaveRun:
+		d.noteExit()
 		reboot := ledger.Reboot{Name: d.name, Epoch: rec.Epoch, Cause: "its process ended"}
 		if rec.Term.Index < d.agent.joined && !d.adopted {
 			reboot.Since = d.agent.stopped
@@ -68,6 +81,8 @@ func (d *desktop) syncBoot() {
 	case needsProcess && d.agent.ledger.ErrIfMayBeStale(rec) != nil: // N5
 	case needsProcess && d.blank == nil && !d.agent.ledger.CanRun(d.agent.cfg.Self.Node, rec.Spec):
 		d.propose(ledger.Reboot{Name: d.name, Epoch: rec.Epoch})
+	case needsProcess && d.blank == nil && d.givesUpBooting():
+		d.propose(ledger.FailBoot{Name: d.name, Epoch: rec.Epoch})
 	case needsProcess && d.blank == nil:
 		d.create()
 	case !writable:
@@ -79,6 +94,7 @@ func (d *desktop) syncBoot() {
 		d.log.Info("booting", "epoch", rec.Epoch)
 		d.bind(d.blank, rec.Epoch)
 		d.booted, d.blank, d.again = rec.Epoch, nil, true
+		d.failures.began = d.agent.now()
 	default:
 		d.propose(ledger.Start{Name: d.name, Epoch: rec.Epoch, Floor: store.Position{Term: d.opened}})
 	}
@@ -96,6 +112,7 @@ func (d *desktop) create() {
 		switch {
 		case err != nil:
 			d.log.Error("cannot boot the desktop", "error", err)
+			d.failures.add(d.agent.now())
 		case d.agent.desktops[d.name] != d:
 			m.Kill()
 		default:
@@ -108,7 +125,7 @@ func (d *desktop) create() {
 // yield gives a desktop that this node cannot boot to a replica that can, and has the whole disk (D6).
 func (d *desktop) yield() {
 	rec := d.record
-	nodes := ledger.NodesOf(slices.DeleteFunc(d.inStep(), func(m cluster.Member) bool { return !slices.Contains(rec.Replicas, m) }))
+	nodes := d.listedInStep()
 	if len(nodes) < 2 {
 		return // the next failover would have no quorum
 	}
@@ -124,4 +141,16 @@ func (d *desktop) yield() {
 	if i := slices.IndexFunc(nodes, func(n cluster.Node) bool { return n == rec.Heir || d.agent.ledger.CanBoot(n, rec) }); i >= 0 {
 		d.propose(ledger.Yield{Name: d.name, Epoch: rec.Epoch, To: nodes[i]})
 	}
+}
+
+// yieldStopped gives a stopped desktop to a replica that can store its layers.
+func (d *desktop) yieldStopped() {
+	nodes := d.listedInStep()
+	if i := slices.IndexFunc(nodes, func(n cluster.Node) bool { return d.agent.ledger.CanBoot(n, d.record) }); i >= 0 && len(nodes) >= 2 {
+		d.propose(ledger.Yield{Name: d.name, Epoch: d.record.Epoch, To: nodes[i]})
+	}
+}
+
+func (d *desktop) listedInStep() []cluster.Node {
+	return ledger.NodesOf(slices.DeleteFunc(d.inStep(), func(m cluster.Member) bool { return !slices.Contains(d.record.Replicas, m) }))
 }

@@ -92,6 +92,10 @@ func (d *desktop) guestTrouble() string {
 		return d.machine.Trouble()
 	case d.record.Started && d.agent.cfg.Stragglers.mayBe(d.name):
 		return "no process of it has answered its host's new daemon"
+	case d.bootsFail() && d.blank == nil:
+		return fmt.Sprintf("its boots keep failing on %s, whose log says why", d.agent.cfg.Self.Node)
+	case len(d.record.Unbootable) > 0 && d.blank == nil:
+		return fmt.Sprintf("its boots kept failing on %s, whose log says why", d.record.Unbootable[0])
 	}
 	return ""
 }

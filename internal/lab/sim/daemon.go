@@ -216,7 +216,7 @@ func (d *daemon) boot(rec *ledger.Desktop, done func(guest.Control, error)) {
 		case d.cramped && len(rec.Spec.Layers) > 0:
 			d.agent.Propose(ledger.SetUnstored{Layers: rec.Spec.Layers}, nil)
 			done(nil, errors.New("no room for a layer"))
-		case d.w.stormy && d.w.chance(0.05):
+		case d.bootless, d.w.stormy && d.w.chance(0.05):
 			done(nil, errors.New("out of memory"))
 		default:
 			done(d.spawn(rec.Name, rec.Spec), nil)

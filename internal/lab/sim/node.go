@@ -41,6 +41,7 @@ type node struct {
 	hasServed   bool                // as has one of any
 	daemon      *daemon             // nil while none runs
 	guests      []*process
+	bootless    bool     // it can start no process
 	stragglers  []string // desktops whose guests do not answer its next daemon
 	frozen      bool     // with all its processes
 
