@@ -24,7 +24,8 @@ type reserve struct {
 	locks  vnc.Locks
 	_      [6]byte
 	heldAt reading // clock, when lan last noted its holders: a supervisor of the release before changes only clock
-	_      [page.Size - 56]byte
+	ranOn  platform
+	_      [page.Size - 88]byte
 
 	devices  devices
 	console  transcript

@@ -204,6 +204,7 @@ func (v *supervisor) run(p process.Permit) error {
 	if v.reserve.booted == 0 {
 		v.reserve.booted, v.reserve.model = p.Epoch, latestModel
 	}
+	v.reserve.ranOn = platformOf(v.spec.Accelerator)
 	if v.spec.Config.Arriving && v.control.WarmedAt() == 0 {
 		time.AfterFunc(favourFor, v.warmed)
 		if v.spec.Accelerator == "tcg" {
@@ -260,6 +261,9 @@ func (v *supervisor) restore(ctx context.Context) error {
 	v.warmed = pace.Favour()
 	if v.reserve.model > latestModel {
 		return fmt.Errorf("%w: it has devices of a later release", guest.ErrUnfit)
+	}
+	if err := platformOf(v.spec.Accelerator).errIfOther(v.reserve.ranOn); err != nil {
+		return err
 	}
 	before := threadsOf(v.qemu.cmd.Process.Pid)
 	err := v.qemu.load(ctx, v.spec.extras(v.reserve.model), &v.reserve.devices, func(plain []byte) {
