@@ -1,12 +1,14 @@
-# One failed read of the image keeps a failing host from being drained
+# One failed read of the image kept a failing host from being drained
 
 **Found by** a tester of the fixes to the core. 044f7a6 has it too.
 
-**Status** open, not yet attempted, and with no test in the project.
+**How it showed.** A host's file system gave errors, and a desktop read a block of its image. No move off that host began. The desktop rebooted after `failover_after`, and idle ones on that image stayed there.
 
-**How it shows.** A host's file system gives errors, and a desktop reads a block of its image. No move off that host begins. The desktop reboots after `failover_after`, and idle ones on that image stay there.
-Since [read-only-host-strands-desktops](read-only-host-strands-desktops.md) was fixed, the node is shown as up and drained meanwhile, and the alarm about replicas does not name the idle ones.
+**Cause.** After the failed read the layer had to be opened again, and a move's source needed that before it sent anything. The read itself waited until the failed disk had stored the layer.
 
-**Cause.** After the failed read the layer must be opened again, and a move's source needs that before it sends anything.
+**Fix.** If a layer cannot be mended, a source and a desktop's disk go on with the file that was open, which gives right answers or errors. A read that fails borrows its blocks from another node of the site.
+The lender looks them up, since the borrower may not be able to read even its index.
 
-**The fix to try.** Let a source go without its image, which the receiver has, and lend the guest the block from a peer.
+**Cost.** A handshake on the LAN for each borrowed read. Nodes of 044f7a6 lend nothing. An export borrows nothing, and fails until the desktop has left.
+
+**Test.** `TestANodeThatCannotMendALayerUsesWhatIsLeftAndBorrowsTheRest` and `TestADesktopReadsAndLeavesAHostThatCannotMendItsImage`.

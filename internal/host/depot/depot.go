@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -44,6 +45,7 @@ type Depot struct {
 	self      cluster.Node
 	roster    *cluster.Roster
 	transport *wan.Transport
+	lender    atomic.Pointer[cluster.Node] // that last answered Borrow
 
 	mu     sync.Mutex
 	urgent map[page.Hash]int                     // calls of ensure under way
@@ -69,6 +71,7 @@ func New(library *image.Library, self cluster.Node, roster *cluster.Roster, tran
 		unstored: map[page.Hash]time.Time{}, vouched: map[vouch]time.Time{},
 	}
 	transport.Handle(copyService, d.takeCopy)
+	transport.Handle(lendService, d.lend)
 	return d
 }
 

@@ -45,6 +45,9 @@ const (
 	alone = 256 << 10
 
 	retryImage = time.Second
+
+	// retryMend spaces the tries to mend an image while its blocks can be borrowed. Each may read a whole layer.
+	retryMend = time.Minute
 )
 
 // A Disk is an nbd.Device. Once its epoch is over, requests fail with nbd.ErrDisconnect.
@@ -59,6 +62,7 @@ type Disk struct {
 	room  *semaphore.Weighted // of maxUnacked
 
 	writing atomic.Int64 // the bytes that have room
+	mendAt  atomic.Int64 // a clock.Time
 }
 
 // A User is who a disk is opened for.
@@ -75,7 +79,7 @@ type User struct {
 
 // Open returns the disk of a desktop that this node runs or is about to.
 func Open(ctx context.Context, h *site.Handle, layers *depot.Depot, record *ledger.Desktop, user User) (*Disk, error) {
-	img, err := layers.Readable(ctx, record.Spec.Layers)
+	img, err := layers.Usable(ctx, record.Spec.Layers)
 	if err != nil {
 		return nil, err
 	}
@@ -306,14 +310,14 @@ func (d *Disk) read(ctx context.Context, first page.Number, buf []byte) error {
 	return nil
 }
 
-// awaitImage is readImage for a desktop. If another node has the blocks and this one cannot keep them, it waits as for a disk that hangs.
+// awaitImage is readImage for a desktop. If only another site has the blocks and this node cannot keep them, it waits as for a disk that hangs.
 func (d *Disk) awaitImage(ctx context.Context, r *replica.Replica, first page.Number, buf []byte) error {
 	ended := r.Reading()
 	err := d.image.Read(first, buf)
 	if ended(); err == nil {
 		return nil
 	}
-	err = d.readImage(ctx, first, buf) // whose fetch may take long on a sound disk
+	err = d.mendOrBorrow(ctx, first, buf) // whose fetch may take long on a sound disk
 	defer r.Reading()()
 	for {
 		if _, missing := errors.AsType[*image.MissingError](err); err == nil || missing || clock.Sleep(ctx, retryImage) != nil {
@@ -322,8 +326,20 @@ func (d *Disk) awaitImage(ctx context.Context, r *replica.Replica, first page.Nu
 		if _, err := d.replica(ctx); err != nil {
 			return err
 		}
-		err = d.readImage(ctx, first, buf)
+		err = d.mendOrBorrow(ctx, first, buf)
 	}
+}
+
+func (d *Disk) mendOrBorrow(ctx context.Context, first page.Number, buf []byte) error {
+	borrowed := func() bool { return d.depot.Borrow(ctx, d.spec.Layers, first, buf) == nil }
+	if clock.Now() < clock.Time(d.mendAt.Load()) && borrowed() {
+		return nil
+	}
+	if err := d.readImage(ctx, first, buf); err == nil || !borrowed() {
+		return err
+	}
+	d.mendAt.Store(int64(clock.Now().Add(retryMend)))
+	return nil
 }
 
 func (d *Disk) readImage(ctx context.Context, first page.Number, buf []byte) error {

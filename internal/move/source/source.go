@@ -77,7 +77,7 @@ func (s *Source) Open(ctx context.Context) error {
 }
 
 func (s *Source) hold(ctx context.Context) (err error) {
-	if s.image, err = s.cfg.Depot.Readable(ctx, s.Record.Spec.Layers); err != nil {
+	if s.image, err = s.cfg.Depot.Usable(ctx, s.Record.Spec.Layers); err != nil {
 		return err
 	}
 	var overlay *replica.Replica

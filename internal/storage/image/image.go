@@ -18,13 +18,27 @@ type Image struct {
 // Open stacks layers, bottom first. It checks each index once, however many images use it,
 // and reads no block. It returns a *MissingError, a *CorruptError or ErrWrongParent.
 func (l *Library) Open(layers []page.Hash) (*Image, error) {
+	return l.stack(layers, func(h *handle) (*layer.File, error) { return l.load(h, false) })
+}
+
+// Remains is Open for a disk that has failed. It stacks the files that were last opened, which give right answers or a *CorruptError.
+func (l *Library) Remains(layers []page.Hash) (*Image, error) {
+	return l.stack(layers, func(h *handle) (*layer.File, error) {
+		if file := h.file.Load(); file != nil {
+			return file, nil
+		}
+		return nil, &MissingError{Layer: h.name}
+	})
+}
+
+func (l *Library) stack(layers []page.Hash, load func(*handle) (*layer.File, error)) (*Image, error) {
 	if len(layers) == 0 {
 		return nil, errors.New("an image needs at least one layer")
 	}
 	image, beneath := &Image{}, page.Absent
 	for _, name := range layers {
 		h := l.handle(name)
-		file, err := l.load(h, false)
+		file, err := load(h)
 		if err != nil {
 			return nil, err
 		}
