@@ -6,7 +6,7 @@
 
 **Cause.** Only a goroutine of the supervisor stopped it.
 
-**Fix.** The supervisor tells a small second process when the lease ends, and that stops QEMU 200 ms later unless it hears of a new one. A kernel timer that kills the supervisor was rejected, since a short stall would then cost the desktop its memory.
+**Fix.** The supervisor tells a small second process when the lease ends, and that [stops QEMU](stale-qemu-computes.md) unless it hears of a new one. A kernel timer that kills the supervisor was rejected, since a short stall would then cost the desktop its memory.
 
 **Cost.** One more process for each virtual machine.
 

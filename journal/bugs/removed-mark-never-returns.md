@@ -1,6 +1,6 @@
 # A mark that was removed under an open replica never came back
 
-**Found by** `TestOnlyDesktopsFromBeforeARunFolderWasEmptiedRebootWithTheirDaemon`, in one of seven runs on a busy machine.
+**Found by** `TestNoDesktopRebootsWithItsDaemonAfterARunFolderWasEmptied`, in one of seven runs on a busy machine.
 
 **Status** fixed. That test now looks for the mark itself.
 

@@ -4,6 +4,7 @@ package qemu
 
 import (
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/guest/process"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // runningQEMU returns a guest that runs, its QEMU, and the test of whether that is stopped.
@@ -64,4 +66,22 @@ func TestQEMUStopsWithItsLeaseThoughItsSupervisorStandsStill(t *testing.T) {
 	v.Lease(clock.Now().Add(time.Hour))
 	require.NoError(t, syscall.Kill(stat.PPID, syscall.SIGCONT))
 	require.Eventually(t, func() bool { return !stopped() }, patience, 10*time.Millisecond)
+}
+
+func TestAStaleQEMUThatWakesBeforeTheRestOfItsNodeStops(t *testing.T) {
+	v, qemu, stopped := runningQEMU(t)
+	v.Lease(0)
+	require.Eventually(t, stopped, patience, 10*time.Millisecond)
+	require.NoError(t, syscall.Kill(-qemu.PGRP, syscall.SIGSTOP))
+	require.Eventually(t, func() bool {
+		all, _ := procfs.AllProcs()
+		return !slices.ContainsFunc(all, func(p procfs.Proc) bool { s, _ := p.Stat(); return s.PGRP == qemu.PGRP && s.State != "T" })
+	}, patience, 10*time.Millisecond)
+	ran := false
+	for range 3 { // a last stop may be under way
+		require.NoError(t, syscall.Kill(qemu.PID, syscall.SIGCONT))
+		time.Sleep(5 * fenceEvery)
+		ran = ran || !stopped()
+	}
+	openbug.Shows(t, "stale-qemu-computes", func(t openbug.T) { require.False(t, ran, "QEMU computes without a lease") })
 }
