@@ -27,7 +27,8 @@ func (p *Pool) AwaitStragglers(ctx context.Context, needed func(desktop string) 
 		asking, stop := context.WithCancel(ctx)
 		waiting.Go(func() {
 			defer stop()
-			for needed(s.Desktop) && clock.Sleep(asking, askNeededEvery) == nil {
+			for asking.Err() == nil && needed(s.Desktop) {
+				_ = clock.Sleep(asking, askNeededEvery) // which fails only as the loop ends
 			}
 		})
 		waiting.Go(func() {
