@@ -45,6 +45,24 @@ func TestFullSiteRefusesAndCanFailAnyNodeOver(t *testing.T) {
 	}
 }
 
+func TestAFullSiteThatAFailoverHasLeftUnevenCanFailAnotherNodeOver(t *testing.T) {
+	for _, nodes := range []int{3, 5} {
+		playOn(t, config{sites: []int{nodes, 3}, failoverAfter: shortFailover, room: 4}, *plays, func(s stage) {
+			require.ErrorIs(s, s.fill(), ledger.ErrFull)
+			s.stormy = true
+			for _, victim := range s.site("a")[:3] {
+				down := victim.crash()
+				s.run(s.failoverAfter)
+				s.until("every desktop runs", 4*failoverWithin, func() bool {
+					return !slices.ContainsFunc(s.desktops, func(d *desktop) bool { return d.exists() && d.running() == nil })
+				})
+				down.heal()
+				s.rest()
+			}
+		})
+	}
+}
+
 func TestFullSiteOutlivesOverlappingFaults(t *testing.T) {
 	script := func(s stage) {
 		require.ErrorIs(s, s.fill(), ledger.ErrFull)
