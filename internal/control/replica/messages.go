@@ -121,6 +121,7 @@ func (r *Replica) Receive(from cluster.Member, msg Message) {
 	case Fetch:
 		r.supply(from.Node, msg)
 	case Fetched:
+		r.lent(msg.Block)
 		r.mend(msg)
 	}
 }

@@ -189,8 +189,8 @@ func (r *Replica) offer(n page.Number, use func(Fetched)) {
 // which was never acknowledged and missed this disk. A writer that has shown that block to nobody takes that instead.
 func (r *Replica) mend(f Fetched) {
 	b := f.Block
-	p, content := r.repairs[b.Number], make([]byte, page.Size)
-	if p == nil || p.mending || b.Unpack(content) != nil || b.Hash != page.Absent && page.Sum(content) != b.Hash {
+	p := r.repairs[b.Number]
+	if p == nil || p.mending || !matchesHash(b) {
 		return
 	}
 	switch w, rot := r.writer, (store.RotError{Number: b.Number, Hash: p.hash}); {

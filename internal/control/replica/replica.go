@@ -131,6 +131,7 @@ type Replica struct {
 	session   *session
 	restUntil clock.Time
 	repairs   map[page.Number]*repair
+	loans     []*loan
 	lost      *store.RotError // one of them
 	reread    store.RotError  // the last that Mended has found sound
 	rereading bool

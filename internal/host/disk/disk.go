@@ -45,9 +45,6 @@ const (
 	alone = 256 << 10
 
 	retryImage = time.Second
-
-	// retryMend spaces the tries to mend an image while its blocks can be borrowed. Each may read a whole layer.
-	retryMend = time.Minute
 )
 
 // A Disk is an nbd.Device. Once its epoch is over, requests fail with nbd.ErrDisconnect.
@@ -62,7 +59,7 @@ type Disk struct {
 	room  *semaphore.Weighted // of maxUnacked
 
 	writing atomic.Int64 // the bytes that have room
-	mendAt  atomic.Int64 // a clock.Time
+	stuck   atomic.Int32 // reads of this node's disk that have outlasted borrowAfter
 }
 
 // A User is who a disk is opened for.
@@ -282,13 +279,9 @@ func (d *Disk) readable(ctx context.Context, retiring bool) (*replica.Replica, e
 	return r, disconnect(err)
 }
 
-func (d *Disk) read(ctx context.Context, first page.Number, buf []byte) error {
-	r, err := d.replica(ctx)
-	if err != nil {
-		return err
-	}
+func (d *Disk) readOwn(ctx context.Context, r *replica.Replica, first page.Number, buf []byte) error {
 	var hashes []page.Hash
-	err = d.site.ReadReplica(ctx, r, func(s *store.Store) (err error) {
+	err := d.site.ReadReplica(ctx, r, func(s *store.Store) (err error) {
 		hashes, err = s.Read(first, buf)
 		return err
 	})
@@ -310,14 +303,14 @@ func (d *Disk) read(ctx context.Context, first page.Number, buf []byte) error {
 	return nil
 }
 
-// awaitImage is readImage for a desktop. If only another site has the blocks and this node cannot keep them, it waits as for a disk that hangs.
+// awaitImage is readImage for a desktop. If another node has the blocks and this node cannot keep them, it waits as for a disk that hangs.
 func (d *Disk) awaitImage(ctx context.Context, r *replica.Replica, first page.Number, buf []byte) error {
 	ended := r.Reading()
 	err := d.image.Read(first, buf)
 	if ended(); err == nil {
 		return nil
 	}
-	err = d.mendOrBorrow(ctx, first, buf) // whose fetch may take long on a sound disk
+	err = d.readImage(ctx, first, buf) // whose fetch may take long on a sound disk
 	defer r.Reading()()
 	for {
 		if _, missing := errors.AsType[*image.MissingError](err); err == nil || missing || clock.Sleep(ctx, retryImage) != nil {
@@ -326,20 +319,8 @@ func (d *Disk) awaitImage(ctx context.Context, r *replica.Replica, first page.Nu
 		if _, err := d.replica(ctx); err != nil {
 			return err
 		}
-		err = d.mendOrBorrow(ctx, first, buf)
+		err = d.readImage(ctx, first, buf)
 	}
-}
-
-func (d *Disk) mendOrBorrow(ctx context.Context, first page.Number, buf []byte) error {
-	borrowed := func() bool { return d.depot.Borrow(ctx, d.spec.Layers, first, buf) == nil }
-	if clock.Now() < clock.Time(d.mendAt.Load()) && borrowed() {
-		return nil
-	}
-	if err := d.readImage(ctx, first, buf); err == nil || !borrowed() {
-		return err
-	}
-	d.mendAt.Store(int64(clock.Now().Add(retryMend)))
-	return nil
 }
 
 func (d *Disk) readImage(ctx context.Context, first page.Number, buf []byte) error {

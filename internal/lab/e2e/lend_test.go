@@ -6,13 +6,15 @@ import (
 	"os"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/lab/testbed"
 )
 
 func TestADesktopReadsAndLeavesAHostThatCannotMendItsImage(t *testing.T) {
-	w := onLoopback(t)
+	w := newWorld(t, testbed.Options{Sites: threeSites(), Loopback: true, FailoverAfter: patience / 3})
 	disk, layers, _ := w.office()
 	host := cluster.Node(disk.show().GetHost())
 	path := w.layerFile(host, layers[1])
@@ -24,6 +26,7 @@ func TestADesktopReadsAndLeavesAHostThatCannotMendItsImage(t *testing.T) {
 	require.NoError(t, file.Truncate(0))
 
 	disk.compare()
-	w.must("move", disk.name, string(w.others(host)[0]))
+	w.eventually(func(c *assert.CollectT) { assert.NotEqual(c, string(host), disk.show().GetHost()) })
+	require.NotContains(t, w.must("events"), "reboot")
 	disk.compare()
 }
