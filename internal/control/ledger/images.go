@@ -19,7 +19,12 @@ func (c NameImage) apply(t *txn) error {
 	if c.Image.Private && !slices.ContainsFunc(t.Uploads, BeginUpload{c.Name, top(c.Image.Layers)}.is) {
 		return fmt.Errorf("the import of %s was %w: its node was given up meanwhile", c.Name, ErrStale)
 	}
-	t.release(c.Name, t.Images[c.Name])
+	t.release(t.Images[c.Name])
+	for _, layer := range t.Images[c.Name].Layers {
+		if t.Version >= Version5 && !t.Images[c.Name].Private && !slices.Contains(c.Image.Layers, layer) {
+			t.ReplacedLayers = keepLast(append(slices.Clip(t.ReplacedLayers), layer), keptErasedLayers)
+		}
+	}
 	t.Images[c.Name] = c.Image
 	return nil
 }
@@ -35,7 +40,7 @@ type ForgetImage struct {
 func (c ForgetImage) apply(t *txn) error {
 	image := t.Images[c.Name]
 	if t.withdraw(c.Name); !c.Erase {
-		t.release(c.Name, image)
+		t.release(image)
 		if i := slices.IndexFunc(t.Uploads, BeginUpload{c.Name, top(image.Layers)}.is); i >= 0 {
 			_ = EndUpload{t.Uploads[i]}.apply(t) // or else its node does, once the claim is settled
 		}
@@ -67,17 +72,11 @@ func (t *txn) eraseLayer(name, id string, layer page.Hash) {
 	})
 }
 
-// release leaves the layers of an image that loses its name to collection, even if a desktop with the very same is erased.
-// A client of the last release does not mark the image that it makes for an imported desktop.
-func (t *txn) release(name string, image Image) {
-	imported := func(spec Spec) bool { return spec.Private && spec.Image == name }
-	if t.Version < Version5 || image.Private || slices.ContainsFunc(slices.Collect(maps.Values(t.Claims)), func(c Claim) bool { return imported(c.Spec) }) ||
-		len(t.matching(func(d *Desktop) bool { return imported(d.Spec) })) > 0 {
-		return
+// release leaves the layers of an image that loses its name to collection, even if a desktop that was erased had the very same.
+func (t *txn) release(image Image) {
+	if t.Version >= Version5 && !image.Private {
+		t.ErasedLayers = slices.DeleteFunc(slices.Clone(t.ErasedLayers), func(layer page.Hash) bool { return slices.Contains(image.Layers, layer) })
 	}
-	own := func(layer page.Hash) bool { return slices.Contains(image.Layers, layer) }
-	t.ErasedLayers = slices.DeleteFunc(slices.Clone(t.ErasedLayers), own)
-	t.ReplacedLayers = keepLast(append(slices.DeleteFunc(slices.Clone(t.ReplacedLayers), own), image.Layers...), keptErasedLayers)
 }
 
 // top returns the last of the layers, or Absent.

@@ -80,7 +80,7 @@ type State struct {
 
 	ErasedLayers []page.Hash `cbor:",omitempty"` // the latest private ones, which a restored data folder may bring back
 
-	ReplacedLayers []page.Hash `cbor:",omitempty"` // the latest of images that have lost their names, which only collection removes
+	ReplacedLayers []page.Hash `cbor:",omitempty"` // the latest of images that were replaced, which only collection removes
 
 	Asides map[cluster.Node][]Aside `cbor:",omitempty"` // as each node last said
 

@@ -93,17 +93,3 @@ func TestAnErasureLeavesAReplacedImageToCollection(t *testing.T) {
 	require.Equal(t, page.Absent, f.erasure("ann").Layer)
 	require.Empty(t, f.ErasedLayers)
 }
-
-func TestAnErasureLeavesARemovedImageToCollection(t *testing.T) {
-	for image, erased := range map[string]page.Hash{"base": page.Absent, uploaded.Image: top(uploaded.Layers)} { // as the last release's client imports a desktop
-		f := newFixture(t, 3)
-		f.Version = Version5
-		for _, c := range []Command{
-			NameImage{image, Image{Layers: uploaded.Layers}}, Create{Name: "ann", Spec: uploaded}, Grant{Name: "ann", ID: uploaded.ID, Epoch: 1},
-			ForgetImage{Name: image}, Trash{Name: "ann", For: time.Hour}, Erase{Name: "ann"},
-		} {
-			f.do(c)
-		}
-		require.Equal(t, erased, f.erasure("ann").Layer, image)
-	}
-}
