@@ -12,7 +12,7 @@ A restart is never such a sign, so no power cut waits. The signs outlast further
 
 Two cases still boot under the alarm, because an operator has chosen them: both nodes were declared lost, by a plan that named the loss, or every replica was restored, which is the runbook for a whole site.
 
-**Cost.** A desktop with two bad disks waits for an operator even if the third has every write, which nothing can show. So does one whose files were copied, or given a new owner, on two nodes that then restarted together.
+**Cost.** A desktop with two bad disks waits for an operator even if the third has every write, which nothing can show. So does one whose files were copied, or given a new owner while no daemon ran, on two nodes that then restarted together.
 
 **Wrong guesses.**
 

@@ -80,6 +80,7 @@ type Folders struct {
 	salvaged   map[string]cluster.Epoch // folders, with the latest epoch for which they have taken what was set aside
 	found      bool                     // the daemon found a folder as it started
 	copied     []string                 // those of them that the last daemon did not write
+	renewing   bool                     // their imprints
 	swept      bool                     // every one of them is in use, or on its way out
 	undecided  bool                     // the last sweep left some folder for the ledger's review to judge
 	sorted     bool                     // none of them is still on its way

@@ -37,3 +37,40 @@ func imprint(fs vfs.FS, dir string) error {
 	defer f.Close()
 	return cmp.Or(mark.WriteImprint(f), f.Sync())
 }
+
+// RenewImprints keeps a change of owner or of dates, while this daemon has the desktops' replicas open, from passing for a restore later.
+func (f *Folders) RenewImprints(names []string) {
+	var dirs []string
+	for _, name := range names {
+		if h := f.holdings[name]; h != nil && h.label != nil && h.replica != nil && h.replica.Usable() {
+			dirs = append(dirs, f.Dir(name, h.replicaID))
+		}
+	}
+	if f.renewing || len(dirs) == 0 {
+		return
+	}
+	f.renewing = true
+	f.node.Loop.Go(func() {
+		for _, dir := range dirs {
+			_ = renewImprint(f.cfg.FS, dir) // the next round tries again
+		}
+	}, func() { f.renewing = false })
+}
+
+// renewImprint makes an imprint fit that has only been touched, and leaves one that is another file. It blocks.
+func renewImprint(fs vfs.FS, dir string) error {
+	name := path.Join(dir, imprintFile)
+	content, err := vfs.ReadFile(fs, name)
+	if len(content) != mark.ImprintSize || mark.ReadImprint(content).Fits(fs, name) {
+		return err
+	}
+	f, err := fs.Open(name)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	if id, err := f.Identity(); err != nil || id.Number != mark.ReadImprint(content).File {
+		return err
+	}
+	return cmp.Or(mark.WriteImprint(f), f.Sync())
+}

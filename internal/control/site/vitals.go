@@ -57,6 +57,7 @@ func (v *vitals) check() {
 			r.Check()
 		}
 	}
+	v.agent.folders.RenewImprints(v.unchecked[:count])
 	v.unchecked = v.unchecked[count:]
 }
 

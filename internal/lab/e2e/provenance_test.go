@@ -3,13 +3,16 @@
 package e2e
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/lab/testbed"
+	"github.com/driftdesk/driftdesk/internal/storage/mark"
 )
 
 func TestARestoredNodeErasesAPrivateLayerAgain(t *testing.T) {
@@ -47,6 +50,29 @@ func TestADesktopWaitsForAnOperatorOnceTwoDisksAreRestored(t *testing.T) {
 	w.alarm(north, "may lack acknowledged writes.*alice")
 	w.must("move", "alice", "south")
 	w.alarm(north, "may lack acknowledged writes.*alice")
+}
+
+func TestAChangeOfOwnerDoesNotMakeALaterPowerCutPassForARestore(t *testing.T) {
+	w := onLoopback(t)
+	w.idle("alice").open(baseImage(baseKey)).scribble()
+	var imprints []string
+	for _, node := range w.Nodes(north) {
+		w.eventually(func(c *assert.CollectT) {
+			labels, _ := filepath.Glob(filepath.Join(w.nodes[node].DataDir, "desktops", "alice.*", "label"))
+			require.Len(c, labels, 1)
+			imprints = append(imprints, filepath.Join(filepath.Dir(labels[0]), "imprint"))
+		})
+	}
+	for _, path := range imprints {
+		was := w.read(path)
+		w.eventually(func(c *assert.CollectT) { // the first may come too soon after the imprint to count
+			require.NoError(c, os.Chown(path, os.Getuid(), os.Getgid()))
+			assert.NotEqual(c, was, w.read(path))
+		})
+		w.eventually(func(c *assert.CollectT) { assert.True(c, mark.ReadImprint(w.read(path)).Fits(vfs.OS, path)) })
+	}
+	w.hit(w.Kill, w.Nodes(north)...)()
+	w.eventually(func(c *assert.CollectT) { assert.Contains(c, w.must("events", "--subject", "alice"), "disk.trusted") })
 }
 
 func TestANonVoterThatStaysOnWhileTheVotersAreRestoredBeginsAgain(t *testing.T) {
