@@ -10,7 +10,7 @@ A failover should wait for an operator after two disks have gone back, and never
 | Tell another site of each desktop's position every second | About 300 records a second for each site | What goes back is a node's disk, so one number for each node will do |
 | A logbook for each node | One small sync a second, and one datagram to each node of the site | Kept, as rule D11 |
 
-An entry is the machine's boot clock, and not a count. A count would stay behind after a disk was put back and repaired with no reboot, and accuse it at the next power cut.
+An entry is the count of ticks of D9, which each daemon begins at the machine's boot clock. A count that went on from the disk's would stay behind after a disk was put back and repaired with no reboot, and accuse it at the next power cut.
 A node tells of an entry only once it is synced, and writes two files in turn, so no power cut makes a sound disk look old.
 
 At first every node told two other sites all the time. `TestNodeCostsTheSameInALargerCluster` refused that, since an idle site must cost the others nothing.

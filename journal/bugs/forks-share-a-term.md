@@ -8,10 +8,10 @@
 
 **Fix.** Both also say which node forced it. A node whose fork has committed nothing follows a higher one, or a lower one that has. Otherwise the rule for forks stops one side.
 At first it gave way only to a higher one, and random recoveries showed a node that was cut off for a moment having to be emptied.
-One node that forces twice from one index still makes one term. For that it must lose its power after sending the log and before storing it.
+One node could still make one term twice, if it lost its power after sending the log and before storing it. So it now stores the log first, and answers no census meanwhile, since an answer carries the log too.
 
 `site recover` in a ledger of version 2 now also raises the revisions of desktops that may have lost writes, so that late orders and open disks end there too.
 
-**Cost.** Six bits of the term, which leaves a ledger 2^34 entries.
+**Cost.** Six bits of the term, which leaves a ledger 2^34 entries. `site recover` takes one sync longer.
 
-**Test.** `TestTwoLedgersThatAreForcedFromOneIndexDoNotPassForOne` in the simulation, and `TestARecoveryInVersion2EndsTheOrdersOfThoseWhoSawLostWrites`.
+**Test.** `TestTwoLedgersThatAreForcedFromOneIndexDoNotPassForOne` and `TestNoNodeGetsAForcedLedgerBeforeItsOwnNodeHasStoredIt` in the simulation, and `TestARecoveryInVersion2EndsTheOrdersOfThoseWhoSawLostWrites`.

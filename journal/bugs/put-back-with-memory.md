@@ -18,7 +18,12 @@ Only the sender judges, by its own clock, so a ping that was merely overtaken do
 
 That costs another 16 bytes in each ping and its answer, and one load for each message. The count also rises when a machine is only saved and resumed, which then reboots its desktops.
 
-**What is left** is open: a hypervisor that says nothing, and a third node that has not heard from the node since the snapshot, or has restarted its daemon, or is cut off from it until its clocks have caught up.
-Every byte that the two hold is what they would hold had it only been paused since the snapshot, with the write never made, and a failover must go on then.
+**Third fix.** The third node knew nothing if it had been down or cut off, or its daemon had restarted. [Logbooks](../logbooks.md) keep the count of ticks on disk, at every node of the site, and at other sites while a node is away. Any of them now tells the sender, which adds no message while all is well.
 
-**Test.** `internal/lab/sim/marks_test.go`, `TestAMachineThatIsLoadedFromASnapshotBeginsANewIncarnation`, and a file laid out as the device's page. A real daemon that was started with its boot clock a minute back, in a time namespace, began again 0.1 s after joining. No hypervisor was tried.
+**What is left** is a hypervisor that says nothing, and a snapshot since which no node that can be reached has heard from this one. That is a snapshot of the last few seconds, or a site of three that has a node away and no other site in reach.
+
+**Why no design removes that and keeps the promises.** Let host A and peer B be alone, and B be saved. In one history B is paused, A dies, and B resumes. In the other, A and B acknowledge a write, A dies, and B is put back.
+Every node but A holds the same bytes in both. A rule can fail over, which loses the write in the second. It can wait for A, which gives up the recovery from a dead host whenever a peer may have been paused, and nothing shows that it was not.
+Or no write is acknowledged until a third node has heard of it, so that a site of three that has a node down writes only across the WAN, or not at all. Unlisting the laggard first does not help, since A and B would be that entry's whole majority.
+
+**Test.** `internal/lab/sim/marks_test.go`, `TestAPeerThatIsPutBackWithItsMemoryIsToldByAnotherSite`, `TestAMachineThatIsLoadedFromASnapshotBeginsANewIncarnation`, and a file laid out as the device's page. A real daemon that was started with its boot clock a minute back, in a time namespace, began again 0.1 s after joining. No hypervisor was tried.

@@ -21,12 +21,15 @@ Voters still decide between logs that diverge, and a replica is still discounted
 
 | Option | Why not |
 |---|---|
-| Remember more branches | It moves the limit, and does nothing for an upgrade |
 | Let two old ledgers outvote one that has forgotten them, whatever the dates | Two nodes that are put back to the site's own past would then cost it the only current ledger |
 | Compare a replica's term with the floor | A daemon that restarts writes in a later term and leaves the floor, so a stray fits in between |
 
 **A wrong guess** was that a record has the term in which its disk is written. A restarted daemon raises that to the entry with which it joined. With the record's own term all three replicas were strays, and none was discounted.
 
-**What is left.** The second rule needs the date, and [the known issues](../../README.md#known-issues) list the case in which that is wrong. `stray.pml` does not model forgetting.
+**Second fix.** The date could be wrong, so a history with ten starts and a clock that was ahead still won. From protocol version 5 on, a ledger keeps every branch, which costs about 75 bytes for each start of a whole site of three.
+A log of version 5 is therefore never an ancestor that another has forgotten, whichever release wrote that other.
 
-**Tests.** `TestAStrayFromBeforeAnUpgradeCostsNoWrite` and `stray_long_test.go`, in the simulation. Each half of the fix was taken out in turn, and they failed.
+A date now decides only between two logs of version 4, or between two that diverge and have one voter each. The second takes a third voter that is lost or put back too.
+Keeping a fixed larger number would only have moved the limit. `stray.pml` does not model forgetting.
+
+**Tests.** `TestAStrayFromBeforeAnUpgradeCostsNoWrite` and `stray_long_test.go` in the simulation, and `TestALogThatALineageOfVersion4HasForgottenMayStillDiverge`.

@@ -18,5 +18,6 @@ Two cases still boot under the alarm, because an operator has chosen them: both 
 
 - A replica below the floor is no sign. It may only have been down at the last boot.
 - Nor is an empty one. Four of 2,000 seeds waited for ever after one bad disk, since a node that was paused or full had never stored a new desktop's first record. So the logbook says up to which entry of the ledger a node had filled all its replicas.
+- Nor is one that had itself unlisted only for want of its mark, as after a `chown` of `run_dir`. The ledger now records that difference.
 
 **Tests.** `TestADesktopWithTwoRestoredDisksWaitsForAnOperator`, `TestASourceStaysPausedWhenTwoDisksHaveLostItsCutover` and `TestOneRestoredDiskAndOneThatLagsBelowTheFloorNeedNoOperator` in the simulation, `TestADesktopWaitsForAnOperatorOnceTwoDisksAreRestored` on real nodes, and `spec/putback.pml`.

@@ -20,7 +20,10 @@ const (
 )
 
 // Census asks a node for its Standing.
-type Census struct{ Nonce uint64 }
+type Census struct {
+	Nonce   uint64
+	Applied uint64 `cbor:",omitempty"` // unless it is zero, asks for a Brief answer about that index
+}
 
 // Standing is a node's whole log. Nodes answer even while they wait to be admitted themselves.
 type Standing struct {
@@ -31,11 +34,15 @@ type Standing struct {
 	Newest int  `cbor:",omitempty"` // of the machine's versions
 
 	Ancestry lineage.Log `cbor:",omitzero"`
+	Brief    *entryName  `cbor:",omitempty"` // it has only this and the Ancestry
 
 	Note *reach `cbor:",omitempty"` // that the asker left as it stopped
 
 	log *logImage
 }
+
+// An entryName has no Term if the log lacks that entry, or has compacted it.
+type entryName struct{ Index, Term uint64 }
 
 // A census is how a member whose disk may be old or empty learns all that it may have promised (L3).
 type census struct {
@@ -56,7 +63,7 @@ func (m *Member) takeCensus(now clock.Time) {
 	}
 	for _, node := range m.cfg.Nodes {
 		if node != m.cfg.Self && (refresh || c.answers[node] == nil) {
-			m.cfg.Send(node, Census{m.nonce})
+			m.cfg.Send(node, Census{Nonce: m.nonce})
 		}
 	}
 }
@@ -64,7 +71,11 @@ func (m *Member) takeCensus(now clock.Time) {
 // answer ignores repeats while a large log is still on its way, since copying it for each would fill the loop.
 func (m *Member) answer(to cluster.Node, q Census) {
 	now := m.cfg.Loop.Now()
-	if now < m.answering[to] {
+	if q.Applied != 0 && m.raft != nil {
+		term, _ := m.log.memory.Term(q.Applied)
+		m.cfg.Send(to, Standing{Nonce: q.Nonce, Ancestry: m.ancestry(), Brief: &entryName{q.Applied, term}})
+	}
+	if q.Applied != 0 || m.forcing || now < m.answering[to] {
 		return
 	}
 	log := m.log.export()

@@ -131,8 +131,11 @@ type Member struct {
 	ticker *loop.Alarm
 	alike  bool // see Alike
 
+	forcing bool // its log is one that it has forced, and has yet to store
+
 	answering map[cluster.Node]clock.Time // until when the last answer to each node's census may be on its way
 	behind    map[cluster.Node]bool       // voters that have lacked a committed entry since the last lease
+	akin      clock.Time                  // until when the leader's last word on its history holds
 
 	notes  map[cluster.Node]note // of other voters
 	holder cluster.Node          // of the last daemon's note, until this member is admitted
@@ -260,7 +263,7 @@ func (m *Member) run(log *logImage) {
 		m.cfg.Failed(fmt.Errorf("start Raft: %w", err))
 		return
 	}
-	m.raft, m.barriers = node, nil
+	m.raft, m.barriers, m.forcing = node, nil, false
 	m.setLead(raft.None)
 	m.postponeElection()
 	m.cfg.Admitted()
@@ -311,8 +314,12 @@ func (m *Member) Receive(from cluster.Node, msg any) {
 		m.answer(from, msg)
 		m.askBack(from)
 	case Standing:
-		m.compareWith(from, &msg)
-		m.count(from, &msg)
+		if msg.Brief != nil {
+			m.compareHistories(&msg)
+		} else {
+			m.compareWith(from, &msg)
+			m.count(from, &msg)
+		}
 	case Reset:
 		m.reset(from, msg)
 	case Leaving:
@@ -325,6 +332,9 @@ func (m *Member) Receive(from cluster.Node, msg any) {
 func (m *Member) step(from cluster.Node, raw Raft) {
 	msg := new(pb.Message)
 	if m.raft == nil || proto.Unmarshal(raw.Data, msg) != nil || msg.GetFrom() != raftID(from) || m.shuns(from, msg.GetTerm()) {
+		return
+	}
+	if m.wouldMislead(msg) {
 		return
 	}
 	if m.forgot(msg) {
@@ -414,6 +424,7 @@ func (m *Member) tick() {
 	if m.raft == nil {
 		return
 	}
+	m.askLeader()
 	if overdue := m.leased.Sub(now) < Lease-2*Renewal; overdue || now.Sub(m.asked) >= Renewal {
 		m.Renew()
 	}

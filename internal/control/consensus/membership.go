@@ -150,9 +150,18 @@ func (m *Member) Force(snapshot []byte) {
 	}
 	index, term := log.forkBy(slices.Index(m.cfg.Nodes, m.cfg.Self)).start()
 	forced := newLog(index, term, conf, snapshot)
-	for _, node := range survivors {
-		m.cfg.Send(node, Reset{Log: forced.records()})
-	}
+	m.cfg.Log.Warn("an operator has forced the ledger to go on without some of its voters")
+
+	// No other node may see the log before this one has stored it, or this one could lose it and force another of the same term.
+	m.census, m.raft, m.forcing = nil, nil, true
+	m.log.replace(forced, func() {
+		for _, node := range survivors {
+			if node != m.cfg.Self {
+				m.cfg.Send(node, Reset{Log: forced.records()})
+			}
+		}
+		m.run(forced)
+	})
 }
 
 func (m *Member) reset(from cluster.Node, msg Reset) {

@@ -170,7 +170,7 @@ func (m *Member) passBarriers() {
 		}
 		m.barriers = m.barriers[1:]
 	}
-	if until > m.leased {
+	if until > m.leased && !m.estranged() {
 		m.leased = until
 		clear(m.behind)
 		m.cfg.Leased(until)

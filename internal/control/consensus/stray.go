@@ -33,7 +33,7 @@ func (m *Member) ancestry() lineage.Log {
 }
 
 // partedLongAgo reports whether a log that ends before the other's lineage begins cannot be of its past all the same.
-// That would have no later term, and would not have branched at a later date.
+// That would be of a version whose branches are forgotten, have no later term, and not have branched at a later date.
 func (s *Standing) partedLongAgo(other *Standing) bool {
 	own, theirs := s.Ancestry, other.Ancestry
 	if len(theirs.Lineage) == 0 || theirs.Lineage.Judge(own.Lineage.Tip(), own.At) != lineage.Unknown {
@@ -41,7 +41,7 @@ func (s *Standing) partedLongAgo(other *Standing) bool {
 	}
 	term, index := s.log.last()
 	theirTerm, _ := other.log.last()
-	return term > theirTerm && lineage.Index(index) < theirs.At || own.Branched.After(theirs.Branched)
+	return own.Lasting || term > theirTerm && lineage.Index(index) < theirs.At || own.Branched.After(theirs.Branched)
 }
 
 // strays returns the nodes of the census, this one included, whose logs diverge from that of a voter which more voters bear out.

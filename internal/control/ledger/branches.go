@@ -20,8 +20,12 @@ func (t *txn) branchID(name string, tip lineage.ID) lineage.ID {
 
 // branch makes the present entry the first of a new branch of the ledger.
 func (t *txn) branch() {
+	fork := t.Lineage.Extend
+	if t.Version < Version5 {
+		fork = t.Lineage.Fork
+	}
 	if t.Version >= Version4 {
-		t.Lineage, t.Branched = t.Lineage.Fork(t.branchID("", t.Lineage.Tip()), lineage.Index(t.Index-1)), t.now
+		t.Lineage, t.Branched = fork(t.branchID("", t.Lineage.Tip()), lineage.Index(t.Index-1)), t.now
 	}
 }
 
@@ -50,7 +54,7 @@ func (t *txn) restarted() {
 
 // Ancestry says where the state comes from, for a census.
 func (s *State) Ancestry() lineage.Log {
-	return lineage.Log{Copy: lineage.Copy[lineage.Index]{Lineage: s.Lineage, At: lineage.Index(s.Index)}, Branched: s.Branched}
+	return lineage.Log{Copy: lineage.Copy[lineage.Index]{Lineage: s.Lineage, At: lineage.Index(s.Index)}, Branched: s.Branched, Lasting: s.Version >= Version5 && len(s.Lineage) > 0}
 }
 
 // BranchOf returns the branch on which the ledger gave a term out, for the stamps of its writes.

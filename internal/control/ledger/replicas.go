@@ -38,7 +38,12 @@ func (c List) apply(t *txn) error {
 }
 
 // Unlist is a replica's word that its copy is damaged. It may discard the copy once this is applied.
-type Unlist struct{ Name string }
+type Unlist struct {
+	Name string
+
+	// Unmarked means that the copy may well be sound, and only lacks the mark that would show it (D8).
+	Unmarked bool `cbor:",omitempty"`
+}
 
 func (c Unlist) apply(t *txn) error {
 	return t.edit(c.Name, func(d *Desktop) error {
@@ -49,12 +54,28 @@ func (c Unlist) apply(t *txn) error {
 				members[i].Incarnation = 0
 			}
 		}
+		if listed := slices.Contains(d.Replicas, t.by); t.Version >= Version5 && (listed || !c.Unmarked) {
+			d.Unmarked = slices.DeleteFunc(slices.Clone(d.Unmarked), func(m cluster.Member) bool {
+				return m.Node == t.by.Node || indexOf(d.Replicas, m.Node) < 0
+			})
+			if c.Unmarked {
+				d.Unmarked = append(d.Unmarked, t.by)
+			}
+		}
 		unlist(d.Replicas)
 		if d.Attempt != nil {
 			unlist(d.Attempt.Replicas)
 		}
 		return nil
 	})
+}
+
+// AsListed gives a replica the incarnation back that it lost only for want of a mark.
+func (d *Desktop) AsListed(m cluster.Member) cluster.Member {
+	if i := indexOf(d.Unmarked, m.Node); i >= 0 && m.Incarnation == 0 {
+		return d.Unmarked[i]
+	}
+	return m
 }
 
 // Rotten reports whether a resident's disk has a block of which no good copy can be found.

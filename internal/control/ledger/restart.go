@@ -30,10 +30,18 @@ func (s *State) Left(seen Sighting) bool {
 	return d.Presence == Resident && !s.MayBeTwin(seen) && seen.Site != s.Site && seen.Epoch > d.Epoch && (seen.ID == d.Spec.ID || seen.ID == "")
 }
 
+// HandedTo reports whether it has Left by the very attempt that is open, so that its disks here are from before the pause.
+func (s *State) HandedTo(seen Sighting) bool {
+	d := s.Desktop(seen.Name)
+	return s.Version >= Version5 && s.Left(seen) && !seen.Deleted && d.LeavingFor(seen.Site) && d.Attempt.Epoch == seen.Epoch
+}
+
 // yield gives up the residents that have left. Entries from before GuardedSince go by their names alone.
 func (t *txn) yield(elsewhere []Sighting) {
 	for _, seen := range elsewhere {
-		if t.Guarded() && t.Left(seen) {
+		if t.HandedTo(seen) {
+			_ = Close{Name: seen.Name, Epoch: seen.Epoch, Moved: true}.apply(t)
+		} else if t.Guarded() && t.Left(seen) {
 			seen.ID = t.Desktop(seen.Name).Spec.ID
 			t.surrender(seen)
 		} else if seen.ID = ""; !t.Guarded() && t.Left(seen) {

@@ -23,6 +23,9 @@ type Staffing struct {
 
 	// Unlistings counts the times that a replica has reported the loss of its copy.
 	Unlistings uint64
+
+	// Unmarked are the replicas whose last such report was only of their marks. The slice is replaced, never changed.
+	Unmarked []cluster.Member `cbor:",omitempty"`
 }
 
 // Run is what keeps Epoch from running. Only a Resident that is not Stopped is Crowded, and Overlap is no later than Highest.

@@ -18,7 +18,7 @@ import (
 	"time"
 )
 
-// Kept is how many branches a lineage remembers.
+// Kept is how many branches Fork remembers.
 const Kept = 32
 
 // An ID names a branch, and is random. Zero labels a copy that was made while there was no lineage.
@@ -59,8 +59,11 @@ func (l Lineage[P]) index(branch ID) int {
 }
 
 // Fork returns the lineage of what goes on from a position, which may lie before the present branch began.
-func (l Lineage[P]) Fork(id ID, from P) Lineage[P] {
-	forked := append(slices.Clone(l[max(len(l)+1-Kept, 0):]), Branch[P]{id, from})
+func (l Lineage[P]) Fork(id ID, from P) Lineage[P] { return l[max(len(l)+1-Kept, 0):].Extend(id, from) }
+
+// Extend is Fork, but forgets no branch.
+func (l Lineage[P]) Extend(id ID, from P) Lineage[P] {
+	forked := append(slices.Clone(l), Branch[P]{id, from})
 	for i, b := range forked {
 		if b.From.Compare(from) > 0 {
 			forked[i].From = from
@@ -123,4 +126,7 @@ func (c Copy[P]) Diverges(other Copy[P]) bool {
 type Log struct {
 	Copy[Index]
 	Branched time.Time `cbor:",omitzero"`
+
+	// Lasting means that no log which goes on from this one forgets its branch.
+	Lasting bool `cbor:",omitempty"`
 }

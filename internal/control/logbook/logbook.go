@@ -38,7 +38,7 @@ type Entry struct {
 	Member cluster.Member
 	At     clock.Time
 
-	// Filled, in a node's own entry, is the latest index of the ledger at which none of its listed replicas was empty, as a new desktop's are.
+	// Filled, in a node's own entry, is the latest index of the ledger at which none of its replicas was empty, as a new desktop's are.
 	Filled uint64 `cbor:",omitempty"`
 }
 
@@ -99,10 +99,22 @@ func (Entered) logbook()  {}
 func (Recall) logbook()   {}
 func (Recalled) logbook() {}
 
+// A Host is what a Book needs of its node.
+type Host struct {
+	// Steady is the clock of its entries, which goes back only with the machine's memory, and which no hypervisor sets forward (D9).
+	Steady func() clock.Time
+
+	// Filled reports whether each of its replicas has synced a position.
+	Filled func() bool
+
+	// Reminded is given a time of this incarnation that a listener has heard of.
+	Reminded func(clock.Time)
+}
+
 // A Book is a node's logbook. Its methods are called on the node's loop.
 type Book struct {
 	node    *port.Node
-	filled  func() bool
+	host    Host
 	files   *files
 	entries Entries // this node's and the others'
 	writing bool
@@ -115,16 +127,15 @@ type Book struct {
 }
 
 // Open reads the logbook in a data folder. One that cannot be read is empty. It blocks.
-// filled reports whether each of the node's listed replicas has synced a position.
-func Open(node *port.Node, fs vfs.FS, dir string, filled func() bool) *Book {
+func Open(node *port.Node, fs vfs.FS, dir string, host Host) *Book {
 	files, entries := openFiles(fs, dir)
-	return &Book{node: node, filled: filled, files: files, entries: entries, copied: map[cluster.Node]clock.Time{}, recalled: map[cluster.Node]Entries{}}
+	return &Book{node: node, host: host, files: files, entries: entries, copied: map[cluster.Node]clock.Time{}, recalled: map[cluster.Node]Entries{}}
 }
 
-// Follow is called after each change to the ledger, once the daemon has joined it.
+// Follow is called after each change to the ledger, once the daemon has joined it and knows all its replicas.
 func (b *Book) Follow() {
 	if b.began == 0 && b.node.State().Version >= ledger.Version5 {
-		b.began = b.node.Now()
+		b.began = b.host.Steady()
 		b.enter()
 	}
 }
@@ -153,8 +164,8 @@ func (b *Book) enter() {
 	if b.writing || b.node.Joined() == 0 {
 		return
 	}
-	entry := Entry{Member: b.node.Self, At: b.node.Now()}
-	if b.filled() {
+	entry := Entry{Member: b.node.Self, At: b.host.Steady()}
+	if b.host.Filled() {
 		entry.Filled = b.node.State().Index
 	}
 	b.entries.add(entry, keptOwn)
@@ -188,13 +199,18 @@ func (b *Book) tell(synced Entries) {
 func (b *Book) Receive(from cluster.Member, msg Message) {
 	switch msg := msg.(type) {
 	case Entered:
+		if b.entries.Of(from).At.Sub(msg.At) > enterEvery { // it has been put back with its memory, or the message was overtaken
+			b.Receive(from, Recall{})
+		}
 		if b.entries.add(Entry{Member: from, At: msg.At}, keptOthers); msg.Copied.Member == b.node.Self {
 			b.copied[from.Node] = msg.Copied.At
 		}
 	case Recall:
 		b.node.Send(from.Node, Recalled{b.entries.ofNode(from.Node)})
 	case Recalled:
-		b.recalled[from.Node] = msg.Entries
+		if b.recalled[from.Node] = msg.Entries; b.began != 0 {
+			b.host.Reminded(msg.Entries.Of(b.node.Self).At)
+		}
 	}
 }
 

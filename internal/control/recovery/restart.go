@@ -34,7 +34,8 @@ func PlanRestart(r *Survey, known Sightings, removed func(cluster.Node) bool) Pl
 	for _, d := range state.Desktops {
 		if seen, ok := known.departure(state, d); ok {
 			r.Elsewhere = append(r.Elsewhere, seen)
-			found.Add(prose.Either(seen.Deleted, "these have been erased at site "+string(seen.Site), fmt.Sprintf("these have moved to site %s, and stay there; their disks here are set aside", seen.Site)), d.Name)
+			fate := prose.Either(state.HandedTo(seen), "stay as standbys", "are set aside")
+			found.Add(prose.Either(seen.Deleted, "these have been erased at site "+string(seen.Site), fmt.Sprintf("these have moved to site %s, and stay there; their disks here %s", seen.Site, fate)), d.Name)
 			continue
 		}
 		if fate := outlived(state, d, known.highest(d.Name)); fate != "" {

@@ -47,10 +47,11 @@ func reachOf(words []uint64) reach {
 
 // marker is the part of a replica that notices when it has gone back.
 type marker struct {
-	mark   *mark.Mark // nil until the store is open
-	issued store.Position
-	behind bool   // and the ledger has yet to unlist it
-	doubt  *doubt // until it first leads or follows
+	mark     *mark.Mark // nil until the store is open
+	issued   store.Position
+	behind   bool   // and the ledger has yet to unlist it
+	disowned bool   // it is behind only in that it was Unmarked
+	doubt    *doubt // until it first leads or follows
 }
 
 // A doubt is what an earlier daemon's mark says, until the peers have borne it out.
@@ -114,6 +115,9 @@ func (r *Replica) Disown() {
 	r.distrust()
 }
 
+// Disowned reports whether the replica last had itself unlisted as Unmarked. A peer's later write may then have been unacknowledged.
+func (r *Replica) Disowned() bool { return r.disowned }
+
 // Awaited returns those of the given peers that have yet to say where they stand.
 func (r *Replica) Awaited(peers []cluster.Node) []cluster.Node {
 	return slices.DeleteFunc(peers, func(n cluster.Node) bool { return r.doubt == nil || slices.Contains(r.doubt.told, n) })
@@ -133,6 +137,7 @@ func (r *Replica) wentBack(evidence string) {
 }
 
 func (r *Replica) distrust() {
+	r.disowned = r.Unmarked()
 	r.behind, r.doubt = true, nil
 	r.unlist()
 }

@@ -131,7 +131,7 @@ func Open(cfg Config) (*Agent, error) {
 	if err != nil {
 		return nil, err
 	}
-	a.ran, a.logbook = lastRan(cfg), logbook.Open(a.node, cfg.LedgerFS, cfg.Dir, a.filled)
+	a.ran, a.logbook = lastRan(cfg), logbook.Open(a.node, cfg.LedgerFS, cfg.Dir, logbook.Host{Steady: a.steadyTime, Filled: a.filled, Reminded: a.reminded})
 	a.member, err = consensus.Open(consensus.Config{
 		Self: cfg.Self.Node, Cluster: cfg.Cluster, Site: a.group(), Loop: cmp.Or(cfg.LeaseLoop, cfg.Loop), Rand: cfg.Rand, Log: cfg.Log, Send: a.Send,
 		FS: cfg.LedgerFS, Path: LedgerPath(cfg.Dir), Machine: a.ledger, Scratch: func() consensus.Machine { return a.scratch() }, Intact: cfg.Intact, SnapshotEvery: cfg.SnapshotEvery,
@@ -228,7 +228,6 @@ func (a *Agent) changed(names []string) {
 		names = slices.Concat(a.ledger.Names(), slices.Sorted(maps.Keys(a.ledger.Claims)))
 		defer a.leased(a.lease)
 	}
-	a.logbook.Follow()
 	for _, name := range names {
 		record := a.ledger.Desktop(name)
 		if a.desktops[name] != nil || slices.Contains(record.Copies(), a.cfg.Self.Node) {
@@ -245,6 +244,7 @@ func (a *Agent) changed(names []string) {
 	a.orderRunner.follow()
 	a.mismatches.follow()
 	a.folders.Follow()
+	a.logbook.Follow()
 	a.guard.Follow()
 }
 

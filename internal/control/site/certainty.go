@@ -29,14 +29,14 @@ func (e *task) readListed(m cluster.Member) bool {
 
 // entered returns a replica's last entry as its own logbook has it, and as it is known to the nodes that are no replicas, and to those that pass (D11).
 func (e *task) entered(m cluster.Member, pass func(cluster.Member) bool) (own, heard clock.Time) {
-	account := e.failover.provenances[m.Node].Logbook
+	account, listed := e.failover.provenances[m.Node].Logbook, e.record.AsListed(m)
 	heard = account.Recalled
 	for _, other := range replicasRead(e.record) {
 		if other != m && pass(other) {
-			heard = max(heard, e.failover.provenances[other.Node].Logbook.Entries.Of(m).At)
+			heard = max(heard, e.failover.provenances[other.Node].Logbook.Entries.Of(listed).At)
 		}
 	}
-	return account.Entries.Of(m).At, heard
+	return account.Entries.Of(listed).At, heard
 }
 
 // restored reports whether a replica is a copy of its files, or on a disk that has lost entries of its logbook.
@@ -53,8 +53,9 @@ func (e *task) emptied(m cluster.Member) bool {
 		floor = e.record.Attempt.Floor
 	}
 	p, returned := e.returned(m)
-	wasFilled := e.failover.provenances[m.Node].Logbook.Entries.Of(m).Filled >= floor.Term.Index
-	return returned && floor != store.Position{} && (m.Incarnation == 0 || p == store.Position{} && wasFilled)
+	listed := e.record.AsListed(m)
+	wasFilled := e.failover.provenances[m.Node].Logbook.Entries.Of(listed).Filled >= floor.Term.Index
+	return returned && floor != store.Position{} && (listed.Incarnation == 0 || p == store.Position{} && wasFilled)
 }
 
 // needsLeave reports whether two replicas are known to have lost what they had synced, which no operator has accepted yet (Q2).

@@ -39,7 +39,12 @@ func (c Chime) lead(other Chime) (lead time.Duration) {
 }
 
 // chime returns this node's own.
-func (a *Agent) chime() Chime { return Chime{a.cfg.Self, a.now(), a.vitals.monitor.Steady()} }
+func (a *Agent) chime() Chime { return Chime{a.cfg.Self, a.now(), a.steadyTime()} }
+
+func (a *Agent) steadyTime() clock.Time { return a.vitals.monitor.Steady() }
+
+// reminded takes a time of this node's from another's logbook, which may be at another site, and outlasts its daemon (D11).
+func (a *Agent) reminded(steady clock.Time) { a.chimeCame(Chime{Member: a.cfg.Self, Steady: steady}) }
 
 // chimes has the latest that is known of each node's clock.
 type chimes map[cluster.Node]Chime

@@ -118,7 +118,7 @@ func (d *desktop) openReplica(dir, spillDir, markPath string) *replica.Replica {
 		Desktop: d.name, Pages: page.Count(d.record.Spec.DiskBytes), FS: d.agent.cfg.FS, Dir: dir,
 		Loop: d.agent.cfg.Loop, Log: d.log, Send: d.agent.Send, Copies: &d.agent.copying, Tidying: &d.agent.tidying, Changed: d.reconcile, Frozen: d.sealedOff,
 		Spills: &d.agent.spills, SpillDir: spillDir, MarkPath: markPath,
-		Unlist: func(done func(error)) { d.agent.Propose(ledger.Unlist{Name: d.name}, done) }, Dispensable: d.dispensable, Spared: d.spared,
+		Unlist: d.unlist, Dispensable: d.dispensable, Spared: d.spared,
 		Hosted:  d.record.HostedBy(d.agent.cfg.Self) || d.record.Attempt.Inbound() && d.record.Attempt.To == d.agent.cfg.Self.Node,
 		Marked:  d.marked(),
 		Excuses: func() bool { return !d.othersLive() },

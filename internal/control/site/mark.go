@@ -37,6 +37,11 @@ func (d *desktop) syncMark() {
 	}
 }
 
+func (d *desktop) unlist(done func(error)) {
+	r := d.held.Replica()
+	d.agent.Propose(ledger.Unlist{Name: d.name, Unmarked: r != nil && r.Disowned()}, done)
+}
+
 // marked reports whether an earlier daemon must have left a mark of the replica, which this one is opening as it joins.
 func (d *desktop) marked() bool {
 	rec, self := d.record, d.agent.cfg.Self

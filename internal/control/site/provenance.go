@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -37,13 +38,17 @@ func lastRan(cfg Config) time.Time {
 }
 
 func (d *desktop) provenance() Provenance {
-	return Provenance{d.held.Copied(), d.agent.stopped, d.agent.ran, d.agent.logbook.Account(replicasRead(d.record))}
+	var replicas []cluster.Member
+	for _, m := range replicasRead(d.record) {
+		replicas = append(replicas, d.record.AsListed(m))
+	}
+	return Provenance{d.held.Copied(), d.agent.stopped, d.agent.ran, d.agent.logbook.Account(replicas)}
 }
 
-// filled reports whether each replica that this node is listed for has synced a position.
+// filled reports whether each of this node's replicas of a resident has synced a position.
 func (a *Agent) filled() bool {
 	for _, d := range a.desktops {
-		if r := d.held.Replica(); d.record.Presence == ledger.Resident && slices.Contains(d.record.Replicas, a.cfg.Self) &&
+		if r := d.held.Replica(); d.record.Presence == ledger.Resident && slices.Contains(ledger.NodesOf(d.record.Replicas), a.cfg.Self.Node) &&
 			(r == nil || !d.held.Fits() || r.Resuming() || r.Stamp().Position == store.Position{}) {
 			return false
 		}

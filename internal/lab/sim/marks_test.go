@@ -12,6 +12,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/logbook"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/lab/openbug"
@@ -94,6 +95,7 @@ func TestALedgerThatIsPutBackWithItsMarkDoesNotVoteBeforeItHasCaughtUp(t *testin
 func TestMarksThatAreOnlyCopiedRebootNobody(t *testing.T) {
 	play(t, func(s stage) {
 		s.stormy = true
+		s.until("no write is under way, which a peer could have and its host lack", soon, func() bool { return len(s.d.running().requests) == 0 })
 		for _, n := range s.site("a") {
 			n.crashDaemon()
 			n.ram = n.ram.Clone()
@@ -155,6 +157,7 @@ func TestAPeerWhoseClockIsPutBackWithItsMemoryCostsNoWrite(t *testing.T) {
 	t.Run("a failover reads it first", func(t *testing.T) {
 		playOn(t, patient, *plays, func(s stage) {
 			lose[site.Chime](s)
+			lose[logbook.Recalled](s)
 			host := s.goesBackWithMemory(10*time.Second, true)
 			lose[site.Reading](s, from("a/1"))
 			host.heal()
@@ -171,6 +174,7 @@ func TestAPeerWhoseClockIsSetForwardAfterItIsPutBackCostsNoWrite(t *testing.T) {
 			playOn(t, config{sites: []int{3, 3}, failoverAfter: shortFailover}, *plays, func(s stage) {
 				if !told {
 					lose[site.Chime](s)
+					lose[logbook.Recalled](s)
 				}
 				s.goesBackWithMemory(20*time.Second, true)
 				s.run(time.Millisecond)
@@ -188,6 +192,16 @@ func TestAPeerWhoseHypervisorSaysThatItWasPutBackCostsNoWrite(t *testing.T) {
 		n.loaded, n.trouble.ahead = n.incarnation, true
 		s.staysStopped(3 * s.failoverAfter)
 	})
+}
+
+func TestANodeThatIsOnlySavedAndResumedRebootsNobody(t *testing.T) {
+	err := staged(config{sites: []int{3}, failoverAfter: shortFailover}, func(s stage) {
+		n := s.node("a/1")
+		s.stormy, n.loaded, n.trouble.ahead = true, n.incarnation, true
+		s.run(soon)
+	})(0, nil)
+	breaksOnly(t, err, "though no host of its memory crashed")
+	openbug.Shows(t, "vmclock-save-reboots", func(t openbug.T) { require.NoError(t, err) })
 }
 
 func TestAPeerThatIsPutBackWithNoSignCostsNoWrite(t *testing.T) {

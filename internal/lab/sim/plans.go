@@ -51,7 +51,7 @@ func (w *world) recoverWithout(missing ...*node) {
 				known := w.sightings(append(survey.State.Lost(), n.site), survey.State.Names()...)
 				w.accept(plans.PlanRestart(survey, known, func(cluster.Node) bool { return false }))
 				for _, d := range w.desktops {
-					d.yielded = d.yielded || slices.ContainsFunc(survey.Elsewhere, func(seen ledger.Sighting) bool { return seen.ID == d.id })
+					d.yielded = d.yielded || slices.ContainsFunc(survey.Elsewhere, func(seen ledger.Sighting) bool { return seen.ID == d.id && !survey.State.HandedTo(seen) })
 				}
 				agent.Recover(survey)
 			}

@@ -11,6 +11,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	plans "github.com/driftdesk/driftdesk/internal/control/recovery"
+	"github.com/driftdesk/driftdesk/internal/control/replica"
 	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
@@ -117,6 +118,22 @@ func TestOneRestoredDiskAndOneThatLagsBelowTheFloorNeedNoOperator(t *testing.T) 
 		s.keepsWriting(soon)
 		s.node("a/2").crashOnto(old[s.node("a/2")])
 		s.node("a/3").crash()
+	})
+}
+
+func TestTwoReplicasThatOnlyLackTheirMarksNeedNoOperator(t *testing.T) {
+	play(t, func(s stage) {
+		s.stormy = true
+		repairs := lose[replica.Probe](s)
+		for _, n := range s.site("a")[1:] {
+			down := n.crashDaemon()
+			n.ram = n.ram.Clone()
+			down.heal()
+		}
+		s.until("both are unlisted", soon, func() bool { return s.d.record.Unlistings == 2 })
+		s.node("a/1").crash().heal()
+		repairs.stop()
+		s.failsOver("a")
 	})
 }
 

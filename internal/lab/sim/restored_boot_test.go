@@ -14,17 +14,29 @@ import (
 )
 
 // powersUp cuts the power of a site, and waits until its ledger has given the desktop a host again, or given it up.
+// After a restore of every disk an operator accepts the loss, if logbooks show only two of them to have gone back.
 func (s stage) powersUp(at cluster.Site, change func(*node)) {
-	s.powerCut(at, change)
+	restored := true
+	s.powerCut(at, func(n *node) {
+		disk := n.fs
+		change(n)
+		restored = restored && n.fs != disk
+	})
 	n := s.site(at)[0]
-	s.until("the site is back", restWithin, func() bool {
+	back := func() bool {
 		if !n.serving() {
 			return false
 		}
 		rec := s.record(n.name)
 		host := s.byName[rec.Host.Node]
 		return rec.Presence != ledger.Resident || host != nil && host.incarnation == rec.Host.Incarnation
-	})
+	}
+	s.until("the site is back", restWithin, func() bool { return back() || restored && n.serving() && n.daemon.agent.Unsettled(s.d.name) > 2*soon })
+	if !back() {
+		s.acceptsLoss(at)
+		s.d.atRisk = false // it has all that the backup had
+		s.until("the site is back", soon, back)
+	}
 }
 
 // saysNotRestored is 'site recover --not-restored'.

@@ -11,12 +11,11 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
 	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/lineage"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 var twoSites = config{sites: []int{3, 3}, failoverAfter: shortFailover, keepStandbys: true}
 
-// forgetful is how many starts of a site of three replace all the branches of its lineage.
+// forgetful is how many starts of a site of three would replace all the branches of a lineage that forgets.
 const forgetful = lineage.Kept/3 + 3
 
 func TestAStrayWhoseLineageHasForgottenThePresentCostsNoWrite(t *testing.T) {
@@ -42,8 +41,7 @@ func TestAStrayWhoseClockWasAheadCostsNoWrite(t *testing.T) {
 			}
 		})
 	})(*firstSeed, nil)
-	breaksOnly(t, err, "and not the acknowledged")
-	openbug.Shows(t, "stray-older-than-lineage", func(t openbug.T) { require.NoError(t, err) })
+	require.NoError(t, err)
 }
 
 // Tuesday has had more elections and more epochs than the present, in fewer entries.
@@ -62,7 +60,7 @@ func TestAStrayThatTheLineageHasForgottenCostsNoWrite(t *testing.T) {
 		for range forgetful {
 			s.rebootsUnanswered(func(*node) {})
 		}
-		require.Greater(s, uint64(s.node("a/1").daemon.agent.State().Lineage[0].From), last)
+		require.Greater(s, len(s.node("a/1").daemon.agent.State().Lineage), lineage.Kept)
 		return tuesday
 	})
 }
