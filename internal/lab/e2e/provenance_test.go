@@ -72,6 +72,7 @@ func TestAChangeOfOwnerDoesNotMakeALaterPowerCutPassForARestore(t *testing.T) {
 		w.eventually(func(c *assert.CollectT) { assert.True(c, mark.ReadImprint(w.read(path)).Fits(vfs.OS, path)) })
 	}
 	w.hit(w.Kill, w.Nodes(north)...)()
+	w.whole()
 	w.eventually(func(c *assert.CollectT) { assert.Contains(c, w.must("events", "--subject", "alice"), "disk.trusted") })
 }
 
