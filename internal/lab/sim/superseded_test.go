@@ -45,7 +45,7 @@ func (s stage) evictsAt(at cluster.Site) (may bool) {
 			asked = true
 		})
 	})
-	s.until("the search ends", 2*soon, func() bool { return asked })
+	s.until("the search ends", 2*soon, func() bool { return asked || keeper.dead })
 	s.run(time.Second)
 	return may
 }
