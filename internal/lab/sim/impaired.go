@@ -52,7 +52,10 @@ func (w *world) impairedRound() {
 	for range 3 {
 		to := string(pick(w, home, away))
 		if named := pick(w, w.site(pick(w, home, away))...); w.chance(0.5) && (!repairing || named != n && named.site != d.record.Site) {
-			to = named.String() // but a move onto that node, or inside its site, needs it to have caught up
+			to = named.String()                                  // but a move onto that node, or inside its site, needs it to have caught up
+			if named.daemon.agent.State().Draining(named.name) { // since the last round's fault, so that the move would be refused
+				to = string(named.site)
+			}
 		}
 		o := d.move(to)
 		w.until(fmt.Sprintf("%s arrives at %s while %s", d.name, to, f.name), arrivesWithin, func() bool {
