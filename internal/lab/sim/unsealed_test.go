@@ -10,6 +10,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // The world itself fails these scripts if the desktop stops for over 500 ms.
@@ -96,4 +97,20 @@ func TestAKeeperSaysThatItHasLongBeenUnreadyOnlyWhileItIs(t *testing.T) {
 		s.until("it is ready", soon, func() bool { return unready() == nil })
 		s.runsOn("b/1", 2*soon)
 	})
+}
+
+func TestOneFaultBesideAnAilingReplicaStretchesNoFreeze(t *testing.T) {
+	var resumed bool
+	require.NoError(t, staged(config{sites: []int{3, 3}, failoverAfter: time.Minute}, func(s stage) {
+		s.ails("b/2").heal() // so that it comes into step
+		s.stormy = true
+		s.atStep(handoff.Prepared{}, "b/1")
+		s.node("b/2").slowDisk(soon)
+		next[handoff.Release](s)
+		s.node("b/3").crash()
+		memory := s.d.memory
+		s.run(s.d.stoppedAt + handoff.MaxFreeze - s.now)
+		resumed = s.d.running() != nil || s.d.memory != memory
+	})(0, nil))
+	openbug.Shows(t, "second-fault-in-cutover", func(t openbug.T) { require.True(t, resumed) })
 }
