@@ -7,10 +7,29 @@
 | Refuse the creation while the name has live tokens | It stops scripts that replace a desktop and then issue a token, and cannot decide while a site is silent |
 | Remove the former user at that moment | A wrong guess would revoke tokens for good, and lose whose the deleted desktops were |
 | A random ID for each user | Two desktops of one new user, created at once from a sheet, would get two IDs |
-| **A generation: one above any that the name has left behind** | Calls that cross agree, nothing is destroyed, and `--same-user` undoes a wrong guess |
+| A generation, inferred from the desktops and tokens that the name has left behind | Tried first. Each caller weighed other traces, and testers found nine holes |
+| **A generation that the ledgers record** | Calls that cross agree, nothing is destroyed, and no trace expires or is erased |
 
-A desktop and each recorded token carry the generation. Data from before has generation 0, and a new user starts at 1. A user with a live token [lasts through their site's outage](bugs/outage-makes-user-a-newcomer.md). While a site is silent, or once one has been lost, a new generation is the date in seconds, so that it is none which that site knew. Calls that cross may then disagree, and a later restore give one of the user's desktops to nobody.
+## The rule
 
-`token issue` and `token revoke` still go by the name, since the desktops in use under one name are one person's. A restore or a recovery keeps that so, by giving the former user's desktop to nobody. It cannot while the newcomer's site is silent. The desktop then takes none of their tokens, but the next token of that name opens both.
+A desktop keeps the name for its user from the order that gives it to them until it is deleted or taken away, or they are removed. While any does, the name means that user. Otherwise it means a newcomer, unless the operator asks for its last user, by `--same-user` or by giving them back their own desktop.
+
+It rests on two facts, which `Handover` takes to a desktop's registrars and standbys: whether the desktop keeps the name, and its generation. Each site holds the latest generation of a name for good. A removal begins the next.
+
+A restore is not such an order, since it may be for a leaver's files. A new token is one, but its holder may be someone else. So it begins a generation of the same person, who keeps their desktops and leaves their old tokens behind. A generation's thousands name the person.
+
+While a site is silent, or once one has been lost, a newcomer's number is the date in seconds, so that it is none which that site knew. Calls that cross may then disagree. All desktops that keep a name still count as one person's, but a later restore can give one of them to nobody.
+
+Data from before has generation 0 for all users of a name. Only their desktops' lists tell such tokens apart.
+
+## What it cannot know
+
+An order that no other site has heard of counts only once its site answers. The same goes for a desktop whose site, registrars and standbys are all silent. Refusing would stop operators just when they need to lend desktops.
+
+After `desktop assign --same-user` has undone a wrong guess, the user's deleted desktops are restored as nobody's, with a notice.
+
+## The test
+
+`TestPeopleOfOneNameShareNothingAndLoseNothing` gives four real ledgers 40 random orders, with one site silent at a time, and compares each desktop with a model of the manual. `-stories 3000` passed. It failed a draft that kept a person's first generation only in their desktops.
 
 The ages and sweeps of tokens stay. Raising the generation at each revocation could replace them, but nodes of version 4 need them throughout an upgrade.

@@ -41,7 +41,9 @@ func (s *server) listAs(ctx context.Context, sites []cluster.Site, q *apiv1.List
 	all.Desktops, all.UnreachableSites = census(sites, q, func(sites []cluster.Site, q *apiv1.ListDesktopsRequest) ([]*apiv1.Desktop, []string) {
 		round := s.listOnce(ctx, sites, q)
 		all.Tokens = tokensOf(nil, slices.Concat(all.GetTokens(), round.GetTokens())...)
-		addTraces(all, round)
+		if all.UserSites == nil { // those of the first round, so that the next shows any desktop which has only just left one
+			addTraces(all, round)
+		}
 		return round.GetDesktops(), round.GetUnreachableSites()
 	})
 	return all
@@ -56,8 +58,8 @@ func (s *server) listOnce(ctx context.Context, sites []cluster.Site, q *apiv1.Li
 		} else if answer.Desktops, err = s.residents(ctx, q); q.GetWithTokens() {
 			answer.Tokens = s.recordedTokens(q.GetUser())
 			s.Site.Do(func() {
-				sites, former := s.Site.Agent.State().TracesOf(q.GetUser())
-				answer.UserSites, answer.FormerUserGeneration = texts(sites), former
+				state := s.Site.Agent.State()
+				answer.UserSites, answer.UserGeneration = state.KeptElsewhere(q.GetUser()), state.Generations[q.GetUser()]
 			})
 		}
 		return []*apiv1.ListDesktopsResponse{answer}, err
@@ -71,8 +73,13 @@ func (s *server) listOnce(ctx context.Context, sites []cluster.Site, q *apiv1.Li
 }
 
 func addTraces(all, answer *apiv1.ListDesktopsResponse) {
-	all.UserSites = append(all.UserSites, slices.DeleteFunc(answer.GetUserSites(), func(site string) bool { return slices.Contains(all.GetUserSites(), site) })...)
-	all.FormerUserGeneration = max(all.GetFormerUserGeneration(), answer.GetFormerUserGeneration())
+	if all.UserSites == nil {
+		all.UserSites = map[string]uint64{}
+	}
+	for site, generation := range answer.GetUserSites() {
+		all.UserSites[site] = max(all.GetUserSites()[site], generation)
+	}
+	all.UserGeneration = max(all.GetUserGeneration(), answer.GetUserGeneration())
 }
 
 // census merges the sites' lists. They answer at different times, so a desktop that moves meanwhile may be in two, where the higher epoch

@@ -24,6 +24,16 @@ import (
 
 const defaultMemory = 256 << 20
 
+// finishWithin is how long a creation goes on after its caller has given up, so that a desktop which has been made gets its user.
+const finishWithin = 20 * time.Second
+
+// outlasting returns a context that ends some time after ctx does.
+func outlasting(ctx context.Context, by time.Duration) (context.Context, context.CancelFunc) {
+	later, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	stop := context.AfterFunc(ctx, func() { time.AfterFunc(by, cancel) })
+	return later, func() { stop(); cancel() }
+}
+
 // CreateDesktop goes to the site asked for, which claims the name, and then to the host, which knows how the boot goes.
 func (s *server) CreateDesktop(ctx context.Context, q *apiv1.CreateDesktopRequest) (*apiv1.CreateDesktopResponse, error) {
 	if err := cmp.Or(checkName("desktop", q.GetName()), checkName("image", q.GetImage()), checkUser(q.GetUser()), settleID(&q.RequestId)); err != nil {
@@ -34,26 +44,27 @@ func (s *server) CreateDesktop(ctx context.Context, q *apiv1.CreateDesktopReques
 		return nil, err
 	}
 	q.Site = string(site)
-	ctx, release := context.WithCancel(ctx) // of the names that create holds
+	caller := ctx
+	ctx, release := outlasting(caller, finishWithin) // also of the names that create holds
 	defer release()
 	id := desktopID(q.GetName(), q.GetRequestId())
 	switch d := s.Site.Record(q.GetName()); {
 	case d.Presence == ledger.Resident && d.Spec.ID == id:
 	case site != s.self.Site():
-		return atSite(ctx, s, site, noHedge, peer.CreateDesktop, q)
+		return atSite(caller, s, site, noHedge, peer.CreateDesktop, q)
 	default:
-		spec, err := s.specify(ctx, id, q)
+		spec, err := s.specify(caller, id, q)
 		if errors.Is(err, guest.ErrNoEmulator) {
-			return s.createElsewhere(ctx, q, err)
+			return s.createElsewhere(caller, q, err)
 		} else if err != nil {
 			return nil, err
 		}
-		end, err := s.crowd.creates.Admit(ctx)
+		end, err := s.crowd.creates.Admit(caller)
 		if err != nil {
 			return nil, err
 		}
 		defer end()
-		if err := s.create(ctx, spec, q); errors.Is(err, ledger.ErrExists) {
+		if err := s.create(ctx, caller.Err, spec, q); errors.Is(err, ledger.ErrExists) {
 			return nil, cmp.Or(s.nameKept(ctx, q.GetName()), err)
 		} else if err != nil {
 			return nil, err
@@ -96,7 +107,7 @@ func desktopID(name, request string) string {
 }
 
 // create returns once the name has been granted to the desktop with the spec's ID.
-func (s *server) create(ctx context.Context, spec ledger.Spec, q *apiv1.CreateDesktopRequest) error {
+func (s *server) create(ctx context.Context, givenUp func() error, spec ledger.Spec, q *apiv1.CreateDesktopRequest) error {
 	if err := s.reserveNames(ctx, q); err != nil {
 		return err
 	}
@@ -111,6 +122,9 @@ func (s *server) create(ctx context.Context, spec ledger.Spec, q *apiv1.CreateDe
 		return errNoRevision(q.GetSeen())
 	} else if seen != nil {
 		order.Expected = cluster.Epoch(seen.Revision) + 1
+	}
+	if err := givenUp(); err != nil {
+		return err
 	}
 	if err := s.apply(ctx, order, name); err != nil {
 		return err

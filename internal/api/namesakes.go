@@ -12,122 +12,144 @@ import (
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
+// One rule says who is meant by a user's name. A desktop keeps the name for its user from the order that gives it to them until it is
+// deleted or taken away, or they are removed. While any desktop does, the name means that user. Otherwise it means a newcomer,
+// whose generation is above all that the name has had, unless the operator asks for its last user.
+
 // namesakes is what the sites know of all the users who have had one name.
 type namesakes struct {
 	user     string
-	desktops []*apiv1.Desktop // deleted ones too
+	desktops []*apiv1.Desktop // in use
 	recorded []*apiv1.Token
 	silent   []string
-	bereaved bool   // some site has been lost, and its desktops may yet be recovered
-	unseen   bool   // the user has a desktop at a site that is silent or lost
-	former   uint64 // the latest generation from which a desktop has been taken
+	unseen   bool   // a desktop at a site that is silent or lost keeps the name
+	latest   uint64 // of all generations
+	next     uint64 // a newcomer's
 }
 
-func (s *server) namesakes(ctx context.Context, user string) namesakes {
-	found := s.listAs(ctx, s.sites(), &apiv1.ListDesktopsRequest{User: user, WithTokens: true, WithDeleted: true})
+// namesakes does not wait for the sites that are known to be silent.
+func (s *server) namesakes(ctx context.Context, user string, silent ...string) namesakes {
+	found := s.listUser(ctx, without(s.sites(), silent), user)
+	found.UnreachableSites = append(found.UnreachableSites, silent...)
 	dropInvented(s.Roster, user, found)
-	silent, lost := found.GetUnreachableSites(), texts(s.lostSites())
-	unseen := slices.ContainsFunc(found.GetUserSites(), func(site string) bool { return slices.Contains(silent, site) || slices.Contains(lost, site) })
-	return namesakes{user, found.GetDesktops(), found.GetTokens(), silent, len(lost) > 0, unseen, found.GetFormerUserGeneration()}
+	return namesakesIn(found, user, texts(s.lostSites()), time.Now())
 }
 
-// present returns the generation of each desktop that is in use, but for the named one.
-func (n namesakes) present(except string) (generations []uint64) {
-	for _, d := range n.desktops {
-		if d.GetDeletion() == nil && d.GetName() != except {
-			generations = append(generations, d.GetUserGeneration())
-		}
+func namesakesIn(found *apiv1.ListDesktopsResponse, user string, lost []string, now time.Time) namesakes {
+	n := namesakes{user: user, desktops: found.GetDesktops(), recorded: found.GetTokens(), silent: found.GetUnreachableSites(), latest: found.GetUserGeneration()}
+	absent := slices.Concat(n.silent, lost)
+	for site, generation := range found.GetUserSites() {
+		n.unseen = n.unseen || generation >= n.latest && slices.Contains(absent, site)
 	}
-	return generations
-}
-
-// succeeded reports whether the name has gone to someone other than the user of a desktop that has come back.
-func (n namesakes) succeeded(d *ledger.Desktop) bool {
-	if others := n.present(d.Name); len(others) > 0 {
-		return !slices.Contains(others, d.Generation)
+	person := n.latest/ledger.PerPerson + 1
+	if len(absent) > 0 { // which may know of later ones
+		person = max(person, uint64(now.Unix()))
 	}
-	return slices.ContainsFunc(n.desktops, func(deleted *apiv1.Desktop) bool { return deleted.GetUserGeneration() > d.Generation })
-}
-
-// latest returns the last generation that has left a trace.
-func (n namesakes) latest() (generation uint64) {
-	for _, d := range n.desktops {
-		generation = max(generation, d.GetUserGeneration())
-	}
-	for _, t := range n.recorded {
-		generation = max(generation, t.GetUserGeneration())
-	}
-	return generation
-}
-
-// generationFor says who is meant when d is given to the name. A user lasts for as long as they have a desktop. After that the name
-// means a newcomer, unless the operator says that it is the same user, or the order only undoes the one that took d from them.
-func (n namesakes) generationFor(d *ledger.Desktop, same bool, now time.Time) uint64 {
-	n.desktops = slices.DeleteFunc(slices.Clone(n.desktops), func(other *apiv1.Desktop) bool { return other.GetName() == d.Name })
-	latest, present := n.latest(), n.present(d.Name)
-	switch {
-	case same && len(n.desktops)+len(n.recorded) > 0:
-		return latest
-	case d.User == n.user:
-		return d.Generation
-	case len(present) > 0:
-		return slices.Max(present)
-	case n.unseen && len(n.liveTokens(latest)) > 0:
-		return latest
-	}
-	if was := d.Predecessor; was.User == n.user {
-		if was.Generation == latest && len(n.liveTokens(latest)) > 0 { // a user who was removed has none
-			return latest
-		}
-		latest = max(latest, was.Generation)
-	}
-	latest = max(latest, n.former)
-	if len(n.silent) > 0 || n.bereaved { // so there may be later ones
-		return max(latest+1, uint64(now.Unix()))
-	}
-	return latest + 1
-}
-
-// withoutLapsed leaves out the recorded tokens that are older than all which the user's desktops list. They may be a leaver's:
-// a desktop keeps its generation if it is restored for its files, and gets that of all earlier users at a site in protocol version 4.
-func (n namesakes) withoutLapsed() namesakes {
-	if n.unseen || len(n.present("")) == 0 {
-		return n
-	}
-	var listed []*apiv1.Token
-	for _, d := range n.desktops {
-		listed = append(listed, d.GetTokens()...)
-	}
-	n.recorded = slices.DeleteFunc(slices.Clone(n.recorded), func(t *apiv1.Token) bool {
-		return !slices.ContainsFunc(listed, func(other *apiv1.Token) bool {
-			return other.GetId() == t.GetId() || other.GetIssued().AsTime().Before(t.GetIssued().AsTime())
-		})
-	})
+	n.next = person * ledger.PerPerson
 	return n
 }
 
-// liveTokens returns those of one generation, oldest first.
-func (n namesakes) liveTokens(generation uint64) []*apiv1.Token {
-	all := slices.Clone(n.recorded)
-	for _, d := range n.desktops {
-		all = append(all, d.GetTokens()...)
+// keepers returns the desktops in sight that keep the name. They are one person's, even if their generations differ.
+func (n namesakes) keepers() []*apiv1.Desktop {
+	return slices.DeleteFunc(slices.Clone(n.desktops), (*apiv1.Desktop).GetUserLapsed)
+}
+
+func (n namesakes) kept() bool { return n.unseen || len(n.keepers()) > 0 }
+
+// last returns the generation of the name's last user.
+func (n namesakes) last() uint64 {
+	if keepers := n.keepers(); len(keepers) > 0 {
+		return slices.Max(each(keepers, (*apiv1.Desktop).GetUserGeneration))
 	}
+	return n.latest
+}
+
+// succeeded reports whether the user of a generation has been removed, or their name has gone to someone else.
+func (n namesakes) succeeded(generation uint64) bool {
+	user := ledger.Tenant{User: n.user, Generation: generation}
+	return generation < n.latest && !user.Is(n.user, n.latest) &&
+		!slices.ContainsFunc(n.keepers(), func(d *apiv1.Desktop) bool { return user.Is(n.user, d.GetUserGeneration()) })
+}
+
+// theirs returns the desktops in sight that a new token opens.
+func (n namesakes) theirs() []*apiv1.Desktop {
+	return slices.DeleteFunc(slices.Clone(n.desktops), func(d *apiv1.Desktop) bool { return d.GetUserLapsed() && n.succeeded(d.GetUserGeneration()) })
+}
+
+// assign returns the command that gives d to the name. The operator asks for its last user by same, or by giving them back what was theirs.
+func (n namesakes) assign(d *ledger.Desktop, same bool) (ledger.SetUser, error) {
+	last := n.last()
+	c := ledger.SetUser{Name: d.Name, Generation: last, Earlier: last}
+	switch theirs := d.Tenant().Is(n.user, last); {
+	case !n.kept() && !same && !theirs:
+		c.Generation = n.next
+	case d.User == n.user && d.Generation == last && !d.Lapsed:
+		if c.Earlier = d.Earlier; same && len(d.Tokens) == 0 { // they were taken for a newcomer, and are none
+			return n.give(c, last, c.Earlier)
+		}
+	}
+	return n.give(c, n.ownRecords(c.Generation)...)
+}
+
+// ownRecords returns the generation, if its recorded tokens are known to be its user's.
+// All users from before protocol version 5 have generation 0, so only their desktops' lists tell their tokens apart.
+func (n namesakes) ownRecords(generation uint64) []uint64 {
+	if generation == 0 && !n.unseen && n.kept() {
+		return nil
+	}
+	return []uint64{generation}
+}
+
+// restore returns the command for a desktop that has just been restored. It may be a leaver's, restored for its files.
+// So it keeps the name only if another desktop does, and goes to nobody if its user has been succeeded.
+func (n namesakes) restore(d *ledger.Desktop) (ledger.SetUser, error) {
+	if n = n.apartFrom(d); n.succeeded(d.Generation) {
+		return ledger.SetUser{Name: d.Name}, nil
+	} else if !n.kept() {
+		return n.give(ledger.SetUser{Name: d.Name, Generation: d.Generation, Earlier: d.Generation, Lapsed: true, Undeleted: true})
+	}
+	c, err := n.assign(d, false)
+	c.Undeleted = true
+	return c, err
+}
+
+func (n namesakes) apartFrom(d *ledger.Desktop) namesakes {
+	n.desktops = slices.DeleteFunc(slices.Clone(n.desktops), func(other *apiv1.Desktop) bool { return other.GetName() == d.Name })
+	return n
+}
+
+// reopen returns how a desktop that has lapsed is given back to its user by a new token. Unless they have another, it leaves their tokens behind.
+func (n namesakes) reopen(d *ledger.Desktop) (ledger.SetUser, error) {
+	if n.succeeded(d.Generation) {
+		return ledger.SetUser{}, fmt.Errorf("desktop %s %w of that name", d.Name, ledger.ErrOtherUser)
+	} else if n.kept() {
+		return n.assign(d, false)
+	}
+	return n.give(ledger.SetUser{Name: d.Name, Generation: n.latest + 1, Earlier: n.latest + 1})
+}
+
+// liveTokens returns those that the keepers list, and those that are recorded for the generations, oldest first.
+func (n namesakes) liveTokens(generations ...uint64) []*apiv1.Token {
 	theirs := map[string]bool{}
-	for _, t := range all {
-		theirs[t.GetId()] = theirs[t.GetId()] || t.GetUserGeneration() == generation
+	for _, t := range n.recorded {
+		theirs[t.GetId()] = slices.Contains(generations, t.GetUserGeneration())
 	}
-	return slices.DeleteFunc(tokensOf(nil, all...), func(t *apiv1.Token) bool {
+	for _, t := range tokensOf(n.keepers()) {
+		theirs[t.GetId()] = true
+	}
+	return slices.DeleteFunc(tokensOf(n.desktops, n.recorded...), func(t *apiv1.Token) bool {
 		return !theirs[t.GetId()] || t.GetState() != apiv1.TokenState_TOKEN_STATE_LIVE
 	})
 }
 
-// give returns the command that gives a desktop to the user of one generation.
-func (n namesakes) give(desktop string, generation uint64) (ledger.SetUser, error) {
-	c := ledger.SetUser{Name: desktop, User: n.user, Generation: generation}
-	for _, site := range n.silent {
+// give adds the user and their tokens to a command. The ledger goes on to ask the silent sites for more,
+// and the keepers' sites too, where one may be issued before the command is applied.
+func (n namesakes) give(c ledger.SetUser, generations ...uint64) (ledger.SetUser, error) {
+	c.User = n.user
+	for _, site := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(n.silent, each(n.keepers(), (*apiv1.Desktop).GetSite))))) {
 		c.Unasked = append(c.Unasked, cluster.Site(site))
 	}
-	live := n.liveTokens(generation)
+	live := n.liveTokens(generations...)
 	for _, t := range live[max(len(live)-ledger.MaxTokens, 0):] {
 		id, err := pki.ParseTokenID(t.GetId())
 		if err != nil {

@@ -1,101 +1,302 @@
 package api
 
 import (
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
-	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
+	"github.com/driftdesk/driftdesk/internal/move/send"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
-func TestWhoIsMeantByAUsersName(t *testing.T) {
-	record := func(state apiv1.TokenState) []*apiv1.Token {
-		return []*apiv1.Token{{Id: "first", UserGeneration: 1, State: state}, {Id: "second", UserGeneration: 2, State: state}}
+const sam = "sam"
+
+var stories = flag.Uint64("stories", 200, "how many random sequences of orders to try on one name")
+
+// A town is four sites' real ledgers. Each has heard all that it is owed before the next order, unless it is the silent one.
+type town struct {
+	loop.Loop
+	t       *testing.T
+	now     time.Time
+	ledgers map[cluster.Site]*ledger.Ledger
+	silent  cluster.Site
+	homes   map[string]cluster.Site
+}
+
+var townSites = []cluster.Site{"a", "b", "c", "d"}
+
+func (*town) Now() clock.Time             { return 1 }
+func (*town) After(time.Duration, func()) {}
+func (w *town) Wall() time.Time           { return w.now }
+
+func newTown(t *testing.T) *town {
+	w := &town{t: t, now: time.Now(), ledgers: map[cluster.Site]*ledger.Ledger{}, homes: map[string]cluster.Site{}}
+	for _, site := range townSites {
+		state := ledger.NewState(site)
+		for i := range uint64(cluster.MinNodes) {
+			var l *ledger.Ledger
+			l = ledger.New(ledger.Config{
+				Self: cluster.Member{Node: cluster.Node(fmt.Sprint(site, "/", i)), Incarnation: 1}, Daemon: i + 1, Memory: 1 << 40, Sites: townSites, Loop: w,
+				Alike: func() bool { return true }, Changed: func([]string) {},
+				Submit: func(entry []byte) { require.NoError(t, l.Apply(l.Index+1, 1, entry)) },
+			})
+			l.State, w.ledgers[site] = state, l
+			l.Join()
+		}
 	}
-	live, revoked := record(apiv1.TokenState_TOKEN_STATE_LIVE), record(apiv1.TokenState_TOKEN_STATE_REVOKED)
-	takenFrom := func(generation uint64) ledger.Access {
-		return ledger.Access{Tenancy: ledger.Tenancy{Predecessor: ledger.Tenant{User: "sam", Generation: generation}}}
-	}
-	for name, c := range map[string]struct {
-		found      namesakes
-		access     ledger.Access
-		same       bool
-		generation uint64
-		tokens     []string
-	}{
-		"a name that is new":            {generation: 1},
-		"one that has no desktop":       {found: namesakes{recorded: live}, generation: 3},
-		"the same user, by order":       {found: namesakes{recorded: live}, same: true, generation: 2, tokens: []string{"second"}},
-		"one that has a desktop":        {found: namesakes{recorded: live, desktops: []*apiv1.Desktop{{Name: "other", UserGeneration: 2}}}, generation: 2, tokens: []string{"second"}},
-		"one that has a deleted one":    {found: namesakes{desktops: []*apiv1.Desktop{{Name: "other", UserGeneration: 2, Deletion: new(apiv1.Deletion)}}}, generation: 3},
-		"a newcomer, assigned again":    {found: namesakes{recorded: live}, access: ledger.Access{User: "sam", Tenancy: ledger.Tenancy{Generation: 3}}, generation: 3},
-		"or said to be no newcomer":     {found: namesakes{recorded: live, desktops: []*apiv1.Desktop{{Name: "desk", UserGeneration: 3}}}, same: true, generation: 2, tokens: []string{"second"}},
-		"whom it was taken from":        {found: namesakes{recorded: live}, access: takenFrom(2), generation: 2, tokens: []string{"second"}},
-		"unless they were removed":      {found: namesakes{recorded: revoked}, access: takenFrom(2), generation: 3},
-		"or have left no other trace":   {access: takenFrom(1), generation: 2},
-		"or have had a successor":       {found: namesakes{recorded: live}, access: takenFrom(1), generation: 3},
-		"while a site is silent":        {found: namesakes{silent: []string{"west"}}, generation: 1000},
-		"that has none of theirs":       {found: namesakes{recorded: live, silent: []string{"west"}}, generation: 1000},
-		"that has their desktop":        {found: namesakes{recorded: live, silent: []string{"west"}, unseen: true}, generation: 2, tokens: []string{"second"}},
-		"or a removed user's":           {found: namesakes{recorded: revoked, bereaved: true, unseen: true}, generation: 1000},
-		"one that lost another desktop": {found: namesakes{former: 4}, generation: 5},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c.found.user = "sam"
-			generation := c.found.generationFor(&ledger.Desktop{Name: "desk", History: ledger.History{Access: c.access}}, c.same, time.Unix(1000, 0))
-			require.Equal(t, c.generation, generation)
-			require.ElementsMatch(t, c.tokens, each(c.found.liveTokens(generation), (*apiv1.Token).GetId))
-		})
+	return w
+}
+
+func (w *town) do(site cluster.Site, c ledger.Command) {
+	w.ledgers[site].Propose(c, func(err error) { require.NoError(w.t, err, "%#v", c) })
+	w.ledgers[site].Resubmit()
+}
+
+func (w *town) record(name string) *ledger.Desktop { return w.ledgers[w.homes[name]].Desktop(name) }
+
+func (w *town) deliver() {
+	for _, from := range without(townSites, []string{string(w.silent)}) {
+		for _, to := range without(townSites, []string{string(w.silent)}) {
+			l := w.ledgers[from]
+			if owed := slices.Clone(l.Revoked.Owed[to]); len(owed) > 0 {
+				w.do(to, ledger.Revoke{Revocations: owed})
+				w.do(from, ledger.Delivered{Site: to, Revocations: owed})
+			}
+			if len(l.OwedUsers[to]) > 0 {
+				w.do(to, ledger.LearnUsers{From: from, Users: l.Users})
+				w.do(from, ledger.UsersDelivered{Site: to, Users: []string{sam}, Index: l.Index})
+			}
+			for _, name := range l.Names() {
+				d := l.Desktop(name)
+				if w.homes[name] == from && w.ledgers[to].Desktop(name).Epoch < d.Epoch && slices.Contains(l.Registrars(name), to) {
+					w.do(to, ledger.Learn{Sighting: d.Sighting()})
+				}
+				if slices.Contains(l.ToAsk(d), to) {
+					w.do(from, ledger.Inherit{Name: name, User: sam, Epoch: d.Epoch, From: to, Tokens: w.ledgers[to].TokensOf(sam, w.now)})
+				}
+			}
+		}
 	}
 }
 
-func TestATokenThatHasLapsedOpensNoFurtherDesktop(t *testing.T) {
-	token := func(id string, issued int64) *apiv1.Token {
-		return &apiv1.Token{Id: id, Issued: &timestamppb.Timestamp{Seconds: issued}, State: apiv1.TokenState_TOKEN_STATE_LIVE}
+func (w *town) namesakes() namesakes {
+	found := new(apiv1.ListDesktopsResponse)
+	for _, site := range townSites {
+		l := w.ledgers[site]
+		if site == w.silent {
+			found.UnreachableSites = []string{string(site)}
+			continue
+		}
+		for _, name := range l.Names() {
+			if d := l.Desktop(name); d.InUse() && d.User == sam {
+				found.Desktops = append(found.Desktops, view{Desktop: d}.describe(send.Progress{}))
+			}
+		}
+		for _, token := range l.Users[sam] {
+			found.Tokens = append(found.Tokens, describeToken(sam, token))
+		}
+		addTraces(found, &apiv1.ListDesktopsResponse{UserSites: l.KeptElsewhere(sam), UserGeneration: l.Generations[sam]})
 	}
-	given := func(desktops ...*apiv1.Desktop) []string {
-		found := namesakes{desktops: desktops, recorded: []*apiv1.Token{token("leaver's", 1), token("listed", 2), token("missed", 3)}}
-		return each(found.withoutLapsed().liveTokens(0), (*apiv1.Token).GetId)
-	}
-	require.Empty(t, given(&apiv1.Desktop{Name: "restored"}))
-	require.Equal(t, []string{"listed", "missed"}, given(&apiv1.Desktop{Name: "visitor", Tokens: []*apiv1.Token{token("listed", 2)}}))
-	require.Len(t, given(), 3, "to a user who is given back their only desktop")
+	return namesakesIn(found, sam, nil, w.now)
 }
 
-func TestANewcomersDeletedDesktopKeepsTheName(t *testing.T) {
-	found := namesakes{desktops: []*apiv1.Desktop{{Name: "other", UserGeneration: 2, Deletion: new(apiv1.Deletion)}}}
-	for generation, want := range map[uint64]bool{1: true, 2: false, 3: false} {
-		d := &ledger.Desktop{Name: "desk"}
-		d.Generation = generation
-		require.Equal(t, want, found.succeeded(d), generation)
+// A story gives a town orders, and knows which person each was meant for by the words of the manual. People count from 1.
+type story struct {
+	*town
+	rng    *rand.Rand
+	told   []string
+	person int // the last to have the name
+	lapses int // how often their tokens have been left behind
+	desks  map[string]*desk
+	tokens map[pki.TokenID]pass
+}
+
+type desk struct {
+	person               int // its last
+	taken, deleted, kept bool
+}
+
+type pass struct{ person, lapses int }
+
+func newStory(t *testing.T, seed uint64) *story {
+	return &story{town: newTown(t), rng: rand.New(rand.NewPCG(seed, 0)), desks: map[string]*desk{}, tokens: map[pki.TokenID]pass{}}
+}
+
+func (s *story) create(name string, site cluster.Site) {
+	s.desks[name], s.homes[name] = &desk{person: -1}, site
+	s.do(site, ledger.Create{Name: name, Spec: ledger.Spec{ID: name, MemoryBytes: 1}})
+	s.do(site, ledger.Grant{Name: name, ID: name, Epoch: 1})
+}
+
+func (s *story) kept() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(s.desks)), func(d *desk) bool { return d.kept })
+}
+
+func (s *story) assign(name string, same bool) {
+	d := s.desks[name]
+	if !s.kept() && !same && d.person != s.person {
+		s.person++
+	}
+	*d = desk{person: s.person, kept: true}
+	c, err := s.namesakes().assign(s.record(name), same)
+	require.NoError(s.t, err)
+	s.do(s.homes[name], c)
+}
+
+func (s *story) issue() {
+	_, id := pki.NewBearerToken(s.now.Add(24 * time.Hour))
+	theirs := s.namesakes().theirs()
+	if len(theirs) > 0 && !s.kept() {
+		s.lapses++
+	}
+	for _, found := range theirs {
+		d, c := s.record(found.GetName()), ledger.AddToken{Name: found.GetName(), User: sam, ID: id, Missed: s.silent != ""}
+		if d.Lapsed {
+			var err error
+			c.Reopen, err = s.namesakes().reopen(d)
+			require.NoError(s.t, err, s.told)
+		}
+		s.do(d.Site, c)
+		s.tokens[id], s.desks[d.Name].kept = pass{s.person, s.lapses}, true
 	}
 }
 
-func TestAUserWithNoTokenOutlastsAnOutage(t *testing.T) {
-	own := &ledger.Desktop{Name: "own"}
-	own.Generation = 1
-	found := namesakes{user: "sam", silent: []string{"west"}, unseen: true}
-	found.desktops = []*apiv1.Desktop{{Name: "lent", UserGeneration: found.generationFor(&ledger.Desktop{Name: "lent"}, false, time.Unix(1000, 0))}}
-	openbug.Shows(t, "outage-splits-tokenless-user", func(t openbug.T) { require.False(t, found.succeeded(own)) })
+// step gives a random order that can be carried out, and returns its words.
+func (s *story) step() string {
+	name, site, same := fmt.Sprint("d", s.rng.IntN(4)), townSites[s.rng.IntN(len(townSites))], s.rng.IntN(4) == 0
+	d := s.desks[name]
+	switch dice := s.rng.IntN(24); {
+	case dice < 3:
+		s.silent = map[bool]cluster.Site{true: site}[s.silent == ""]
+		return fmt.Sprintf("silent %q", s.silent)
+	case dice < 7 && len(s.tokens) < ledger.MaxTokens:
+		s.issue()
+		return "issue"
+	case site == s.silent || d != nil && s.homes[name] == s.silent:
+	case dice == 7:
+		s.person++
+		for _, d := range s.desks {
+			d.kept = false
+		}
+		s.do(site, ledger.Revoke{Revocations: []ledger.Revocation{{User: sam, Before: s.now, Successor: s.namesakes().next}}, Tell: townSites})
+		return "remove"
+	case d == nil:
+		s.create(name, site)
+		s.assign(name, same)
+		return fmt.Sprint("create ", name, " at ", site, " same ", same)
+	case d.deleted:
+		s.do(s.homes[name], ledger.Undelete{Name: name})
+		if !d.taken {
+			c, err := s.namesakes().restore(s.record(name))
+			require.NoError(s.t, err)
+			s.do(s.homes[name], c)
+		}
+		d.deleted, d.taken = false, d.taken || d.person != s.person
+		d.kept = !d.taken && s.kept()
+		return "restore " + name
+	case dice < 16:
+		d.deleted, d.kept = true, false
+		s.do(s.homes[name], ledger.Trash{Name: name, For: time.Hour})
+		return "delete " + name
+	case dice < 20:
+		d.taken, d.kept = true, false
+		s.do(s.homes[name], ledger.SetUser{Name: name})
+		return "take " + name
+	default:
+		same = same && !d.kept // which would make two people one
+		s.assign(name, same)
+		return fmt.Sprint("assign ", name, " same ", same)
+	}
+	return s.step()
 }
 
-func TestANameIsHeldInOneLetterCaseAtATime(t *testing.T) {
-	var h holds
-	take := func(kind, name string) func() {
-		release, err := h.take(&apiv1.HoldNameRequest{Kind: kind, Name: name})
+// fault says what is wrong with a desktop.
+func (s *story) fault(name string) string {
+	d, record := s.desks[name], s.record(name)
+	if d.taken != (record.User == "") {
+		return fmt.Sprintf("belongs to %q", record.User)
+	}
+	for id, token := range s.tokens {
+		switch opens := record.Standing(id) == ledger.Welcome; {
+		case opens && token.person != d.person:
+			return "is opened by another person's token"
+		case s.homes[name] == s.silent:
+		case opens && token.lapses != s.lapses:
+			return "is opened by a token that had been left behind"
+		case !opens && d.kept && token == pass{d.person, s.lapses}:
+			return "is not opened by its user's token"
+		}
+	}
+	return ""
+}
+
+func TestPeopleOfOneNameShareNothingAndLoseNothing(t *testing.T) {
+	for seed := range *stories {
+		s := newStory(t, seed)
+		for range 40 {
+			s.now = s.now.Add(time.Minute)
+			s.told = append(s.told, s.step())
+			s.deliver()
+			s.deliver()
+			for name := range s.desks {
+				if fault := s.fault(name); fault != "" {
+					t.Fatalf("seed %d: %s %s after: %s", seed, name, fault, strings.Join(s.told, "; "))
+				}
+			}
+		}
+	}
+}
+
+func TestANewcomerCanTurnOutToBeTheUserBefore(t *testing.T) {
+	_, first := pki.NewBearerToken(time.Now().Add(time.Hour))
+	_, second := pki.NewBearerToken(time.Now().Add(time.Hour))
+	found := namesakes{
+		user: sam, latest: 9, desktops: []*apiv1.Desktop{{Name: "desk", UserGeneration: 9}},
+		recorded: []*apiv1.Token{describeToken(sam, ledger.Token{ID: first, Generation: 1}), describeToken(sam, ledger.Token{ID: second, Generation: 2})},
+	}
+	d := &ledger.Desktop{Name: "desk"}
+	d.Access = ledger.Access{User: sam, Tenancy: ledger.Tenancy{Generation: 9, Earlier: 2}}
+	for same, want := range map[bool][]pki.TokenID{false: nil, true: {second}} {
+		c, err := found.assign(d, same)
 		require.NoError(t, err)
-		return release
+		require.ElementsMatch(t, want, each(c.Tokens, func(t ledger.Token) pki.TokenID { return t.ID }))
 	}
-	take("user", "Desk")
-	for _, release := range []func(){take("desktop", "desk"), take("desktop", "desk")} {
-		_, err := h.take(&apiv1.HoldNameRequest{Kind: "desktop", Name: "Desk"})
-		require.Equal(t, connect.CodeAborted, connect.CodeOf(err))
-		release()
+}
+
+func TestAUserFromBeforeGenerationsHasOnlyTheTokensThatTheirDesktopsList(t *testing.T) {
+	_, leavers := pki.NewBearerToken(time.Now().Add(time.Hour))
+	_, own := pki.NewBearerToken(time.Now().Add(time.Hour))
+	found := namesakes{
+		user: sam, recorded: []*apiv1.Token{describeToken(sam, ledger.Token{ID: leavers})},
+		desktops: []*apiv1.Desktop{{Name: "first", Tokens: []*apiv1.Token{describeToken(sam, ledger.Token{ID: own})}}},
 	}
-	take("desktop", "Desk")
+	c, err := found.assign(&ledger.Desktop{Name: "second"}, false)
+	require.NoError(t, err)
+	require.Len(t, c.Tokens, 1)
+	require.Equal(t, own, c.Tokens[0].ID)
+}
+
+func TestADesktopGetsATokenThatWasIssuedAsItWasAssigned(t *testing.T) {
+	s := newStory(t, 0)
+	s.create("own", "a")
+	s.assign("own", false)
+	s.create("lent", "b")
+	held, err := s.namesakes().assign(s.record("lent"), false)
+	require.NoError(t, err)
+	s.issue()
+	s.do("b", held)
+	s.deliver()
+	require.Len(t, s.record("lent").Unrevoked(), 1)
 }

@@ -74,6 +74,8 @@ func (s *server) RevokeTokens(ctx context.Context, q *apiv1.RevokeTokensRequest)
 		record.Sweep = rand.Uint64() | 1
 		if late {
 			began = given
+		} else if q.GetLeft() {
+			record.Successor = s.namesakes(ctx, q.GetUser(), unreachable...).next
 		}
 	}
 	for again := all || len(unreachable) > 0; again; { // a site that fails only now is owed the news too
@@ -190,7 +192,7 @@ func (s *server) parseRevocation(q *apiv1.RecordRevocationRequest) (revoke ledge
 		if !before.IsValid() || time.Until(before.AsTime()) > pki.MaxUserTokenLife {
 			return revoke, invalid("the revocation's time is out of range")
 		}
-		revoke.Revocations = append(revoke.Revocations, ledger.Revocation{User: q.GetUser(), Before: before.AsTime()})
+		revoke.Revocations = append(revoke.Revocations, ledger.Revocation{User: q.GetUser(), Before: before.AsTime(), Successor: q.GetSuccessor()})
 	}
 	if q.GetSweep() != 0 {
 		sweep := ledger.Sweep{ID: q.GetSweep(), User: q.GetUser(), Age: q.GetSweepAge().AsDuration()}

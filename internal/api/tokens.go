@@ -35,7 +35,8 @@ func (s *server) IssueToken(ctx context.Context, q *apiv1.IssueTokenRequest) (*a
 		q.Endorsement = s.endorse(ctx, q, id)
 		return atDesktop(ctx, s, peer.IssueToken, q, func() (*apiv1.IssueTokenResponse, error) { return s.addToken(ctx, q, id) })
 	}
-	desktops, unreachable := s.listDesktops(ctx, s.sites(), q.GetUser())
+	found := s.namesakes(ctx, q.GetUser())
+	desktops, unreachable := found.theirs(), found.silent
 	switch {
 	case len(desktops) == 0 && len(unreachable) > 0:
 		return nil, unavailable("no site that answered has a desktop of user %s, and %s did not answer", q.GetUser(), enumerate(unreachable))
@@ -58,7 +59,7 @@ func (s *server) IssueToken(ctx context.Context, q *apiv1.IssueTokenRequest) (*a
 		if names = append(names, d.GetName()); q.GetPlan() {
 			continue
 		}
-		if answer, err = s.IssueToken(ctx, &apiv1.IssueTokenRequest{User: q.GetUser(), TokenId: q.GetTokenId(), Name: d.GetName(), Seen: d.GetRevision(), Endorsement: q.GetEndorsement()}); err != nil {
+		if answer, err = s.IssueToken(ctx, &apiv1.IssueTokenRequest{User: q.GetUser(), TokenId: q.GetTokenId(), Name: d.GetName(), TellAll: len(unreachable) > 0, Seen: d.GetRevision(), Endorsement: q.GetEndorsement()}); err != nil {
 			return nil, err
 		}
 	}
@@ -69,7 +70,13 @@ func (s *server) IssueToken(ctx context.Context, q *apiv1.IssueTokenRequest) (*a
 }
 
 func (s *server) addToken(ctx context.Context, q *apiv1.IssueTokenRequest, id pki.TokenID) (*apiv1.IssueTokenResponse, error) {
-	add := ledger.AddToken{Name: q.GetName(), User: q.GetUser(), ID: id, By: callerOf(ctx).Name, Endorsement: q.GetEndorsement()}
+	add := ledger.AddToken{Name: q.GetName(), User: q.GetUser(), ID: id, By: callerOf(ctx).Name, Endorsement: q.GetEndorsement(), Missed: q.GetTellAll()}
+	if d := s.Site.Record(add.Name); d.Lapsed && d.InUse() && d.User == add.User {
+		var err error
+		if add.Reopen, err = s.namesakes(ctx, add.User).reopen(d); err != nil {
+			return nil, err
+		}
+	}
 	d, err := s.describeAfter(add.Name, s.change(ctx, q, add))
 	if err != nil {
 		return nil, err

@@ -81,8 +81,8 @@ func (s *server) listAlike(ctx context.Context, q *apiv1.ListDesktopsRequest) []
 	return s.listOnce(ctx, s.sites(), q).GetDesktops()
 }
 
-func each[T any](all []T, name func(T) string) []string {
-	names := make([]string, len(all))
+func each[T, Part any](all []T, name func(T) Part) []Part {
+	names := make([]Part, len(all))
 	for i, v := range all {
 		names[i] = name(v)
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -64,11 +63,7 @@ func (s *server) assignment(ctx context.Context, q *apiv1.AssignDesktopRequest) 
 		return ledger.SetUser{Name: q.GetName()}, namesakes{}, nil
 	}
 	found := s.namesakes(ctx, q.GetUser())
-	giver := found
-	if !q.GetSameUser() {
-		giver = found.withoutLapsed()
-	}
-	c, err := giver.give(q.GetName(), found.generationFor(s.Site.Record(q.GetName()), q.GetSameUser(), time.Now()))
+	c, err := found.assign(s.Site.Record(q.GetName()), q.GetSameUser())
 	return c, found, err
 }
 
@@ -78,33 +73,26 @@ func (s *server) assignCreated(ctx context.Context, q *apiv1.AssignDesktopReques
 	if err != nil || c.User == "" {
 		return "", err
 	}
-	if len(c.Tokens) == 0 && len(found.liveTokens(found.latest())) > 0 {
+	if len(c.Tokens) == 0 && len(found.liveTokens(c.Earlier)) > 0 {
 		notice = fmt.Sprintf("user %s has been without a desktop, so is taken to be new, and that name's tokens do not open this one: see 'driftdesk token issue', or 'driftdesk desktop assign --same-user'", c.User)
 	}
 	return notice, s.changeUnlessOvertaken(ctx, q, c)
 }
 
-// assignRestored gives a desktop that has just been restored the tokens that open its user's others. It may be a leaver's, restored for its files.
-// If the name has a new user by now, it gives the desktop to nobody, and says so.
+// assignRestored settles whose a desktop is that has just been restored, and says if that is nobody's.
 func (s *server) assignRestored(ctx context.Context, d *ledger.Desktop) (notice string, _ error) {
-	q, found := &apiv1.AssignDesktopRequest{Name: d.Name, Seen: revisionOf(d)}, s.namesakes(ctx, d.User)
-	if found.succeeded(d) {
-		notice = fmt.Sprintf("%s belongs to nobody, since the name %s may have gone to someone else: see 'driftdesk desktop assign'", d.Name, d.User)
-		return notice, s.changeUnlessOvertaken(ctx, q, ledger.SetUser{Name: d.Name})
-	}
-	found.recorded = nil
-	c, err := found.give(d.Name, d.Generation)
+	c, err := s.namesakes(ctx, d.User).restore(d)
 	if err != nil {
 		return "", err
+	} else if c.User == "" {
+		notice = fmt.Sprintf("%s belongs to nobody, since the name %s may have gone to someone else: see 'driftdesk desktop assign'", d.Name, d.User)
 	}
-	c.Undeleted = true
-	return "", s.changeUnlessOvertaken(ctx, q, c)
+	return notice, s.changeUnlessOvertaken(ctx, &apiv1.AssignDesktopRequest{Name: d.Name, Seen: revisionOf(d)}, c)
 }
 
-// assignRecovered gives a desktop that has just been recovered to nobody, if its user's name has a new user by now.
-// One that was handed over after its checkpoint has neither a generation nor tokens, and stays as it is.
+// assignRecovered gives a desktop that has just been recovered to nobody, if its user has been succeeded.
 func (s *server) assignRecovered(ctx context.Context, d *ledger.Desktop) error {
-	if d.User == "" || !d.InUse() || d.AssignedSinceRestore() || d.Generation == 0 && len(d.Tokens) == 0 || !s.namesakes(ctx, d.User).succeeded(d) {
+	if d.User == "" || !d.InUse() || d.AssignedSinceRestore() || !s.namesakes(ctx, d.User).apartFrom(d).succeeded(d.Generation) {
 		return nil
 	}
 	return s.changeUnlessOvertaken(ctx, &apiv1.AssignDesktopRequest{Name: d.Name, Seen: revisionOf(d)}, ledger.SetUser{Name: d.Name})

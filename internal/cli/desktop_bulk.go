@@ -31,7 +31,7 @@ so the command may be run again. 'desktop ready' shows how far the copying has c
 	}
 	image := cmd.Flags().String("image", "", "the `IMAGE` for rows that name none")
 	dryRun := cmd.Flags().Bool("dry-run", false, "check the file and say what would be done")
-	readWish, ignore := guestFlags(cmd), ignoreFlag(cmd)
+	readWish, ignore, same := guestFlags(cmd), ignoreFlag(cmd), sameUserFlag(cmd)
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
 		path := args[0]
 		wish, err := readWish()
@@ -69,9 +69,17 @@ so the command may be run again. 'desktop ready' shows how far the copying has c
 			printSteps(cmd.OutOrStdout(), steps)
 			return nil
 		}
-		jobs := make([]rowJob, len(steps))
+		jobs, notices := make([]rowJob, len(steps)), make([]string, len(steps))
+		defer func() {
+			for i, notice := range notices {
+				if notice != "" {
+					show.Line(cmd.ErrOrStderr(), "%s: %s", steps[i].Name, notice)
+				}
+			}
+		}()
 		for i, s := range steps {
-			jobs[i] = rowJob{s.Row, s.Name, s.effect(), func() error { return s.apply(cmd.Context(), api) }}
+			notify := func(notice string) { notices[i] = notice }
+			jobs[i] = rowJob{s.Row, s.Name, s.effect(), func() error { return s.apply(cmd.Context(), api, *same, notify) }}
 		}
 		return runRows(cmd, jobs, created, updated, unchanged)
 	})

@@ -292,7 +292,7 @@ func (s step) effect() string {
 }
 
 // apply binds each order to the desktop that the plan saw, or that the order before it left.
-func (s step) apply(ctx context.Context, api *client.Client) (err error) {
+func (s step) apply(ctx context.Context, api *client.Client, same bool, notify func(string)) (err error) {
 	var last desktopAnswer = &apiv1.GetDesktopResponse{Desktop: s.existing}
 	switch effect, g := s.effect(), s.wish.choose(); {
 	case effect == unchanged || effect == leftForLater:
@@ -301,11 +301,14 @@ func (s step) apply(ctx context.Context, api *client.Client) (err error) {
 		if s.chosen.kind == standin.Command { // naming it would let it write over anything
 			g.kind, g.args = "", s.chosen.args
 		}
-		last, err = api.CreateDesktop(ctx, &apiv1.CreateDesktopRequest{
-			RequestId: client.NewID(), Name: s.Name, Site: s.Home, User: s.User, Image: s.Image, MemoryBytes: g.memory, Guest: g.kind, GuestArgs: g.args,
+		var made *apiv1.CreateDesktopResponse
+		made, err = api.CreateDesktop(ctx, &apiv1.CreateDesktopRequest{
+			RequestId: client.NewID(), Name: s.Name, Site: s.Home, User: s.User, SameUser: same, Image: s.Image, MemoryBytes: g.memory, Guest: g.kind, GuestArgs: g.args,
 		})
+		last = made
+		notify(made.GetNotice())
 	case s.halfMade():
-		last, err = api.AssignDesktop(ctx, &apiv1.AssignDesktopRequest{Name: s.Name, User: s.User, Seen: s.existing.GetRevision()})
+		last, err = api.AssignDesktop(ctx, &apiv1.AssignDesktopRequest{Name: s.Name, User: s.User, SameUser: same, Seen: s.existing.GetRevision()})
 	}
 	if err != nil {
 		return err

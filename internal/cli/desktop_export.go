@@ -77,7 +77,7 @@ A disk that a PC boots gets a virtual machine. Any other gets a stand-in, which 
 		Args:    takes("NAME", "FILE"),
 	}
 	parent, open := cmd.Flags().String("on", "", "the `IMAGE` that the disk began as"), diskFileFlag(cmd)
-	site, user, readGuest, output := siteChoice(cmd), ownerFlag(cmd), oneGuestFlags(cmd), jsonFlag(cmd)
+	site, user, same, readGuest, output := siteChoice(cmd), ownerFlag(cmd), sameUserFlag(cmd), oneGuestFlags(cmd), jsonFlag(cmd)
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) (err error) {
 		ctx, id := cmd.Context(), client.NewID()
 		wish, err := readGuest()
@@ -97,7 +97,7 @@ A disk that a PC boots gets a virtual machine. Any other gets a stand-in, which 
 			return err
 		}
 		q := &apiv1.CreateDesktopRequest{
-			RequestId: id, Name: args[0], User: *user, Image: "import-" + id, PrivateImage: true,
+			RequestId: id, Name: args[0], User: *user, SameUser: *same, Image: "import-" + id, PrivateImage: true,
 			Guest: guest.kind, MemoryBytes: guest.memory, GuestArgs: guest.args,
 		}
 		if taken, err := api.GetDesktop(ctx, &apiv1.GetDesktopRequest{Name: q.GetName(), WithDeleted: true}); connect.CodeOf(err) != connect.CodeNotFound {
@@ -122,6 +122,7 @@ A disk that a PC boots gets a virtual machine. Any other gets a stand-in, which 
 		if err != nil {
 			return err
 		}
+		printNotice(cmd, answer)
 		return output(answer.GetDesktop(), func(w io.Writer) { printState(w, answer.GetDesktop()) })
 	})
 }

@@ -51,7 +51,7 @@ The file is all that 'driftdesk connect' needs. It holds the only copy of the to
 		t := answer.GetToken()
 		show.Line(report, "token %s opens %s until %s", t.GetId(), strings.Join(t.GetDesktops(), ", "), show.Time(t.GetExpires()))
 		if err := incomplete(answer.GetUnreachableSites()); err != nil {
-			return fmt.Errorf("%w, so it opens no desktop that is there", err)
+			return fmt.Errorf("%w, so it opens desktops that are there only once another site gets through", err)
 		}
 		return nil
 	})

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -76,22 +77,28 @@ A user whose client file is in the folder already, and still works, is left alon
 		if err := os.MkdirAll(*folder, 0o700); err != nil {
 			return err
 		}
-		jobs := make([]rowJob, len(grants))
+		jobs, ids := make([]rowJob, len(grants)), make([]string, len(grants))
 		for i, g := range grants {
 			jobs[i] = rowJob{g.Row, g.path, g.effect(), func() error {
 				if g.kept || g.waits != nil {
 					return g.waits
 				}
+				if g.unsure {
+					g.desktops = nil
+				}
 				return createSecret(g.path, func(w io.Writer) error {
-					settings, _, err := api.NewTokenFor(cmd.Context(), g.User, *life, g.desktops)
+					settings, answer, err := api.NewTokenFor(cmd.Context(), g.User, *life, g.desktops, len(found.silent) > 0)
 					if err != nil {
 						return err
 					}
+					ids[i] = answer.GetToken().GetId()
 					return toml.NewEncoder(w).Encode(settings)
 				})
 			}}
 		}
-		return runRows(cmd, jobs, issued, unchanged)
+		failure := runRows(cmd, jobs, issued, unchanged)
+		_, err = api.ExtendTokens(cmd.Context(), "", ids...)
+		return cmp.Or(failure, err)
 	})
 }
 
@@ -104,6 +111,7 @@ type grant struct {
 	path     string
 	kept     bool  // the file is there, and opens all those desktops
 	waits    error // for the silent sites, since no other has a desktop of the user's
+	unsure   bool  // one has lapsed, so only the sites can say which are still the user's
 }
 
 func (g grant) effect() string {
@@ -148,6 +156,9 @@ func (g *grant) check(desktops []*apiv1.Desktop) error {
 	g.kept = !errors.Is(err, fs.ErrNotExist)
 	id, _ := pki.IdentifyUserToken(settings.Token) // the ID of a file that cannot be read matches no token
 	for _, d := range desktops {
+		if g.unsure = g.unsure || d.GetUserLapsed(); d.GetUserLapsed() && slices.ContainsFunc(desktops, func(d *apiv1.Desktop) bool { return !d.GetUserLapsed() }) {
+			continue
+		}
 		g.desktops[d.GetName()] = d.GetRevision()
 		live := slices.DeleteFunc(slices.Clone(d.GetTokens()), func(t *apiv1.Token) bool { return t.GetState() != apiv1.TokenState_TOKEN_STATE_LIVE })
 		switch {

@@ -33,7 +33,7 @@ If a site does not answer, the command ends with code 4. The tokens end there as
 	}
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
 		ctx, out, user := cmd.Context(), cmd.OutOrStdout(), args[0]
-		revoked, err := api.RevokeTokens(ctx, &apiv1.RevokeTokensRequest{User: user})
+		revoked, err := api.RevokeTokens(ctx, &apiv1.RevokeTokensRequest{User: user, Left: true})
 		if err != nil {
 			return err
 		}

@@ -10,4 +10,4 @@
 
 **Cost.** A user who is left with no desktop needs `--same-user` for their next, or a new token.
 
-**Test.** `TestWhoIsMeantByAUsersName`, `TestARestoredDesktopInheritsNoNamesakesToken` and a step of `TestUsersAndTheirTokens`.
+**Test.** `TestPeopleOfOneNameShareNothingAndLoseNothing`, `TestARestoredDesktopInheritsNoNamesakesToken` and a step of `TestUsersAndTheirTokens`.

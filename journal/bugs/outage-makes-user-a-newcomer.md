@@ -6,10 +6,10 @@
 
 **Cause.** With no desktop in sight, the name got a new [generation](../user-generations.md).
 
-**Fix.** A desktop's registrars and standbys know its site, its user and its deletion. If they have one of the user's at a silent or lost site, the name means the latest generation that has live tokens.
+**Fix.** A desktop's registrars and standbys know its site, its user and its deletion. If they have one of the user's at a silent or lost site, the name means that user.
 
 **Rejected.** Assuming the same user in every outage would let leavers in. Refusing would stop operators just when they need to lend desktops.
 
-**Cost.** Each site passes over its records once more when it is asked for a user's tokens. It misses a desktop whose registrars and standbys are all silent, and [a user with no live token](outage-splits-tokenless-user.md).
+**Cost.** Each site passes over its records once more when it is asked for a user's tokens. It misses a desktop whose registrars and standbys are all silent.
 
-**Test.** `TestWhoIsMeantByAUsersName` and `TestASiteKnowsTheTracesOfAUser`.
+**Test.** `TestPeopleOfOneNameShareNothingAndLoseNothing` and `TestASiteKnowsTheTracesOfAUser`.

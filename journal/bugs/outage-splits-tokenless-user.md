@@ -1,9 +1,13 @@
-# A user with no live token is taken for a newcomer while their site is down
+# A user with no live token was taken for a newcomer while their site was down
 
 **Found by** reading for [another fix](outage-makes-user-a-newcomer.md).
 
-**Open.** If they are lent a desktop meanwhile, a later recovery or restore gives their own to nobody, and says so. `desktop assign` gives it back.
+**How it showed.** They were lent a desktop meanwhile, and a recovery then gave their own to nobody.
 
-**Cause.** Only tokens' records carry a generation to other sites. A fix would have `Handover` carry it too.
+**Cause.** Only tokens carried a generation to other sites, and only their absence told of a removal.
 
-**Test.** `TestAUserWithNoTokenOutlastsAnOutage` shows it.
+**Fix.** `Handover` carries it, and `user remove` is recorded.
+
+**Cost.** A leaver whose desktop is at a lost site must be removed before their name is used again, with or without a token.
+
+**Test.** `TestPeopleOfOneNameShareNothingAndLoseNothing`.

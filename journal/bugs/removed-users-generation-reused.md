@@ -6,8 +6,8 @@
 
 **Cause.** A new generation was above those of desktops and tokens, but not those of desktops' former users.
 
-**Fix.** Each site reports the latest of those too.
+**Fix.** Each site records a name's latest generation.
 
 **Cost.** One field in an answer.
 
-**Test.** `TestWhoIsMeantByAUsersName` and `TestASiteKnowsTheTracesOfAUser`.
+**Test.** `TestPeopleOfOneNameShareNothingAndLoseNothing` and `TestASiteKnowsTheTracesOfAUser`.

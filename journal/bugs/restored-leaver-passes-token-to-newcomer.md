@@ -6,8 +6,8 @@
 
 **Cause.** A restore keeps the generation, and an assignment took all that generation's recorded tokens. A restore looked only at desktops in use.
 
-**Fix.** While a user has desktops, an assignment leaves out recorded tokens that are older than all which those list. A deleted desktop of a later generation keeps the name.
+**Fix.** By [one rule](../user-generations.md), a restored desktop keeps no name. Leaving out old tokens by their dates [failed](lapsed-token-returns-with-desktop.md).
 
-**Cost.** Such an old token needs `--same-user`. The restored desktop still has its user's name, so the next token of that name opens it, unless `user remove` was run.
+**Cost.** Its user is taken for a newcomer unless it is given back to them first.
 
-**Test.** `TestATokenThatHasLapsedOpensNoFurtherDesktop` and `TestANewcomersDeletedDesktopKeepsTheName`.
+**Test.** `TestPeopleOfOneNameShareNothingAndLoseNothing`.

@@ -1,11 +1,13 @@
-# A token misses a desktop whose site was silent at its issue
+# A token missed a desktop whose site was silent at its issue
 
-**Found by** a reading of the manual's limits. It is open.
+**Found by** a reading of the manual's limits.
 
-**How it shows.** The token opens the user's other desktops, and not that one, until `desktop assign` is run for it again.
+**How it showed.** It opened the user's other desktops, and not that one, until `desktop assign` was run again.
 
-**Cause.** The issue writes to each desktop that it finds, and nothing is owed to a silent site.
+**Cause.** The issue wrote to each desktop that it found, and nothing was owed to a silent site.
 
-**Fix.** None has been built. The issuing site could owe that site the user's record. But the desktop may have left, or been restored or given away and back, by the time it comes, and each must be told apart.
+**Fix.** Such a token is marked in its user's record, which is owed to every site. Each lists it on the desktops that keep the name for that generation, including those that arrive later.
 
-**Test.** `TestATokenOpensADesktopWhoseSiteWasSilentAtItsIssue`.
+**Cost.** One entry at every site, for tokens that are issued during an outage.
+
+**Test.** `TestPeopleOfOneNameShareNothingAndLoseNothing` and `TestATokenOpensADesktopWhoseSiteWasSilentAtItsIssue`.

@@ -6,6 +6,6 @@
 
 **Cause.** The visit leaves generation 0, which is also that of all users from before the upgrade.
 
-**Fix and cost.** Those of [a restored desktop](restored-leaver-passes-token-to-newcomer.md). The generation stays 0.
+**Fix.** A site that knows the desktop's last handover gives the generation back. Failing that, a user of generation 0 has only the tokens that their desktops list.
 
-**Test.** `TestATokenThatHasLapsedOpensNoFurtherDesktop`.
+**Test.** `TestAUserFromBeforeGenerationsHasOnlyTheTokensThatTheirDesktopsList`.

@@ -1946,10 +1946,12 @@ type Desktop struct {
 	FailsOver *timestamppb.Timestamp `protobuf:"bytes,221,opt,name=fails_over,json=failsOver,proto3" json:"fails_over,omitempty"`
 	// As an order's seen, it binds that to this desktop, as it is described here.
 	Revision string `protobuf:"bytes,240,opt,name=revision,proto3" json:"revision,omitempty"`
-	// Tells its user from others who have had that name.
+	// Its thousands tell its user from others who have had that name.
 	UserGeneration uint64 `protobuf:"varint,241,opt,name=user_generation,json=userGeneration,proto3" json:"user_generation,omitempty"`
 	// The user whom it was created for, if that call ended before it was assigned.
 	IntendedUser string `protobuf:"bytes,242,opt,name=intended_user,json=intendedUser,proto3" json:"intended_user,omitempty"`
+	// It has been deleted, or its user removed, and it has not been given to them since. So it does not keep their name for them.
+	UserLapsed bool `protobuf:"varint,244,opt,name=user_lapsed,json=userLapsed,proto3" json:"user_lapsed,omitempty"`
 	// The guest's outward flows that other nodes hold. Only GetDesktop gives them.
 	HeldFlows     []*HeldFlow `protobuf:"bytes,280,rep,name=held_flows,json=heldFlows,proto3" json:"held_flows,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2208,6 +2210,13 @@ func (x *Desktop) GetIntendedUser() string {
 		return x.IntendedUser
 	}
 	return ""
+}
+
+func (x *Desktop) GetUserLapsed() bool {
+	if x != nil {
+		return x.UserLapsed
+	}
+	return false
 }
 
 func (x *Desktop) GetHeldFlows() []*HeldFlow {
@@ -8330,12 +8339,12 @@ type ListDesktopsResponse struct {
 	UnreachableSites []string               `protobuf:"bytes,2,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
 	// Whether or not a desktop lists them, and without their desktops. ListTokens has both.
 	Tokens []*Token `protobuf:"bytes,3,rep,name=tokens,proto3" json:"tokens,omitempty"`
-	// With user and with_tokens: where other sites last heard that the user has a desktop that is not deleted.
-	UserSites []string `protobuf:"bytes,4,rep,name=user_sites,json=userSites,proto3" json:"user_sites,omitempty"`
-	// With user and with_tokens: the latest generation of that name from which a desktop has been taken.
-	FormerUserGeneration uint64 `protobuf:"varint,5,opt,name=former_user_generation,json=formerUserGeneration,proto3" json:"former_user_generation,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// With user and with_tokens: where other sites last heard that a desktop keeps the name, and for which generation.
+	UserSites map[string]uint64 `protobuf:"bytes,4,rep,name=user_sites,json=userSites,proto3" json:"user_sites,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// With user and with_tokens: the latest generation of that name.
+	UserGeneration uint64 `protobuf:"varint,5,opt,name=user_generation,json=userGeneration,proto3" json:"user_generation,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListDesktopsResponse) Reset() {
@@ -8389,16 +8398,16 @@ func (x *ListDesktopsResponse) GetTokens() []*Token {
 	return nil
 }
 
-func (x *ListDesktopsResponse) GetUserSites() []string {
+func (x *ListDesktopsResponse) GetUserSites() map[string]uint64 {
 	if x != nil {
 		return x.UserSites
 	}
 	return nil
 }
 
-func (x *ListDesktopsResponse) GetFormerUserGeneration() uint64 {
+func (x *ListDesktopsResponse) GetUserGeneration() uint64 {
 	if x != nil {
-		return x.FormerUserGeneration
+		return x.UserGeneration
 	}
 	return 0
 }
@@ -11921,6 +11930,8 @@ type IssueTokenRequest struct {
 	Plan bool `protobuf:"varint,4,opt,name=plan,proto3" json:"plan,omitempty"`
 	// In a signed call: the admin's signature of the user and the ID, without which no other site believes in the token.
 	Endorsement []byte `protobuf:"bytes,12,opt,name=endorsement,proto3" json:"endorsement,omitempty"`
+	// With a name: a site did not answer the plan, so all are to be told of the token.
+	TellAll bool `protobuf:"varint,8,opt,name=tell_all,json=tellAll,proto3" json:"tell_all,omitempty"`
 	// Only with a name.
 	Seen string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	// In JSON, this must be set to leave name empty.
@@ -11994,6 +12005,13 @@ func (x *IssueTokenRequest) GetEndorsement() []byte {
 	return nil
 }
 
+func (x *IssueTokenRequest) GetTellAll() bool {
+	if x != nil {
+		return x.TellAll
+	}
+	return false
+}
+
 func (x *IssueTokenRequest) GetSeen() string {
 	if x != nil {
 		return x.Seen
@@ -12013,7 +12031,7 @@ type IssueTokenResponse struct {
 	Token *Token                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	// A few nodes' API addresses, for the user's client file.
 	Addresses []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	// The token does not open desktops that are at these.
+	// The token opens desktops at these only once they have heard of it.
 	UnreachableSites []string `protobuf:"bytes,3,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
 	// For a plan, the revision of each desktop, by its name.
 	Revisions     map[string]string `protobuf:"bytes,4,rep,name=revisions,proto3" json:"revisions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -12181,7 +12199,9 @@ type RevokeTokensRequest struct {
 	User  string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
 	// Empty means every token that the user has been issued so far.
 	TokenId string `protobuf:"bytes,2,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
-	Seen    string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	// With no token_id: the user has left, and their name means a newcomer from now on.
+	Left bool   `protobuf:"varint,3,opt,name=left,proto3" json:"left,omitempty"`
+	Seen string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	// In JSON, this must be set to leave token_id empty.
 	All           bool `protobuf:"varint,14,opt,name=all,proto3" json:"all,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -12230,6 +12250,13 @@ func (x *RevokeTokensRequest) GetTokenId() string {
 		return x.TokenId
 	}
 	return ""
+}
+
+func (x *RevokeTokensRequest) GetLeft() bool {
+	if x != nil {
+		return x.Left
+	}
+	return false
 }
 
 func (x *RevokeTokensRequest) GetSeen() string {
@@ -12309,8 +12336,10 @@ type RecordRevocationRequest struct {
 	// The sites that this one must go on telling until they confirm.
 	TellSites []string `protobuf:"bytes,5,rep,name=tell_sites,json=tellSites,proto3" json:"tell_sites,omitempty"`
 	// Unless it is zero, a random ID under which those sites are to revoke every token of the user's that they had sweep_age ago.
-	Sweep         uint64               `protobuf:"fixed64,6,opt,name=sweep,proto3" json:"sweep,omitempty"`
-	SweepAge      *durationpb.Duration `protobuf:"bytes,7,opt,name=sweep_age,json=sweepAge,proto3" json:"sweep_age,omitempty"`
+	Sweep    uint64               `protobuf:"fixed64,6,opt,name=sweep,proto3" json:"sweep,omitempty"`
+	SweepAge *durationpb.Duration `protobuf:"bytes,7,opt,name=sweep_age,json=sweepAge,proto3" json:"sweep_age,omitempty"`
+	// With before: the users of that name have left, up to but not including this generation.
+	Successor     uint64 `protobuf:"varint,8,opt,name=successor,proto3" json:"successor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -12392,6 +12421,13 @@ func (x *RecordRevocationRequest) GetSweepAge() *durationpb.Duration {
 		return x.SweepAge
 	}
 	return nil
+}
+
+func (x *RecordRevocationRequest) GetSuccessor() uint64 {
+	if x != nil {
+		return x.Successor
+	}
+	return 0
 }
 
 type RecordRevocationResponse struct {
@@ -14103,7 +14139,7 @@ type Readiness_Trip struct {
 
 func (x *Readiness_Trip) Reset() {
 	*x = Readiness_Trip{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[196]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[197]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14115,7 +14151,7 @@ func (x *Readiness_Trip) String() string {
 func (*Readiness_Trip) ProtoMessage() {}
 
 func (x *Readiness_Trip) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[196]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[197]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14182,7 +14218,7 @@ type Readiness_Site struct {
 
 func (x *Readiness_Site) Reset() {
 	*x = Readiness_Site{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[197]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[198]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14194,7 +14230,7 @@ func (x *Readiness_Site) String() string {
 func (*Readiness_Site) ProtoMessage() {}
 
 func (x *Readiness_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[197]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[198]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14255,7 +14291,7 @@ type Readiness_Reason struct {
 
 func (x *Readiness_Reason) Reset() {
 	*x = Readiness_Reason{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[198]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[199]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14267,7 +14303,7 @@ func (x *Readiness_Reason) String() string {
 func (*Readiness_Reason) ProtoMessage() {}
 
 func (x *Readiness_Reason) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[198]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[199]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14310,7 +14346,7 @@ type Recoveries_Recovery struct {
 
 func (x *Recoveries_Recovery) Reset() {
 	*x = Recoveries_Recovery{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[200]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[201]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14322,7 +14358,7 @@ func (x *Recoveries_Recovery) String() string {
 func (*Recoveries_Recovery) ProtoMessage() {}
 
 func (x *Recoveries_Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[200]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[201]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14483,7 +14519,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x06layers\x18\x03 \x03(\tR\x06layers\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x16\n" +
-	"\x06pushed\x18\x05 \x01(\bR\x06pushed\"\x9d\t\n" +
+	"\x06pushed\x18\x05 \x01(\bR\x06pushed\"\xbf\t\n" +
 	"\aDesktop\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.driftdesk.v1.DesktopStateR\x05state\x12\x12\n" +
@@ -14522,7 +14558,9 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"fails_over\x18\xdd\x01 \x01(\v2\x1a.google.protobuf.TimestampR\tfailsOver\x12\x1b\n" +
 	"\brevision\x18\xf0\x01 \x01(\tR\brevision\x12(\n" +
 	"\x0fuser_generation\x18\xf1\x01 \x01(\x04R\x0euserGeneration\x12$\n" +
-	"\rintended_user\x18\xf2\x01 \x01(\tR\fintendedUser\x126\n" +
+	"\rintended_user\x18\xf2\x01 \x01(\tR\fintendedUser\x12 \n" +
+	"\vuser_lapsed\x18\xf4\x01 \x01(\bR\n" +
+	"userLapsed\x126\n" +
 	"\n" +
 	"held_flows\x18\x98\x02 \x03(\v2\x16.driftdesk.v1.HeldFlowR\theldFlows\"i\n" +
 	"\bHeldFlow\x12\x1a\n" +
@@ -15066,14 +15104,17 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04name\x18\f \x01(\tR\x04name\x12\x19\n" +
 	"\bany_case\x18\r \x01(\bR\aanyCase\x12\x1f\n" +
 	"\vwith_tokens\x18\x0e \x01(\bR\n" +
-	"withTokens\"\xf8\x01\n" +
+	"withTokens\"\xdc\x02\n" +
 	"\x14ListDesktopsResponse\x121\n" +
 	"\bdesktops\x18\x01 \x03(\v2\x15.driftdesk.v1.DesktopR\bdesktops\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x12+\n" +
-	"\x06tokens\x18\x03 \x03(\v2\x13.driftdesk.v1.TokenR\x06tokens\x12\x1d\n" +
+	"\x06tokens\x18\x03 \x03(\v2\x13.driftdesk.v1.TokenR\x06tokens\x12P\n" +
 	"\n" +
-	"user_sites\x18\x04 \x03(\tR\tuserSites\x124\n" +
-	"\x16former_user_generation\x18\x05 \x01(\x04R\x14formerUserGeneration\"J\n" +
+	"user_sites\x18\x04 \x03(\v21.driftdesk.v1.ListDesktopsResponse.UserSitesEntryR\tuserSites\x12'\n" +
+	"\x0fuser_generation\x18\x05 \x01(\x04R\x0euserGeneration\x1a<\n" +
+	"\x0eUserSitesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"J\n" +
 	"\x11GetDesktopRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fwith_deleted\x18\x02 \x01(\bR\vwithDeleted\"a\n" +
@@ -15327,13 +15368,14 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"E\n" +
 	"\x12PinDesktopResponse\x12/\n" +
-	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"\xb2\x01\n" +
+	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"\xcd\x01\n" +
 	"\x11IssueTokenRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x19\n" +
 	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x12\n" +
 	"\x04plan\x18\x04 \x01(\bR\x04plan\x12 \n" +
-	"\vendorsement\x18\f \x01(\fR\vendorsement\x12\x12\n" +
+	"\vendorsement\x18\f \x01(\fR\vendorsement\x12\x19\n" +
+	"\btell_all\x18\b \x01(\bR\atellAll\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\x12\x10\n" +
 	"\x03all\x18\x0e \x01(\bR\x03all\"\x97\x02\n" +
 	"\x12IssueTokenResponse\x12)\n" +
@@ -15348,15 +15390,16 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04user\x18\x01 \x01(\tR\x04user\"n\n" +
 	"\x12ListTokensResponse\x12+\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x13.driftdesk.v1.TokenR\x06tokens\x12+\n" +
-	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"j\n" +
+	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"~\n" +
 	"\x13RevokeTokensRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x19\n" +
 	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12\x12\n" +
+	"\x04left\x18\x03 \x01(\bR\x04left\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\x12\x10\n" +
 	"\x03all\x18\x0e \x01(\bR\x03all\"p\n" +
 	"\x14RevokeTokensResponse\x12+\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x13.driftdesk.v1.TokenR\x06tokens\x12+\n" +
-	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"\xff\x01\n" +
+	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"\x9d\x02\n" +
 	"\x17RecordRevocationRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1b\n" +
@@ -15365,7 +15408,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\n" +
 	"tell_sites\x18\x05 \x03(\tR\ttellSites\x12\x14\n" +
 	"\x05sweep\x18\x06 \x01(\x06R\x05sweep\x126\n" +
-	"\tsweep_age\x18\a \x01(\v2\x19.google.protobuf.DurationR\bsweepAge\"\xb4\x01\n" +
+	"\tsweep_age\x18\a \x01(\v2\x19.google.protobuf.DurationR\bsweepAge\x12\x1c\n" +
+	"\tsuccessor\x18\b \x01(\x04R\tsuccessor\"\xb4\x01\n" +
 	"\x18RecordRevocationResponse\x121\n" +
 	"\bdesktops\x18\x01 \x03(\v2\x15.driftdesk.v1.DesktopR\bdesktops\x128\n" +
 	"\n" +
@@ -15631,7 +15675,7 @@ func file_driftdesk_v1_driftdesk_proto_rawDescGZIP() []byte {
 }
 
 var file_driftdesk_v1_driftdesk_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_driftdesk_v1_driftdesk_proto_msgTypes = make([]protoimpl.MessageInfo, 203)
+var file_driftdesk_v1_driftdesk_proto_msgTypes = make([]protoimpl.MessageInfo, 204)
 var file_driftdesk_v1_driftdesk_proto_goTypes = []any{
 	(MemberState)(0),                   // 0: driftdesk.v1.MemberState
 	(DesktopState)(0),                  // 1: driftdesk.v1.DesktopState
@@ -15836,29 +15880,30 @@ var file_driftdesk_v1_driftdesk_proto_goTypes = []any{
 	(*ListLayersResponse_Use)(nil),     // 200: driftdesk.v1.ListLayersResponse.Use
 	(*ImportImageRequest_Header)(nil),  // 201: driftdesk.v1.ImportImageRequest.Header
 	(*ImportImageRequest_Extent)(nil),  // 202: driftdesk.v1.ImportImageRequest.Extent
-	(*Readiness_Trip)(nil),             // 203: driftdesk.v1.Readiness.Trip
-	(*Readiness_Site)(nil),             // 204: driftdesk.v1.Readiness.Site
-	(*Readiness_Reason)(nil),           // 205: driftdesk.v1.Readiness.Reason
-	nil,                                // 206: driftdesk.v1.IssueTokenResponse.RevisionsEntry
-	(*Recoveries_Recovery)(nil),        // 207: driftdesk.v1.Recoveries.Recovery
-	nil,                                // 208: driftdesk.v1.ShareReadingsRequest.ReadingsEntry
-	nil,                                // 209: driftdesk.v1.ShareReadingsResponse.ReadingsEntry
-	(*timestamppb.Timestamp)(nil),      // 210: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),        // 211: google.protobuf.Duration
+	nil,                                // 203: driftdesk.v1.ListDesktopsResponse.UserSitesEntry
+	(*Readiness_Trip)(nil),             // 204: driftdesk.v1.Readiness.Trip
+	(*Readiness_Site)(nil),             // 205: driftdesk.v1.Readiness.Site
+	(*Readiness_Reason)(nil),           // 206: driftdesk.v1.Readiness.Reason
+	nil,                                // 207: driftdesk.v1.IssueTokenResponse.RevisionsEntry
+	(*Recoveries_Recovery)(nil),        // 208: driftdesk.v1.Recoveries.Recovery
+	nil,                                // 209: driftdesk.v1.ShareReadingsRequest.ReadingsEntry
+	nil,                                // 210: driftdesk.v1.ShareReadingsResponse.ReadingsEntry
+	(*timestamppb.Timestamp)(nil),      // 211: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),        // 212: google.protobuf.Duration
 }
 var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	8,   // 0: driftdesk.v1.Site.nodes:type_name -> driftdesk.v1.Node
 	40,  // 1: driftdesk.v1.Site.out:type_name -> driftdesk.v1.LinkLoad
 	40,  // 2: driftdesk.v1.Site.in:type_name -> driftdesk.v1.LinkLoad
 	0,   // 3: driftdesk.v1.Member.state:type_name -> driftdesk.v1.MemberState
-	210, // 4: driftdesk.v1.Member.joined:type_name -> google.protobuf.Timestamp
+	211, // 4: driftdesk.v1.Member.joined:type_name -> google.protobuf.Timestamp
 	9,   // 5: driftdesk.v1.ListMembersResponse.members:type_name -> driftdesk.v1.Member
-	211, // 6: driftdesk.v1.InviteNodeRequest.life:type_name -> google.protobuf.Duration
-	210, // 7: driftdesk.v1.InviteNodeResponse.expires:type_name -> google.protobuf.Timestamp
+	212, // 6: driftdesk.v1.InviteNodeRequest.life:type_name -> google.protobuf.Duration
+	211, // 7: driftdesk.v1.InviteNodeResponse.expires:type_name -> google.protobuf.Timestamp
 	2,   // 8: driftdesk.v1.Credential.state:type_name -> driftdesk.v1.TokenState
-	210, // 9: driftdesk.v1.Credential.issued:type_name -> google.protobuf.Timestamp
-	210, // 10: driftdesk.v1.Credential.expires:type_name -> google.protobuf.Timestamp
-	210, // 11: driftdesk.v1.IssueCredentialRequest.expires:type_name -> google.protobuf.Timestamp
+	211, // 9: driftdesk.v1.Credential.issued:type_name -> google.protobuf.Timestamp
+	211, // 10: driftdesk.v1.Credential.expires:type_name -> google.protobuf.Timestamp
+	211, // 11: driftdesk.v1.IssueCredentialRequest.expires:type_name -> google.protobuf.Timestamp
 	20,  // 12: driftdesk.v1.IssueCredentialResponse.credential:type_name -> driftdesk.v1.Credential
 	20,  // 13: driftdesk.v1.ListCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
 	20,  // 14: driftdesk.v1.RevokeCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
@@ -15867,38 +15912,38 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	34,  // 17: driftdesk.v1.Desktop.stalls:type_name -> driftdesk.v1.Stall
 	33,  // 18: driftdesk.v1.Desktop.tokens:type_name -> driftdesk.v1.Token
 	32,  // 19: driftdesk.v1.Desktop.pin:type_name -> driftdesk.v1.Pin
-	211, // 20: driftdesk.v1.Desktop.leaves_home:type_name -> google.protobuf.Duration
-	211, // 21: driftdesk.v1.Desktop.leaves_work:type_name -> google.protobuf.Duration
+	212, // 20: driftdesk.v1.Desktop.leaves_home:type_name -> google.protobuf.Duration
+	212, // 21: driftdesk.v1.Desktop.leaves_work:type_name -> google.protobuf.Duration
 	30,  // 22: driftdesk.v1.Desktop.deletion:type_name -> driftdesk.v1.Deletion
-	210, // 23: driftdesk.v1.Desktop.fails_over:type_name -> google.protobuf.Timestamp
+	211, // 23: driftdesk.v1.Desktop.fails_over:type_name -> google.protobuf.Timestamp
 	29,  // 24: driftdesk.v1.Desktop.held_flows:type_name -> driftdesk.v1.HeldFlow
-	210, // 25: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
-	210, // 26: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
-	210, // 27: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
-	210, // 28: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
+	211, // 25: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
+	211, // 26: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
+	211, // 27: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
+	211, // 28: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
 	2,   // 29: driftdesk.v1.Token.state:type_name -> driftdesk.v1.TokenState
-	210, // 30: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
-	210, // 31: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
-	210, // 32: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
-	211, // 33: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
-	211, // 34: driftdesk.v1.Stall.length_at_most:type_name -> google.protobuf.Duration
+	211, // 30: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
+	211, // 31: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
+	211, // 32: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
+	212, // 33: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
+	212, // 34: driftdesk.v1.Stall.length_at_most:type_name -> google.protobuf.Duration
 	3,   // 35: driftdesk.v1.Move.state:type_name -> driftdesk.v1.MoveState
-	210, // 36: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
-	210, // 37: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
-	211, // 38: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
-	211, // 39: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
+	211, // 36: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
+	211, // 37: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
+	212, // 38: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
+	212, // 39: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
 	75,  // 40: driftdesk.v1.Move.source:type_name -> driftdesk.v1.Checksums
 	75,  // 41: driftdesk.v1.Move.destination:type_name -> driftdesk.v1.Checksums
-	211, // 42: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
+	212, // 42: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
 	37,  // 43: driftdesk.v1.Move.rounds:type_name -> driftdesk.v1.Round
 	34,  // 44: driftdesk.v1.Move.reboot:type_name -> driftdesk.v1.Stall
-	211, // 45: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
+	212, // 45: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
 	36,  // 46: driftdesk.v1.Move.time_spent:type_name -> driftdesk.v1.TimeSpent
 	4,   // 47: driftdesk.v1.Move.punctuality:type_name -> driftdesk.v1.Punctuality
-	211, // 48: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
-	211, // 49: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
-	211, // 50: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
-	211, // 51: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
+	212, // 48: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
+	212, // 49: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
+	212, // 50: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
+	212, // 51: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
 	7,   // 52: driftdesk.v1.ObserveSiteResponse.site:type_name -> driftdesk.v1.Site
 	40,  // 53: driftdesk.v1.ObserveSiteResponse.out:type_name -> driftdesk.v1.LinkLoad
 	40,  // 54: driftdesk.v1.ObserveSiteResponse.in:type_name -> driftdesk.v1.LinkLoad
@@ -15910,62 +15955,62 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	1,   // 60: driftdesk.v1.DesktopSummary.state:type_name -> driftdesk.v1.DesktopState
 	35,  // 61: driftdesk.v1.DesktopSummary.move:type_name -> driftdesk.v1.Move
 	30,  // 62: driftdesk.v1.DesktopSummary.deletion:type_name -> driftdesk.v1.Deletion
-	210, // 63: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
-	210, // 64: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
+	211, // 63: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
+	211, // 64: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
 	35,  // 65: driftdesk.v1.ListMovesResponse.moves:type_name -> driftdesk.v1.Move
 	48,  // 66: driftdesk.v1.ListMovesResponse.traffic:type_name -> driftdesk.v1.Traffic
-	210, // 67: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
-	211, // 68: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
+	211, // 67: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
+	212, // 68: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
 	49,  // 69: driftdesk.v1.Traffic.in:type_name -> driftdesk.v1.LinkUse
 	49,  // 70: driftdesk.v1.Traffic.out:type_name -> driftdesk.v1.LinkUse
-	211, // 71: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
-	210, // 72: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
-	210, // 73: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
-	210, // 74: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
-	210, // 75: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
-	211, // 76: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
+	212, // 71: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
+	211, // 72: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
+	211, // 73: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
+	211, // 74: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
+	211, // 75: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
+	212, // 76: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
 	52,  // 77: driftdesk.v1.ReportRushResponse.total:type_name -> driftdesk.v1.MoveFigures
 	54,  // 78: driftdesk.v1.ReportRushResponse.links:type_name -> driftdesk.v1.LinkReport
 	35,  // 79: driftdesk.v1.ReportRushResponse.slowest:type_name -> driftdesk.v1.Move
-	210, // 80: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
-	211, // 81: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
+	211, // 80: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
+	212, // 81: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
 	53,  // 82: driftdesk.v1.MoveFigures.wait:type_name -> driftdesk.v1.Spread
 	53,  // 83: driftdesk.v1.MoveFigures.freeze:type_name -> driftdesk.v1.Spread
 	36,  // 84: driftdesk.v1.MoveFigures.time_spent:type_name -> driftdesk.v1.TimeSpent
-	211, // 85: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
-	211, // 86: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
-	211, // 87: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
+	212, // 85: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
+	212, // 86: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
+	212, // 87: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
 	52,  // 88: driftdesk.v1.LinkReport.moves:type_name -> driftdesk.v1.MoveFigures
 	49,  // 89: driftdesk.v1.LinkReport.use:type_name -> driftdesk.v1.LinkUse
-	210, // 90: driftdesk.v1.MeasureRushResponse.time:type_name -> google.protobuf.Timestamp
-	211, // 91: driftdesk.v1.MeasureRushResponse.due_within:type_name -> google.protobuf.Duration
+	211, // 90: driftdesk.v1.MeasureRushResponse.time:type_name -> google.protobuf.Timestamp
+	212, // 91: driftdesk.v1.MeasureRushResponse.due_within:type_name -> google.protobuf.Duration
 	58,  // 92: driftdesk.v1.MeasureRushResponse.sites:type_name -> driftdesk.v1.SiteMeasures
 	59,  // 93: driftdesk.v1.MeasureRushResponse.desktops:type_name -> driftdesk.v1.DesktopMeasures
 	57,  // 94: driftdesk.v1.MeasureRushResponse.slow_routes:type_name -> driftdesk.v1.SlowRoute
-	211, // 95: driftdesk.v1.SlowRoute.wait:type_name -> google.protobuf.Duration
+	212, // 95: driftdesk.v1.SlowRoute.wait:type_name -> google.protobuf.Duration
 	197, // 96: driftdesk.v1.DesktopMeasures.lacking_bytes:type_name -> driftdesk.v1.DesktopMeasures.LackingBytesEntry
-	211, // 97: driftdesk.v1.ForecastRushRequest.ahead:type_name -> google.protobuf.Duration
+	212, // 97: driftdesk.v1.ForecastRushRequest.ahead:type_name -> google.protobuf.Duration
 	198, // 98: driftdesk.v1.ForecastRushRequest.link_mbit:type_name -> driftdesk.v1.ForecastRushRequest.LinkMbitEntry
 	51,  // 99: driftdesk.v1.ForecastRushResponse.expected:type_name -> driftdesk.v1.ReportRushResponse
 	62,  // 100: driftdesk.v1.ForecastRushResponse.sites:type_name -> driftdesk.v1.SiteForecast
 	35,  // 101: driftdesk.v1.ForecastRushResponse.late:type_name -> driftdesk.v1.Move
 	63,  // 102: driftdesk.v1.SiteForecast.in:type_name -> driftdesk.v1.LinkDemand
 	63,  // 103: driftdesk.v1.SiteForecast.out:type_name -> driftdesk.v1.LinkDemand
-	210, // 104: driftdesk.v1.LinkDemand.by:type_name -> google.protobuf.Timestamp
+	211, // 104: driftdesk.v1.LinkDemand.by:type_name -> google.protobuf.Timestamp
 	67,  // 105: driftdesk.v1.ListStandbysResponse.standbys:type_name -> driftdesk.v1.Standby
 	66,  // 106: driftdesk.v1.ListStandbysResponse.content:type_name -> driftdesk.v1.StandbyContent
-	210, // 107: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
-	210, // 108: driftdesk.v1.Standby.disk_as_of:type_name -> google.protobuf.Timestamp
+	211, // 107: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
+	211, // 108: driftdesk.v1.Standby.disk_as_of:type_name -> google.protobuf.Timestamp
 	70,  // 109: driftdesk.v1.GetImageSkewResponse.images:type_name -> driftdesk.v1.ImageSkew
 	71,  // 110: driftdesk.v1.ImageSkew.sites:type_name -> driftdesk.v1.SiteSkew
 	72,  // 111: driftdesk.v1.SiteSkew.lacks:type_name -> driftdesk.v1.Lack
 	199, // 112: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
 	200, // 113: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
-	210, // 114: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
-	211, // 115: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
-	211, // 116: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
-	210, // 117: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
-	210, // 118: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
+	211, // 114: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
+	212, // 115: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
+	212, // 116: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
+	211, // 117: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
+	211, // 118: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
 	76,  // 119: driftdesk.v1.ListEventsResponse.events:type_name -> driftdesk.v1.Event
 	7,   // 120: driftdesk.v1.StatusResponse.sites:type_name -> driftdesk.v1.Site
 	201, // 121: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
@@ -15985,211 +16030,212 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	28,  // 135: driftdesk.v1.CreateDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	28,  // 136: driftdesk.v1.ListDesktopsResponse.desktops:type_name -> driftdesk.v1.Desktop
 	33,  // 137: driftdesk.v1.ListDesktopsResponse.tokens:type_name -> driftdesk.v1.Token
-	28,  // 138: driftdesk.v1.GetDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	28,  // 139: driftdesk.v1.StartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	211, // 140: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
-	28,  // 141: driftdesk.v1.StopDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	28,  // 142: driftdesk.v1.SetHardwareResponse.desktop:type_name -> driftdesk.v1.Desktop
-	211, // 143: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
-	30,  // 144: driftdesk.v1.DeleteDesktopResponse.deletion:type_name -> driftdesk.v1.Deletion
-	31,  // 145: driftdesk.v1.DeleteDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
-	28,  // 146: driftdesk.v1.RestoreDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	31,  // 147: driftdesk.v1.EraseDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
-	28,  // 148: driftdesk.v1.ListDeletedResponse.desktops:type_name -> driftdesk.v1.Desktop
-	31,  // 149: driftdesk.v1.ListDeletedResponse.waiting:type_name -> driftdesk.v1.Erasure
-	211, // 150: driftdesk.v1.SetCommuteRequest.leaves_home:type_name -> google.protobuf.Duration
-	211, // 151: driftdesk.v1.SetCommuteRequest.leaves_work:type_name -> google.protobuf.Duration
-	203, // 152: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
-	204, // 153: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
-	35,  // 154: driftdesk.v1.RequestMoveResponse.move:type_name -> driftdesk.v1.Move
-	35,  // 155: driftdesk.v1.WatchMoveResponse.move:type_name -> driftdesk.v1.Move
-	35,  // 156: driftdesk.v1.CancelMoveResponse.move:type_name -> driftdesk.v1.Move
-	211, // 157: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
-	211, // 158: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
-	211, // 159: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
-	210, // 160: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
-	150, // 161: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
-	150, // 162: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
-	210, // 163: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
-	28,  // 164: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	28,  // 165: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	33,  // 166: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
-	206, // 167: driftdesk.v1.IssueTokenResponse.revisions:type_name -> driftdesk.v1.IssueTokenResponse.RevisionsEntry
-	33,  // 168: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	33,  // 169: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	210, // 170: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
-	211, // 171: driftdesk.v1.RecordRevocationRequest.sweep_age:type_name -> google.protobuf.Duration
-	28,  // 172: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
-	211, // 173: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
-	33,  // 174: driftdesk.v1.RecordRevocationResponse.tokens:type_name -> driftdesk.v1.Token
-	175, // 175: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
-	178, // 176: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	179, // 177: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	210, // 178: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
-	179, // 179: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	178, // 180: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	178, // 181: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
-	28,  // 182: driftdesk.v1.RecoverDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	207, // 183: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
-	189, // 184: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
-	178, // 185: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
-	189, // 186: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
-	208, // 187: driftdesk.v1.ShareReadingsRequest.readings:type_name -> driftdesk.v1.ShareReadingsRequest.ReadingsEntry
-	209, // 188: driftdesk.v1.ShareReadingsResponse.readings:type_name -> driftdesk.v1.ShareReadingsResponse.ReadingsEntry
-	27,  // 189: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
-	67,  // 190: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
-	205, // 191: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
-	178, // 192: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
-	28,  // 193: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
-	79,  // 194: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
-	130, // 195: driftdesk.v1.DriftdeskService.GetRevision:input_type -> driftdesk.v1.GetRevisionRequest
-	77,  // 196: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
-	38,  // 197: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
-	41,  // 198: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
-	43,  // 199: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
-	46,  // 200: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
-	50,  // 201: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
-	55,  // 202: driftdesk.v1.DriftdeskService.MeasureRush:input_type -> driftdesk.v1.MeasureRushRequest
-	64,  // 203: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
-	68,  // 204: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
-	73,  // 205: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
-	81,  // 206: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
-	83,  // 207: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
-	85,  // 208: driftdesk.v1.DriftdeskService.InspectImage:input_type -> driftdesk.v1.InspectImageRequest
-	100, // 209: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
-	87,  // 210: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
-	89,  // 211: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
-	96,  // 212: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
-	91,  // 213: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
-	93,  // 214: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
-	98,  // 215: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
-	102, // 216: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
-	103, // 217: driftdesk.v1.DriftdeskService.HoldName:input_type -> driftdesk.v1.HoldNameRequest
-	106, // 218: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
-	108, // 219: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
-	110, // 220: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
-	112, // 221: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
-	114, // 222: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
-	116, // 223: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
-	118, // 224: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
-	120, // 225: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
-	122, // 226: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
-	124, // 227: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
-	132, // 228: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
-	134, // 229: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
-	136, // 230: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
-	138, // 231: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
-	140, // 232: driftdesk.v1.DriftdeskService.GetFullHash:input_type -> driftdesk.v1.GetFullHashRequest
-	142, // 233: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
-	144, // 234: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
-	146, // 235: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
-	148, // 236: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
-	151, // 237: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
-	153, // 238: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
-	155, // 239: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
-	157, // 240: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
-	159, // 241: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
-	161, // 242: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
-	163, // 243: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
-	165, // 244: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
-	167, // 245: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
-	169, // 246: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
-	171, // 247: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
-	173, // 248: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
-	10,  // 249: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
-	12,  // 250: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
-	14,  // 251: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
-	16,  // 252: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
-	18,  // 253: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
-	21,  // 254: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
-	23,  // 255: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
-	25,  // 256: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
-	176, // 257: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
-	190, // 258: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
-	180, // 259: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
-	187, // 260: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
-	182, // 261: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
-	184, // 262: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
-	194, // 263: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
-	192, // 264: driftdesk.v1.DriftdeskService.ShareReadings:input_type -> driftdesk.v1.ShareReadingsRequest
-	60,  // 265: driftdesk.v1.ForecastService.ForecastRush:input_type -> driftdesk.v1.ForecastRushRequest
-	80,  // 266: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
-	131, // 267: driftdesk.v1.DriftdeskService.GetRevision:output_type -> driftdesk.v1.GetRevisionResponse
-	78,  // 268: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
-	39,  // 269: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
-	42,  // 270: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
-	44,  // 271: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
-	47,  // 272: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
-	51,  // 273: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
-	56,  // 274: driftdesk.v1.DriftdeskService.MeasureRush:output_type -> driftdesk.v1.MeasureRushResponse
-	65,  // 275: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
-	69,  // 276: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
-	74,  // 277: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
-	82,  // 278: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
-	84,  // 279: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
-	86,  // 280: driftdesk.v1.DriftdeskService.InspectImage:output_type -> driftdesk.v1.InspectImageResponse
-	101, // 281: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
-	88,  // 282: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
-	90,  // 283: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
-	97,  // 284: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
-	92,  // 285: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
-	94,  // 286: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
-	99,  // 287: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
-	105, // 288: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
-	104, // 289: driftdesk.v1.DriftdeskService.HoldName:output_type -> driftdesk.v1.HoldNameResponse
-	107, // 290: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
-	109, // 291: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
-	111, // 292: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
-	113, // 293: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
-	115, // 294: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
-	117, // 295: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
-	119, // 296: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
-	121, // 297: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
-	123, // 298: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
-	125, // 299: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
-	133, // 300: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
-	135, // 301: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
-	137, // 302: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
-	139, // 303: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
-	141, // 304: driftdesk.v1.DriftdeskService.GetFullHash:output_type -> driftdesk.v1.GetFullHashResponse
-	143, // 305: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
-	145, // 306: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
-	147, // 307: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
-	149, // 308: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
-	152, // 309: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
-	154, // 310: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
-	156, // 311: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
-	158, // 312: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
-	160, // 313: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
-	162, // 314: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
-	164, // 315: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
-	166, // 316: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
-	168, // 317: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
-	170, // 318: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
-	172, // 319: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
-	174, // 320: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
-	11,  // 321: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
-	13,  // 322: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
-	15,  // 323: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
-	17,  // 324: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
-	19,  // 325: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
-	22,  // 326: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
-	24,  // 327: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
-	26,  // 328: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
-	177, // 329: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
-	191, // 330: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
-	181, // 331: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
-	188, // 332: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
-	183, // 333: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
-	185, // 334: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
-	195, // 335: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
-	193, // 336: driftdesk.v1.DriftdeskService.ShareReadings:output_type -> driftdesk.v1.ShareReadingsResponse
-	61,  // 337: driftdesk.v1.ForecastService.ForecastRush:output_type -> driftdesk.v1.ForecastRushResponse
-	266, // [266:338] is the sub-list for method output_type
-	194, // [194:266] is the sub-list for method input_type
-	194, // [194:194] is the sub-list for extension type_name
-	194, // [194:194] is the sub-list for extension extendee
-	0,   // [0:194] is the sub-list for field type_name
+	203, // 138: driftdesk.v1.ListDesktopsResponse.user_sites:type_name -> driftdesk.v1.ListDesktopsResponse.UserSitesEntry
+	28,  // 139: driftdesk.v1.GetDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	28,  // 140: driftdesk.v1.StartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	212, // 141: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
+	28,  // 142: driftdesk.v1.StopDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	28,  // 143: driftdesk.v1.SetHardwareResponse.desktop:type_name -> driftdesk.v1.Desktop
+	212, // 144: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
+	30,  // 145: driftdesk.v1.DeleteDesktopResponse.deletion:type_name -> driftdesk.v1.Deletion
+	31,  // 146: driftdesk.v1.DeleteDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
+	28,  // 147: driftdesk.v1.RestoreDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	31,  // 148: driftdesk.v1.EraseDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
+	28,  // 149: driftdesk.v1.ListDeletedResponse.desktops:type_name -> driftdesk.v1.Desktop
+	31,  // 150: driftdesk.v1.ListDeletedResponse.waiting:type_name -> driftdesk.v1.Erasure
+	212, // 151: driftdesk.v1.SetCommuteRequest.leaves_home:type_name -> google.protobuf.Duration
+	212, // 152: driftdesk.v1.SetCommuteRequest.leaves_work:type_name -> google.protobuf.Duration
+	204, // 153: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
+	205, // 154: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
+	35,  // 155: driftdesk.v1.RequestMoveResponse.move:type_name -> driftdesk.v1.Move
+	35,  // 156: driftdesk.v1.WatchMoveResponse.move:type_name -> driftdesk.v1.Move
+	35,  // 157: driftdesk.v1.CancelMoveResponse.move:type_name -> driftdesk.v1.Move
+	212, // 158: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
+	212, // 159: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
+	212, // 160: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
+	211, // 161: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
+	150, // 162: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
+	150, // 163: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
+	211, // 164: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
+	28,  // 165: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	28,  // 166: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	33,  // 167: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
+	207, // 168: driftdesk.v1.IssueTokenResponse.revisions:type_name -> driftdesk.v1.IssueTokenResponse.RevisionsEntry
+	33,  // 169: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
+	33,  // 170: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
+	211, // 171: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
+	212, // 172: driftdesk.v1.RecordRevocationRequest.sweep_age:type_name -> google.protobuf.Duration
+	28,  // 173: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
+	212, // 174: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
+	33,  // 175: driftdesk.v1.RecordRevocationResponse.tokens:type_name -> driftdesk.v1.Token
+	175, // 176: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
+	178, // 177: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	179, // 178: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	211, // 179: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
+	179, // 180: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	178, // 181: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	178, // 182: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
+	28,  // 183: driftdesk.v1.RecoverDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	208, // 184: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
+	189, // 185: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
+	178, // 186: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
+	189, // 187: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
+	209, // 188: driftdesk.v1.ShareReadingsRequest.readings:type_name -> driftdesk.v1.ShareReadingsRequest.ReadingsEntry
+	210, // 189: driftdesk.v1.ShareReadingsResponse.readings:type_name -> driftdesk.v1.ShareReadingsResponse.ReadingsEntry
+	27,  // 190: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
+	67,  // 191: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
+	206, // 192: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
+	178, // 193: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
+	28,  // 194: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
+	79,  // 195: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
+	130, // 196: driftdesk.v1.DriftdeskService.GetRevision:input_type -> driftdesk.v1.GetRevisionRequest
+	77,  // 197: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
+	38,  // 198: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
+	41,  // 199: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
+	43,  // 200: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
+	46,  // 201: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
+	50,  // 202: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
+	55,  // 203: driftdesk.v1.DriftdeskService.MeasureRush:input_type -> driftdesk.v1.MeasureRushRequest
+	64,  // 204: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
+	68,  // 205: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
+	73,  // 206: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
+	81,  // 207: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
+	83,  // 208: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
+	85,  // 209: driftdesk.v1.DriftdeskService.InspectImage:input_type -> driftdesk.v1.InspectImageRequest
+	100, // 210: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
+	87,  // 211: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
+	89,  // 212: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
+	96,  // 213: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
+	91,  // 214: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
+	93,  // 215: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
+	98,  // 216: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
+	102, // 217: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
+	103, // 218: driftdesk.v1.DriftdeskService.HoldName:input_type -> driftdesk.v1.HoldNameRequest
+	106, // 219: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
+	108, // 220: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
+	110, // 221: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
+	112, // 222: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
+	114, // 223: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
+	116, // 224: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
+	118, // 225: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
+	120, // 226: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
+	122, // 227: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
+	124, // 228: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
+	132, // 229: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
+	134, // 230: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
+	136, // 231: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
+	138, // 232: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
+	140, // 233: driftdesk.v1.DriftdeskService.GetFullHash:input_type -> driftdesk.v1.GetFullHashRequest
+	142, // 234: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
+	144, // 235: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
+	146, // 236: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
+	148, // 237: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
+	151, // 238: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
+	153, // 239: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
+	155, // 240: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
+	157, // 241: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
+	159, // 242: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
+	161, // 243: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
+	163, // 244: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
+	165, // 245: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
+	167, // 246: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
+	169, // 247: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
+	171, // 248: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
+	173, // 249: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
+	10,  // 250: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
+	12,  // 251: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
+	14,  // 252: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
+	16,  // 253: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
+	18,  // 254: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
+	21,  // 255: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
+	23,  // 256: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
+	25,  // 257: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
+	176, // 258: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
+	190, // 259: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
+	180, // 260: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
+	187, // 261: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
+	182, // 262: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
+	184, // 263: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
+	194, // 264: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
+	192, // 265: driftdesk.v1.DriftdeskService.ShareReadings:input_type -> driftdesk.v1.ShareReadingsRequest
+	60,  // 266: driftdesk.v1.ForecastService.ForecastRush:input_type -> driftdesk.v1.ForecastRushRequest
+	80,  // 267: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
+	131, // 268: driftdesk.v1.DriftdeskService.GetRevision:output_type -> driftdesk.v1.GetRevisionResponse
+	78,  // 269: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
+	39,  // 270: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
+	42,  // 271: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
+	44,  // 272: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
+	47,  // 273: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
+	51,  // 274: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
+	56,  // 275: driftdesk.v1.DriftdeskService.MeasureRush:output_type -> driftdesk.v1.MeasureRushResponse
+	65,  // 276: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
+	69,  // 277: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
+	74,  // 278: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
+	82,  // 279: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
+	84,  // 280: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
+	86,  // 281: driftdesk.v1.DriftdeskService.InspectImage:output_type -> driftdesk.v1.InspectImageResponse
+	101, // 282: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
+	88,  // 283: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
+	90,  // 284: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
+	97,  // 285: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
+	92,  // 286: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
+	94,  // 287: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
+	99,  // 288: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
+	105, // 289: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
+	104, // 290: driftdesk.v1.DriftdeskService.HoldName:output_type -> driftdesk.v1.HoldNameResponse
+	107, // 291: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
+	109, // 292: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
+	111, // 293: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
+	113, // 294: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
+	115, // 295: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
+	117, // 296: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
+	119, // 297: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
+	121, // 298: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
+	123, // 299: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
+	125, // 300: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
+	133, // 301: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
+	135, // 302: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
+	137, // 303: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
+	139, // 304: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
+	141, // 305: driftdesk.v1.DriftdeskService.GetFullHash:output_type -> driftdesk.v1.GetFullHashResponse
+	143, // 306: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
+	145, // 307: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
+	147, // 308: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
+	149, // 309: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
+	152, // 310: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
+	154, // 311: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
+	156, // 312: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
+	158, // 313: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
+	160, // 314: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
+	162, // 315: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
+	164, // 316: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
+	166, // 317: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
+	168, // 318: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
+	170, // 319: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
+	172, // 320: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
+	174, // 321: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
+	11,  // 322: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
+	13,  // 323: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
+	15,  // 324: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
+	17,  // 325: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
+	19,  // 326: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
+	22,  // 327: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
+	24,  // 328: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
+	26,  // 329: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
+	177, // 330: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
+	191, // 331: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
+	181, // 332: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
+	188, // 333: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
+	183, // 334: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
+	185, // 335: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
+	195, // 336: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
+	193, // 337: driftdesk.v1.DriftdeskService.ShareReadings:output_type -> driftdesk.v1.ShareReadingsResponse
+	61,  // 338: driftdesk.v1.ForecastService.ForecastRush:output_type -> driftdesk.v1.ForecastRushResponse
+	267, // [267:339] is the sub-list for method output_type
+	195, // [195:267] is the sub-list for method input_type
+	195, // [195:195] is the sub-list for extension type_name
+	195, // [195:195] is the sub-list for extension extendee
+	0,   // [0:195] is the sub-list for field type_name
 }
 
 func init() { file_driftdesk_v1_driftdesk_proto_init() }
@@ -16220,7 +16266,7 @@ func file_driftdesk_v1_driftdesk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftdesk_v1_driftdesk_proto_rawDesc), len(file_driftdesk_v1_driftdesk_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   203,
+			NumMessages:   204,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -18,11 +18,12 @@ import (
 // NewUserToken issues a token that opens a user's desktops, and returns the settings that the user needs.
 // They hold the only copy of the token: the cluster is given just its ID.
 func (c *Client) NewUserToken(ctx context.Context, user string, life time.Duration) (config.Client, *apiv1.IssueTokenResponse, error) {
-	return c.NewTokenFor(ctx, user, life, nil)
+	return c.NewTokenFor(ctx, user, life, nil, false)
 }
 
 // NewTokenFor is NewUserToken for a caller that knows the user's desktops, each with its revision, so that every site need not be asked for them.
-func (c *Client) NewTokenFor(ctx context.Context, user string, life time.Duration, revisions map[string]string) (config.Client, *apiv1.IssueTokenResponse, error) {
+// Its knowledge is partial if a site did not answer.
+func (c *Client) NewTokenFor(ctx context.Context, user string, life time.Duration, revisions map[string]string, partial bool) (config.Client, *apiv1.IssueTokenResponse, error) {
 	keys, err := c.issuesKeys(ctx)
 	if err != nil {
 		return config.Client{}, nil, err
@@ -40,14 +41,49 @@ func (c *Client) NewTokenFor(ctx context.Context, user string, life time.Duratio
 		desktops, revisions = plan.GetToken().GetDesktops(), plan.GetRevisions()
 	}
 	for _, name := range desktops {
-		if answer, err = c.IssueToken(ctx, &apiv1.IssueTokenRequest{User: user, TokenId: id.String(), Name: name, Seen: revisions[name]}); err != nil {
+		if answer, err = c.IssueToken(ctx, &apiv1.IssueTokenRequest{User: user, TokenId: id.String(), Name: name, TellAll: partial || len(plan.GetUnreachableSites()) > 0, Seen: revisions[name]}); err != nil {
 			return config.Client{}, nil, err
 		}
 	}
 	if plan != nil && answer != nil {
-		answer.Token.Desktops, answer.UnreachableSites = desktops, plan.GetUnreachableSites()
+		var more []string
+		if len(plan.GetUnreachableSites()) == 0 { // or else every site is told
+			if more, err = c.ExtendTokens(ctx, user, answer.GetToken().GetId()); err != nil {
+				return config.Client{}, nil, err
+			}
+		}
+		answer.Token.Desktops, answer.UnreachableSites = slices.Concat(desktops, more), plan.GetUnreachableSites()
 	}
 	return config.Client{API: answer.GetAddresses(), Authority: c.route.transport.authority, Token: token, Via: c.via}, answer, nil
+}
+
+// ExtendTokens has new tokens open the desktops that their users were given as they were issued, and names those. An empty user means any.
+func (c *Client) ExtendTokens(ctx context.Context, user string, ids ...string) (opened []string, _ error) {
+	list, err := c.ListDesktops(ctx, &apiv1.ListDesktopsRequest{User: user})
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(ids)
+	keepers, issued := slices.DeleteFunc(list.GetDesktops(), (*apiv1.Desktop).GetUserLapsed), map[string]string{}
+	for _, d := range keepers { // a token that none of them lists may be a leaver's by now
+		for _, t := range d.GetTokens() {
+			if _, isNew := slices.BinarySearch(ids, t.GetId()); isNew && t.GetState() == apiv1.TokenState_TOKEN_STATE_LIVE {
+				issued[d.GetUser()] = t.GetId()
+			}
+		}
+	}
+	for _, d := range keepers {
+		id := issued[d.GetUser()]
+		if id == "" || slices.ContainsFunc(d.GetTokens(), func(t *apiv1.Token) bool { return t.GetId() == id }) {
+			continue
+		}
+		if _, err := c.IssueToken(ctx, &apiv1.IssueTokenRequest{User: d.GetUser(), TokenId: id, Name: d.GetName(), Seen: d.GetRevision()}); err == nil {
+			opened = append(opened, d.GetName())
+		} else if !Refused(err) { // as it is if a later order has dealt with the desktop
+			return opened, err
+		}
+	}
+	return opened, nil
 }
 
 // RetryAfter returns how long a user who has asked for too much must wait, or zero for any other error.

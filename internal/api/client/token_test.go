@@ -30,6 +30,25 @@ func (i issuer) IssueToken(_ context.Context, q *apiv1.IssueTokenRequest) (*apiv
 	return &apiv1.IssueTokenResponse{Token: &apiv1.Token{Desktops: []string{"home", "work"}}}, nil
 }
 
+func (issuer) ListDesktops(context.Context, *apiv1.ListDesktopsRequest) (*apiv1.ListDesktopsResponse, error) {
+	listed := []*apiv1.Token{{Id: "new", State: apiv1.TokenState_TOKEN_STATE_LIVE}}
+	return &apiv1.ListDesktopsResponse{Desktops: []*apiv1.Desktop{
+		{Name: "home", User: "ann", Tokens: listed}, {Name: "lent", User: "ann"}, {Name: "leaver's", User: "ann", UserLapsed: true}, {Name: "bob's", User: "bob"},
+	}}, nil
+}
+
+func TestANewTokenOpensADesktopThatItsUserWasGivenMeanwhile(t *testing.T) {
+	c := apitest.NewCluster(t)
+	c.Add("a/n1", issuer{seen: make(chan string, 9)})
+	api := client.New(c.Settings)
+	defer api.Close()
+	for id, want := range map[string][]string{"new": {"lent"}, "no longer listed": nil} {
+		opened, err := api.ExtendTokens(t.Context(), "", id)
+		require.NoError(t, err)
+		require.Equal(t, want, opened)
+	}
+}
+
 func TestATokenIsIssuedOnlyByBoundOrders(t *testing.T) {
 	c, node := apitest.NewCluster(t), issuer{seen: make(chan string, 9)}
 	c.Add("a/n1", node)

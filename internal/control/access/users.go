@@ -42,7 +42,14 @@ func (g *Guard) usersCame(from cluster.Node, msg UserNews) {
 	if len(msg.Users) > maxUsers || !g.node.Current() || g.node.State().Version < ledger.Version4 {
 		return
 	}
-	g.node.Propose(ledger.LearnUsers{From: from.Site(), Users: msg.Users}, func(err error) {
+	users := ledger.Users{}
+	for user, tokens := range msg.Users {
+		users[user] = slices.Clone(tokens)
+		for i, t := range tokens { // such a one opens desktops
+			users[user][i].Missed = t.Missed && g.node.Roster.Genuine(t.Endorsement, user, t.ID)
+		}
+	}
+	g.node.Propose(ledger.LearnUsers{From: from.Site(), Users: users}, func(err error) {
 		if err == nil {
 			g.node.Send(from, UsersHeard{slices.Sorted(maps.Keys(msg.Users)), msg.Index})
 		}

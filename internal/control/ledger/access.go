@@ -49,6 +49,9 @@ type Token struct {
 	// After lists sweeps that its site had heard of when it was issued, and which so spare it. The slice is never changed.
 	After []uint64 `cbor:",omitempty"`
 
+	// Missed means, in a user's record, that a site was silent when it was issued. So each site lists it on the user's desktops.
+	Missed bool `cbor:",omitempty"`
+
 	// Generation is that of its user. In a desktop's list it is zero, since the desktop's own holds.
 	Generation uint64 `cbor:",omitempty"`
 
@@ -126,7 +129,9 @@ type SetUser struct {
 	// Undeleted means that the desktop has just been restored. It may be a leaver's, whose name has gone to someone else.
 	Undeleted bool `cbor:",omitempty"`
 
-	Generation uint64 `cbor:",omitempty"` // of User
+	// As in Tenancy.
+	Generation, Earlier uint64 `cbor:",omitempty"`
+	Lapsed              bool   `cbor:",omitempty"`
 
 	// Vacant refuses a desktop whose memory may hold another user's session.
 	Vacant bool `cbor:",omitempty"`
@@ -135,7 +140,7 @@ type SetUser struct {
 func (c SetUser) apply(t *txn) error {
 	edit := t.editInUse
 	if t.Version < Version5 {
-		c.Generation, c.Vacant = 0, false
+		c.Generation, c.Earlier, c.Vacant = 0, 0, false
 	} else if c.User == "" { // a leaver's deleted desktops are taken from them too
 		edit = t.editSettled
 	}
@@ -143,21 +148,27 @@ func (c SetUser) apply(t *txn) error {
 		if err := c.ErrIfOccupied(d); err != nil {
 			return err
 		}
-		if d.User != c.User {
-			t.changeUser(d, c.User)
-			t.handOver(d)
-		}
-		d.Generation, d.Intended = c.Generation, ""
-		if t.Guarded() {
-			d.Unasked, d.UserUnproven = c.Unasked, 0
-			if t.Version >= Version4 && d.Unproven != 0 {
-				d.Assigned = t.now
-			}
-			d.Undeleted = c.Undeleted && len(c.Unasked) > 0 && t.Version >= Version4
-		}
-		t.listAll(d, c.Tokens)
+		t.setUser(d, c)
 		return nil
 	})
+}
+
+func (t *txn) setUser(d *Desktop, c SetUser) {
+	if d.User != c.User {
+		t.changeUser(d, c.User)
+		d.Generation = c.Generation
+		t.handOver(d)
+	}
+	t.setTenancy(d, c.Generation, c.Lapsed)
+	d.Earlier, d.Intended = c.Earlier, ""
+	if t.Guarded() {
+		d.Unasked, d.UserUnproven = c.Unasked, 0
+		if t.Version >= Version4 && d.Unproven != 0 {
+			d.Assigned = t.now
+		}
+		d.Undeleted = c.Undeleted && len(c.Unasked) > 0 && t.Version >= Version4
+	}
+	t.listAll(d, c.Tokens)
 }
 
 func (t *txn) changeUser(d *Desktop, user string) {
@@ -170,7 +181,7 @@ func (t *txn) changeUser(d *Desktop, user string) {
 
 func (t *txn) listAll(d *Desktop, tokens []Token) {
 	for _, token := range tokens {
-		token.Generation = 0
+		token.Generation, token.Missed = 0, false
 		d.list(token, t.now)
 	}
 	t.Revoked.enforce(&d.Access)
@@ -195,6 +206,7 @@ func (c Inherit) apply(t *txn) error {
 		d.Unasked = slices.DeleteFunc(slices.Clone(d.Unasked), func(site cluster.Site) bool { return site == c.From })
 		if d.Undeleted && t.Version >= Version5 {
 			c.Tokens = slices.DeleteFunc(slices.Clone(c.Tokens), func(token Token) bool { return token.Generation != d.Generation })
+			t.setTenancy(d, d.Generation, d.Lapsed && len(c.Tokens) == 0)
 		}
 		t.listAll(d, c.Tokens)
 		return nil
@@ -212,7 +224,7 @@ func (s *State) ToAsk(d *Desktop) []cluster.Site {
 // TokensOf returns the newest live tokens of a user's desktops at this site, as many as a desktop can list.
 func (s *State) TokensOf(user string, now time.Time) []Token {
 	var all Access
-	for _, name := range s.matching(func(d *Desktop) bool { return d.InUse() && d.User == user }) {
+	for _, name := range s.matching(func(d *Desktop) bool { return d.InUse() && d.User == user && !d.Lapsed }) {
 		for _, token := range s.Desktop(name).owned(s.Desktop(name).Tokens...) {
 			if token.Live(now) && all.Standing(token.ID) == Stranger {
 				all.Tokens = append(all.Tokens, token)
@@ -230,12 +242,19 @@ type AddToken struct {
 	By         string
 
 	Endorsement cluster.Endorsement `cbor:",omitempty"`
+
+	// Reopen comes first, for a desktop that has lapsed.
+	Reopen SetUser `cbor:",omitzero"`
+
+	Missed bool `cbor:",omitempty"` // as in Token
 }
 
 func (c AddToken) apply(t *txn) error {
 	return t.editInUse(c.Name, func(d *Desktop) error {
-		if d.User != c.User {
+		if d.User != c.User || d.Lapsed && c.Reopen.User != c.User {
 			return fmt.Errorf("desktop %s %w", c.Name, ErrOtherUser)
+		} else if d.Lapsed {
+			t.setUser(d, c.Reopen)
 		}
 		token := Token{ID: c.ID, Issued: t.now, IssuedBy: c.By, After: t.owedSweeps(c.User), Endorsement: c.Endorsement}
 		if before := t.Revoked.Users[c.User]; !token.Issued.After(before) { // it came earlier, whatever the clocks say
@@ -251,6 +270,7 @@ func (c AddToken) apply(t *txn) error {
 		if isNew {
 			t.justIssued = append(t.justIssued, c.ID)
 			t.noteReissue(c.ID)
+			token.Missed = c.Missed
 			t.register(c.User, d.owned(token))
 		}
 		return nil

@@ -98,6 +98,7 @@ func (c Trash) apply(t *txn) error {
 		}
 		d.Stopped, d.PoweredOff, d.Crowded, d.Outage, d.Tokens, d.Hints = true, false, false, Stall{}, nil, nil
 		d.Unasked = nil
+		t.setTenancy(d, d.Generation, true)
 		d.cancelMoves(t.now, reasonDeleted, func(m *Move) bool { return m.Drain == 0 })
 		t.recall(d, d.Standbys) // which stay listed, so that whichever site ends the desktop asks them all
 		d.Purged = d.Epoch
@@ -136,6 +137,7 @@ func (c Undelete) apply(t *txn) error {
 		if d.Deletion != nil {
 			d.Deletion = nil
 			d.renew(t.Index)
+			t.setTenancy(d, d.Generation, true) // if it was deleted in protocol version 4
 			t.noteKept(d)
 		}
 		return nil

@@ -16,6 +16,10 @@ type Handover struct {
 	Name, ID string
 	Epoch    cluster.Epoch
 	User     string `cbor:",omitempty"`
+
+	// As in Tenancy.
+	Generation uint64 `cbor:",omitempty"`
+	Lapsed     bool   `cbor:",omitempty"`
 }
 
 // follows orders the handovers of one name.
@@ -32,7 +36,8 @@ func (t *txn) handOver(d *Desktop) {
 	if d.Held { // a stale twin's epochs must not overrule the real desktop's
 		epoch = d.Unproven
 	}
-	d.HandedOver = Revocation{Before: t.now, Handover: Handover{d.Name, d.Spec.ID, max(epoch, last.Handover.Epoch), d.User}}
+	d.HandedOver = Revocation{Before: t.now, Handover: Handover{d.Name, d.Spec.ID, max(epoch, last.Handover.Epoch), d.User, d.Generation, d.Lapsed}}
+	t.noteGeneration(d.User, d.Generation)
 	if !d.HandedOver.follows(last) {
 		d.HandedOver.Before = last.Before.Add(time.Nanosecond)
 	}
@@ -50,11 +55,12 @@ func (t *txn) hear(d *Desktop, r Revocation) bool {
 	if !t.Guarded() || ended || !r.follows(d.HandedOver) || d.Presence == Resident && (d.Attempt == nil || h.Epoch < d.Attempt.Epoch) {
 		return false
 	}
-	d.HandedOver = r
+	d.HandedOver = t.keptRevocation(r)
 	return true
 }
 
 func (t *txn) noteHandover(r Revocation) {
+	t.noteGeneration(r.Handover.User, r.Handover.Generation)
 	_ = t.edit(r.Handover.Name, func(d *Desktop) error {
 		if !t.hear(d, r) {
 			return ErrStale
@@ -71,11 +77,19 @@ func (s *State) missedHandover(seen Sighting) bool {
 
 // RecoveredAccess returns who may use a desktop that is recovered from the checkpoint.
 func (d *Desktop) RecoveredAccess(c Checkpoint) Access {
-	if h := d.HandedOver.Handover; h.Epoch >= c.Epoch && h.ID == d.Spec.ID && h.User != c.Access.User && d.HandedOver.follows(c.HandedOver) {
-		return Access{User: h.User, Pin: c.Access.Pin}
+	a := c.Access
+	if h := d.HandedOver.Handover; h.Epoch >= c.Epoch && h.ID == d.Spec.ID && d.HandedOver.follows(c.HandedOver) {
+		if h.supplants(&a) {
+			a = Access{User: h.User, Pin: a.Pin}
+		}
+		a.Lapsed = h.Lapsed
+		a.Tenancy = h.tenancy(a.Tenancy)
 	}
-	return c.Access
+	return a
 }
+
+// supplants reports whether the handover is to another name, or to a later user of the same.
+func (h Handover) supplants(a *Access) bool { return h.User != a.User || h.Generation > a.Generation }
 
 // forgotHandover reports whether an answer to a review has a handover of a resident from entries that the ledger has lost.
 func (s *State) forgotHandover(seen Sighting) bool {
@@ -87,11 +101,11 @@ func (s *State) forgotHandover(seen Sighting) bool {
 // recallHandover carries such a one out again, unless the desktop has been assigned since. It reports false if that must wait for an attempt's verdict.
 func (t *txn) recallHandover(r Revocation) bool {
 	return t.editSettled(r.Handover.Name, func(d *Desktop) error {
-		if d.HandedOver, d.Highest = r, max(d.Highest, r.Handover.Epoch); d.UserUnproven == 0 {
+		if d.HandedOver, d.Highest = t.keptRevocation(r), max(d.Highest, r.Handover.Epoch); d.UserUnproven == 0 {
 			return nil
 		}
 		switch user := r.Handover.User; {
-		case d.User == user:
+		case d.User == user && (!d.Assigned.IsZero() || !d.HandedOver.Handover.supplants(&d.Access)):
 		case !d.Assigned.IsZero() && t.Version >= Version5: // only clocks could say which came last
 			t.note(Event{Action: "desktop.reassigned", Subject: d.Name, Detail: fmt.Sprintf("to nobody, since nothing shows whether it was last given to %q or to %q: see 'driftdesk desktop assign'", d.User, user)})
 			t.changeUser(d, "")
@@ -102,6 +116,11 @@ func (t *txn) recallHandover(r Revocation) bool {
 		default:
 			t.changeUser(d, user)
 			t.note(Event{Action: "desktop.reassigned", Subject: d.Name, Detail: fmt.Sprintf("to user %q, by an order that the site's ledger had lost", user)})
+		}
+		if h := d.HandedOver.Handover; d.Assigned.IsZero() || d.Generation == 0 {
+			d.Lapsed = h.Lapsed
+			d.Tenancy = h.tenancy(d.Tenancy)
+			t.noteGeneration(d.User, d.Generation)
 		}
 		t.tellHandover(d)
 		return nil

@@ -82,7 +82,7 @@ func TestAHandoverIsKeptThoughItComesBeforeTheNewsOfItsDesktop(t *testing.T) {
 // handedOver is an answer to a review from a site that was told of a change of user, and of no boot.
 func handedOver(name, user string, epoch cluster.Epoch) Sighting {
 	id := specOf(name).ID
-	return Sighting{Name: name, ID: id, Site: "a", Epoch: 1, HandedOver: Revocation{Before: time.Unix(100, 0), Handover: Handover{name, id, epoch, user}}}
+	return Sighting{Name: name, ID: id, Site: "a", Epoch: 1, HandedOver: Revocation{Before: time.Unix(100, 0), Handover: Handover{Name: name, ID: id, Epoch: epoch, User: user}}}
 }
 
 func TestAReviewTakesTheLatestOfTheHandoversThatItFinds(t *testing.T) {

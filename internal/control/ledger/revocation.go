@@ -20,6 +20,9 @@ type Revocation struct {
 	User   string      `cbor:",omitempty"`
 	Before time.Time   `cbor:",omitzero"`
 
+	// Successor, unless it is zero, says that User has been removed, and is the generation after theirs.
+	Successor uint64 `cbor:",omitempty"`
+
 	// Handover, made at Before, ends only the access that one desktop's checkpoints give.
 	Handover Handover `cbor:",omitzero"`
 
@@ -30,7 +33,7 @@ type Revocation struct {
 // equal allows for a site in protocol version 2, which confirms a handover or a sweep without that field.
 func (r Revocation) equal(other Revocation) bool {
 	return r.Token == other.Token && r.User == other.User && r.Before.Equal(other.Before) &&
-		(r.Handover == other.Handover || other.Handover == Handover{}) && (r.Sweep.ID == other.Sweep.ID || other.Sweep.ID == 0)
+		(r.Handover.inVersion4() == other.Handover.inVersion4() || other.Handover == Handover{}) && (r.Sweep.ID == other.Sweep.ID || other.Sweep.ID == 0)
 }
 
 // spent reports whether every token that r ends is long expired.
@@ -82,6 +85,9 @@ type Revoke struct {
 func (c Revoke) apply(t *txn) error {
 	known := t.Revoked
 	for _, r := range c.Revocations {
+		if r = t.keptRevocation(r); r.Successor != 0 {
+			t.noteRemoval(r.User, r.Successor)
+		}
 		switch {
 		case r.Handover.Name != "" && t.Guarded():
 			t.noteHandover(r)

@@ -60,6 +60,8 @@ type State struct {
 	OwedUsers map[cluster.Site]map[string]uint64 `cbor:",omitempty"` // the entry since which each record is owed to each registrar
 	Reissued  map[pki.TokenID]uint64             `cbor:",omitempty"` // the entry that issued each token, if that was during a review
 
+	Generations map[string]uint64 `cbor:",omitempty"` // the latest that the site has heard of, for each user's name
+
 	Drains     map[cluster.Node]Drain `cbor:",omitempty"`
 	Pause      Pause                  `cbor:",omitzero"`
 	OwedPauses map[cluster.Site]Pause `cbor:",omitempty"` // what this site must go on telling others until they confirm

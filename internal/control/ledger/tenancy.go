@@ -4,12 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-
-	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
 // A user's name goes to someone else once they have left. So a user is a name and a generation, and a desktop is given only
 // the tokens of its own user's. The API chooses the generation as it assigns a desktop, since that takes every site's word.
+// A site keeps the latest generation of each name for good, and tells a desktop's registrars and standbys whom that keeps a name for.
 
 // ErrOccupied refuses to give one user another's running session.
 var ErrOccupied = errors.New("is running, and its memory may hold its last user's session: stop it first, or hand that over too with --keep-memory")
@@ -20,9 +19,23 @@ type Tenant struct {
 	Generation uint64 `cbor:",omitempty"`
 }
 
+// PerPerson is how many generations one person may have. They begin another when they leave their tokens behind, and keep their desktops.
+const PerPerson = 1000
+
+// Is reports whether a generation of a name is this person's.
+func (t Tenant) Is(user string, generation uint64) bool {
+	return t.User == user && t.Generation/PerPerson == generation/PerPerson
+}
+
 // Tenancy is the part of Access that needs protocol version 5. It is zero for a desktop that has been at an older site since it was assigned.
 type Tenancy struct {
 	Generation uint64 `cbor:",omitempty"` // of User
+
+	// Earlier is the generation that the name had until the desktop was given to it.
+	Earlier uint64 `cbor:",omitempty"`
+
+	// Lapsed means that the desktop has been deleted, or its user removed, and that it has not been given to them since.
+	Lapsed bool `cbor:",omitempty"`
 
 	// Predecessor is the last user before the present one, or before nobody.
 	Predecessor Tenant `cbor:",omitzero"`
@@ -39,23 +52,75 @@ func (a *Access) Tenant() Tenant {
 	return Tenant{a.User, a.Generation}
 }
 
-// TracesOf returns what a list of a user's desktops here does not show: the other sites at which they were last heard to have one,
-// and the latest generation of the name from which one was taken. Only a desktop's registrars and standbys are kept informed.
-func (s *State) TracesOf(user string) (sites []cluster.Site, former uint64) {
-	if user == "" {
-		return nil, 0
-	}
+// KeptElsewhere returns the other sites at which a desktop was last heard to keep a user's name, each with its latest such generation.
+// Only a desktop's registrars and standbys are kept informed.
+func (s *State) KeptElsewhere(user string) map[string]uint64 {
+	sites := map[string]uint64{}
 	for _, d := range s.Desktops {
-		if d.Predecessor.User == user {
-			former = max(former, d.Predecessor.Generation)
-		}
 		h := &d.HandedOver.Handover
-		theirs := h.User == user && h.ID == d.Spec.ID && d.Presence == Away && d.Trashed < d.Epoch
-		if theirs && !slices.Contains(sites, d.Site) && (len(d.Replicas) > 0 || slices.Contains(s.Registrars(d.Name), s.Site)) {
-			sites = append(sites, d.Site)
+		keeps := user != "" && h.User == user && !h.Lapsed && h.ID == d.Spec.ID && d.Presence == Away && d.Trashed < d.Epoch
+		if keeps && (len(d.Replicas) > 0 || slices.Contains(s.Registrars(d.Name), s.Site)) {
+			sites[string(d.Site)] = max(sites[string(d.Site)], h.Generation)
 		}
 	}
-	return sites, former
+	return sites
+}
+
+func (t *txn) noteGeneration(user string, generation uint64) {
+	if t.Version >= Version5 && generation > t.Generations[user] {
+		t.Generations = with(t.Generations, user, generation)
+	}
+}
+
+// setTenancy tells other sites, if it changes anything.
+func (t *txn) setTenancy(d *Desktop, generation uint64, lapsed bool) {
+	if t.Version >= Version5 && d.User != "" && (d.Generation != generation || d.Lapsed != lapsed) {
+		d.Generation, d.Lapsed = generation, lapsed
+		t.handOver(d)
+	}
+}
+
+// noteRemoval begins the generation after a user who has left. No desktop of theirs keeps the name.
+func (t *txn) noteRemoval(user string, successor uint64) {
+	t.noteGeneration(user, successor)
+	t.editAll(func(d *Desktop) bool { return d.InUse() && d.User == user && d.Generation < successor }, func(d *Desktop) {
+		t.setTenancy(d, d.Generation, true)
+		d.Unasked = nil
+	})
+}
+
+// welcome brings a desktop that has just settled here up to date with what the site knows of its user.
+func (t *txn) welcome(old, d *Desktop) {
+	if t.Version < Version5 || !d.InUse() || d.Attempt != nil || old.Presence == Resident && old.Attempt == nil {
+		return
+	}
+	if h := d.HandedOver.Handover; d.Generation == 0 && h.ID == d.Spec.ID && h.User == d.User { // it has been at a site in protocol version 4
+		d.Lapsed = d.Lapsed || h.Lapsed && len(d.Tokens) == 0 && !d.AssignedSinceRestore()
+		d.Tenancy = h.tenancy(d.Tenancy)
+	}
+	t.noteGeneration(d.User, d.Generation)
+	t.listAll(d, t.missedBy(d))
+}
+
+// tenancy returns what a desktop's becomes, given a handover to the name that it has. One from protocol version 4 has no generation.
+func (h Handover) tenancy(was Tenancy) Tenancy {
+	if h.Generation > was.Generation {
+		was.Generation, was.Earlier = h.Generation, h.Generation
+	}
+	return was
+}
+
+// keptRevocation returns a revocation without what a ledger in protocol version 4 does not keep.
+func (t *txn) keptRevocation(r Revocation) Revocation {
+	if t.Version < Version5 {
+		r.Successor, r.Handover = 0, r.Handover.inVersion4()
+	}
+	return r
+}
+
+func (h Handover) inVersion4() Handover {
+	h.Generation, h.Lapsed = 0, false
+	return h
 }
 
 // owned returns some of the desktop's tokens as they are kept apart from it.
@@ -70,7 +135,7 @@ func (a *Access) owned(tokens ...Token) []Token {
 // ErrIfOccupied returns an error that wraps ErrOccupied, if the command would hand over memory that it must not.
 func (c SetUser) ErrIfOccupied(d *Desktop) error {
 	unused := d.Tenant() == Tenant{} && d.Marks[aspectUser].Revision == 0
-	if !c.Vacant || d.Stopped || unused || c.User == "" || c.User == d.User || d.Tenant() == (Tenant{c.User, c.Generation}) {
+	if !c.Vacant || d.Stopped || unused || c.User == "" || c.User == d.User && !d.Lapsed || d.Tenant().Is(c.User, c.Generation) {
 		return nil
 	}
 	return fmt.Errorf("desktop %s %w", d.Name, ErrOccupied)

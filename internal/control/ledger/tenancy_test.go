@@ -17,7 +17,7 @@ func TestOnlyItsLastUserIsGivenARunningDesktop(t *testing.T) {
 	require.ErrorIs(t, f.try(toBob), ErrOccupied)
 	f.do(SetUser{Name: "ann", Vacant: true})
 	require.ErrorIs(t, f.try(toBob), ErrOccupied, "by way of nobody")
-	require.ErrorIs(t, f.try(SetUser{Name: "ann", User: "ann", Generation: 1, Vacant: true}), ErrOccupied, "a namesake")
+	require.ErrorIs(t, f.try(SetUser{Name: "ann", User: "ann", Generation: PerPerson, Vacant: true}), ErrOccupied, "a namesake")
 	f.do(SetUser{Name: "ann", User: "ann", Vacant: true})
 	f.do(SetPower{Name: "ann"})
 	f.do(toBob)
@@ -109,12 +109,10 @@ func TestASiteKnowsTheTracesOfAUser(t *testing.T) {
 	f.Directory.Sites = []cluster.Site{f.Site, "b"}
 	far := &Desktop{Name: "far", Presence: Away, Site: "b"}
 	far.Epoch, far.HandedOver.Handover.User, f.Desktops["far"] = 2, "ann", far
-	sites, former := f.TracesOf("ann")
-	require.Equal(t, []cluster.Site{"b"}, sites)
-	require.EqualValues(t, 7, former)
+	require.Equal(t, map[string]uint64{"b": 0}, f.KeptElsewhere("ann"))
+	require.EqualValues(t, 7, f.Generations["ann"])
 	far.Trashed = 2
-	sites, _ = f.TracesOf("ann")
-	require.Empty(t, sites)
+	require.Empty(t, f.KeptElsewhere("ann"))
 }
 
 func TestARecoveryKnowsTheGenerationOfALaterUser(t *testing.T) {
@@ -123,7 +121,16 @@ func TestARecoveryKnowsTheGenerationOfALaterUser(t *testing.T) {
 	f.do(SetUser{Name: "ann", User: "sam", Generation: 7})
 	access := f.Desktop("ann").RecoveredAccess(before)
 	require.Equal(t, "sam", access.User)
-	openbug.Shows(t, "recovery-undoes-user-remove", func(t openbug.T) { require.EqualValues(t, 7, access.Generation) })
+	require.EqualValues(t, 7, access.Generation)
+}
+
+func TestARecoveryGivesANamesakeNoTokenOfItsCheckpoint(t *testing.T) {
+	f := annsFixture(t).upgraded()
+	f.issue(0)
+	before := Checkpoint{Epoch: 1, Access: f.Desktop("ann").Access}
+	f.do(SetUser{Name: "ann"})
+	f.do(SetUser{Name: "ann", User: "ann", Generation: 7})
+	require.Empty(t, f.Desktop("ann").RecoveredAccess(before).Tokens)
 }
 
 func TestNoDateChoosesBetweenAnAssignmentInAReviewAndALostOne(t *testing.T) {

@@ -32,6 +32,7 @@ func (t *txn) edit(name string, change func(*Desktop) error) error {
 	}
 	t.compareDisk(old, d)
 	t.followTokens(old, d)
+	t.welcome(old, d)
 	t.registerDropped(old, d)
 	t.markRevoked(d)
 	t.keepGrave(old, d)

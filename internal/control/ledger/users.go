@@ -8,7 +8,7 @@ import (
 )
 
 // A token belongs to its user, and outlives the desktops that list it. So a site keeps a record of each user to whom it has issued one,
-// or whose desktop it has deleted or given away, and tells the registrars of the user's name. A record opens nothing by itself:
+// or whose desktop it has deleted or given away, and tells the registrars of the user's name. A record opens nothing by itself, unless a token is Missed:
 // it is where a desktop gets the tokens of its user's generation, and where a revocation finds them. Records only grow by merging, and revocations reach them all.
 
 // maxUserTokens bounds a record. It is more than a desktop lists, since a user's desktops may list different ones.
@@ -25,10 +25,17 @@ func (t *txn) remember(user string, tokens []Token) (news bool) {
 	record, past := Access{User: user, Tokens: slices.Clone(t.Users[user])}, t.surelyPast()
 	for _, token := range tokens {
 		if t.Version < Version5 {
-			token.Generation = 0
+			token.Generation, token.Missed = 0, false
 		}
-		if token.Live(past) && record.Standing(token.ID) == Stranger {
+		t.noteGeneration(user, token.Generation)
+		switch i := slices.IndexFunc(record.Tokens, func(known Token) bool { return known.ID == token.ID }); {
+		case !token.Live(past):
+		case i < 0:
 			record.Tokens, news = append(record.Tokens, token), true
+		default: // its generation rises if a newcomer turns out to be its user
+			known := &record.Tokens[i]
+			news = news || token.Generation > known.Generation
+			known.Generation, known.Missed = max(known.Generation, token.Generation), known.Missed || token.Missed
 		}
 	}
 	t.Revoked.enforce(&record)
@@ -50,9 +57,23 @@ func (t *txn) register(user string, tokens []Token) {
 	if t.Version < Version4 || user == "" || !t.remember(user, tokens) {
 		return
 	}
-	for _, site := range t.UserRegistrars(user) {
+	sites := t.UserRegistrars(user)
+	if t.Version >= Version5 && slices.ContainsFunc(tokens, func(token Token) bool { return token.Missed }) {
+		sites = t.Directory.Sites
+	}
+	for _, site := range sites {
 		t.oweUser(site, user)
 	}
+}
+
+// missedBy returns the tokens that a desktop lacks since its site was silent.
+func (t *txn) missedBy(d *Desktop) []Token {
+	if !d.InUse() || d.Lapsed || d.Attempt != nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(t.Users[d.User]), func(token Token) bool {
+		return !token.Missed || token.Generation != d.Generation || !token.Live(t.now) || d.Standing(token.ID) != Stranger
+	})
 }
 
 func (t *txn) oweUser(site cluster.Site, user string) {
@@ -104,6 +125,7 @@ func (c LearnUsers) apply(t *txn) error {
 	for user, tokens := range c.Users {
 		t.remember(user, tokens)
 	}
+	t.editAll(func(d *Desktop) bool { return c.Users[d.User] != nil && len(t.missedBy(d)) > 0 }, func(d *Desktop) { t.listAll(d, t.missedBy(d)) })
 	return nil
 }
 

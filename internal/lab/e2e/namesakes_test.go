@@ -3,12 +3,14 @@
 package e2e
 
 import (
+	"context"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 )
 
 func TestARecoveredDesktopIsNotGivenToItsUsersNamesake(t *testing.T) {
@@ -21,6 +23,7 @@ func TestARecoveredDesktopIsNotGivenToItsUsersNamesake(t *testing.T) {
 	w.hit(w.KillDaemon, w.Nodes(south)...)
 	w.must("site", "declare-lost", "south", "--yes")
 	w.alarm(north, "lost with their site.*old")
+	require.Contains(t, w.on("north/1").run("user", "remove", "sam").stderr, "still has old")
 	w.give("sam", "next", north)
 	require.Contains(t, w.must("desktop", "recover", "old", "--yes"), "belongs to nobody")
 	require.Contains(t, w.must("token", "issue", "sam", "--out", w.dir+"/sam.toml"), "opens next until")
@@ -38,7 +41,52 @@ func TestATokenOpensADesktopWhoseSiteWasSilentAtItsIssue(t *testing.T) {
 	user := w.on(desk)
 	user.client = settings
 	user.must("desktop", "show", "office")
-	openbug.Shows(t, "token-misses-desktop", func(t openbug.T) {
-		require.Zero(t, user.run("desktop", "show", "lab").code)
-	})
+	require.Eventually(t, func() bool { return user.run("desktop", "show", "lab").code == 0 }, time.Minute, 100*time.Millisecond)
+}
+
+func TestAnImportOrASheetSaysWhomItTakesForANewcomer(t *testing.T) {
+	w := onLoopback(t)
+	disk := w.write("saved.raw", make([]byte, mib))
+	for _, command := range []func(name string) []string{
+		func(name string) []string { return []string{"desktop", "import", name, disk, "--user", name} },
+		func(name string) []string {
+			sheet := w.write(name+".csv", []byte("name,user,home,work\n"+name+","+name+",north,north\n"))
+			return []string{"desktop", "bulk-create", sheet, "--image", "base", "--workload", "off"}
+		},
+	} {
+		for _, same := range []string{"--same-user", "--same-user=false"} {
+			name, old := newName(), newName()
+			w.give(name, old, north)
+			user, _ := w.issue(name, desk)
+			w.must("desktop", "delete", old)
+			said := w.on("north/1").run(append(command(name), same, "--memory", "1MiB")...)
+			require.Zero(t, said.code, said.stderr)
+			if same == "--same-user" {
+				user.must("desktop", "show", name)
+			} else {
+				require.Contains(t, said.stderr, "taken to be new")
+			}
+		}
+	}
+}
+
+func TestADesktopGetsItsUserThoughItsCreatorHangsUp(t *testing.T) {
+	w := onLoopback(t)
+	for wait := time.Millisecond; wait < time.Second; wait += wait / 4 { // so that some call ends at each step
+		ctx, cancel := context.WithCancel(t.Context())
+		time.AfterFunc(wait, cancel)
+		_, err := w.api.CreateDesktop(ctx, &apiv1.CreateDesktopRequest{Name: newName(), User: "ann", Image: "base", Site: string(north), Guest: "standin", MemoryBytes: mib})
+		if err == nil {
+			break
+		}
+		require.Error(t, ctx.Err(), err)
+	}
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		list, err := w.api.ListDesktops(w.soon(), new(apiv1.ListDesktopsRequest))
+		require.NoError(c, err)
+		require.NotEmpty(c, list.GetDesktops())
+		for _, d := range list.GetDesktops() {
+			require.Equal(c, "ann", d.GetUser())
+		}
+	}, time.Minute, 100*time.Millisecond)
 }

@@ -1,0 +1,13 @@
+# `--same-user` meant the user before the last
+
+**Found by** a tester of the fixes to names.
+
+**How it showed.** A newcomer with no token had their desktop taken, and given back with the flag. The leaver's token opened it.
+
+**Cause.** The flag chose the latest generation that had a desktop or a token.
+
+**Fix.** That of [restore-forgets-newcomer](restore-forgets-newcomer.md).
+
+**Cost.** No more.
+
+**Test.** `TestPeopleOfOneNameShareNothingAndLoseNothing`.
