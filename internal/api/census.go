@@ -19,6 +19,9 @@ func (s *server) ListDesktops(ctx context.Context, q *apiv1.ListDesktopsRequest)
 		return nil, err
 	}
 	answer := s.listAs(ctx, sites, q)
+	if len(callerOf(ctx).via) == 0 {
+		answer.Departed = nil
+	}
 	if len(answer.GetDesktops())+len(answer.GetTokens()) == 0 {
 		err = s.errIfMisspelt(ctx, q.GetUser())
 	}
@@ -38,13 +41,14 @@ func (s *server) listUser(ctx context.Context, sites []cluster.Site, user string
 
 func (s *server) listAs(ctx context.Context, sites []cluster.Site, q *apiv1.ListDesktopsRequest) *apiv1.ListDesktopsResponse {
 	all := new(apiv1.ListDesktopsResponse)
-	all.Desktops, all.UnreachableSites = census(sites, q, func(sites []cluster.Site, q *apiv1.ListDesktopsRequest) ([]*apiv1.Desktop, []string) {
+	all.Desktops, all.UnreachableSites = census(sites, q, func(sites []cluster.Site, q *apiv1.ListDesktopsRequest) *apiv1.ListDesktopsResponse {
 		round := s.listOnce(ctx, sites, q)
 		all.Tokens = tokensOf(nil, slices.Concat(all.GetTokens(), round.GetTokens())...)
 		if all.UserSites == nil { // those of the first round, so that the next shows any desktop which has only just left one
 			addTraces(all, round)
 		}
-		return round.GetDesktops(), round.GetUnreachableSites()
+		all.Departed = round.GetDeparted()
+		return round
 	})
 	return all
 }
@@ -62,11 +66,15 @@ func (s *server) listOnce(ctx context.Context, sites []cluster.Site, q *apiv1.Li
 				answer.UserSites, answer.UserGeneration = state.KeptElsewhere(q.GetUser()), state.Generations[q.GetUser()]
 			})
 		}
+		if site == s.self.Site() {
+			answer.Departed = s.leavers(q)
+		}
 		return []*apiv1.ListDesktopsResponse{answer}, err
 	})
 	all := &apiv1.ListDesktopsResponse{UnreachableSites: unreachable}
 	for _, answer := range answers {
 		all.Desktops, all.Tokens = append(all.Desktops, answer.GetDesktops()...), append(all.Tokens, answer.GetTokens()...)
+		all.Departed = append(all.Departed, answer.GetDeparted()...)
 		addTraces(all, answer)
 	}
 	return all
@@ -83,14 +91,19 @@ func addTraces(all, answer *apiv1.ListDesktopsResponse) {
 }
 
 // census merges the sites' lists. They answer at different times, so a desktop that moves meanwhile may be in two, where the higher epoch
-// counts, or in none. So those that answered are asked for their names again, and for their lists if that shows one more.
-// A desktop is then missed only if it has changed site during each round.
-func census(sites []cluster.Site, q *apiv1.ListDesktopsRequest, ask func([]cluster.Site, *apiv1.ListDesktopsRequest) ([]*apiv1.Desktop, []string),
+// counts, or in none. So those that answered are asked again. One that is in neither round has left some site in between, and that says so.
+func census(sites []cluster.Site, q *apiv1.ListDesktopsRequest, ask func([]cluster.Site, *apiv1.ListDesktopsRequest) *apiv1.ListDesktopsResponse,
 ) (desktops []*apiv1.Desktop, unreachable []string) {
+	var moved []*apiv1.Desktop // since the round before
+	epochs := map[string]uint64{}
 	round := func(q *apiv1.ListDesktopsRequest) []*apiv1.Desktop {
-		found, silent := ask(without(sites, unreachable), q)
-		unreachable = append(unreachable, silent...)
-		return found
+		answer := ask(without(sites, unreachable), q)
+		unreachable = append(unreachable, answer.GetUnreachableSites()...)
+		moved = slices.DeleteFunc(latest(slices.Clone(answer.GetDeparted())), func(d *apiv1.Desktop) bool { return d.GetEpoch() <= epochs[d.GetName()] })
+		for _, d := range moved {
+			epochs[d.GetName()] = d.GetEpoch()
+		}
+		return answer.GetDesktops()
 	}
 	if desktops = latest(round(q)); len(sites) < 2 {
 		return desktops, unreachable
@@ -99,19 +112,26 @@ func census(sites []cluster.Site, q *apiv1.ListDesktopsRequest, ask func([]clust
 		_, found := slices.BinarySearchFunc(desktops, d.GetName(), func(d *apiv1.Desktop, name string) int { return cmp.Compare(d.GetName(), name) })
 		return !found
 	}
+	var named []*apiv1.Desktop
 	names := proto.CloneOf(q)
 	if names.NamesOnly = true; q.GetUser() != "" || q.GetNamesOnly() { // which is no longer than that
-		return latest(append(round(q), desktops...)), unreachable
-	}
-	named := round(names)
-	for try := 0; try < maxRecounts && slices.ContainsFunc(named, missing); try++ {
 		desktops = latest(append(round(q), desktops...))
+	} else {
+		named = round(names)
+	}
+	for try := 0; try < maxRecounts && slices.ContainsFunc(slices.Concat(named, moved), missing); try++ {
+		desktops = latest(append(round(q), desktops...))
+	}
+	for _, d := range moved {
+		if missing(d) && !slices.Contains(unreachable, d.GetSite()) { // so that the list does not pass for whole
+			unreachable = append(unreachable, d.GetSite())
+		}
 	}
 	return desktops, unreachable
 }
 
-// maxRecounts ends the search for a desktop that has been deleted since it was named.
-const maxRecounts = 2
+// maxRecounts ends the search for a desktop that has been deleted since it was named, or that keeps moving.
+const maxRecounts = 3
 
 // latest sorts desktops by name, and keeps the highest epoch of each.
 func latest(desktops []*apiv1.Desktop) []*apiv1.Desktop {
@@ -121,10 +141,26 @@ func latest(desktops []*apiv1.Desktop) []*apiv1.Desktop {
 	return slices.CompactFunc(desktops, func(a, b *apiv1.Desktop) bool { return a.GetName() == b.GetName() })
 }
 
-func (s *server) residents(ctx context.Context, q *apiv1.ListDesktopsRequest) ([]*apiv1.Desktop, error) {
-	matches := func(wanted, name string) bool {
+func matcher(q *apiv1.ListDesktopsRequest) func(wanted, name string) bool {
+	return func(wanted, name string) bool {
 		return wanted == "" || wanted == name || q.GetAnyCase() && strings.EqualFold(wanted, name)
 	}
+}
+
+func (s *server) leavers(q *apiv1.ListDesktopsRequest) (left []*apiv1.Desktop) {
+	matches := matcher(q)
+	s.Site.Do(func() {
+		for _, d := range s.Site.Agent.State().Leavers {
+			if matches(q.GetUser(), d.User) && matches(q.GetName(), d.Name) {
+				left = append(left, &apiv1.Desktop{Name: d.Name, User: d.User, Site: string(d.To), Epoch: uint64(d.Epoch)})
+			}
+		}
+	})
+	return left
+}
+
+func (s *server) residents(ctx context.Context, q *apiv1.ListDesktopsRequest) ([]*apiv1.Desktop, error) {
+	matches, stuck := matcher(q), !q.GetNamesOnly() && !q.GetWithTokens() && s.ledgerStuck(ctx)
 	var views []view
 	var desktops []*apiv1.Desktop
 	err := s.readLatest(ctx, func(state *ledger.State) {
@@ -144,6 +180,7 @@ func (s *server) residents(ctx context.Context, q *apiv1.ListDesktopsRequest) ([
 		}
 	})
 	for _, v := range views {
+		v.stuck = stuck
 		desktops = append(desktops, s.describe(v))
 	}
 	return desktops, err

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,11 +13,11 @@ import (
 func TestACheckedCensusFindsADesktopThatMovedBetweenTwoAnswers(t *testing.T) {
 	moved, stayed, changed := &apiv1.Desktop{Name: "moved", Epoch: 2}, &apiv1.Desktop{Name: "stayed", Epoch: 1}, &apiv1.Desktop{Name: "stayed", Epoch: 1, User: "ann"}
 	var asked [][]cluster.Site
-	desktops, unreachable := census([]cluster.Site{"a", "b", "c", "d"}, &apiv1.ListDesktopsRequest{User: "ann"}, func(sites []cluster.Site, _ *apiv1.ListDesktopsRequest) ([]*apiv1.Desktop, []string) {
+	desktops, unreachable := census([]cluster.Site{"a", "b", "c", "d"}, &apiv1.ListDesktopsRequest{User: "ann"}, func(sites []cluster.Site, _ *apiv1.ListDesktopsRequest) *apiv1.ListDesktopsResponse {
 		if asked = append(asked, sites); len(asked) == 1 {
-			return []*apiv1.Desktop{stayed}, []string{"c"}
+			return &apiv1.ListDesktopsResponse{Desktops: []*apiv1.Desktop{stayed}, UnreachableSites: []string{"c"}}
 		}
-		return []*apiv1.Desktop{changed, moved}, []string{"d"}
+		return &apiv1.ListDesktopsResponse{Desktops: []*apiv1.Desktop{changed, moved}, UnreachableSites: []string{"d"}}
 	})
 	require.Equal(t, [][]cluster.Site{{"a", "b", "c", "d"}, {"a", "b", "d"}}, asked)
 	require.Equal(t, []*apiv1.Desktop{moved, changed}, desktops)
@@ -25,13 +26,43 @@ func TestACheckedCensusFindsADesktopThatMovedBetweenTwoAnswers(t *testing.T) {
 
 func TestAListOfAllDesktopsMissesNoneThatMovedBetweenTwoAnswers(t *testing.T) {
 	moved, rounds := &apiv1.Desktop{Name: "moved", Site: "b"}, 0
-	desktops, _ := census([]cluster.Site{"a", "b"}, new(apiv1.ListDesktopsRequest), func(_ []cluster.Site, q *apiv1.ListDesktopsRequest) ([]*apiv1.Desktop, []string) {
+	desktops, _ := census([]cluster.Site{"a", "b"}, new(apiv1.ListDesktopsRequest), func(_ []cluster.Site, q *apiv1.ListDesktopsRequest) *apiv1.ListDesktopsResponse {
 		if rounds++; rounds == 1 {
-			return nil, nil
+			return nil
 		} else if q.GetNamesOnly() {
-			return []*apiv1.Desktop{{Name: "moved"}}, nil
+			return &apiv1.ListDesktopsResponse{Desktops: []*apiv1.Desktop{{Name: "moved"}}}
 		}
-		return []*apiv1.Desktop{moved}, nil
+		return &apiv1.ListDesktopsResponse{Desktops: []*apiv1.Desktop{moved}}
 	})
 	require.Equal(t, []*apiv1.Desktop{moved}, desktops)
+}
+
+func TestAListHasADesktopThatKeepsMovingOrSaysThatItIsNotWhole(t *testing.T) {
+	for moves := range uint64(8) {
+		var round uint64
+		desktops, unreachable := census([]cluster.Site{"a", "b"}, new(apiv1.ListDesktopsRequest), func([]cluster.Site, *apiv1.ListDesktopsRequest) *apiv1.ListDesktopsResponse {
+			round++
+			answer := &apiv1.ListDesktopsResponse{Departed: []*apiv1.Desktop{{Name: "erased", Site: "a", Epoch: 1}, {Name: "restless", Site: "b", Epoch: min(round, moves)}}}
+			if round > moves {
+				answer.Desktops = []*apiv1.Desktop{{Name: "restless"}}
+			}
+			return answer
+		})
+		if moves <= 4 {
+			require.Len(t, desktops, 1, moves)
+			require.Empty(t, unreachable)
+		} else {
+			require.Equal(t, []string{"b"}, unreachable)
+		}
+	}
+}
+
+func TestAListDoesNotSayThatADesktopRunsWhileItsLedgerRecordsNothing(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var applied uint64
+	require.False(t, neverApplied(ctx, func() (uint64, uint64) { applied++; return applied, applied + 2 }), "a busy ledger")
+	cancel()
+	v := view{Desktop: resident(), hostLive: true, stuck: neverApplied(ctx, func() (uint64, uint64) { return 1, 2 })}
+	v.Started = true
+	require.Equal(t, apiv1.DesktopState_DESKTOP_STATE_UNKNOWN, v.state())
 }

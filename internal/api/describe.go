@@ -49,6 +49,8 @@ func (v view) state() apiv1.DesktopState {
 		return apiv1.DesktopState_DESKTOP_STATE_RECOVERING
 	case !v.Started:
 		return apiv1.DesktopState_DESKTOP_STATE_STARTING
+	case running && v.stuck && v.hosting.Epoch == 0:
+		return apiv1.DesktopState_DESKTOP_STATE_UNKNOWN
 	case running && v.HeldUp() == "" && v.GuestTrouble() == "":
 		return apiv1.DesktopState_DESKTOP_STATE_RUNNING
 	}
@@ -73,6 +75,7 @@ func (v view) describe(p send.Progress) *apiv1.Desktop {
 		PoweredOff: v.PoweredOff, DiskWaitsFor: v.HeldUp(), Trouble: v.trouble(),
 		Revision: describedRevision(v.Desktop), UserGeneration: v.Generation, UserLapsed: v.Lapsed, IntendedUser: v.Intended,
 	}
+	d.GuestAtFault = d.GetTrouble() != "" && d.GetTrouble() == v.GuestTrouble()
 	if !v.failover.IsZero() && d.GetTrouble() != "" {
 		d.FailsOver = timestamppb.New(v.failover)
 	}

@@ -32,6 +32,23 @@ func (s *server) readLatest(ctx context.Context, f func(*ledger.State)) error {
 	return s.read(f)
 }
 
+// ledgerStuck reports whether the ledger fails to record the entries that are on their way. A lease needs no disk, and so does not show that.
+func (s *server) ledgerStuck(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, answerWithin/2)
+	defer cancel()
+	return s.current() == nil && neverApplied(ctx, s.Site.Backlog)
+}
+
+func neverApplied(ctx context.Context, backlog func() (applied, last uint64)) bool {
+	applied, awaited := backlog()
+	for last := awaited; applied < min(awaited, last); applied, last = backlog() { // a new leader may drop some
+		if pause(ctx, lookEvery/10, nil) != nil {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *server) current() error { return s.read(func(*ledger.State) {}) }
 
 // apply changes this site's ledger, and records who asked. After UNAVAILABLE the change may yet be made.

@@ -59,7 +59,11 @@ func (s *server) countAt(ctx context.Context, site cluster.Site, q *apiv1.GetRev
 		return nil, err
 	}
 	r := revision{map[string]uint64{}, time.Now()}
-	failed := s.read(func(state *ledger.State) { r.counts[key], err = count(state) })
+	failed := s.read(func(state *ledger.State) {
+		if r.counts[key], err = count(state); q.GetSite() != "" {
+			r.at = state.AfterPauses(r.at)
+		}
+	})
 	return r.answer(), cmp.Or(failed, err)
 }
 
@@ -69,7 +73,9 @@ func (s *server) everySiteRevision(ctx context.Context) *apiv1.GetRevisionRespon
 		return s.GetRevision(ctx, &apiv1.GetRevisionRequest{Subject: &apiv1.GetRevisionRequest_Site{Site: string(site)}})
 	}) {
 		if r, _ := parseRevision(answer.value.GetRevision()); answer.err == nil && r != nil {
-			maps.Copy(all.counts, r.counts)
+			if maps.Copy(all.counts, r.counts); r.at.After(all.at) && time.Until(r.at) < maxSkew {
+				all.at = r.at
+			}
 		}
 	}
 	return all.answer()

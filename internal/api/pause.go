@@ -40,7 +40,7 @@ func (s *server) PauseMoves(ctx context.Context, q *apiv1.PauseMovesRequest) (*a
 		return collectOrder(ctx, at, tell)
 	}
 	reached, unreachable, late := record(sites, nil)
-	if len(unreachable) > 0 {
+	if len(unreachable) > 0 && late == nil { // a silent site could tell that it is late only by its date
 		announcers := append(slices.Clone(reached), s.self.Site())
 		slices.Sort(announcers)
 		if owing, _, _ := record(slices.Compact(announcers), unreachable); len(owing) == 0 {

@@ -78,18 +78,23 @@ func fillPage(q *apiv1.SearchDesktopsRequest, ask func(*apiv1.SearchDesktopsRequ
 	}
 }
 
-// lastHeardOf says where a site last knew each desktop to be. One that it knows to have been erased is deleted.
+// lastHeardOf says where a site last knew each desktop to be. A deletion or an erasure is no mere hearsay.
 func lastHeardOf(state *ledger.State, names []string) *apiv1.SearchDesktopsResponse {
 	answer := new(apiv1.SearchDesktopsResponse)
 	for _, name := range names {
 		if d := state.Desktop(name); d.Presence != ledger.Unknown {
-			known := &apiv1.DesktopSummary{Name: name, Site: string(d.Site), Epoch: uint64(d.Epoch), Hearsay: d.Presence == ledger.Away}
-			if answer.Desktops = append(answer.Desktops, known); d.Presence == ledger.Deleted {
+			known := &apiv1.DesktopSummary{Name: name, Site: string(d.Site), Epoch: uint64(d.Epoch), Hearsay: d.Presence == ledger.Away && !heardDeleted(d)}
+			if answer.Desktops = append(answer.Desktops, known); d.Presence == ledger.Deleted || heardDeleted(d) {
 				known.State = apiv1.DesktopState_DESKTOP_STATE_DELETED
 			}
 		}
 	}
 	return answer
+}
+
+// heardDeleted reports whether the last news of a desktop at another site was its deletion.
+func heardDeleted(d *ledger.Desktop) bool {
+	return d.Presence == ledger.Away && d.Trashed != 0 && d.Trashed >= d.Epoch
 }
 
 func (s *server) searchSites(ctx context.Context, sites []cluster.Site, q *apiv1.SearchDesktopsRequest) ([]*apiv1.SearchDesktopsResponse, []string) {
@@ -111,6 +116,7 @@ func (s *server) searchHere(ctx context.Context, q *apiv1.SearchDesktopsRequest)
 		return known, err
 	}
 	var records []record
+	stuck := s.ledgerStuck(ctx)
 	if err := s.readLatest(ctx, func(state *ledger.State) { records = candidates(state, q) }); err != nil {
 		return nil, err
 	}
@@ -119,7 +125,7 @@ func (s *server) searchHere(ctx context.Context, q *apiv1.SearchDesktopsRequest)
 	err := s.read(func(state *ledger.State) {
 		for i, r := range page {
 			views[i] = s.viewOf(state, r.Desktop)
-			page[i].degraded = state.Degraded(r.Desktop)
+			views[i].stuck, page[i].degraded = stuck, state.Degraded(r.Desktop)
 		}
 	})
 	if err != nil {
@@ -133,6 +139,8 @@ func (s *server) searchHere(ctx context.Context, q *apiv1.SearchDesktopsRequest)
 			d.State, d.Host, d.User, d.Image, d.MemoryBytes = v.state(), string(v.Host.Node), v.User, v.Spec.Image, uint64(v.Spec.MemoryBytes)
 			d.StandbySites, d.Move, d.Degraded, d.Pinned = texts(standbySites(v.Desktop, lost)), s.outline(v), page[i].degraded, v.Pin != nil
 			d.Deletion, d.Trouble = describeDeletion(v.Deletion), v.trouble()
+		} else if slices.Contains(lost, v.Site) {
+			d.Trouble = "its site was lost: see 'driftdesk desktop recover'"
 		}
 	}
 	return answer, nil
@@ -153,7 +161,9 @@ func candidates(state *ledger.State, q *apiv1.SearchDesktopsRequest) []record {
 		case d.Presence == ledger.Resident && q.GetFilter() == apiv1.DesktopFilter_DESKTOP_FILTER_UNREACHABLE && !outOfReach(state, d):
 		case d.Presence == ledger.Resident:
 			records = append(records, record{d, q.GetFilter() == apiv1.DesktopFilter_DESKTOP_FILTER_TROUBLED && (state.Degraded(d) || outOfReach(state, d))})
-		case d.Presence == ledger.Away && slices.Contains(q.GetSilentSites(), string(d.Site)):
+		case heardDeleted(d):
+		case d.Presence == ledger.Away && slices.Contains(q.GetSilentSites(), string(d.Site)),
+			state.Orphaned(d) && q.GetFilter() != apiv1.DesktopFilter_DESKTOP_FILTER_UNREACHABLE:
 			records = append(records, record{Desktop: d})
 		}
 	}

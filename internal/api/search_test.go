@@ -63,13 +63,16 @@ func TestADesktopThatHasLeftASilentSiteIsNotListedThere(t *testing.T) {
 	x, y := ledger.NewState("x"), ledger.NewState("y")
 	x.Nodes["x/1"] = ledger.Node{Health: ledger.Up}
 	for name, known := range map[string]ledger.Desktop{
-		"a-moved":  {Presence: ledger.Resident, Site: "x", Epoch: 2, Host: cluster.Member{Node: "x/1"}},
-		"b-erased": {Presence: ledger.Deleted, Site: "z", Epoch: 1},
-		"c-beyond": {Presence: ledger.Away, Site: "w", Epoch: 3},
-		"d-stayed": {Presence: ledger.Away, Site: "z", Epoch: 1},
-		"e-stayed": {},
+		"a-moved":   {Presence: ledger.Resident, Site: "x", Epoch: 2, Host: cluster.Member{Node: "x/1"}},
+		"b-erased":  {Presence: ledger.Deleted, Site: "z", Epoch: 1},
+		"b-deleted": {Presence: ledger.Away, Site: "z", Epoch: 2},
+		"c-beyond":  {Presence: ledger.Away, Site: "w", Epoch: 3},
+		"d-stayed":  {Presence: ledger.Away, Site: "z", Epoch: 1},
+		"e-stayed":  {},
 	} {
-		known.Name = name
+		if known.Name = name; name == "b-deleted" {
+			known.Trashed = known.Epoch
+		}
 		x.Desktops[name], y.Desktops[name] = &known, &ledger.Desktop{Name: name, Presence: ledger.Away, Site: "z", Epoch: 1}
 	}
 	ask := func(q *apiv1.SearchDesktopsRequest) []*apiv1.SearchDesktopsResponse {

@@ -53,7 +53,7 @@ func skew(stocks map[string]*apiv1.ListLayersResponse) (all []*apiv1.ImageSkew) 
 				continue
 			}
 			image.Sites = append(image.Sites, &apiv1.SiteSkew{
-				Site: site, Named: use.GetNamed(), Desktops: use.GetDesktops(), Lacks: lacks(image.GetLayers(), stocks[site].GetHoldings()),
+				Site: site, Named: use.GetNamed(), Desktops: use.GetDesktops() - use.GetDeleted(), Lacks: lacks(image.GetLayers(), stocks[site].GetHoldings()),
 			})
 		}
 		all = append(all, image)
@@ -122,7 +122,9 @@ func (s *server) imageUses(ctx context.Context) ([]*apiv1.ListLayersResponse_Use
 		if uses[key] == nil {
 			uses[key] = &apiv1.ListLayersResponse_Use{Image: image, Private: v.Spec.Private}
 		}
-		uses[key].Desktops++
+		if uses[key].Desktops++; !v.InUse() {
+			uses[key].Deleted++
+		}
 	}
 	return slices.Collect(maps.Values(uses)), err
 }

@@ -189,8 +189,9 @@ func mismatchTrouble(d *ledger.Desktop) string {
 	if m == nil || !d.InUse() {
 		return ""
 	}
+	gone := d.RebootedSince(m.Ended) || d.Stopped || d.StartedSince(m)
 	return "a move of the last day brought memory that was not the source's, so " +
-		prose.Either(d.RebootedSince(m.Ended), "these were rebooted, and what they wrote in between may be wrong", "stop and start these if they have run since")
+		prose.Either(gone, "these were rebooted, and what they wrote in between may be wrong", "stop and start these if they have run since")
 }
 
 // verifiedWithin is several times what a source takes to hash 8 GiB.

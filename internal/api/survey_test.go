@@ -72,6 +72,9 @@ func TestAnAlarmSaysThatWrongMemoryIsGoneOnlyAfterAReboot(t *testing.T) {
 	d.Moves = []ledger.Move{{Outcome: ledger.Arrived, Ended: moved, Reason: ledger.ReasonMismatch}}
 	d.Stalls = []ledger.Stall{{Ended: moved.Add(-time.Minute), Rebooted: true}, {Ended: moved.Add(time.Minute)}}
 	require.Contains(t, mismatchTrouble(d), "stop and start", "a site in protocol version 3 has heard of it")
+	restarted := *d
+	restarted.Epoch, restarted.Booted = 9, 9
+	require.Contains(t, mismatchTrouble(&restarted), "were rebooted")
 	d.Outage.Rebooted = true
 	require.Contains(t, mismatchTrouble(d), "were rebooted")
 	d.Outage.Rebooted, d.Stalls[1].Rebooted = false, true

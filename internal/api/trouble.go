@@ -26,6 +26,8 @@ func (v view) trouble() string {
 		return v.unproven.Error()
 	case state == apiv1.DesktopState_DESKTOP_STATE_STOPPED:
 		return v.Halted
+	case state == apiv1.DesktopState_DESKTOP_STATE_UNKNOWN:
+		return "its site's ledger records nothing just now, so only its host knows whether it runs"
 	case state != apiv1.DesktopState_DESKTOP_STATE_HELD:
 		return ""
 	case !v.hostLive && v.hosting.Epoch == 0:

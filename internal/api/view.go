@@ -27,10 +27,11 @@ type view struct {
 	due      time.Duration // see Config.DueWithin
 	scale    policy.Scale
 	unproven error // see ledger.State.ErrIfMayBeStale
+	stuck    bool  // the ledger may lack its host's latest word
 }
 
 func (s *server) viewOf(state *ledger.State, d *ledger.Desktop) view {
-	return view{d, state.Live(d.Host), failsOver(state, d, s.Site.Agent.FailoverAfter()), s.Site.Agent.InDoubt(d.Name, verdictWithin), s.Site.Agent.Hosting(d.Name), s.DueWithin, s.Scale, state.ErrIfMayBeStale(d)}
+	return view{d, state.Live(d.Host), failsOver(state, d, s.Site.Agent.FailoverAfter()), s.Site.Agent.InDoubt(d.Name, verdictWithin), s.Site.Agent.Hosting(d.Name), s.DueWithin, s.Scale, state.ErrIfMayBeStale(d), false}
 }
 
 // HeldUp falls back on the host's own word, since the ledger may be waiting for the same disks as the desktop.

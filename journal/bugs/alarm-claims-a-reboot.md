@@ -8,6 +8,4 @@
 
 **Fix.** It goes by whether the desktop's record has a reboot since that move.
 
-**Cost.** A desktop that an operator has stopped and started since is still advised to be.
-
 **Test.** `TestAnAlarmSaysThatWrongMemoryIsGoneOnlyAfterAReboot`. It calls the new function, so it was not seen to fail on the old code.

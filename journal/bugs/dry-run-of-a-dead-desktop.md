@@ -8,6 +8,4 @@
 
 **Fix.** The dry run looks at the record first. It says that the move would wait for the host or its replacement, with no figures, or that a guest which does not answer cannot be paused.
 
-**What is left.** The move of a hung stand-in is still refused in words that name the destination as not ready.
-
 **Test.** `TestADryRunSaysWhatKeepsADesktopFromRunning`.

@@ -6,7 +6,7 @@
 
 **Cause.** Orders for moves were ranked by when their senders had looked, even if one had seen the other's effect.
 
-**Fix.** The mark of an order keeps the revision that its sender saw. The clocks decide only between orders whose senders saw the same revision, which is two requests that cross. Ranking those by arrival was rejected, since a user's newest request would then lose to the one before.
+**Fix.** The mark of an order keeps the revision that its sender saw. Those that saw the same revision [had a later fix](late-orders-by-clock.md).
 
 **Cost.** One field in the ledger, from protocol version 3.
 

@@ -7,6 +7,6 @@
 **Fix.** The node asks the sites for their records of the names that are only hearsay, whatever the filter, and drops those of which any knows better. It then fills the page up.
 Sending unfiltered records with each page would have cost every search, and could have pushed all the matches off a page.
 
-**Cost.** One more round trip, while a site is silent. A desktop that was deleted at the silent site itself, and not yet erased, is still listed, since no other site has heard.
+**Cost.** One more round trip, while a site is silent.
 
 **Test.** `TestADesktopThatHasLeftASilentSiteIsNotListedThere`.

@@ -8,6 +8,6 @@
 
 **Fix.** The ledger refuses the removal of a node that is up unless the rest could lose their largest. The same test is an alarm.
 
-**Cost.** It compares sums, and counts places for each size of desktop. That is exact for one size, and may pass a tight mix of several.
+**Cost.** It compares sums, and counts places for each size of desktop. That is exact for one size, and [passed a tight mix of several](removal-check-too-loose.md).
 
 **Test.** `TestARemovalLeavesTheMemoryForAFailover` in the ledger.

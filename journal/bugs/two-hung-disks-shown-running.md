@@ -8,6 +8,8 @@
 
 **The fix.** The host adds its own view of the wait to its answers. A node that holds its lease, and has had an entry waiting for 5 s, raises an alarm.
 
-**Cost.** None. A list that another node serves still shows the last recorded state.
+A list first waits up to 2 s for the entries that are on their way. If they do not come, it shows other nodes' running desktops as `unknown`.
 
-**Tests.** `TestAHostTellsOfAWaitThatItsLedgerCannotRecord`.
+**Cost.** A list of a busy site waits for one commit.
+
+**Tests.** `TestAHostTellsOfAWaitThatItsLedgerCannotRecord` and `TestAListDoesNotSayThatADesktopRunsWhileItsLedgerRecordsNothing`.

@@ -89,18 +89,21 @@ const (
 	DesktopState_DESKTOP_STATE_HELD DesktopState = 5
 	// It can still be restored.
 	DesktopState_DESKTOP_STATE_DELETED DesktopState = 6
+	// In a list: it ran when its site's ledger last recorded anything. Its host knows more.
+	DesktopState_DESKTOP_STATE_UNKNOWN DesktopState = 20
 )
 
 // Enum value maps for DesktopState.
 var (
 	DesktopState_name = map[int32]string{
-		0: "DESKTOP_STATE_UNSPECIFIED",
-		1: "DESKTOP_STATE_STARTING",
-		2: "DESKTOP_STATE_RUNNING",
-		3: "DESKTOP_STATE_STOPPED",
-		4: "DESKTOP_STATE_RECOVERING",
-		5: "DESKTOP_STATE_HELD",
-		6: "DESKTOP_STATE_DELETED",
+		0:  "DESKTOP_STATE_UNSPECIFIED",
+		1:  "DESKTOP_STATE_STARTING",
+		2:  "DESKTOP_STATE_RUNNING",
+		3:  "DESKTOP_STATE_STOPPED",
+		4:  "DESKTOP_STATE_RECOVERING",
+		5:  "DESKTOP_STATE_HELD",
+		6:  "DESKTOP_STATE_DELETED",
+		20: "DESKTOP_STATE_UNKNOWN",
 	}
 	DesktopState_value = map[string]int32{
 		"DESKTOP_STATE_UNSPECIFIED": 0,
@@ -110,6 +113,7 @@ var (
 		"DESKTOP_STATE_RECOVERING":  4,
 		"DESKTOP_STATE_HELD":        5,
 		"DESKTOP_STATE_DELETED":     6,
+		"DESKTOP_STATE_UNKNOWN":     20,
 	}
 )
 
@@ -1952,6 +1956,8 @@ type Desktop struct {
 	IntendedUser string `protobuf:"bytes,242,opt,name=intended_user,json=intendedUser,proto3" json:"intended_user,omitempty"`
 	// It has been deleted, or its user removed, and it has not been given to them since. So it does not keep their name for them.
 	UserLapsed bool `protobuf:"varint,244,opt,name=user_lapsed,json=userLapsed,proto3" json:"user_lapsed,omitempty"`
+	// Its trouble is its guest's own, which a reboot would end.
+	GuestAtFault bool `protobuf:"varint,245,opt,name=guest_at_fault,json=guestAtFault,proto3" json:"guest_at_fault,omitempty"`
 	// The guest's outward flows that other nodes hold. Only GetDesktop gives them.
 	HeldFlows     []*HeldFlow `protobuf:"bytes,280,rep,name=held_flows,json=heldFlows,proto3" json:"held_flows,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2215,6 +2221,13 @@ func (x *Desktop) GetIntendedUser() string {
 func (x *Desktop) GetUserLapsed() bool {
 	if x != nil {
 		return x.UserLapsed
+	}
+	return false
+}
+
+func (x *Desktop) GetGuestAtFault() bool {
+	if x != nil {
+		return x.GuestAtFault
 	}
 	return false
 }
@@ -8343,8 +8356,10 @@ type ListDesktopsResponse struct {
 	UserSites map[string]uint64 `protobuf:"bytes,4,rep,name=user_sites,json=userSites,proto3" json:"user_sites,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// With user and with_tokens: the latest generation of that name.
 	UserGeneration uint64 `protobuf:"varint,5,opt,name=user_generation,json=userGeneration,proto3" json:"user_generation,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The name, user and epoch of those that have lately left a site, and where each went. Nodes tell each other.
+	Departed      []*Desktop `protobuf:"bytes,6,rep,name=departed,proto3" json:"departed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListDesktopsResponse) Reset() {
@@ -8410,6 +8425,13 @@ func (x *ListDesktopsResponse) GetUserGeneration() uint64 {
 		return x.UserGeneration
 	}
 	return 0
+}
+
+func (x *ListDesktopsResponse) GetDeparted() []*Desktop {
+	if x != nil {
+		return x.Departed
+	}
+	return nil
 }
 
 type GetDesktopRequest struct {
@@ -13928,7 +13950,9 @@ type ListLayersResponse_Use struct {
 	Named    bool                   `protobuf:"varint,2,opt,name=named,proto3" json:"named,omitempty"`
 	Desktops uint32                 `protobuf:"varint,3,opt,name=desktops,proto3" json:"desktops,omitempty"`
 	// Its top layer is an imported desktop's own.
-	Private       bool `protobuf:"varint,4,opt,name=private,proto3" json:"private,omitempty"`
+	Private bool `protobuf:"varint,4,opt,name=private,proto3" json:"private,omitempty"`
+	// How many of those desktops are deleted.
+	Deleted       uint32 `protobuf:"varint,9,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -13989,6 +14013,13 @@ func (x *ListLayersResponse_Use) GetPrivate() bool {
 		return x.Private
 	}
 	return false
+}
+
+func (x *ListLayersResponse_Use) GetDeleted() uint32 {
+	if x != nil {
+		return x.Deleted
+	}
+	return 0
 }
 
 type ImportImageRequest_Header struct {
@@ -14519,7 +14550,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x06layers\x18\x03 \x03(\tR\x06layers\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x16\n" +
-	"\x06pushed\x18\x05 \x01(\bR\x06pushed\"\xbf\t\n" +
+	"\x06pushed\x18\x05 \x01(\bR\x06pushed\"\xe6\t\n" +
 	"\aDesktop\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.driftdesk.v1.DesktopStateR\x05state\x12\x12\n" +
@@ -14560,7 +14591,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x0fuser_generation\x18\xf1\x01 \x01(\x04R\x0euserGeneration\x12$\n" +
 	"\rintended_user\x18\xf2\x01 \x01(\tR\fintendedUser\x12 \n" +
 	"\vuser_lapsed\x18\xf4\x01 \x01(\bR\n" +
-	"userLapsed\x126\n" +
+	"userLapsed\x12%\n" +
+	"\x0eguest_at_fault\x18\xf5\x01 \x01(\bR\fguestAtFault\x126\n" +
 	"\n" +
 	"held_flows\x18\x98\x02 \x03(\v2\x16.driftdesk.v1.HeldFlowR\theldFlows\"i\n" +
 	"\bHeldFlow\x12\x1a\n" +
@@ -14930,7 +14962,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"whole_site\x18\x03 \x01(\bR\twholeSite\"D\n" +
 	"\x11ListLayersRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1b\n" +
-	"\tthis_node\x18\x02 \x01(\bR\bthisNode\"\xb5\x03\n" +
+	"\tthis_node\x18\x02 \x01(\bR\bthisNode\"\xd0\x03\n" +
 	"\x12ListLayersResponse\x12D\n" +
 	"\bholdings\x18\x01 \x03(\v2(.driftdesk.v1.ListLayersResponse.HoldingR\bholdings\x128\n" +
 	"\x04uses\x18\x02 \x03(\v2$.driftdesk.v1.ListLayersResponse.UseR\x04uses\x12+\n" +
@@ -14939,12 +14971,13 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\adrained\x18\x98\x02 \x01(\bR\adrained\x1a5\n" +
 	"\aHolding\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
-	"\x06layers\x18\x02 \x03(\tR\x06layers\x1a|\n" +
+	"\x06layers\x18\x02 \x03(\tR\x06layers\x1a\x96\x01\n" +
 	"\x03Use\x12)\n" +
 	"\x05image\x18\x01 \x01(\v2\x13.driftdesk.v1.ImageR\x05image\x12\x14\n" +
 	"\x05named\x18\x02 \x01(\bR\x05named\x12\x1a\n" +
 	"\bdesktops\x18\x03 \x01(\rR\bdesktops\x12\x18\n" +
-	"\aprivate\x18\x04 \x01(\bR\aprivate\"7\n" +
+	"\aprivate\x18\x04 \x01(\bR\aprivate\x12\x18\n" +
+	"\adeleted\x18\t \x01(\rR\adeleted\"7\n" +
 	"\tChecksums\x12\x16\n" +
 	"\x06memory\x18\x01 \x01(\tR\x06memory\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\tR\x04disk\"\x8d\x03\n" +
@@ -15104,14 +15137,15 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04name\x18\f \x01(\tR\x04name\x12\x19\n" +
 	"\bany_case\x18\r \x01(\bR\aanyCase\x12\x1f\n" +
 	"\vwith_tokens\x18\x0e \x01(\bR\n" +
-	"withTokens\"\xdc\x02\n" +
+	"withTokens\"\x8f\x03\n" +
 	"\x14ListDesktopsResponse\x121\n" +
 	"\bdesktops\x18\x01 \x03(\v2\x15.driftdesk.v1.DesktopR\bdesktops\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x12+\n" +
 	"\x06tokens\x18\x03 \x03(\v2\x13.driftdesk.v1.TokenR\x06tokens\x12P\n" +
 	"\n" +
 	"user_sites\x18\x04 \x03(\v21.driftdesk.v1.ListDesktopsResponse.UserSitesEntryR\tuserSites\x12'\n" +
-	"\x0fuser_generation\x18\x05 \x01(\x04R\x0euserGeneration\x1a<\n" +
+	"\x0fuser_generation\x18\x05 \x01(\x04R\x0euserGeneration\x121\n" +
+	"\bdeparted\x18\x06 \x03(\v2\x15.driftdesk.v1.DesktopR\bdeparted\x1a<\n" +
 	"\x0eUserSitesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"J\n" +
@@ -15524,7 +15558,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x18MEMBER_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14MEMBER_STATE_FORMING\x10\x01\x12\x17\n" +
 	"\x13MEMBER_STATE_MEMBER\x10\x02\x12\x18\n" +
-	"\x14MEMBER_STATE_REMOVED\x10\x03*\xd0\x01\n" +
+	"\x14MEMBER_STATE_REMOVED\x10\x03*\xeb\x01\n" +
 	"\fDesktopState\x12\x1d\n" +
 	"\x19DESKTOP_STATE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16DESKTOP_STATE_STARTING\x10\x01\x12\x19\n" +
@@ -15532,7 +15566,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x15DESKTOP_STATE_STOPPED\x10\x03\x12\x1c\n" +
 	"\x18DESKTOP_STATE_RECOVERING\x10\x04\x12\x16\n" +
 	"\x12DESKTOP_STATE_HELD\x10\x05\x12\x19\n" +
-	"\x15DESKTOP_STATE_DELETED\x10\x06*q\n" +
+	"\x15DESKTOP_STATE_DELETED\x10\x06\x12\x19\n" +
+	"\x15DESKTOP_STATE_UNKNOWN\x10\x14*q\n" +
 	"\n" +
 	"TokenState\x12\x1b\n" +
 	"\x17TOKEN_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
@@ -16031,211 +16066,212 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	28,  // 136: driftdesk.v1.ListDesktopsResponse.desktops:type_name -> driftdesk.v1.Desktop
 	33,  // 137: driftdesk.v1.ListDesktopsResponse.tokens:type_name -> driftdesk.v1.Token
 	203, // 138: driftdesk.v1.ListDesktopsResponse.user_sites:type_name -> driftdesk.v1.ListDesktopsResponse.UserSitesEntry
-	28,  // 139: driftdesk.v1.GetDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	28,  // 140: driftdesk.v1.StartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	212, // 141: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
-	28,  // 142: driftdesk.v1.StopDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	28,  // 143: driftdesk.v1.SetHardwareResponse.desktop:type_name -> driftdesk.v1.Desktop
-	212, // 144: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
-	30,  // 145: driftdesk.v1.DeleteDesktopResponse.deletion:type_name -> driftdesk.v1.Deletion
-	31,  // 146: driftdesk.v1.DeleteDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
-	28,  // 147: driftdesk.v1.RestoreDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	31,  // 148: driftdesk.v1.EraseDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
-	28,  // 149: driftdesk.v1.ListDeletedResponse.desktops:type_name -> driftdesk.v1.Desktop
-	31,  // 150: driftdesk.v1.ListDeletedResponse.waiting:type_name -> driftdesk.v1.Erasure
-	212, // 151: driftdesk.v1.SetCommuteRequest.leaves_home:type_name -> google.protobuf.Duration
-	212, // 152: driftdesk.v1.SetCommuteRequest.leaves_work:type_name -> google.protobuf.Duration
-	204, // 153: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
-	205, // 154: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
-	35,  // 155: driftdesk.v1.RequestMoveResponse.move:type_name -> driftdesk.v1.Move
-	35,  // 156: driftdesk.v1.WatchMoveResponse.move:type_name -> driftdesk.v1.Move
-	35,  // 157: driftdesk.v1.CancelMoveResponse.move:type_name -> driftdesk.v1.Move
-	212, // 158: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
-	212, // 159: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
-	212, // 160: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
-	211, // 161: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
-	150, // 162: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
-	150, // 163: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
-	211, // 164: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
-	28,  // 165: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	28,  // 166: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	33,  // 167: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
-	207, // 168: driftdesk.v1.IssueTokenResponse.revisions:type_name -> driftdesk.v1.IssueTokenResponse.RevisionsEntry
-	33,  // 169: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	33,  // 170: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	211, // 171: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
-	212, // 172: driftdesk.v1.RecordRevocationRequest.sweep_age:type_name -> google.protobuf.Duration
-	28,  // 173: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
-	212, // 174: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
-	33,  // 175: driftdesk.v1.RecordRevocationResponse.tokens:type_name -> driftdesk.v1.Token
-	175, // 176: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
-	178, // 177: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	179, // 178: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	211, // 179: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
-	179, // 180: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	178, // 181: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	178, // 182: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
-	28,  // 183: driftdesk.v1.RecoverDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	208, // 184: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
-	189, // 185: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
-	178, // 186: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
-	189, // 187: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
-	209, // 188: driftdesk.v1.ShareReadingsRequest.readings:type_name -> driftdesk.v1.ShareReadingsRequest.ReadingsEntry
-	210, // 189: driftdesk.v1.ShareReadingsResponse.readings:type_name -> driftdesk.v1.ShareReadingsResponse.ReadingsEntry
-	27,  // 190: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
-	67,  // 191: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
-	206, // 192: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
-	178, // 193: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
-	28,  // 194: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
-	79,  // 195: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
-	130, // 196: driftdesk.v1.DriftdeskService.GetRevision:input_type -> driftdesk.v1.GetRevisionRequest
-	77,  // 197: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
-	38,  // 198: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
-	41,  // 199: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
-	43,  // 200: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
-	46,  // 201: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
-	50,  // 202: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
-	55,  // 203: driftdesk.v1.DriftdeskService.MeasureRush:input_type -> driftdesk.v1.MeasureRushRequest
-	64,  // 204: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
-	68,  // 205: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
-	73,  // 206: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
-	81,  // 207: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
-	83,  // 208: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
-	85,  // 209: driftdesk.v1.DriftdeskService.InspectImage:input_type -> driftdesk.v1.InspectImageRequest
-	100, // 210: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
-	87,  // 211: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
-	89,  // 212: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
-	96,  // 213: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
-	91,  // 214: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
-	93,  // 215: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
-	98,  // 216: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
-	102, // 217: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
-	103, // 218: driftdesk.v1.DriftdeskService.HoldName:input_type -> driftdesk.v1.HoldNameRequest
-	106, // 219: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
-	108, // 220: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
-	110, // 221: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
-	112, // 222: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
-	114, // 223: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
-	116, // 224: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
-	118, // 225: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
-	120, // 226: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
-	122, // 227: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
-	124, // 228: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
-	132, // 229: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
-	134, // 230: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
-	136, // 231: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
-	138, // 232: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
-	140, // 233: driftdesk.v1.DriftdeskService.GetFullHash:input_type -> driftdesk.v1.GetFullHashRequest
-	142, // 234: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
-	144, // 235: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
-	146, // 236: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
-	148, // 237: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
-	151, // 238: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
-	153, // 239: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
-	155, // 240: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
-	157, // 241: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
-	159, // 242: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
-	161, // 243: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
-	163, // 244: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
-	165, // 245: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
-	167, // 246: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
-	169, // 247: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
-	171, // 248: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
-	173, // 249: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
-	10,  // 250: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
-	12,  // 251: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
-	14,  // 252: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
-	16,  // 253: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
-	18,  // 254: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
-	21,  // 255: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
-	23,  // 256: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
-	25,  // 257: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
-	176, // 258: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
-	190, // 259: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
-	180, // 260: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
-	187, // 261: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
-	182, // 262: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
-	184, // 263: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
-	194, // 264: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
-	192, // 265: driftdesk.v1.DriftdeskService.ShareReadings:input_type -> driftdesk.v1.ShareReadingsRequest
-	60,  // 266: driftdesk.v1.ForecastService.ForecastRush:input_type -> driftdesk.v1.ForecastRushRequest
-	80,  // 267: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
-	131, // 268: driftdesk.v1.DriftdeskService.GetRevision:output_type -> driftdesk.v1.GetRevisionResponse
-	78,  // 269: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
-	39,  // 270: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
-	42,  // 271: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
-	44,  // 272: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
-	47,  // 273: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
-	51,  // 274: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
-	56,  // 275: driftdesk.v1.DriftdeskService.MeasureRush:output_type -> driftdesk.v1.MeasureRushResponse
-	65,  // 276: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
-	69,  // 277: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
-	74,  // 278: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
-	82,  // 279: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
-	84,  // 280: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
-	86,  // 281: driftdesk.v1.DriftdeskService.InspectImage:output_type -> driftdesk.v1.InspectImageResponse
-	101, // 282: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
-	88,  // 283: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
-	90,  // 284: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
-	97,  // 285: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
-	92,  // 286: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
-	94,  // 287: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
-	99,  // 288: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
-	105, // 289: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
-	104, // 290: driftdesk.v1.DriftdeskService.HoldName:output_type -> driftdesk.v1.HoldNameResponse
-	107, // 291: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
-	109, // 292: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
-	111, // 293: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
-	113, // 294: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
-	115, // 295: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
-	117, // 296: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
-	119, // 297: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
-	121, // 298: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
-	123, // 299: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
-	125, // 300: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
-	133, // 301: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
-	135, // 302: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
-	137, // 303: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
-	139, // 304: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
-	141, // 305: driftdesk.v1.DriftdeskService.GetFullHash:output_type -> driftdesk.v1.GetFullHashResponse
-	143, // 306: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
-	145, // 307: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
-	147, // 308: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
-	149, // 309: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
-	152, // 310: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
-	154, // 311: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
-	156, // 312: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
-	158, // 313: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
-	160, // 314: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
-	162, // 315: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
-	164, // 316: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
-	166, // 317: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
-	168, // 318: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
-	170, // 319: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
-	172, // 320: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
-	174, // 321: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
-	11,  // 322: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
-	13,  // 323: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
-	15,  // 324: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
-	17,  // 325: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
-	19,  // 326: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
-	22,  // 327: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
-	24,  // 328: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
-	26,  // 329: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
-	177, // 330: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
-	191, // 331: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
-	181, // 332: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
-	188, // 333: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
-	183, // 334: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
-	185, // 335: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
-	195, // 336: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
-	193, // 337: driftdesk.v1.DriftdeskService.ShareReadings:output_type -> driftdesk.v1.ShareReadingsResponse
-	61,  // 338: driftdesk.v1.ForecastService.ForecastRush:output_type -> driftdesk.v1.ForecastRushResponse
-	267, // [267:339] is the sub-list for method output_type
-	195, // [195:267] is the sub-list for method input_type
-	195, // [195:195] is the sub-list for extension type_name
-	195, // [195:195] is the sub-list for extension extendee
-	0,   // [0:195] is the sub-list for field type_name
+	28,  // 139: driftdesk.v1.ListDesktopsResponse.departed:type_name -> driftdesk.v1.Desktop
+	28,  // 140: driftdesk.v1.GetDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	28,  // 141: driftdesk.v1.StartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	212, // 142: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
+	28,  // 143: driftdesk.v1.StopDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	28,  // 144: driftdesk.v1.SetHardwareResponse.desktop:type_name -> driftdesk.v1.Desktop
+	212, // 145: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
+	30,  // 146: driftdesk.v1.DeleteDesktopResponse.deletion:type_name -> driftdesk.v1.Deletion
+	31,  // 147: driftdesk.v1.DeleteDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
+	28,  // 148: driftdesk.v1.RestoreDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	31,  // 149: driftdesk.v1.EraseDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
+	28,  // 150: driftdesk.v1.ListDeletedResponse.desktops:type_name -> driftdesk.v1.Desktop
+	31,  // 151: driftdesk.v1.ListDeletedResponse.waiting:type_name -> driftdesk.v1.Erasure
+	212, // 152: driftdesk.v1.SetCommuteRequest.leaves_home:type_name -> google.protobuf.Duration
+	212, // 153: driftdesk.v1.SetCommuteRequest.leaves_work:type_name -> google.protobuf.Duration
+	204, // 154: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
+	205, // 155: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
+	35,  // 156: driftdesk.v1.RequestMoveResponse.move:type_name -> driftdesk.v1.Move
+	35,  // 157: driftdesk.v1.WatchMoveResponse.move:type_name -> driftdesk.v1.Move
+	35,  // 158: driftdesk.v1.CancelMoveResponse.move:type_name -> driftdesk.v1.Move
+	212, // 159: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
+	212, // 160: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
+	212, // 161: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
+	211, // 162: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
+	150, // 163: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
+	150, // 164: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
+	211, // 165: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
+	28,  // 166: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	28,  // 167: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	33,  // 168: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
+	207, // 169: driftdesk.v1.IssueTokenResponse.revisions:type_name -> driftdesk.v1.IssueTokenResponse.RevisionsEntry
+	33,  // 170: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
+	33,  // 171: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
+	211, // 172: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
+	212, // 173: driftdesk.v1.RecordRevocationRequest.sweep_age:type_name -> google.protobuf.Duration
+	28,  // 174: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
+	212, // 175: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
+	33,  // 176: driftdesk.v1.RecordRevocationResponse.tokens:type_name -> driftdesk.v1.Token
+	175, // 177: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
+	178, // 178: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	179, // 179: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	211, // 180: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
+	179, // 181: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	178, // 182: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	178, // 183: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
+	28,  // 184: driftdesk.v1.RecoverDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	208, // 185: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
+	189, // 186: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
+	178, // 187: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
+	189, // 188: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
+	209, // 189: driftdesk.v1.ShareReadingsRequest.readings:type_name -> driftdesk.v1.ShareReadingsRequest.ReadingsEntry
+	210, // 190: driftdesk.v1.ShareReadingsResponse.readings:type_name -> driftdesk.v1.ShareReadingsResponse.ReadingsEntry
+	27,  // 191: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
+	67,  // 192: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
+	206, // 193: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
+	178, // 194: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
+	28,  // 195: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
+	79,  // 196: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
+	130, // 197: driftdesk.v1.DriftdeskService.GetRevision:input_type -> driftdesk.v1.GetRevisionRequest
+	77,  // 198: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
+	38,  // 199: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
+	41,  // 200: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
+	43,  // 201: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
+	46,  // 202: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
+	50,  // 203: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
+	55,  // 204: driftdesk.v1.DriftdeskService.MeasureRush:input_type -> driftdesk.v1.MeasureRushRequest
+	64,  // 205: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
+	68,  // 206: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
+	73,  // 207: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
+	81,  // 208: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
+	83,  // 209: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
+	85,  // 210: driftdesk.v1.DriftdeskService.InspectImage:input_type -> driftdesk.v1.InspectImageRequest
+	100, // 211: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
+	87,  // 212: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
+	89,  // 213: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
+	96,  // 214: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
+	91,  // 215: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
+	93,  // 216: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
+	98,  // 217: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
+	102, // 218: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
+	103, // 219: driftdesk.v1.DriftdeskService.HoldName:input_type -> driftdesk.v1.HoldNameRequest
+	106, // 220: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
+	108, // 221: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
+	110, // 222: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
+	112, // 223: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
+	114, // 224: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
+	116, // 225: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
+	118, // 226: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
+	120, // 227: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
+	122, // 228: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
+	124, // 229: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
+	132, // 230: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
+	134, // 231: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
+	136, // 232: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
+	138, // 233: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
+	140, // 234: driftdesk.v1.DriftdeskService.GetFullHash:input_type -> driftdesk.v1.GetFullHashRequest
+	142, // 235: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
+	144, // 236: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
+	146, // 237: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
+	148, // 238: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
+	151, // 239: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
+	153, // 240: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
+	155, // 241: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
+	157, // 242: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
+	159, // 243: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
+	161, // 244: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
+	163, // 245: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
+	165, // 246: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
+	167, // 247: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
+	169, // 248: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
+	171, // 249: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
+	173, // 250: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
+	10,  // 251: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
+	12,  // 252: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
+	14,  // 253: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
+	16,  // 254: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
+	18,  // 255: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
+	21,  // 256: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
+	23,  // 257: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
+	25,  // 258: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
+	176, // 259: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
+	190, // 260: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
+	180, // 261: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
+	187, // 262: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
+	182, // 263: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
+	184, // 264: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
+	194, // 265: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
+	192, // 266: driftdesk.v1.DriftdeskService.ShareReadings:input_type -> driftdesk.v1.ShareReadingsRequest
+	60,  // 267: driftdesk.v1.ForecastService.ForecastRush:input_type -> driftdesk.v1.ForecastRushRequest
+	80,  // 268: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
+	131, // 269: driftdesk.v1.DriftdeskService.GetRevision:output_type -> driftdesk.v1.GetRevisionResponse
+	78,  // 270: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
+	39,  // 271: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
+	42,  // 272: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
+	44,  // 273: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
+	47,  // 274: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
+	51,  // 275: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
+	56,  // 276: driftdesk.v1.DriftdeskService.MeasureRush:output_type -> driftdesk.v1.MeasureRushResponse
+	65,  // 277: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
+	69,  // 278: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
+	74,  // 279: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
+	82,  // 280: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
+	84,  // 281: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
+	86,  // 282: driftdesk.v1.DriftdeskService.InspectImage:output_type -> driftdesk.v1.InspectImageResponse
+	101, // 283: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
+	88,  // 284: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
+	90,  // 285: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
+	97,  // 286: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
+	92,  // 287: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
+	94,  // 288: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
+	99,  // 289: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
+	105, // 290: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
+	104, // 291: driftdesk.v1.DriftdeskService.HoldName:output_type -> driftdesk.v1.HoldNameResponse
+	107, // 292: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
+	109, // 293: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
+	111, // 294: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
+	113, // 295: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
+	115, // 296: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
+	117, // 297: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
+	119, // 298: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
+	121, // 299: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
+	123, // 300: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
+	125, // 301: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
+	133, // 302: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
+	135, // 303: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
+	137, // 304: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
+	139, // 305: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
+	141, // 306: driftdesk.v1.DriftdeskService.GetFullHash:output_type -> driftdesk.v1.GetFullHashResponse
+	143, // 307: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
+	145, // 308: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
+	147, // 309: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
+	149, // 310: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
+	152, // 311: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
+	154, // 312: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
+	156, // 313: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
+	158, // 314: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
+	160, // 315: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
+	162, // 316: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
+	164, // 317: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
+	166, // 318: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
+	168, // 319: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
+	170, // 320: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
+	172, // 321: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
+	174, // 322: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
+	11,  // 323: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
+	13,  // 324: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
+	15,  // 325: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
+	17,  // 326: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
+	19,  // 327: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
+	22,  // 328: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
+	24,  // 329: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
+	26,  // 330: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
+	177, // 331: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
+	191, // 332: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
+	181, // 333: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
+	188, // 334: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
+	183, // 335: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
+	185, // 336: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
+	195, // 337: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
+	193, // 338: driftdesk.v1.DriftdeskService.ShareReadings:output_type -> driftdesk.v1.ShareReadingsResponse
+	61,  // 339: driftdesk.v1.ForecastService.ForecastRush:output_type -> driftdesk.v1.ForecastRushResponse
+	268, // [268:340] is the sub-list for method output_type
+	196, // [196:268] is the sub-list for method input_type
+	196, // [196:196] is the sub-list for extension type_name
+	196, // [196:196] is the sub-list for extension extendee
+	0,   // [0:196] is the sub-list for field type_name
 }
 
 func init() { file_driftdesk_v1_driftdesk_proto_init() }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -79,7 +80,7 @@ func (c StartDrain) apply(t *txn) error {
 		return fmt.Errorf("site %s %w, and would be left with %d: add a node first", t.Site, ErrTooFew, left)
 	}
 	if c.Removing && !t.Removing(c.Node) && t.Nodes[c.Node].Health == Up && t.Version >= GuardedSince { // the room that its drain takes would never come back
-		if err := t.ErrIfNoFailover(c.Node); err != nil {
+		if err := cmp.Or(t.ErrIfNoFailover(c.Node), t.errIfUnplaced(c.Node)); err != nil {
 			return fmt.Errorf("without %s, %w", c.Node, err)
 		}
 	}

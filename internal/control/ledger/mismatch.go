@@ -107,3 +107,8 @@ func (h *History) Mismatched(since time.Time) *Move {
 func (d *Desktop) RebootedSince(since time.Time) bool {
 	return d.Outage.Rebooted || slices.ContainsFunc(d.Stalls, func(s Stall) bool { return s.Rebooted && s.Ended.After(since) })
 }
+
+// StartedSince reports whether the desktop's memory is known to have begun after a move.
+func (d *Desktop) StartedSince(m *Move) bool {
+	return m.Unverified.Epoch != 0 && d.Booted > m.Unverified.Epoch || d.Booted != 0 && d.Booted == d.Epoch
+}

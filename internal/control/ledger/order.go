@@ -58,6 +58,9 @@ type mark struct {
 
 	// Idle counts the revisions back to the aspect's latest order that started, stopped, deleted, restored or refitted the desktop.
 	Idle uint64 `cbor:"7,keyasint,omitempty"`
+
+	// Firm means that no clock lets an order pass which has not seen this one. A move's is, from protocol version 5 on.
+	Firm bool `cbor:"8,keyasint,omitempty"`
 }
 
 // acted reports whether an order for the mark's aspect has had an effect since the desktop was seen.
@@ -77,7 +80,7 @@ func (o Order) repeats(m mark) bool { return m.Revision > o.Seen.Revision && m.D
 // yields reports whether the mark was made since the sender looked. By the clock, the mark's sender must also have looked no earlier,
 // which needs no clock if it saw more.
 func (o Order) yields(m mark, byClock bool) bool {
-	return m.Revision > o.Seen.Revision && (!byClock || m.Saw > o.Seen.Revision || !m.Looked.Before(o.Seen.At))
+	return m.Revision > o.Seen.Revision && (!byClock || m.Firm || m.Saw > o.Seen.Revision || !m.Looked.Before(o.Seen.At))
 }
 
 func (m mark) refusal(subject string) error {
@@ -127,7 +130,7 @@ func (h *History) Discontinued(since *Seen) bool {
 func (o Order) overtaker(d *Desktop) aspect {
 	_, dependsOn := aspects(o.Command)
 	for _, a := range dependsOn {
-		// Requests for moves come unattended and often cross. One whose sender looked first counts as the earlier order.
+		// Before protocol version 5, the clocks rank requests for moves that cross.
 		if o.yields(d.Marks[a], a == aspectMove) {
 			return a
 		}
@@ -175,7 +178,7 @@ func (o Order) apply(t *txn) error {
 	}
 	if changes != 0 && o.Seen != nil {
 		m := o.mark(d.Revision() + 1)
-		m.Saw = o.Seen.Revision
+		m.Saw, m.Firm = o.Seen.Revision, changes == aspectMove
 		if now, was := t.Desktop(d.Name), d.Marks[changes]; now.Epoch == d.Epoch && (now.Deletion == nil) == (d.Deletion == nil) {
 			m.Idle = m.Revision - (was.Revision - was.Idle)
 		}
@@ -208,6 +211,7 @@ func (t *txn) keptMark(m mark) mark {
 	if t.Version < GuardedSince {
 		m.Saw, m.Idle = 0, 0
 	}
+	m.Firm = m.Firm && t.Version >= Version5
 	return m
 }
 

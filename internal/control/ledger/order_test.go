@@ -109,8 +109,27 @@ func TestAFailoverCancelsNoOrder(t *testing.T) {
 	require.True(t, f.Desktop("ann").Stopped)
 }
 
-func TestOfRequestsThatCrossTheOneWhoseSenderLookedLastStands(t *testing.T) {
+func TestAResumeOutranksAPauseFromAClockThatWasAheadAtASilentSite(t *testing.T) {
+	f, silent := newFixture(t, 3).upgraded(), []cluster.Site{"b"}
+	f.do(SetPause{Pause: Pause{On: true, Issued: noon.Add(5 * time.Minute)}, Sites: silent})
+	f.do(SetPause{Pause: Pause{Issued: f.AfterPauses(noon)}, Sites: silent})
+	require.False(t, f.OwedPauses["b"].On)
+}
+
+func TestNoClockLetsALateMoveUndoOneThatSawTheSameRevision(t *testing.T) {
 	f := newFixture(t, 3).upgraded()
+	f.create("ann")
+	held := f.look(RequestMove{Name: "ann", ID: "late", To: "c"})
+	held.Seen.At = held.Seen.At.Add(5 * time.Minute)
+	require.NoError(t, f.give(f.look(RequestMove{Name: "ann", ID: "later", To: "b"})))
+	require.NoError(t, f.give(held))
+	require.Equal(t, "later", f.Desktop("ann").Pending().ID)
+	require.Equal(t, Superseded, f.Desktop("ann").Move("late").Outcome)
+}
+
+func TestOfRequestsThatCrossInVersion4TheOneWhoseSenderLookedLastStands(t *testing.T) {
+	f := newFixture(t, 3).upgraded()
+	f.Version = Version4
 	f.create("ann")
 	var requests []Order
 	for i := range 3 {

@@ -3,6 +3,8 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -84,4 +86,14 @@ func (c PauseDelivered) apply(t *txn) error {
 		delete(t.OwedPauses, c.Site)
 	}
 	return nil
+}
+
+// AfterPauses returns now, or else a date just after every order that the site has had or passes on. So one that follows those outranks them at a silent site.
+func (s *State) AfterPauses(now time.Time) time.Time {
+	for _, p := range append(slices.Collect(maps.Values(s.OwedPauses)), s.Pause) {
+		if !now.After(p.Issued) {
+			now = p.Issued.Add(time.Microsecond)
+		}
+	}
+	return now
 }

@@ -34,7 +34,7 @@ func (a *Agent) Write(name string, epoch cluster.Epoch, blocks []store.Block, mo
 		w.Write(blocks, more, func(err error) {
 			if err == nil && start >= d.disk.stalled && a.now().Sub(start) > handoff.MaxFreeze {
 				d.disk.stalled = a.now()
-				d.stalled(a.now().Sub(start), "a disk write waited for this node's disk, its peers or its lease")
+				d.stalled(a.now().Sub(start), writeWaited)
 			}
 			if err == nil && d.cutOff() { // it has outlasted the lease
 				a.Readable(name, epoch, false, func(_ *replica.Replica, err error) { done(err) })

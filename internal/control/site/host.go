@@ -114,6 +114,7 @@ func (d *desktop) renew(lapsed bool) {
 // noteLapse records the time for which the process has lacked a lease.
 func (d *desktop) noteLapse() {
 	if m := d.machine; m != nil && !m.Paused() {
+		d.agent.holdStalls()
 		d.stalled(d.agent.now().Sub(m.LeaseEnd()), "its node could not renew its lease")
 	}
 }

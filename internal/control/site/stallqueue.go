@@ -3,6 +3,7 @@ package site
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
@@ -15,16 +16,23 @@ const (
 
 	// maxWaiting is how many stalls of one desktop wait apart. A further one is joined to the last of its cause, with the time between them.
 	maxWaiting = 64
+
+	// joinWithin is how long the end of a lapse waits for those of the writes and the absence that it went with.
+	joinWithin = time.Second
 )
+
+// writeWaited is a cause that any other at the same time explains.
+const writeWaited = "a disk write waited for this node's disk, its peers or its lease"
 
 // A stallQueue holds the stalls that the ledger has yet to be told of.
 //
 // What stalls one desktop mostly stalls all of a node's, and the cause is often a ledger that cannot keep up. So the queue
-// is recorded only as fast as the ledger takes it, and stalls of one cause that overlap, which are one stop, are joined.
+// is recorded only as fast as the ledger takes it, and stalls that overlap, which are one stop, are joined.
 type stallQueue struct {
 	order     []string // of desktops; it may name some that have nothing waiting
 	waiting   map[string][]ledger.RecordStall
 	recording int
+	held      bool
 }
 
 func (q *stallQueue) add(s ledger.RecordStall) {
@@ -36,7 +44,12 @@ func (q *stallQueue) add(s ledger.RecordStall) {
 		q.order = append(q.order, s.Name)
 	}
 	for i, other := range slices.Backward(own) {
-		if gap := s.Ended.Sub(other.Ended); other.Cause == s.Cause && (gap <= s.Length || len(own) >= maxWaiting) {
+		if gap := s.Ended.Sub(other.Ended); gap <= s.Length || other.Cause == s.Cause && len(own) >= maxWaiting {
+			if other.Cause == writeWaited {
+				own[i].Cause = s.Cause
+			} else if s.Cause != writeWaited && !strings.Contains(other.Cause, s.Cause) {
+				own[i].Cause += "; " + s.Cause
+			}
 			own[i].Length, own[i].Ended = max(other.Length+gap, s.Length, other.Length), s.Ended
 			return
 		}
@@ -75,8 +88,19 @@ func (a *Agent) Stalled(length time.Duration, cause string) {
 	}
 }
 
+// holdStalls lets the queue join those that are about to end.
+func (a *Agent) holdStalls() {
+	if !a.stalls.held {
+		a.stalls.held = true
+		a.cfg.Loop.After(joinWithin, func() {
+			a.stalls.held = false
+			a.recordNextStalls()
+		})
+	}
+}
+
 func (a *Agent) recordNextStalls() {
-	for q := &a.stalls; len(q.order) > 0 && q.recording < maxRecording; q.order = q.order[1:] {
+	for q := &a.stalls; len(q.order) > 0 && q.recording < maxRecording && !q.held; q.order = q.order[1:] {
 		a.recordStalls(q.order[0])
 	}
 }

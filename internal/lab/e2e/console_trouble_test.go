@@ -26,6 +26,7 @@ func TestTheConsoleSaysWhyADesktopDoesNotRun(t *testing.T) {
 	b.visit("#desktop?name=alice")
 	testbed.StopProcesses(guests[0])
 	b.shows("trouble", "It is not running: "+why+".")
+	b.has("main", "desktop stop alice --force")
 	b.screenshot("hung")
 	w.alarm(north, why+".*alice")
 	require.Regexp(t, `state +held \(`+why, w.must("desktop", "show", "alice"))
@@ -59,6 +60,7 @@ func TestTheConsoleSaysWhyADesktopDoesNotRun(t *testing.T) {
 	b.has("#alarms", "north is unreachable")
 	b.press("#unreachable", kb.Enter)
 	b.has("#results .name", "^alice$")
+	b.has("#rumoured", "and 1 at others")
 	b.visit("#desktops?site=north")
 	b.has("#results .name", "^alice$")
 }

@@ -29,3 +29,12 @@ func TestADryRunSaysWhatKeepsADesktopFromRunning(t *testing.T) {
 	w.alarm(north, string(host)+" is silent")
 	require.Contains(t, w.must(dryRun...), "would wait: its host "+string(host)+" is down")
 }
+
+func TestAHungDesktopsMoveBlamesItsGuest(t *testing.T) {
+	w := onLoopback(t)
+	process := w.guestsAt(cluster.Node(w.idle("alice").show().GetHost()))[0]
+	testbed.StopProcesses(process)
+	w.alarm(north, "its process does not answer")
+	assert.Contains(t, w.on(desk).run("move", "alice", "south").stderr, "its process does not answer")
+	require.NoError(t, syscall.Kill(process, syscall.SIGCONT))
+}

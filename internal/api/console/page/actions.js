@@ -105,7 +105,8 @@ function replaces(d) {
 }
 
 /** @param {Desktop | undefined} d */
-const manner = d => d && (word(d.state) === 'stopped' ? 'The desktop is stopped, so only its disk moves, and it stays stopped.' : 'The desktop keeps running, but for a freeze at the end.')
+const manner = d => d && (word(d.state) === 'stopped' ? 'The desktop is stopped, so only its disk moves, and it stays stopped.'
+  : d.trouble ? `It is not running: ${d.trouble}.` : 'The desktop keeps running, but for a freeze at the end.')
 
 /** @param {{name: string, site: string, host?: string}} desktop */
 export function moveDesktop({ name, site, host }) {
@@ -115,7 +116,11 @@ export function moveDesktop({ name, site, host }) {
   const option = (/** @type {string} */ value, text = value) => h('option', { value, selected: value === to }, text)
   const elsewhere = () => cluster.sites.filter(k => k.site.name !== site).map(k => option(k.site.name, k.site.name + (health(k) === 'healthy' ? '' : ` (${health(k)})`)))
   const nearby = () => cluster.sites.find(k => k.site.name === site)?.site.nodes?.filter(n => n.up && n.name !== host).map(n => option(n.name))
-  const now = () => poll('GetDesktop', { name }, 1000).value?.desktop
+  function now() {
+    const d = poll('GetDesktop', { name }, 1000).value?.desktop
+    if (d) ({ site, host } = d) // someone else may have moved it
+    return d
+  }
   ask({
     title: `Move ${name}`,
     body: () => [

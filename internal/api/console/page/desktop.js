@@ -56,7 +56,8 @@ export function desktop({ name = '', move: id }) {
   return [
     title,
     staleness(answer),
-    !answer.error && d.trouble && notice('bad', h('span', { id: 'trouble' }, `It is not running: ${d.trouble}.`, d.failsOver && failover(d.failsOver))),
+    !answer.error && d.trouble && notice('bad', h('span', { id: 'trouble' }, `It is not running: ${d.trouble}.`, d.failsOver && failover(d.failsOver)),
+      d.guestAtFault && [' If that lasts, reboot it with ', h('code', {}, `driftdesk desktop stop ${name} --force`), ' and ', h('code', {}, `driftdesk desktop start ${name}`), '.']),
     d.deletion && notice('warn', h('span', { id: 'deletion' },
       `Deleted by ${d.deletion.operator}, ${ago(d.deletion.deleted)}. It can be restored until ${date(d.deletion.until)}, with `, h('code', {}, `driftdesk desktop restore ${name}`), '.')),
     d.pin && notice('', h('span', { id: 'pin' }, `Pinned by ${d.pin.operator}`, d.pin.reason && [': ', h('bdi', {}, d.pin.reason)])),
@@ -69,6 +70,6 @@ export function desktop({ name = '', move: id }) {
     ])),
     h('div.split', {},
       h('div.stack', {}, !d.deletion && standbys(name), moves.length > 0 && card('Moves', null, moveTable(moves, chosen, m => href('desktop', { name, move: m.id }), true)), stalls(d)),
-      h('div.stack', {}, chosen ? moveCard(chosen) : card('Convergence', null, empty(!recalled ? 'It has never been asked to move.' : recalled.value ? 'No site that answers still holds that move.' : 'Asking the sites…')))),
+      h('div.stack', {}, chosen ? moveCard({ ...chosen, old: Boolean(answer.error) }) : card('Convergence', null, empty(!recalled ? 'Its record has no move. History has any from before a recovery.' : recalled.value ? 'No site that answers still holds that move.' : 'Asking the sites…')))),
   ]
 }

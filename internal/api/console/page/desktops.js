@@ -21,7 +21,7 @@ let shown
 
 /** @param {DesktopSummary} d */
 function desktopRow(d) {
-  if (d.hearsay) return row({ 'data-key': d.name, class: 'old' }, desktopLink(d.name), '', badge('old'), muted(`last heard of at ${d.site}`), '', '', '', '', '')
+  if (d.hearsay) return row({ 'data-key': d.name, class: 'old' }, desktopLink(d.name), '', d.trouble ? [badge('lost', 'bad'), h('span.prose', {}, d.trouble)] : badge('old'), muted(`last heard of at ${d.site}`), '', '', '', '', '')
   const m = d.move, standbys = d.deletion ? [] : d.standbySites ?? []
   return row({ 'data-key': d.name },
     desktopLink(d.name), d.user ?? muted('–'), [stateBadge(d), d.degraded && badge('degraded'), d.pinned && badge('pinned'), d.trouble && h('span.prose', {}, d.trouble), d.deletion && muted(`until ${date(d.deletion.until)}`)],
@@ -41,18 +41,19 @@ export function desktops(params) {
     silentSites: silentSites(),
   }, refreshEvery)
   shown = answer.value ?? (answer.error ? undefined : shown)
-  const list = shown?.desktops ?? [], silent = shown?.unreachableSites
+  const list = shown?.desktops ?? [], silent = shown?.unreachableSites, rumoured = list.filter(d => d.hearsay).length
   /** @param {string} id @param {string} label @param {string[] | false | undefined} pages */
   const turn = (id, label, pages) => button(label, () => { if (pages) location.hash = href('desktops', { ...params, pages: pages.join(' ') }) }, { id, 'aria-disabled': String(!pages) })
   return [
-    h('div.title', {}, h('h1', {}, 'Desktops'), h('span.muted', { id: 'matches', role: 'status' }, shown && plural(shown.matches ?? 0, 'desktop'))),
+    h('div.title', {}, h('h1', {}, 'Desktops'), h('span.muted', { id: 'matches', role: 'status' }, shown && plural(shown.matches ?? 0, 'desktop')),
+      rumoured > 0 && h('span.muted', { id: 'rumoured' }, `at sites that answer, and ${rumoured}${shown?.more || before.length ? ' on this page' : ''} at others`)),
     h('div.tools', { role: 'search' },
       searchBox('search', 'Search by name, user, host or image (press /)', q, text => narrow({ q: text })),
       siteChoice(site, value => narrow({ site: value })),
       segments(filters, filter, value => narrow({ filter: value }))),
     staleness(answer),
-    silent && notice('warn', h('span', { id: 'silent' }, `No answer from ${silent.join(', ')}.`), ' Desktops there are listed as other sites last heard of them. They are not counted, and are found only by name.'),
-    h('section.card', { id: 'results', 'aria-busy': String(!answer.value) },
+    silent && notice('warn', h('span', { id: 'silent' }, `No answer from ${silent.join(', ')}.`), ' Desktops there are listed as other sites last heard of them. They are found only by name.'),
+    h('section.card', { id: 'results', class: !answer.value && 'old', 'aria-busy': String(!answer.value) },
       list.length ? table(['Name', 'User', 'State', 'Host', 'Image', '#Memory', 'Standbys', 'Latest move', '#'], list.map(desktopRow))
         : empty(shown ? 'No desktop matches.' : answer.error ? 'Nothing to show.' : 'Asking the sites…'),
       h('footer', {}, h('span.muted', { id: 'page' }, `Page ${before.length + 1}`),

@@ -20,8 +20,8 @@ const cells = { held: ['✓', 'on every node'], partial: ['◐', 'some nodes lac
  */
 const remembered = new Map()
 
-/** @param {ImageSkew} image @param {string[]} silent */
-function imageCard(image, silent) {
+/** @param {ImageSkew} image @param {string[]} silent sites @param {boolean} whole every node has answered */
+function imageCard(image, silent, whole) {
   const key = (/** @type {string} */ site) => [site, image.name, ...image.layers].join(' ')
   for (const s of image.sites) remembered.set(key(s.site), s)
   const sites = [...image.sites.map(s => s.site), ...silent].sort(), lacking = image.sites.filter(s => s.lacks)
@@ -37,7 +37,7 @@ function imageCard(image, silent) {
     h('thead', {}, h('tr', {}, h('th', { scope: 'col' }, 'Layer, top first'), some.map(site => h('th', { scope: 'col' }, h('span', {}, site))))),
     h('tbody', {}, [...image.layers].reverse().map(layer => h('tr', {}, h('th', { scope: 'row' }, h('code', { title: layer }, short(layer))), some.map(site => cell(site, layer)))))))
   const lacks = lacking.flatMap(s => s.lacks?.map(l => h('li', {}, h('b', {}, l.wholeSite ? s.site : l.nodes.join(', ')), muted(l.nodes.length > 1 && !l.wholeSite ? ' lack ' : ' lacks '), h('code', {}, short(l.layer)))) ?? [])
-  return card([image.name ?? 'unnamed', ' ', lacking.length ? badge(`incomplete at ${plural(lacking.length, 'site')}`, 'warn') : badge(silent.length ? 'at all that answer' : 'everywhere', 'good')],
+  return card([image.name ?? 'unnamed', ' ', lacking.length ? badge(`incomplete at ${plural(lacking.length, 'site')}`, 'warn') : badge(whole ? 'everywhere' : 'at all that answer', 'good')],
     muted(`${bytes(image.sizeBytes)} · ${plural(sum(image.sites, s => s.desktops), 'desktop')} · named at ${plural(image.sites.filter(s => s.named).length, 'site')}`),
     Array.from({ length: Math.ceil(sites.length / sitesAcross) }, (_, i) => grid(sites.slice(i * sitesAcross, (i + 1) * sitesAcross))),
     lacks.length > 0 && h('ul.lacks', {}, lacks.slice(0, shownLacks), lacks.length > shownLacks && h('li', {}, muted(`and ${lacks.length - shownLacks} more`))))
@@ -51,7 +51,7 @@ export function images() {
     h('div.title', {}, h('h1', {}, 'Images'), h('span.key', {}, Object.entries(cells).map(([kind, [mark, label]]) => h('span', {}, h('span.cell', { class: kind }, mark), label)))),
     staleness(answer),
     silent.length > 0 && notice('warn', `No answer from ${silent.join(', ')}. What a silent site said before is dimmed.`),
-    h('div.stack', { id: 'images' }, all.length ? all.map(image => imageCard(image, unreachableSites))
+    h('div.stack', { id: 'images' }, all.length ? all.map(image => imageCard(image, unreachableSites, !silent.length))
       : empty(answer.value ? ['No site has an image. Add one with ', h('code', {}, 'driftdesk image import'), '.'] : 'Asking the sites…')),
   ]
 }

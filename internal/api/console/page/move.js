@@ -42,25 +42,30 @@ function outlook(m) {
 
 /** @param {Move} m */
 function gist(m) {
+  if (m.old) return muted('its site does not answer')
   if (inFlight(m)) return h('span.gist', {}, meter([['moves', progress(m)]], `${Math.round(100 * progress(m))}% copied`), muted(outlook(m)))
   if (word(m.state) !== 'arrived') return h('span.gist', { title: m.reason }, muted(m.reason))
   return m.wholeBytes && muted(`saved ${bytes(saved(m))} (${savedPart(m)})`)
 }
 
 /**
- * @param {(Move & {old?: boolean})[]} moves @param {Move | undefined} chosen @param {(m: Move) => string} link
+ * @param {Move[]} moves @param {Move | undefined} chosen @param {(m: Move) => string} link
  * @param {boolean} own they are all of one desktop, and go by their times
  */
 export const moveTable = (moves, chosen, link, own = false) => table([own ? 'Requested' : 'Desktop', 'Route', 'State', ...own ? [] : ['Progress', '#Rounds'], '#Sent', '#Freeze', own ? '#Took' : '#When'], moves.map(m => {
   const current = m.id === chosen?.id && m.desktop === chosen.desktop
   return row({ 'data-key': `${m.desktop} ${m.id}`, class: `pick ${current ? 'chosen' : ''} ${m.old ? 'old' : ''}` },
     h('a.name', { href: link(m), 'aria-current': current && 'true', onclick: () => scrollTo({ top: 0 }) }, own ? clock(m.requested) : m.desktop),
-    route(m), [badge(word(m.state)), lateBadge(m), m.old && badge('old')], ...own ? [] : [gist(m), m.round ?? '–'], m.bytesSent ? bytes(m.bytesSent) : '–',
+    route(m), [badge(m.old ? 'unknown' : word(m.state)), lateBadge(m), m.old && badge('old')], ...own ? [] : [gist(m), m.round ?? '–'], m.bytesSent ? bytes(m.bytesSent) : '–',
     m.freeze ? span(seconds(m.freeze)) : '–', own ? span(seconds(m.took)) : muted(ago(m.ended ?? m.requested)))
 }))
 
 /** @param {Move} m @param {import('./dom.js').Child} warning @param {boolean} outline it is from a list, which leaves rounds out */
 export function moveCard(m, warning = null, outline = false) {
+  if (m.old && inFlight(m)) {
+    return card([desktopLink(m.desktop), ' ', route(m)], h('span', { id: 'move-state' }, badge('unknown')), warning,
+      empty(`Its site does not answer. When last heard, the move had sent ${bytes(m.bytesSent)}.`))
+  }
   const live = inFlight(m), state = word(m.state), arrived = state === 'arrived'
   const took = (Date.parse(m.ended ?? new Date().toISOString()) - Date.parse(m.requested)) / 1000
   const freeze = m.freeze ?? m.forecastFreeze

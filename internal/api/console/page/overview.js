@@ -12,15 +12,15 @@ const shownAlarms = 4
 
 /** Returns the moves that the sites have told of: those in flight, the furthest first, and then the latest to end. */
 function knownMoves() {
-  /** @type {Map<string, Move & {old: boolean}>} */
+  /** @type {Map<string, Move>} */
   const moves = new Map()
   for (const known of cluster.sites) {
     for (const m of known.moves ?? []) {
       const key = `${m.desktop} ${m.id}` // both ends may tell of a move that has just arrived
-      if (!moves.get(key)?.ended) moves.set(key, { ...m, old: isOld(known) && inFlight(m) })
+      if (!moves.get(key)?.ended) moves.set(key, { ...m, old: (isOld(known) || isSilent(known)) && inFlight(m) })
     }
   }
-  const rank = (/** @type {Move} */ m) => m.ended ? 2 : word(m.state) === 'waiting' ? 1 : 0
+  const rank = (/** @type {Move} */ m) => m.ended ? 3 : m.old ? 2 : word(m.state) === 'waiting' ? 1 : 0
   const time = (/** @type {Move} */ m) => m.ended ? -Date.parse(m.ended) : Date.parse(m.requested)
   return [...moves.values()].sort((a, b) => rank(a) - rank(b) || time(a) - time(b))
 }
@@ -33,12 +33,12 @@ function totals(moves) {
   const { sites } = cluster, fresh = sites.filter(k => !isOld(k)), nodes = sites.flatMap(k => k.site.nodes ?? [])
   const up = fresh.flatMap(k => k.site.nodes ?? []).filter(n => n.up).length
   const degraded = sum(sites, k => k.site.degradedDesktops), silent = sites.filter(isSilent)
-  const old = sum(sites.filter(isOld), k => k.site.desktops)
+  const old = sum(sites.filter(k => isOld(k) || isSilent(k)), k => k.site.desktops)
   const freezes = moves.filter(m => m.freeze).map(m => seconds(m.freeze)).sort((a, b) => a - b)
   return figures([
     ['Sites answering', h('span', { id: 'sites' }, `${fresh.filter(k => !isSilent(k)).length} of ${sites.length}`), `${up} of ${plural(nodes.length, 'node')} up`],
     ['Desktops', h('a', { id: 'total', href: href('desktops') }, count(sum(sites, k => k.site.desktops))),
-      old ? `${count(old)} as last heard` : degraded ? `${count(degraded)} short of replicas` : 'none short of replicas'],
+      old ? `${count(old)} as last heard` : degraded ? `${count(degraded)} short of replicas` : silent.length ? 'at the sites that answer' : 'none short of replicas'],
     ['Out of reach', [tally('unreachable', sum(sites, k => isSilent(k) ? k.site.desktops : k.site.unreachableDesktops)), silent.some(k => !k.heard) && '+'],
       silent.length ? `with ${plural(silent.length, 'silent site')}` : 'with no live host'],
     ['Rebooted', tally('rebooted', sum(sites, k => k.site.rebootedDesktops)), 'in the last 24 hours'],
@@ -72,7 +72,7 @@ const linger = 5000
 /** @param {Move[]} moves */
 function feature(moves) {
   const same = moves.find(m => m.id === featured?.id && m.desktop === featured.desktop)
-  const lively = same && (same.ended ? Date.now() - Date.parse(same.ended) < linger : word(same.state) !== 'waiting')
+  const lively = same && (same.ended ? Date.now() - Date.parse(same.ended) < linger : !same.old && word(same.state) !== 'waiting')
   const aimedAt = document.querySelector('#cancel:is(:hover, :focus)') // or the button could come to mean another move
   return featured = same && (lively || aimedAt) ? same : moves[0]
 }
@@ -90,7 +90,7 @@ export function overview({ name, move: id }) {
     alarms(),
     h('div.split', {},
       card('Sites', [muted('Rings: link load, in on the left and out on the right'), legend()], map(cluster.sites, moves)),
-      chosen ? moveCard(chosen, staleness(answer), chosen === listed) : card('Convergence', null, staleness(answer), empty('A move’s rounds are plotted here. ', h('a', { href: href('desktops') }, 'Choose a desktop to move.')))),
+      chosen ? moveCard({ ...chosen, old: listed?.old || Boolean(answer.error) }, staleness(answer), chosen === listed) : card('Convergence', null, staleness(answer), empty('A move’s rounds are plotted here. ', h('a', { href: href('desktops') }, 'Choose a desktop to move.')))),
     card('Moves', h('a', { href: href('desktops', { filter: 'moving' }) }, 'All in flight'),
       shown.length ? moveTable(shown, chosen, m => href('overview', { name: m.desktop, move: m.id })) : empty('No desktop has moved yet.')),
   ]

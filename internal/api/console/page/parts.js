@@ -132,7 +132,7 @@ export function health(known) {
   if (isOld(known)) return known.heard ? 'old' : 'asking'
   if (!site.leader) return 'no quorum'
   if (site.alarms) return 'alarm'
-  if (site.draining) return 'draining'
+  if (site.draining || site.nodes?.some(n => n.draining)) return 'draining'
   return site.movesPaused ? 'moves paused' : 'healthy'
 }
 

@@ -28,6 +28,8 @@ interface Move {
   bytesLeft?: Uint64, bytesSent?: Uint64, wholeBytes?: Uint64, lastDeltaBytes?: Uint64, dirtyBytesPerSecond?: Uint64
   freeze?: Duration, forecastFreeze?: Duration, forecastArrival?: Duration
   by?: string, user?: string, took?: Duration, timeSpent?: TimeSpent, punctuality?: string, reboot?: { cause: string }
+  /** The page's own mark, for one whose site no longer answers. */
+  old?: boolean
 }
 
 interface TimeSpent { queued?: Duration, sending?: Duration, held?: Duration, queuedAt?: string, heldBy?: string }
@@ -58,7 +60,7 @@ interface Deletion { operator: string, deleted: Timestamp, until: Timestamp }
 interface Desktop {
   name: string, state?: string, site: string, host?: string, epoch: Uint64, replicas?: string[], user?: string, image?: string
   memoryBytes: Uint64, diskBytes: Uint64, overlayBytes?: Uint64, moves?: Move[], pin?: { operator: string, reason?: string }
-  stalls?: { ended: Timestamp, length: Duration, cause: string, rebooted?: boolean, lengthAtMost?: Duration }[], deletion?: Deletion, trouble?: string, failsOver?: Timestamp
+  stalls?: { ended: Timestamp, length: Duration, cause: string, rebooted?: boolean, lengthAtMost?: Duration }[], deletion?: Deletion, trouble?: string, failsOver?: Timestamp, guestAtFault?: boolean
 }
 
 interface DesktopSummary {
