@@ -78,13 +78,14 @@ func (s *server) RevokeTokens(ctx context.Context, q *apiv1.RevokeTokensRequest)
 			record.Successor = s.namesakes(ctx, q.GetUser(), unreachable...).next
 		}
 	}
+	var removed bool
 	for again := all || len(unreachable) > 0; again; { // a site that fails only now is owed the news too
 		record.TellSites, record.SweepAge = unreachable, durationpb.New(time.Since(began))
-		_, failed, err := s.recordAt(ctx, without(sites, unreachable), record)
+		recorded, failed, err := s.recordAt(ctx, without(sites, unreachable), record)
 		if err != nil {
 			return nil, err
 		}
-		unreachable, again = slices.Concat(unreachable, failed), len(failed) > 0
+		unreachable, again, removed = slices.Concat(unreachable, failed), len(failed) > 0, recorded.GetRemoved()
 	}
 	switch {
 	case len(tokens) > 0 || len(unreachable) > 0:
@@ -93,7 +94,7 @@ func (s *server) RevokeTokens(ctx context.Context, q *apiv1.RevokeTokensRequest)
 	case !all:
 		return nil, errorf(connect.CodeNotFound, "no desktop of user %s lists token %s, which is now revoked whoever has it", q.GetUser(), q.GetTokenId())
 	}
-	return &apiv1.RevokeTokensResponse{Tokens: tokens, UnreachableSites: unreachable}, pause(ctx, time.Until(inForce), nil)
+	return &apiv1.RevokeTokensResponse{Tokens: tokens, UnreachableSites: unreachable, Removed: removed}, pause(ctx, time.Until(inForce), nil)
 }
 
 // hasDesktop counts deleted desktops too.
@@ -113,8 +114,9 @@ func (s *server) recordAt(ctx context.Context, sites []cluster.Site, q *apiv1.Re
 	if len(unreachable) == len(sites) {
 		return nil, nil, unavailable("no site has confirmed the revocation")
 	}
-	all = new(apiv1.RecordRevocationResponse)
+	all = &apiv1.RecordRevocationResponse{Removed: true}
 	for _, answer := range answers {
+		all.Removed = all.GetRemoved() && answer.GetRemoved()
 		all.Desktops, all.Tokens = append(all.Desktops, answer.GetDesktops()...), append(all.Tokens, answer.GetTokens()...)
 		all.LeaseLeft = durationpb.New(max(all.GetLeaseLeft().AsDuration(), answer.GetLeaseLeft().AsDuration()))
 	}
@@ -147,6 +149,9 @@ func (s *server) RecordRevocation(ctx context.Context, q *apiv1.RecordRevocation
 	}
 	answer.Desktops, err = s.residents(ctx, &apiv1.ListDesktopsRequest{User: q.GetUser()})
 	answer.Tokens = s.recordedTokens(q.GetUser())
+	s.Site.Do(func() {
+		answer.Removed = q.GetSuccessor() != 0 && s.Site.Agent.State().Generations[q.GetUser()] >= q.GetSuccessor()
+	})
 	return answer, err
 }
 

@@ -27,7 +27,7 @@ func newUserRemoveCommand() *cobra.Command {
 		Short: "Shut out a user who has left, so that their name can go to someone else",
 		Long: `Revoke all a user's tokens, and give their desktops to nobody, deleted ones too. The desktops go on running, and keep their disks.
 
-If a site does not answer, the command ends with code 4. The tokens end there as soon as it hears, but its desktops keep their user until you repeat the command. So does a lost desktop that may yet be recovered.`,
+If a site does not answer, the command ends with code 4. The tokens end there as soon as it hears, but its desktops keep their user until you repeat the command.`,
 		Example: "  driftdesk user remove alice",
 		Args:    takes("USER"),
 	}
@@ -58,8 +58,10 @@ If a site does not answer, the command ends with code 4. The tokens end there as
 		if missed := incomplete(slices.Compact(slices.Sorted(slices.Values(silent)))); missed != nil {
 			return fmt.Errorf("there was %w: the tokens end there once any other site gets through, and you must then repeat the command for its desktops", missed)
 		}
-		if err := errIfAnyIsLost(ctx, api, user); err != nil {
-			return err
+		if !revoked.GetRemoved() {
+			if err := errIfAnyIsLost(ctx, api, user); err != nil {
+				return err
+			}
 		}
 		show.Line(out, "user %s is removed", user)
 		return nil

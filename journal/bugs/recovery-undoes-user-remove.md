@@ -6,7 +6,7 @@
 
 **Cause.** The command saw no lost desktops, and nothing recorded a removal.
 
-**Fix.** A removal begins the name's next [generation](../user-generations.md) at every site, so the recovery gives the desktop to nobody. The command still names such desktops and ends with code 4, since a site in protocol version 4 records nothing.
+**Fix.** A removal begins the name's next [generation](../user-generations.md) at every site, so the recovery gives the desktop to nobody. A site in protocol version 4 records nothing, and the command then names such desktops and ends with code 4.
 
 **Cost.** One more list for each removal.
 

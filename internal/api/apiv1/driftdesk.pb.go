@@ -12300,8 +12300,10 @@ type RevokeTokensResponse struct {
 	// Those that it matched at the sites that answered.
 	Tokens           []*Token `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	UnreachableSites []string `protobuf:"bytes,2,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With left: each site that answered has recorded that, so a recovery gives the user nothing back.
+	Removed       bool `protobuf:"varint,3,opt,name=removed,proto3" json:"removed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RevokeTokensResponse) Reset() {
@@ -12346,6 +12348,13 @@ func (x *RevokeTokensResponse) GetUnreachableSites() []string {
 		return x.UnreachableSites
 	}
 	return nil
+}
+
+func (x *RevokeTokensResponse) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
+	}
+	return false
 }
 
 type RecordRevocationRequest struct {
@@ -12459,7 +12468,9 @@ type RecordRevocationResponse struct {
 	// How long a node of the site that has not confirmed the revocation may still honour the tokens.
 	LeaseLeft *durationpb.Duration `protobuf:"bytes,2,opt,name=lease_left,json=leaseLeft,proto3" json:"lease_left,omitempty"`
 	// Those in the site's record of the user.
-	Tokens        []*Token `protobuf:"bytes,3,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	Tokens []*Token `protobuf:"bytes,3,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	// The site has recorded the successor, which takes protocol version 5.
+	Removed       bool `protobuf:"varint,9,opt,name=removed,proto3" json:"removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -12513,6 +12524,13 @@ func (x *RecordRevocationResponse) GetTokens() []*Token {
 		return x.Tokens
 	}
 	return nil
+}
+
+func (x *RecordRevocationResponse) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
+	}
+	return false
 }
 
 type ListGatewaysRequest struct {
@@ -15430,10 +15448,11 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12\x12\n" +
 	"\x04left\x18\x03 \x01(\bR\x04left\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\x12\x10\n" +
-	"\x03all\x18\x0e \x01(\bR\x03all\"p\n" +
+	"\x03all\x18\x0e \x01(\bR\x03all\"\x8a\x01\n" +
 	"\x14RevokeTokensResponse\x12+\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x13.driftdesk.v1.TokenR\x06tokens\x12+\n" +
-	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"\x9d\x02\n" +
+	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x12\x18\n" +
+	"\aremoved\x18\x03 \x01(\bR\aremoved\"\x9d\x02\n" +
 	"\x17RecordRevocationRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1b\n" +
@@ -15443,12 +15462,13 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"tell_sites\x18\x05 \x03(\tR\ttellSites\x12\x14\n" +
 	"\x05sweep\x18\x06 \x01(\x06R\x05sweep\x126\n" +
 	"\tsweep_age\x18\a \x01(\v2\x19.google.protobuf.DurationR\bsweepAge\x12\x1c\n" +
-	"\tsuccessor\x18\b \x01(\x04R\tsuccessor\"\xb4\x01\n" +
+	"\tsuccessor\x18\b \x01(\x04R\tsuccessor\"\xce\x01\n" +
 	"\x18RecordRevocationResponse\x121\n" +
 	"\bdesktops\x18\x01 \x03(\v2\x15.driftdesk.v1.DesktopR\bdesktops\x128\n" +
 	"\n" +
 	"lease_left\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tleaseLeft\x12+\n" +
-	"\x06tokens\x18\x03 \x03(\v2\x13.driftdesk.v1.TokenR\x06tokens\")\n" +
+	"\x06tokens\x18\x03 \x03(\v2\x13.driftdesk.v1.TokenR\x06tokens\x12\x18\n" +
+	"\aremoved\x18\t \x01(\bR\aremoved\")\n" +
 	"\x13ListGatewaysRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"I\n" +
 	"\x14ListGatewaysResponse\x121\n" +

@@ -27,7 +27,7 @@ func TestARecoveredDesktopIsNotGivenToItsUsersNamesake(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, found.GetDesktops(), 1)
 	require.Contains(t, found.GetDesktops()[0].GetTrouble(), "desktop recover")
-	require.Contains(t, w.on("north/1").run("user", "remove", "sam").stderr, "still has old")
+	w.must("user", "remove", "sam")
 	w.give("sam", "next", north)
 	require.Contains(t, w.must("desktop", "recover", "old", "--yes"), "belongs to nobody")
 	require.Contains(t, w.must("token", "issue", "sam", "--out", w.dir+"/sam.toml"), "opens next until")
