@@ -80,7 +80,7 @@ func (n namesakes) theirs() []*apiv1.Desktop {
 func (n namesakes) assign(d *ledger.Desktop, same bool) (ledger.SetUser, error) {
 	last := n.last()
 	c := ledger.SetUser{Name: d.Name, Generation: last, Earlier: last}
-	switch theirs := d.Tenant().Is(n.user, last); {
+	switch theirs := d.Tenant().Is(n.user, last) || d.Predecessor.Is(n.user, last); {
 	case !n.kept() && !same && !theirs:
 		c.Generation = n.next
 	case d.User == n.user && d.Generation == last && !d.Lapsed:

@@ -67,6 +67,7 @@ func (s *server) RevokeTokens(ctx context.Context, q *apiv1.RevokeTokensRequest)
 			return nil, err
 		}
 	}
+	var unseen bool
 	if all {
 		for _, t := range tokens[max(len(tokens)-maxRevokedIDs, 0):] {
 			t.State, record.TokenIds = apiv1.TokenState_TOKEN_STATE_REVOKED, append(record.TokenIds, t.GetId())
@@ -75,7 +76,8 @@ func (s *server) RevokeTokens(ctx context.Context, q *apiv1.RevokeTokensRequest)
 		if late {
 			began = given
 		} else if q.GetLeft() {
-			record.Successor = s.namesakes(ctx, q.GetUser(), unreachable...).next
+			user := s.namesakes(ctx, q.GetUser(), unreachable...)
+			record.Successor, unseen = user.next, user.unseen
 		}
 	}
 	var removed bool
@@ -88,7 +90,7 @@ func (s *server) RevokeTokens(ctx context.Context, q *apiv1.RevokeTokensRequest)
 		unreachable, again, removed = slices.Concat(unreachable, failed), len(failed) > 0, recorded.GetRemoved()
 	}
 	switch {
-	case len(tokens) > 0 || len(unreachable) > 0:
+	case len(tokens) > 0 || len(unreachable) > 0 || unseen:
 	case all && !s.hasDesktop(ctx, q.GetUser()):
 		return nil, errorf(connect.CodeNotFound, "no desktop lists a token of user %s", q.GetUser())
 	case !all:
