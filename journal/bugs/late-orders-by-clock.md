@@ -6,8 +6,10 @@
 
 **Cause.** Nothing but their dates ordered them.
 
-**Fix.** Of two orders that cross with a move, the second to arrive is refused, and its sender is told. A pause or a resume is dated after each that the answering sites know of, and is not passed on if one refuses it as late.
+**Fix.** A change of host raises the revision. So two moves that saw the same one were dated by one node, and of any others the one that saw more is the later. A pause or a resume is dated after each that the answering sites know of, and is not passed on if one refuses it as late.
 
-**Cost.** A request that is made while the one before is still on its way may need repeating. Clocks still rank two pauses of which no one site saw both, since nothing else links them.
+**Rejected.** Refusing the second to arrive was built first. Requests wait out a cutover together, so a user's newest would often have lost.
 
-**Test.** `TestNoClockLetsALateMoveUndoOneThatSawTheSameRevision` and `TestAResumeOutranksAPauseFromAClockThatWasAheadAtASilentSite`.
+**What is left.** Dates still rank two moves if the host's own clock was set back between them, or if other nodes answered while it was down. Clocks still rank two pauses of which no one site saw both, since nothing else links them.
+
+**Test.** `TestNoTwoHostsClocksRankMovesThatCross` and `TestAResumeOutranksAPauseFromAClockThatWasAheadAtASilentSite`.

@@ -45,6 +45,7 @@ const (
 	aspectMove
 	aspectHardware
 	aspectTokens // marked by a revocation of all its user's tokens
+	aspectHost   // marked by a change of host, on which no order depends
 )
 
 // A mark is the latest order that changed an aspect or a setting.
@@ -59,8 +60,8 @@ type mark struct {
 	// Idle counts the revisions back to the aspect's latest order that started, stopped, deleted, restored or refitted the desktop.
 	Idle uint64 `cbor:"7,keyasint,omitempty"`
 
-	// Firm means that no clock lets an order pass which has not seen this one. A move's is, from protocol version 5 on.
-	Firm bool `cbor:"8,keyasint,omitempty"`
+	// Counted means that changes of host raise the revision, as they do from protocol version 5 on. So whoever saw more looked later.
+	Counted bool `cbor:"8,keyasint,omitempty"`
 }
 
 // acted reports whether an order for the mark's aspect has had an effect since the desktop was seen.
@@ -80,7 +81,16 @@ func (o Order) repeats(m mark) bool { return m.Revision > o.Seen.Revision && m.D
 // yields reports whether the mark was made since the sender looked. By the clock, the mark's sender must also have looked no earlier,
 // which needs no clock if it saw more.
 func (o Order) yields(m mark, byClock bool) bool {
-	return m.Revision > o.Seen.Revision && (!byClock || m.Firm || m.Saw > o.Seen.Revision || !m.Looked.Before(o.Seen.At))
+	earlier := m.Saw <= o.Seen.Revision && m.Looked.Before(o.Seen.At) || m.Counted && m.Saw < o.Seen.Revision
+	return m.Revision > o.Seen.Revision && (!byClock || !earlier)
+}
+
+// markHost sees to it that two senders who saw one revision had their dates from one node.
+func (t *txn) markHost(old, d *Desktop) {
+	moved := old.Presence == Resident && old.Host.Node != d.Host.Node || old.Presence != Resident && old.Attempt != nil
+	if t.Version >= Version5 && d.Presence == Resident && moved {
+		d.setMark(aspectHost, mark{Revision: d.Revision() + 1})
+	}
 }
 
 func (m mark) refusal(subject string) error {
@@ -113,7 +123,7 @@ func aspects(c Command) (changes aspect, dependsOn []aspect) {
 	return 0, []aspect{aspectDeletion, aspectUser}
 }
 
-// Revision counts the orders that have changed the desktop.
+// Revision counts the orders that have changed the desktop, and its changes of host.
 func (h *History) Revision() (revision uint64) {
 	for _, m := range h.Marks {
 		revision = max(revision, m.Revision)
@@ -178,7 +188,7 @@ func (o Order) apply(t *txn) error {
 	}
 	if changes != 0 && o.Seen != nil {
 		m := o.mark(d.Revision() + 1)
-		m.Saw, m.Firm = o.Seen.Revision, changes == aspectMove
+		m.Saw, m.Counted = o.Seen.Revision, changes == aspectMove
 		if now, was := t.Desktop(d.Name), d.Marks[changes]; now.Epoch == d.Epoch && (now.Deletion == nil) == (d.Deletion == nil) {
 			m.Idle = m.Revision - (was.Revision - was.Idle)
 		}
@@ -211,7 +221,7 @@ func (t *txn) keptMark(m mark) mark {
 	if t.Version < GuardedSince {
 		m.Saw, m.Idle = 0, 0
 	}
-	m.Firm = m.Firm && t.Version >= Version5
+	m.Counted = m.Counted && t.Version >= Version5
 	return m
 }
 

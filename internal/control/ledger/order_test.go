@@ -116,20 +116,27 @@ func TestAResumeOutranksAPauseFromAClockThatWasAheadAtASilentSite(t *testing.T) 
 	require.False(t, f.OwedPauses["b"].On)
 }
 
-func TestNoClockLetsALateMoveUndoOneThatSawTheSameRevision(t *testing.T) {
-	f := newFixture(t, 3).upgraded()
-	f.create("ann")
-	held := f.look(RequestMove{Name: "ann", ID: "late", To: "c"})
-	held.Seen.At = held.Seen.At.Add(5 * time.Minute)
-	require.NoError(t, f.give(f.look(RequestMove{Name: "ann", ID: "later", To: "b"})))
-	require.NoError(t, f.give(held))
-	require.Equal(t, "later", f.Desktop("ann").Pending().ID)
-	require.Equal(t, Superseded, f.Desktop("ann").Move("late").Outcome)
+func TestNoTwoHostsClocksRankMovesThatCross(t *testing.T) {
+	for _, heldComesFirst := range []bool{false, true} {
+		f := newFixture(t, 3).upgraded()
+		host := f.create("ann").Host.Node
+		first := f.look(RequestMove{Name: "ann", ID: "held", To: "c"})
+		first.Seen.At = first.Seen.At.Add(5 * time.Minute)
+		f.judge(host, Gone)
+		d := f.Desktop("ann")
+		require.NoError(t, f.commit(f.batch(d.Heir, Assign{Name: "ann", Epoch: d.Epoch, Host: f.Member(d.Heir)}))[0])
+		second := f.look(RequestMove{Name: "ann", ID: "later", To: "b"})
+		if !heldComesFirst {
+			first, second = second, first
+		}
+		require.NoError(t, f.give(first))
+		require.NoError(t, f.give(second))
+		require.Equal(t, "later", f.Desktop("ann").Pending().ID)
+	}
 }
 
-func TestOfRequestsThatCrossInVersion4TheOneWhoseSenderLookedLastStands(t *testing.T) {
+func TestOfRequestsThatCrossTheOneWhoseSenderLookedLastStands(t *testing.T) {
 	f := newFixture(t, 3).upgraded()
-	f.Version = Version4
 	f.create("ann")
 	var requests []Order
 	for i := range 3 {

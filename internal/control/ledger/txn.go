@@ -42,6 +42,7 @@ func (t *txn) edit(name string, change func(*Desktop) error) error {
 	t.resumeMove(d)
 	t.bequeath(d)
 	t.recruit(d)
+	t.markHost(old, d)
 	t.track(old, d)
 	t.testify(old, d)
 	t.count(d, 1)
