@@ -249,8 +249,8 @@ func (s sourcePort) Pause() {
 
 func (s sourcePort) Stay(reason string, highest cluster.Epoch) {
 	p, d := s.p, s.p.d
-	if p.frozen && !p.blocked && d.agent.now().Sub(p.pausedAt) > handoff.ReadyDeadline && d.guestTrouble() != "" { // so the destination has been sent nothing
-		reason = d.guestTrouble() + ", so it cannot be paused"
+	if p.frozen && !p.blocked && d.agent.now().Sub(p.pausedAt) > handoff.ReadyDeadline && d.record.GuestTrouble() != "" { // so the destination has been sent nothing
+		reason = d.record.GuestTrouble() + ", so it cannot be paused"
 	}
 	d.log.Info("abandoned an attempt", "epoch", p.epoch, "paused", p.frozen, "reason", reason)
 	if p.frozen {
