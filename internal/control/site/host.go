@@ -7,6 +7,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/consensus"
+	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/guest"
 )
 
@@ -113,7 +114,7 @@ func (d *desktop) renew(lapsed bool) {
 
 // noteLapse records the time for which the process has lacked a lease.
 func (d *desktop) noteLapse() {
-	if m := d.machine; m != nil && !m.Paused() {
+	if m := d.machine; m != nil && !m.Paused() && d.agent.now().Sub(m.LeaseEnd()) > handoff.MaxFreeze {
 		d.agent.holdStalls()
 		d.stalled(d.agent.now().Sub(m.LeaseEnd()), "its node could not renew its lease")
 	}

@@ -27,7 +27,7 @@ const writeWaited = "a disk write waited for this node's disk, its peers or its 
 // A stallQueue holds the stalls that the ledger has yet to be told of.
 //
 // What stalls one desktop mostly stalls all of a node's, and the cause is often a ledger that cannot keep up. So the queue
-// is recorded only as fast as the ledger takes it, and stalls that overlap, which are one stop, are joined.
+// is recorded only as fast as the ledger takes it, and stalls of one cause that overlap, which are one stop, are joined.
 type stallQueue struct {
 	order     []string // of desktops; it may name some that have nothing waiting
 	waiting   map[string][]ledger.RecordStall
@@ -44,7 +44,7 @@ func (q *stallQueue) add(s ledger.RecordStall) {
 		q.order = append(q.order, s.Name)
 	}
 	for i, other := range slices.Backward(own) {
-		if gap := s.Ended.Sub(other.Ended); gap <= s.Length || other.Cause == s.Cause && len(own) >= maxWaiting {
+		if gap := s.Ended.Sub(other.Ended); gap <= s.Length && q.held || other.Cause == s.Cause && (gap <= s.Length || len(own) >= maxWaiting) {
 			if other.Cause == writeWaited {
 				own[i].Cause = s.Cause
 			} else if s.Cause != writeWaited && !strings.Contains(other.Cause, s.Cause) {
@@ -88,7 +88,7 @@ func (a *Agent) Stalled(length time.Duration, cause string) {
 	}
 }
 
-// holdStalls lets the queue join those that are about to end.
+// holdStalls lets the queue join those that are about to end, whatever their causes.
 func (a *Agent) holdStalls() {
 	if !a.stalls.held {
 		a.stalls.held = true

@@ -13,7 +13,7 @@ func TestOneStopThatIsNoticedInTwoWaysIsOneStall(t *testing.T) {
 	stall := func(began, ended int64, cause string) ledger.RecordStall {
 		return ledger.RecordStall{Name: "ann", Ended: time.Unix(ended, 0), Length: time.Duration(ended-began) * time.Second, Cause: cause}
 	}
-	var q stallQueue
+	q := stallQueue{held: true}
 	for _, s := range []ledger.RecordStall{stall(2, 63, "lease"), stall(1, 63, writeWaited), stall(0, 64, "daemon"), stall(65, 66, writeWaited)} {
 		q.add(s)
 	}
