@@ -31,14 +31,16 @@ func (n *node) noteAbsences(ctx context.Context) error {
 	var awake clock.Time
 	var absent time.Duration
 	for {
+		var due time.Time
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-ticker.C:
+		case due = <-ticker.C:
 		}
 		n.site.Do(func() {
 			booster.Awake()
 			n.site.Agent.Awake()
+			n.site.Agent.Woke(time.Since(due))
 			now := clock.Now()
 			if awake != 0 {
 				absent = max(absent, now.Sub(awake))

@@ -10,7 +10,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 )
 
-// Only the daemons of an attempt can end its pause. So one that may be about to stand still, or to end, begins none (M9).
+// Only the daemons of an attempt can end its pause. So one that may be about to stand still, to wait long for cores or to end, begins none (M9).
 
 const (
 	// longStop is the shortest stop of a daemon that can take a freeze past its limit.
@@ -24,6 +24,9 @@ const (
 	// for unsteadyAtLeast after each, and for as long before and after the next is due.
 	roomyRun = 3 * time.Second
 
+	// A cutover needs about so many wakeups of a host, one after another. They are forecast by those of the last wakeupsOver.
+	cutoverWakeups, wakeupsOver = 10, 2 * time.Second
+
 	finishPoll = 5 * time.Millisecond
 )
 
@@ -34,7 +37,30 @@ type steadiness struct {
 	woke     clock.Time    // from it
 	steadyAt clock.Time
 	due      clock.Time // the next stop, if they recur with room between them
+	wakeups  []wakeup   // the latest, oldest first
 	ending   bool
+}
+
+type wakeup struct {
+	at   clock.Time
+	late time.Duration
+}
+
+// Woke says how long after it was due a timer has reached the loop. Whoever calls Awake calls this too.
+func (a *Agent) Woke(late time.Duration) {
+	s, now := &a.steadiness, a.now()
+	s.wakeups = slices.DeleteFunc(s.wakeups, func(w wakeup) bool { return now.Sub(w.at) > wakeupsOver })
+	if late <= longStop { // a long stop has its own rule, and says nothing of the wakeups around it
+		s.wakeups = append(s.wakeups, wakeup{now, late})
+	}
+}
+
+// cutoverWait returns how long a cutover would probably wait for this daemon to get a core, in all.
+func (s *steadiness) cutoverWait() (wait time.Duration) {
+	for _, w := range s.wakeups {
+		wait += cutoverWakeups * w.late / time.Duration(len(s.wakeups))
+	}
+	return wait
 }
 
 // Awake says that the daemon is running. Whoever calls it does so at least ten times a second.
@@ -65,6 +91,8 @@ func (a *Agent) Steady() error {
 		return fmt.Errorf("the daemon of %s is stopping", a.cfg.Self.Node)
 	case a.now() < s.steadyAt || s.due != 0 && a.now().Sub(s.due).Abs() < unsteadyAtLeast:
 		return fmt.Errorf("the daemon of %s has just stood still for %v, and a pause waits until it runs steadily", a.cfg.Self.Node, s.stop.Round(10*time.Millisecond))
+	case s.cutoverWait() > longStop:
+		return fmt.Errorf("the daemon of %s lacks CPU, which would add about %v to a freeze, and a pause waits until it runs steadily", a.cfg.Self.Node, s.cutoverWait().Round(10*time.Millisecond))
 	}
 	return nil
 }

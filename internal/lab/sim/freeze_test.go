@@ -155,7 +155,56 @@ func TestAHostThatStandsStillNowAndThenMovesBetweenItsStops(t *testing.T) {
 	}
 }
 
+// No single wait is a long stop, but a cutover has many.
+func TestAHostThatKeepsWaitingForACoreBeginsNoPause(t *testing.T) {
+	for _, victim := range []cluster.Node{"a/1", "b/1"} {
+		t.Run(string(victim), func(t *testing.T) {
+			play(t, func(s stage) {
+				n, prepared := s.node(victim), see[handoff.Prepared](s)
+				watchForStops(n)
+				s.crowd(n, 90*time.Millisecond, time.Second)
+				s.d.move("b/1")
+				s.crowd(n, 90*time.Millisecond, 3*time.Second)
+				require.Empty(s, prepared.packets)
+				require.ErrorContains(s, n.daemon.agent.Steady(), string(victim)+" lacks CPU")
+				s.runsOn("b/1", 2*soon)
+			})
+		})
+	}
+}
+
+func TestAHostThatWaitsALittleForCoresMovesAllTheSame(t *testing.T) {
+	for _, victim := range []cluster.Node{"a/1", "b/1"} {
+		t.Run(string(victim), func(t *testing.T) {
+			play(t, func(s stage) {
+				n, prepared := s.node(victim), see[handoff.Prepared](s)
+				watchForStops(n)
+				s.crowd(n, 20*time.Millisecond, time.Second)
+				s.d.move("b/1")
+				s.crowd(n, 20*time.Millisecond, 3*time.Second)
+				require.NotEmpty(s, prepared.packets)
+				s.runsOn("b/1", soon)
+			})
+		})
+	}
+}
+
+// crowd has a daemon wait so long for each 5 ms in which it runs.
+func (s stage) crowd(n *node, wait, lasting time.Duration) {
+	for range lasting / wait {
+		stop := n.pauseDaemon()
+		s.run(wait)
+		stop.heal()
+		s.run(5 * time.Millisecond)
+	}
+}
+
 func watchForStops(n *node) {
+	const every = 50 * time.Millisecond
+	due := n.daemon.Now().Add(every)
 	n.daemon.agent.Awake()
-	n.daemon.After(50*time.Millisecond, func() { watchForStops(n) })
+	n.daemon.After(every, func() {
+		n.daemon.agent.Woke(n.daemon.Now().Sub(due))
+		watchForStops(n)
+	})
 }
