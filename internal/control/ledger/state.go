@@ -69,6 +69,7 @@ type State struct {
 	OwedPauses map[cluster.Site]Pause `cbor:",omitempty"` // what this site must go on telling others until they confirm
 
 	OwedMismatches []Mismatch `cbor:",omitempty"` // of moves from this site, until their desktops' sites have them
+	Matches        []Match    `cbor:",omitempty"` // of the latest such moves, oldest first; replaced, never changed
 
 	Withdrawals []Withdrawal `cbor:",omitempty"` // the latest, oldest first
 

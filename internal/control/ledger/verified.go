@@ -1,6 +1,10 @@
 package ledger
 
-import "github.com/driftdesk/driftdesk/internal/base/cluster"
+import (
+	"slices"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+)
 
 // A cutover's checksums miss what the source's tracker has missed, unless all of the memory was read in the pause.
 // So from protocol version 5 on, each attempt marks its move as unverified, and only a word that it matched ends that.
@@ -20,6 +24,21 @@ type Match struct {
 func (Match) needs() int { return Version5 }
 
 func (c Match) apply(t *txn) error { return c.settle(t, (*Move).verify) }
+
+// keptMatches is about a day of a busy site's moves, or three drains of it.
+const keptMatches = 1024
+
+// KeepMatch has the source's site keep one, for whichever site has the desktop to ask for.
+type KeepMatch Match
+
+func (KeepMatch) needs() int { return Version5 }
+
+func (c KeepMatch) apply(t *txn) error {
+	if !slices.Contains(t.Matches, Match(c)) {
+		t.Matches = append(slices.Clip(t.Matches[max(len(t.Matches)+1-keptMatches, 0):]), Match(c))
+	}
+	return nil
+}
 
 // MatchUnknown records that a move's source will never be able to tell, so that it is asked no more.
 type MatchUnknown Match

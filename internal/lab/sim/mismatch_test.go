@@ -132,3 +132,18 @@ func TestASourceIsNeededUntilItsMatchIsOnRecord(t *testing.T) {
 		require.True(s, s.record("b/1").Move(move.MoveID).Verified)
 	})
 }
+
+func TestAMatchOutlivesItsSourcesDaemons(t *testing.T) {
+	play(t, func(s stage) {
+		s.unchecked = true
+		asks := lose[site.AskMatch](s)
+		move, d, kept := s.missWrite(), s.node("a/1").daemon, false
+		d.post(func() {
+			d.agent.KeepMatch(ledger.Match{Name: move.Name, ID: move.ID, Epoch: move.Epoch}, func() { kept = true })
+		})
+		s.until("the source has recorded it", soon, func() bool { return kept })
+		s.restartDaemons(s.site("a")...)
+		asks.stop()
+		s.until("the move is verified", 2*soon, func() bool { return s.record("b/1").Move(move.MoveID).Verified })
+	})
+}

@@ -7,7 +7,7 @@ import (
 )
 
 // audit follows a move away. It hashes the paused memory in full, since the pause may have had no room for a check.
-// If the two differ, the guest stays sealed until the site has taken on telling the desktop's.
+// The guest stays sealed until the site's ledger has the result.
 func (m *Mover) audit(guest *machine.Machine, seal machine.Seal, full *fullHash) (*hashtree.Tree, error) {
 	actual, err := guest.Audit()
 	if now, _ := guest.Sealed(); now != seal { // the desktop stayed, and has run since
@@ -17,7 +17,10 @@ func (m *Mover) audit(guest *machine.Machine, seal machine.Seal, full *fullHash)
 		full.settle(new(actual.Root()))
 	}
 	if err == nil && actual.Root() == seal.Memory {
-		m.cfg.Site.Do(func() { m.cfg.Site.Agent.ReportMatch(ledger.Match{Name: seal.Name, ID: seal.ID, Epoch: seal.Epoch}) })
+		found := ledger.Match{Name: seal.Name, ID: seal.ID, Epoch: seal.Epoch}
+		if err := m.cfg.Site.Wait(m.ctx, func(done func(error)) { m.cfg.Site.Agent.KeepMatch(found, func() { done(nil) }) }); err != nil {
+			return nil, err // the daemon is ending, and the next one starts again
+		}
 	}
 	if err == nil && actual.Root() != seal.Memory {
 		m.cfg.Log.Error("the memory at the pause differs from what was sent: the dirty-page tracker has missed a write", "desktop", seal.Name, "move", seal.MoveID)
