@@ -30,15 +30,15 @@ A simulation of the stream's two ends, with 2% loss and 2,000 moves in each cell
 | 400 ms | 376 ms | 516 ms, over in 1 move |
 | 490 ms | 466 ms | 606 ms, over in 66 |
 
-**Fix.** No timer or lock of a node was found to hold a packet, so the detour had to go. Once an attempt is open, the old host names its heir to the clients whose gateway it is. Each opens a spare channel there and names its session. The heir sends that session's packets by the spare as well, and the client takes the spare into use with no handshake when it turns to the new site. That is the table's first column.
+**Fix.** No timer or lock of a node was found to hold a packet, so the detour had to go. Once an attempt is open, the old host names its heir to the clients whose gateway is at its site. Each opens a spare channel there and names its session. The heir sends that session's packets by the spare as well, and the client takes the spare into use with no handshake when it turns to the new site. That is the table's first column.
 
 On real nodes the spare took 250 ms to open, and was used in 20 moves of 20. The client was 80 ms from both sites with 2% loss on each link, and each pause was stretched to about 435 ms. The longest request of a move, usually 86 ms, had a median of 509 ms and a most of 534, against 541 and 581 without the spare. That is one run of each, on a busy machine.
 A first measurement showed a like gain that was only noise: that client stood at the new site, had turned to it before the move, and opened no spare at all.
 
 Two simpler designs were rejected. Only opening the channel early leaves the first answer on the detour, which by the table is 40 ms over 466. Sending input by both channels would make the desktop's route flap, since the heir's gateway passes it on to the old host while that still runs.
 
-**What is left.** The spare comes too late for a pause of under about 300 ms, which has room for the detour. It needs the new release at the client and at both hosts. A client whose gateway is under 10 ms away opens no spare, since it has little to gain and the copies would load the uplinks. One whose gateway is another node of the old site, as for a few seconds after a fault, is told nothing.
+**What is left.** The spare comes too late for a pause of under about 300 ms, which has room for the detour. It needs the new release at the client, its gateway and both hosts. A client whose gateway is under 10 ms away opens no spare, since it has little to gain and the copies would load the uplinks.
 
 **Cost.** A handshake for each move, and the desktop's output twice until the client has turned.
 
-**Test.** `TestAClientHearsTheNewHostDirectlyAndTurnsToItWithNoHandshake`, `TestTheLongestPauseAndLostPacketsTogetherAddUnderHalfASecond` for the table's first column, and `TestRedisClientsRunThroughTwentyMoves`.
+**Test.** `TestAClientHearsTheNewHostDirectlyAndTurnsToItWithNoHandshake`, `TestAClientWhoseGatewayIsBesideTheHostHearsOfTheHeir`, `TestTheLongestPauseAndLostPacketsTogetherAddUnderHalfASecond` for the table's first column, and `TestRedisClientsRunThroughTwentyMoves`.

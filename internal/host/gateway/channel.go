@@ -109,7 +109,6 @@ func (g *Gateway) passIn(ctx context.Context, l *clientChannel, packet []byte) {
 	if host != "" {
 		g.forward(l, host, packet)
 	}
-	g.announceHeir(l)
 }
 
 // countUnanswered counts a packet that has just come, and reports whether it is time to look for the desktop.
@@ -155,7 +154,6 @@ func (g *Gateway) passOut(from cluster.Node, m relay) {
 	g.mu.Unlock()
 	if current {
 		g.tell(l, access.Message{Verb: access.Carry, Name: string(from), Body: m.body})
-		g.announceHeir(l)
 	}
 }
 

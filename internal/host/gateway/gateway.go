@@ -152,6 +152,8 @@ func (g *Gateway) dispatch(from cluster.Node, m relay) {
 		}
 	case output:
 		g.passOut(from, m)
+	case leaving:
+		g.announceHeir(from, m)
 	case unvouched:
 		g.challenge(m)
 	case refused:

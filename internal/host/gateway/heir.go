@@ -8,7 +8,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/net/users/session"
 )
 
-// After a move, a client whose gateway is the old host would exchange its packets by way of that, and cross the WAN twice.
+// After a move, a client whose gateway is at the old site would exchange its packets by way of that, and cross the WAN twice.
 // So the old host names its heir beforehand, the client opens a channel there, and the heir sends the desktop's packets by both.
 
 const announceEvery = 50 * time.Millisecond
@@ -19,22 +19,27 @@ type awaiter struct {
 	until time.Time
 }
 
-// announceHeir tells a client where its desktop is going, if that is from here to another site.
-func (g *Gateway) announceHeir(l *clientChannel) {
+// nameHeir tells a channel's gateway where its desktop is going, if that is away from the gateway's site.
+func (g *Gateway) nameHeir(gateway cluster.Node, channel access.ID, desktop string) {
 	g.host.mu.Lock()
-	heir := g.host.heirs[l.desktop]
+	heir := g.host.heirs[desktop]
 	g.host.mu.Unlock()
-	if heir == "" || heir.Site() == g.self.Site() {
-		return
+	if heir != "" && heir.Site() != g.self.Site() && gateway.Site() == g.self.Site() {
+		g.send(gateway, relay{kind: leaving, channel: channel, desktop: desktop, body: []byte(heir)})
 	}
+}
+
+// announceHeir passes that on to the client.
+func (g *Gateway) announceHeir(from cluster.Node, m relay) {
 	g.mu.Lock()
-	due := time.Since(l.announced) >= announceEvery
+	l := g.channels[m.channel]
+	due := l != nil && l.stage == open && l.desktop == m.desktop && l.host == from && time.Since(l.announced) >= announceEvery
 	if due {
 		l.announced = time.Now()
 	}
 	g.mu.Unlock()
 	if due {
-		g.tell(l, access.Message{Verb: access.Leaving, Name: string(heir)})
+		g.tell(l, access.Message{Verb: access.Leaving, Name: string(m.body)})
 	}
 }
 

@@ -1,11 +1,14 @@
 package gateway
 
 import (
+	"context"
+	"net"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	client "github.com/driftdesk/driftdesk/internal/user/gateway"
 )
 
@@ -58,5 +61,26 @@ func TestAnAttemptThatIsAbandonedLeavesTheClientWhereItWas(t *testing.T) {
 	_, err = conn.Write([]byte("!"))
 	require.NoError(t, err)
 	require.Eventually(t, func() bool { return s.total.Load() == 1 }, patience, time.Millisecond)
+	require.Equal(t, source, c.Gateway())
+}
+
+func TestAClientWhoseGatewayIsBesideTheHostHearsOfTheHeir(t *testing.T) {
+	const host = "south/2"
+	r, path := newRig(t, host), new(slowPath)
+	r.found.Store(cluster.Node(host))
+	new(sink).run(r.guest(host, 4), make([]byte, sinkPlan.Size()))
+	path.delay.Store(int64(20 * time.Millisecond))
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address == r.nodes[host].cfg.Socket.LocalAddr().String() {
+			return nil, net.ErrClosed
+		}
+		return path.dial(ctx, network, address)
+	}
+	c, err := r.openWith(client.Config{Token: "good", Site: source.Site(), Dial: dial})
+	require.NoError(t, err)
+	r.nodes[host].Leaving("alice", heir)
+	_, err = c.Dial(t.Context(), "sink")
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return r.nodes[heir].Clients() == 1 }, patience, time.Millisecond)
 	require.Equal(t, source, c.Gateway())
 }

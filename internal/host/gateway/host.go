@@ -85,6 +85,7 @@ func (g *Gateway) Carry(machine guest.Guest) {
 			if rate := g.send(gateway, relay{kind: output, channel: channel, desktop: name, epoch: machine.Epoch(), body: packet}); rate > 0 {
 				machine.Port().Send(route, session.Advise(packet, rate))
 			}
+			g.nameHeir(gateway, channel, name)
 		}
 	}
 }
@@ -139,6 +140,7 @@ func (g *Gateway) deliver(m relay) {
 			machine.Port().Send(nil, label)
 		}
 	}
+	g.nameHeir(m.gateway, m.channel, m.desktop)
 	if heir != "" && m.kind == input && !slices.ContainsFunc(guests, func(m guest.Guest) bool { return !m.Paused() }) {
 		m.kind = copied
 		g.send(heir, m)
