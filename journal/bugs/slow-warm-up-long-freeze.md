@@ -11,7 +11,7 @@
 **Fix.** There are two parts.
 
 - From its restore until it is warm, the guest's processes and their session have a nice value of -10.
-- The supervisor reads how long QEMU's threads worked and waited for a core while they loaded the devices, and scales the 100 ms by that. READY carries this forecast, and the source abandons an attempt that it does not fit.
+- The supervisor reads how long QEMU's threads worked and waited for a core while they loaded the devices, and scales the 100 ms by that. READY carries this forecast, and the source abandons an attempt that it does not fit with 40 ms to spare.
   Each attempt measures afresh, so a move arrives once the cores are free. The time that the load took was not used, since it would refuse every move to a slow machine.
 
 These are six restores each of a busy guest on two cores, beside busy loops in sessions of their own. Times are in ms.
@@ -22,10 +22,12 @@ These are six restores each of a busy guest on two cores, beside busy loops in s
 | 4 | 287 to 964 | 514 to 872 | 154 to 299 | 157 to 322 |
 | 8 | 1,049 to 1,840 | 883 to 1,065 | 155 to 382 | 208 to 339 |
 
-**What is left.** It is a forecast. With the priority it was up to 90 ms short, which can take a freeze that only just fitted past 500 ms. Load that begins after READY is not seen at all, and once ownership has passed the guest cannot go back.
+**What is left.** It is a forecast. With the priority it was up to 90 ms short. The 40 ms cover that together with the 50 ms that a RELEASE leaves unused unless it is relayed.
+Load that begins after READY is not seen at all, and once ownership has passed the guest cannot go back. A nice value of -20 would shield it nine times better, but would put it above its own daemon, which serves its disk and every other desktop's. That was not tried.
+No priority can make the test below pass, since it stops the only process that may run the guest for 600 ms.
 QEMU cannot carry translations over, and the guest cannot be run beforehand to make them. Faulting its memory in first [gained nothing](../qemu-guest.md#what-the-guest-feels-beyond-the-freeze).
 
 **Cost.** Other desktops on the node yield to the guest for up to a second. A move to a crowded node has more abandoned pauses, and is refused after 20, where it used to arrive with a long freeze.
 
-**Test.** `TestAnArrivingGuestSaysWhenItHasGotGoing` and `TestAWarmUpIsForecastByTheWaitForCores` in guest/qemu, and `TestASourceKeepsAGuestThatWouldBeSlowToGetGoing` in control/handoff.
+**Test.** `TestAnArrivingGuestSaysWhenItHasGotGoing` and `TestAWarmUpIsForecastByTheWaitForCores` in guest/qemu, and `TestASourceKeepsAGuestThatWouldBeSlowToGetGoing` and `TestASourceLeavesRoomForAWarmUpThatOutlastsItsForecast` in control/handoff.
 For what is left, `TestAVirtualMachineThatIsSlowToGetGoingKeepsItsFreezeShort` in lab/e2e holds the new QEMU with a signal, and shows that the reported freeze counts that time.

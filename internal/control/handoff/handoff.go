@@ -30,6 +30,9 @@ const (
 	// releaseTime allows for a relayed RELEASE's journey, and for resuming.
 	releaseTime = 90 * time.Millisecond
 
+	// warmUpSlack allows for a warm-up that outlasts its forecast, as it has by up to 90 ms. A RELEASE that needs no relay leaves the rest.
+	warmUpSlack = 40 * time.Millisecond
+
 	// withdrawTime allows for the commit in which a source withdraws from a pair (P2).
 	withdrawTime = 50 * time.Millisecond
 

@@ -351,3 +351,12 @@ func TestASourceKeepsAGuestThatWouldBeSlowToGetGoing(t *testing.T) {
 	p.did(t, "stay", "Inquiry to b/1")
 	require.Contains(t, s.tooSlow(ready), "the cores of b/1 would take 400ms")
 }
+
+func TestASourceLeavesRoomForAWarmUpThatOutlastsItsForecast(t *testing.T) {
+	const forecast = 200 * time.Millisecond
+	for warmUp, released := range map[time.Duration]bool{0: true, forecast: false} {
+		s, _ := pausedSource(t)
+		s.Receive(s.pausedAt.Add(MaxFreeze-releaseTime-forecast), host, Ready{ID: id, Syncs: forecast, WarmUp: warmUp})
+		require.Equal(t, released, s.Released())
+	}
+}

@@ -106,7 +106,7 @@ func (s *Source) Receive(now clock.Time, from cluster.Member, msg Message) {
 	case Ready: // M5
 		switch {
 		case s.phase != paused || from != s.replicas[0] || now > s.deadline:
-		case msg.Syncs > MaxFreeze-releaseTime-now.Sub(s.pausedAt):
+		case msg.Syncs+min(msg.WarmUp, warmUpSlack) > MaxFreeze-releaseTime-now.Sub(s.pausedAt):
 			s.Abandon(s.tooSlow(msg))
 		default:
 			s.phase, s.lead = released, max(now.Sub(s.pausedAt)-s.trip/2, 0)
