@@ -275,13 +275,14 @@ func (v *arrival) report(frozeAt, resumed clock.Time) {
 	closing := ledger.Close{Name: d.name, Epoch: v.epoch, Moved: true}
 	var warmed clock.Time
 	measure := func() {
-		report.Freeze, closing.Report = max(warmed, resumed).Sub(frozeAt), &report
+		pause := max(warmed, resumed).Sub(frozeAt)
+		report.Freeze, closing.Report = max(pause, report.Freeze), &report // the source has told of its longest stop to save devices
 		d.log.Info("arrived", "epoch", v.epoch, "freeze", report.Freeze)
 		d.agent.Propose(closing, nil)
 		if resumed.Sub(frozeAt) > handoff.MaxFreeze {
-			d.stalled(report.Freeze, inDoubt)
+			d.stalled(pause, inDoubt)
 		} else {
-			d.stalled(report.Freeze, "its emulator was slow to get it going after a move")
+			d.stalled(pause, "its emulator was slow to get it going after a move")
 		}
 	}
 	if v.image.Warmed == nil {

@@ -189,6 +189,15 @@ func TestAHostThatWaitsALittleForCoresMovesAllTheSame(t *testing.T) {
 	}
 }
 
+func TestAStopToSaveDevicesCountsInTheReportedFreeze(t *testing.T) {
+	play(t, func(s stage) {
+		s.longestSave = 480 * time.Millisecond
+		s.tour("b")
+		s.rest()
+		require.Equal(s, s.longestSave, s.record("b/1").Move("").Report.Freeze)
+	})
+}
+
 // crowd has a daemon wait so long for each 5 ms in which it runs.
 func (s stage) crowd(n *node, wait, lasting time.Duration) {
 	for range lasting / wait {

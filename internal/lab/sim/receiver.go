@@ -108,7 +108,7 @@ func (r *receiver) verify(m round, local bool) {
 		return
 	}
 	image := &site.Image{Report: ledger.Report{Source: checksums(m.memory, m.root), Destination: checksums(m.memory, disk.Tree().Root())}}
-	image.Report.Checked = !r.w.unchecked
+	image.Report.Checked, image.Report.Freeze = !r.w.unchecked, r.w.longestSave
 	if m.memory != 0 {
 		if r.spare == nil || r.spare.exited || r.spare.desktop.id != rec.Spec.ID {
 			r.replaceSpare(rec)

@@ -144,6 +144,7 @@ func (m *migration) seal(pages int) *protocol.Seal {
 	s := m.transfer.sender
 	seal, trees := &protocol.Seal{Epoch: m.attempt.epoch, Report: s.report()}, s.mirror.Scanned()
 	seal.Report.LastDelta = int64(pages) * page.Size
+	seal.Report.Freeze = s.tracker.describe("").longestSave
 	if seal.Report.Source.Disk = trees[protocol.Disk].Root(); s.source.Guest() != nil {
 		seal.Report.Source.Memory, seal.Report.Checked = trees[protocol.Memory].Root(), m.checked
 		record := s.source.Record

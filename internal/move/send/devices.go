@@ -51,6 +51,8 @@ func (m *migration) checkpoint(ctx context.Context) error {
 		return err
 	default:
 		m.policy.Checkpointed(time.Now(), took)
+		own := min(took, time.Since(began)) // without a stop that an earlier move left unfinished
+		s.tracker.update(func(p *Progress) { p.longestSave = max(p.longestSave, waited+own) })
 		m.stopped(waited+took, "a move had its devices saved")
 	}
 	return nil

@@ -39,6 +39,8 @@ type Progress struct {
 	LinkRate  int64 // bytes a second
 	Freeze    time.Duration
 
+	longestSave time.Duration // for which the move has stopped its guest to save the devices
+
 	// Place is how many moves are ahead of it on its links, and Arrival how long it should still take.
 	Place   int
 	Arrival time.Duration

@@ -254,6 +254,11 @@ func (t *trial) cutover(r *request, s history.Stop) {
 	most := s.AtMost.Length() + transit
 	if t.Role == history.Linux { // its freeze lasts until the guest has got going, which the control page does not show
 		most = max(most, freezeLimit)
+		for _, earlier := range t.Stops { // and a fault may have lengthened a stop to save its devices
+			if earlier.Meets(history.Span{From: r.span().From, To: s.From}) {
+				most = max(most, earlier.AtMost.Length()+transit)
+			}
+		}
 	}
 	if told := time.Duration(r.Freeze); told > 0 && (told < s.Length()-grain && !joined || told > most) {
 		t.violate(history.Reports, s.From, "%s reports a freeze of %v, but it stopped for %v%s", r.ID, told, s, t.describe(s.Span))
