@@ -13,9 +13,6 @@ import (
 
 // Whichever site has a desktop asks the sources of its unverified moves, until they answer.
 
-// keptMatches is some days of a busy node's moves.
-const keptMatches = 4096
-
 // firstAskedWithin is how soon after a cutover its destination asks.
 const firstAskedWithin = 500 * time.Millisecond
 
@@ -35,7 +32,7 @@ type (
 
 type matches struct {
 	node     *port.Node
-	found    []ledger.Match  // by this daemon, oldest first
+	found    []ledger.Match  // by this daemon, until its ledger has them
 	auditing map[string]int  // by desktop
 	owed     map[string]bool // those of them that have come to no report yet
 
@@ -63,11 +60,16 @@ func (a *Agent) Vouching() bool {
 }
 
 // ReportMatch has this node vouch for the memory of a move that has left it.
-func (a *Agent) ReportMatch(c ledger.Match) {
+// It calls recorded once that no longer depends on this daemon, or never will.
+func (a *Agent) ReportMatch(c ledger.Match, recorded func()) {
 	m := a.matches
-	m.found = append(m.found[max(len(m.found)+1-keptMatches, 0):], c)
+	m.found = append(m.found, c)
 	delete(m.owed, c.Name)
 	m.expectQuestion(firstAskedWithin)
+	m.node.Propose(ledger.KeepMatch(c), func(error) { // a ledger that is too old for it leaves no move unverified
+		m.found = slices.DeleteFunc(m.found, func(f ledger.Match) bool { return f == c })
+		recorded()
+	})
 }
 
 func (m *matches) expectQuestion(within time.Duration) {
@@ -91,10 +93,10 @@ func (m *matches) receive(msg any, stragglers Stragglers) {
 	switch msg := msg.(type) {
 	case AskMatch:
 		switch here, health := msg.Source == m.node.Self.Node, m.node.State().Nodes[msg.Source].Health; {
+		case slices.Contains(m.found, msg.Match) || slices.Contains(m.node.State().Matches, msg.Match):
+			m.node.Send(msg.From, Matched{Match: msg.Match})
 		case !here && health != ledger.Lost && health != ledger.Absent:
 			m.node.Send(msg.Source, msg)
-		case slices.Contains(m.found, msg.Match):
-			m.node.Send(msg.From, Matched{Match: msg.Match})
 		case m.auditing[msg.Name] == 0 && !stragglers.mayBe(msg.Name):
 			m.node.Send(msg.From, Matched{Match: msg.Match, Unknown: true})
 		default:

@@ -107,9 +107,7 @@ func (a *Agent) dispatch(from cluster.Member, local bool, msg any) {
 		a.readingCame(from, msg)
 	default:
 		a.mismatches.receive(msg)
-		if !a.matches.answerFromLedger(msg) {
-			a.matches.receive(msg, a.cfg.Stragglers)
-		}
+		a.matches.receive(msg, a.cfg.Stragglers)
 		a.orderRunner.receive(from.Node, msg)
 		a.folders.Receive(from.Node, msg)
 		a.guard.Receive(from.Node, msg)

@@ -103,7 +103,7 @@ func TestAMoveIsUnverifiedUntilItsSourceHasAMatchWhereverTheDesktopGoes(t *testi
 		s.run(soon)
 		require.Len(s, s.record("c/1").UnverifiedMoves(), 2)
 		d.post(func() {
-			d.agent.ReportMatch(ledger.Match{Name: move.Name, ID: move.ID, Epoch: move.Epoch})
+			d.agent.ReportMatch(ledger.Match{Name: move.Name, ID: move.ID, Epoch: move.Epoch}, func() {})
 			audited()
 		})
 		s.until("the first move is verified", 2*soon, func() bool { return s.record("c/1").Move(move.MoveID).Verified })
@@ -127,7 +127,7 @@ func TestASourceIsNeededUntilItsMatchIsOnRecord(t *testing.T) {
 		asks.stop()
 		s.run(2 * soon)
 		require.True(s, d.agent.Vouching())
-		d.post(func() { d.agent.ReportMatch(ledger.Match{Name: move.Name, ID: move.ID, Epoch: move.Epoch}) })
+		d.post(func() { d.agent.ReportMatch(ledger.Match{Name: move.Name, ID: move.ID, Epoch: move.Epoch}, func() {}) })
 		s.until("it may stop", 2*soon, func() bool { return !d.agent.Vouching() })
 		require.True(s, s.record("b/1").Move(move.MoveID).Verified)
 	})
@@ -139,7 +139,7 @@ func TestAMatchOutlivesItsSourcesDaemons(t *testing.T) {
 		asks := lose[site.AskMatch](s)
 		move, d, kept := s.missWrite(), s.node("a/1").daemon, false
 		d.post(func() {
-			d.agent.KeepMatch(ledger.Match{Name: move.Name, ID: move.ID, Epoch: move.Epoch}, func() { kept = true })
+			d.agent.ReportMatch(ledger.Match{Name: move.Name, ID: move.ID, Epoch: move.Epoch}, func() { kept = true })
 		})
 		s.until("the source has recorded it", soon, func() bool { return kept })
 		s.restartDaemons(s.site("a")...)

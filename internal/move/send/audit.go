@@ -18,7 +18,7 @@ func (m *Mover) audit(guest *machine.Machine, seal machine.Seal, full *fullHash)
 	}
 	if err == nil && actual.Root() == seal.Memory {
 		found := ledger.Match{Name: seal.Name, ID: seal.ID, Epoch: seal.Epoch}
-		if err := m.cfg.Site.Wait(m.ctx, func(done func(error)) { m.cfg.Site.Agent.KeepMatch(found, func() { done(nil) }) }); err != nil {
+		if err := m.cfg.Site.Wait(m.ctx, func(done func(error)) { m.cfg.Site.Agent.ReportMatch(found, func() { done(nil) }) }); err != nil {
 			return nil, err // the daemon is ending, and the next one starts again
 		}
 	}
