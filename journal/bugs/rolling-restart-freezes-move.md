@@ -18,3 +18,4 @@ A restarted *peer* must not hurry the poll: that makes a healthy host say NO in 
 
 **Test.** `TestADaemonThatIsToldToStopLeavesNoDesktopPaused` and `TestAHostWhoseDaemonIsKilledInTheFreezeSettlesItOnceItIsBack` in the simulation, and `TestADaemonThatIsStoppedInAFreezeEndsItFirst` on real nodes. The test that first showed it is unchanged.
 That test has not been repeated on a quiet machine. With 7 to 18 times as much work as cores, 8 of 36 runs had a freeze of 504 to 715 ms, and none of 2 s. In the logs that were kept, daemons stood still for hundreds of milliseconds for lack of processor time. Four of those six freezes were seconds from any restart, and two came just after one.
+[Much of that is the wait for the test's own process](busy-cores-long-freeze.md#the-tests-own-hook).
