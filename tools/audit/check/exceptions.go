@@ -143,7 +143,7 @@ func (t *trial) drainsIn(span history.Span) []history.Fault {
 	})
 }
 
-// symptoms are the words in which a refusal may blame a node for each kind of fault. A lack of CPU refuses no move.
+// symptoms are the words in which a refusal may blame a node for each kind of fault. A lack of CPU only makes a move wait.
 var symptoms = map[history.Kind][]string{
 	history.SlowDisk:  {"has a slow disk"},
 	history.DiskFull:  {"has a nearly full disk"},
