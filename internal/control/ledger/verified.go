@@ -33,7 +33,7 @@ type KeepMatch Match
 
 func (KeepMatch) needs() int { return Version5 }
 
-func (c KeepMatch) apply(t *txn) error {
+func (c KeepMatch) apply(t *txn) error { //nolint:unparam // Command needs the result
 	if !slices.Contains(t.Matches, Match(c)) {
 		t.Matches = append(slices.Clip(t.Matches[max(len(t.Matches)+1-keptMatches, 0):]), Match(c))
 	}

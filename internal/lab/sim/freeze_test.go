@@ -163,7 +163,9 @@ func TestAHostThatKeepsWaitingForACoreBeginsNoPause(t *testing.T) {
 				n, prepared := s.node(victim), see[handoff.Prepared](s)
 				watchForStops(n)
 				s.crowd(n, 90*time.Millisecond, time.Second)
-				s.d.move("b/1")
+				for o := s.d.move("b/1"); !o.done; { // which needs a moment in which the daemon runs
+					s.crowd(n, 90*time.Millisecond, 100*time.Millisecond)
+				}
 				s.crowd(n, 90*time.Millisecond, 3*time.Second)
 				require.Empty(s, prepared.packets)
 				require.ErrorContains(s, n.daemon.agent.Steady(), string(victim)+" lacks CPU")
@@ -180,7 +182,9 @@ func TestAHostThatWaitsALittleForCoresMovesAllTheSame(t *testing.T) {
 				n, prepared := s.node(victim), see[handoff.Prepared](s)
 				watchForStops(n)
 				s.crowd(n, 20*time.Millisecond, time.Second)
-				s.d.move("b/1")
+				for o := s.d.move("b/1"); !o.done; { // which needs a moment in which the daemon runs
+					s.crowd(n, 20*time.Millisecond, 100*time.Millisecond)
+				}
 				s.crowd(n, 20*time.Millisecond, 3*time.Second)
 				require.NotEmpty(s, prepared.packets)
 				s.runsOn("b/1", soon)
@@ -198,13 +202,14 @@ func TestAStopToSaveDevicesCountsInTheReportedFreeze(t *testing.T) {
 	})
 }
 
-// crowd has a daemon wait so long for each 5 ms in which it runs.
+// crowd has a daemon wait so long for every few milliseconds in which it runs.
+// Those vary, or each repeat of an order might find it stopped.
 func (s stage) crowd(n *node, wait, lasting time.Duration) {
 	for range lasting / wait {
 		stop := n.pauseDaemon()
 		s.run(wait)
 		stop.heal()
-		s.run(5 * time.Millisecond)
+		s.run(s.between(time.Millisecond, 9*time.Millisecond))
 	}
 }
 
