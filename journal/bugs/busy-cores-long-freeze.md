@@ -11,7 +11,7 @@ The lateness is counted from when the timer was due. The gaps between a ticker's
 
 Raising the priority of both hosts and the peers for the whole pause was tried. Three of 18 pauses passed 500 ms with it, and six of 30 without, both with the hook below.
 
-**Cost.** A node that stays so crowded can be neither drained nor moved to. Under the race detector, moves arrived with two clusters on four cores, and were held up with five. Crowding that begins inside a pause is not foreseen, and neither is a peer's, unless it slows the seal.
+**Cost.** Running desktops can neither leave nor reach a node that stays so crowded. Under the race detector, moves arrived with two clusters on four cores, and were held up with five. Crowding that begins inside a pause is not foreseen, and neither is a peer's, unless it slows the seal.
 
 **Test.** `TestAHostThatKeepsWaitingForACoreBeginsNoPause` and `TestAHostThatWaitsALittleForCoresMovesAllTheSame` in the simulation.
 

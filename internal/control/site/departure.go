@@ -59,7 +59,7 @@ func (a *Agent) Depart(name, moveID string, to cluster.Node, events DepartureEve
 	if d.departure != nil || d.record.Attempt != nil {
 		return nil, fmt.Errorf("desktop %s is %w", name, ledger.ErrBusy)
 	}
-	if err := a.Steady(); err != nil {
+	if err := d.steady(); err != nil {
 		return nil, err
 	}
 	open := ledger.Open{Name: name, Epoch: d.record.Epoch, MoveID: moveID, To: to}
@@ -122,7 +122,7 @@ func (d *desktop) inStep() []cluster.Member {
 // Pause freezes the desktop and starts the deadline (M3). It reports whether it did. Trip is the least round trip to the destination, or zero.
 func (p *Departure) Pause(trip time.Duration) bool {
 	defer p.d.reconcile()
-	if err := p.d.agent.Steady(); err != nil {
+	if err := p.d.steady(); err != nil {
 		p.Abandon(err.Error())
 	}
 	return p.d.departure == p && p.source != nil && p.source.Pause(p.d.agent.now(), trip)

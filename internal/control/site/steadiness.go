@@ -97,6 +97,14 @@ func (a *Agent) Steady() error {
 	return nil
 }
 
+// steady is Steady for a desktop that is to leave. One that is stopped has no freeze.
+func (d *desktop) steady() error {
+	if d.record.Stopped && !d.agent.steadiness.ending {
+		return nil
+	}
+	return d.agent.Steady()
+}
+
 // FinishCutovers keeps the node out of further pauses, and calls done once none depends on it, or the ledgers have had their time to settle it.
 func (a *Agent) FinishCutovers(done func()) {
 	a.steadiness.ending = true

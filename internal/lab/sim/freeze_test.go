@@ -193,6 +193,21 @@ func TestAHostThatWaitsALittleForCoresMovesAllTheSame(t *testing.T) {
 	}
 }
 
+func TestAStoppedDesktopLeavesAHostThatWaitsForCores(t *testing.T) {
+	play(t, func(s stage) {
+		s.d.power(false)
+		s.rest()
+		n, asked := s.node("a/1"), see[handoff.Prepare](s)
+		watchForStops(n)
+		s.crowd(n, 90*time.Millisecond, time.Second)
+		for o := s.d.move("b/1"); !o.done; {
+			s.crowd(n, 90*time.Millisecond, 100*time.Millisecond)
+		}
+		s.crowd(n, 90*time.Millisecond, 3*time.Second)
+		require.NotEmpty(s, asked.packets)
+	})
+}
+
 func TestAStopToSaveDevicesCountsInTheReportedFreeze(t *testing.T) {
 	play(t, func(s stage) {
 		s.longestSave = 480 * time.Millisecond
