@@ -17,3 +17,5 @@
 **Cost.** A new segment takes one more sync of its folder, but appends wait for one sync fewer. A file-by-file copy during which a segment was sealed now needs `site recover`.
 
 **Test.** `TestABackupOfAStoreInUseHasWhatWasWrittenBeforeIt` and its neighbours in `internal/storage/backup`, `TestACopyThatLacksAnyOfItsSegmentsIsDamaged`, `TestASalvageBootsFromWhatADamagedCopyHolds` in the simulation, and `TestASiteIsRestoredFromBackupsOfItsRunningNodes`.
+
+A salvage also prefers, among empty replicas, the node that has a damaged copy. Without that, `TestADamagedLastCopyOutlastsASalvage` booted the bare image unless the copy was the host's.

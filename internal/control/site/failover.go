@@ -148,8 +148,14 @@ func (e *task) assign() {
 		}
 		return e.agent.ledger.Free(m.Node)
 	}
+	salvage := func(m cluster.Member) int { // an empty replica takes what it can from its node's damaged one
+		if f.positions[m] == (store.Position{}) && slices.Contains(e.agent.ledger.KeepingAside(rec.Name, rec.Spec.ID), m.Node) {
+			return 1
+		}
+		return 0
+	}
 	best := slices.MaxFunc(answered, func(a, b cluster.Member) int {
-		return cmp.Or(f.positions[a].Compare(f.positions[b]), cmp.Compare(room(a), room(b)))
+		return cmp.Or(f.positions[a].Compare(f.positions[b]), cmp.Compare(salvage(a), salvage(b)), cmp.Compare(room(a), room(b)))
 	})
 	whole := handoff.Quorum(rec.Replicas, e.withLost(answered, rec.Replicas)) && f.positions[best].Compare(rec.Floor) >= 0 && !e.needsLeave()
 	if whole || e.agent.ledger.MaySalvage(rec, heard) {

@@ -119,25 +119,27 @@ func TestADamagedCopyIsKeptUntilTheDiskIsWholeWithoutIt(t *testing.T) {
 }
 
 func TestADamagedLastCopyOutlastsASalvage(t *testing.T) {
-	play(t, func(s stage) {
-		s.d.idle, s.doubtful = true, true
-		s.run(soon)
-		last := s.node("a/1")
-		s.powerCut("a", func(n *node) {
-			if name, _ := n.segment(s.d); n == last {
-				s.must(n.fs.Flip(name, 13))
-			} else {
-				n.fs = memfs.New()
-			}
-		})
-		s.staysStopped(2 * soon)
-		require.NoError(s, s.savedOn(last, s.d))
+	for _, name := range []cluster.Node{"a/1", "a/2", "a/3"} {
+		play(t, func(s stage) {
+			s.d.idle, s.doubtful = true, true
+			s.run(soon)
+			last := s.node(name)
+			s.powerCut("a", func(n *node) {
+				if name, _ := n.segment(s.d); n == last {
+					s.must(n.fs.Flip(name, 13))
+				} else {
+					n.fs = memfs.New()
+				}
+			})
+			s.staysStopped(2 * soon)
+			require.NoError(s, s.savedOn(last, s.d))
 
-		s.command("a", ledger.Salvage{})
-		s.rest()
-		s.run(soon)
-		require.Len(s, last.aside(s.d), 1)
-	})
+			s.command("a", ledger.Salvage{})
+			s.rest()
+			s.run(soon)
+			require.Len(s, last.aside(s.d), 1)
+		})
+	}
 }
 
 func TestARestoredSiteDoesNotRunADesktopThatHasLeft(t *testing.T) {
