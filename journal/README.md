@@ -105,6 +105,9 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [whole-copies](whole-copies.md) | A copy as its blocks, its checkpoint and its layers |
 | [lineage](lineage.md) | Telling a copy of the past from one that a restore undid |
 | [layer-copies](layer-copies.md) | Who knows where the layers are |
+| [witnesses](witnesses.md) | Whom a restarted site must ask |
+| [site-lease](site-lease.md) | Stopping a site that is declared lost, and the lease's length |
+| [logbooks](logbooks.md) | Telling disks that went back from a power cut |
 
 ## Storage
 
@@ -142,6 +145,8 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [restored-access](restored-access.md) | Who may get in while a site cannot tell a restore from a power cut |
 | [user-records](user-records.md) | A record of each user |
 | [user-generations](user-generations.md) | Telling a leaver from a newcomer of the same name |
+| [signed-calls](signed-calls.md) | Keeping tokens from nodes |
+| [guest-flows](guest-flows.md) | A guest's outward connections through a move |
 
 ## Operating a cluster
 
@@ -227,6 +232,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 
 | Entry | Subject |
 |---|---|
+| [abandoned-caller-stalls-port](bugs/abandoned-caller-stalls-port.md) | A client that gave up stalled a loopback port for 2 s |
 | [abandoned-connections-pile-up](bugs/abandoned-connections-pile-up.md) | Connections that their clients had given up waited for ever |
 | [accents-dropped](bugs/accents-dropped.md) | A viewer that sends only characters lost its accented letters |
 | [accept-error-ends-connect](bugs/accept-error-ends-connect.md) | One failure to accept ended `connect` |
@@ -234,6 +240,12 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [ailing-replica-left-out](bugs/ailing-replica-left-out.md) | A move went onto two replicas, though the third needed only a moment |
 | [alarm-advises-useless-recover](bugs/alarm-advises-useless-recover.md) | An alarm advised a recovery that could not help |
 | [alarm-claims-a-reboot](bugs/alarm-claims-a-reboot.md) | An alarm said that a desktop with wrong memory had been rebooted, when it had not |
+| [answered-lookups-stop-dns](bugs/answered-lookups-stop-dns.md) | Answered lookups stopped all of a guest's DNS |
+| [any-node-revokes-or-pauses](bugs/any-node-revokes-or-pauses.md) | One node's word revokes tokens, or pauses moves, at every site |
+| [api-ignores-unknown-fields](bugs/api-ignores-unknown-fields.md) | A misspelt or missing JSON field made an order do more than was meant |
+| [arriving-move-fills-site](bugs/arriving-move-fills-site.md) | Arriving moves fill a site's disks, and stop its own desktops |
+| [assign-after-restore-gives-no-token](bugs/assign-after-restore-gives-no-token.md) | `desktop assign` did not let a user back into their restored desktop |
+| [assign-hands-over-memory](bugs/assign-hands-over-memory.md) | `desktop assign` handed over the last user's memory |
 | [assign-misses-token](bugs/assign-misses-token.md) | `desktop assign` misses a token whose site is silent |
 | [audit-blames-new-host](bugs/audit-blames-new-host.md) | The audit failed on a fault that met a desktop's new host |
 | [audit-late-looks](bugs/audit-late-looks.md) | The audit took a standby for a second owner, and a late look for a freeze |
@@ -243,31 +255,48 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [boot-crowd-stalls-disks](bugs/boot-crowd-stalls-disks.md) | Running desktops waited for their disks while many others booted |
 | [brief-eio-reboots-desktop](bugs/brief-eio-reboots-desktop.md) | Six seconds of I/O errors at the host rebooted its desktop |
 | [broken-move-retried-without-limit](bugs/broken-move-retried-without-limit.md) | A move that always broke was retried for ever |
+| [bulk-create-gives-desktop-away](bugs/bulk-create-gives-desktop-away.md) | `bulk-create` gave a leaver's desktop to a newcomer |
+| [bulk-create-misses-lost-name](bugs/bulk-create-misses-lost-name.md) | `bulk-create` half did a sheet that named a lost desktop |
 | [bulk-create-unusable-site](bugs/bulk-create-unusable-site.md) | A sheet was half carried out, and reported as refused |
+| [busy-cores-long-freeze](bugs/busy-cores-long-freeze.md) | A daemon that kept waiting for cores began pauses all the same |
 | [busy-vm-stopped-by-move](bugs/busy-vm-stopped-by-move.md) | A move kept stopping a virtual machine whose disk was busy |
+| [call-signed-for-a-witness](bugs/call-signed-for-a-witness.md) | A call was signed for each node that its client only asked about another |
+| [cancelled-dials-cause-detour](bugs/cancelled-dials-cause-detour.md) | Cancelled dials sent a healthy path on a detour |
+| [cancelled-move-pins-standby](bugs/cancelled-move-pins-standby.md) | The standby of a cancelled move does not give way to a full disk |
+| [cancelled-move-returns-after-rescue](bugs/cancelled-move-returns-after-rescue.md) | A move that had given way to a rescue could not be cancelled |
 | [catching-up-node-refuses-moves](bugs/catching-up-node-refuses-moves.md) | A site took moves while a node was down, and refused them while it repaired |
 | [census-awaits-former-voter](bugs/census-awaits-former-voter.md) | A site waited for a node that no longer voted |
+| [changed-mac-loses-network](bugs/changed-mac-loses-network.md) | A guest that changed its MAC address had no network |
+| [chown-makes-power-cut-a-restore](bugs/chown-makes-power-cut-a-restore.md) | After a change of owner, a clean power cut passed for a restore |
+| [ci-lanes-starve-audit](bugs/ci-lanes-starve-audit.md) | The audit failed in CI beside the other lanes |
 | [client-sticks-to-node-without-quorum](bugs/client-sticks-to-node-without-quorum.md) | A client kept asking a node without a quorum |
 | [clients-stick-to-site-that-cannot-reach-desktop](bugs/clients-stick-to-site-that-cannot-reach-desktop.md) | `connect` and `disk serve` stayed with a node that could not reach the desktop's site |
 | [clients-trust-expelled-node](bugs/clients-trust-expelled-node.md) | Clients trusted an expelled node for up to 180 days |
+| [clock-ahead-forgets-tokens](bugs/clock-ahead-forgets-tokens.md) | A clock that was briefly ahead made a site forget tokens and revocations |
+| [clock-ahead-locks-clients-out](bugs/clock-ahead-locks-clients-out.md) | A clock that was briefly ahead locked clients out for months |
 | [clock-stands-still](bugs/clock-stands-still.md) | A node whose clock stood still runs a stale desktop |
 | [closed-client-loses-input](bugs/closed-client-loses-input.md) | The end of what a client wrote before it closed was dropped |
 | [closed-viewer-loses-last-keys](bugs/closed-viewer-loses-last-keys.md) | A viewer that typed and closed lost its last keys if QEMU was late |
 | [closed-viewers-fill-desktop](bugs/closed-viewers-fill-desktop.md) | Clients that had left in good order filled a desktop |
+| [cold-guest-drops-keys](bugs/cold-guest-drops-keys.md) | A guest that had just moved dropped ten keys |
 | [compaction-fills-full-disk](bugs/compaction-fills-full-disk.md) | Compaction filled a full disk, and the nodes flapped |
 | [compare-move-refused-late](bugs/compare-move-refused-late.md) | A move whose scans were too slow was refused late, for a wrong reason |
 | [compare-tracker-overcommits](bugs/compare-tracker-overcommits.md) | A node with the comparing tracker took 1.6 times its memory |
 | [connect-buries-reason](bugs/connect-buries-reason.md) | A user could not see why a stopped desktop did not answer |
 | [connect-fails-at-cut-off-site](bugs/connect-fails-at-cut-off-site.md) | `connect` gave up when the nearest site was cut off |
+| [connect-follows-name-to-namesake](bugs/connect-follows-name-to-namesake.md) | An admin's `connect` followed a name to another user's desktop |
 | [connect-hangs-after-declare-lost](bugs/connect-hangs-after-declare-lost.md) | connect hung once its desktop had resumed in an old epoch |
 | [connect-keeps-old-gateways](bugs/connect-keeps-old-gateways.md) | connect never learned of new nodes |
 | [connect-moves-pinned-desktop](bugs/connect-moves-pinned-desktop.md) | `connect` with an admin's file moved a pinned desktop |
+| [connect-to-stopped-follows-namesake](bugs/connect-to-stopped-follows-namesake.md) | An admin's `connect` that began on a stopped desktop followed the name to another |
+| [console-commands-reordered](bugs/console-commands-reordered.md) | Commands that were sent one after another ran in random order |
 | [console-conns-fill-desktop](bugs/console-conns-fill-desktop.md) | Closed console connections filled a virtual machine |
 | [console-drops-slow-reader](bugs/console-drops-slow-reader.md) | A console's reader that fell 1 MiB behind was disconnected |
 | [console-figures](bugs/console-figures.md) | The console's figures differed from the commands' |
 | [console-late-undrain](bugs/console-late-undrain.md) | A late Undrain from the console undid a later drain |
 | [console-misleads-about-orders](bugs/console-misleads-about-orders.md) | The console misled about moves, drains and forecasts |
 | [console-pastes-interleave](bugs/console-pastes-interleave.md) | A paste into a console was mixed with the next one |
+| [console-shows-old-as-current](bugs/console-shows-old-as-current.md) | The console showed what it did not know |
 | [console-sticks-to-cut-off-node](bugs/console-sticks-to-cut-off-node.md) | The web console stayed with a node that had no quorum |
 | [console-wakes-no-guest](bugs/console-wakes-no-guest.md) | Typing at the console of a suspended guest got no answer |
 | [create-crowd-crashes-daemons](bugs/create-crowd-crashes-daemons.md) | A crowd of creates used up the machine's threads |
@@ -279,36 +308,50 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [damaged-last-copy-wiped](bugs/damaged-last-copy-wiped.md) | One bad byte had the last copy of a disk deleted |
 | [damaged-standby-folder-stays](bugs/damaged-standby-folder-stays.md) | A folder that nothing needed could stay on a node |
 | [datagram-replayed-after-restart](bugs/datagram-replayed-after-restart.md) | A recorded datagram is accepted once more after a restart |
+| [dead-client-blocks-console](bugs/dead-client-blocks-console.md) | A client that died in a paste blocked the console |
 | [dead-site-holds-uplink](bugs/dead-site-holds-uplink.md) | Moves to a dead site took the uplink |
 | [dead-site-keeps-client](bugs/dead-site-keeps-client.md) | `connect` took ten seconds to leave a site that had died |
 | [dead-sockets-block-each-other](bugs/dead-sockets-block-each-other.md) | Commands that started together failed to replace their dead sockets |
 | [deaf-qemu-blocks-supervisor](bugs/deaf-qemu-blocks-supervisor.md) | A viewer's input could hold up a guest's supervisor |
 | [debian-image-lacks-updates](bugs/debian-image-lacks-updates.md) | The Debian image lacked security updates, and never booted a newer kernel |
+| [decimal-memory-refused](bugs/decimal-memory-refused.md) | A virtual machine could not have 8GB of memory |
 | [declare-lost-misses-moving-desktop](bugs/declare-lost-misses-moving-desktop.md) | `declare-lost` missed a desktop that moved while it asked |
+| [declare-lost-resumes-old-state](bugs/declare-lost-resumes-old-state.md) | A desktop in doubt resumed in its old epoch after it had run at a lost site |
 | [declare-lost-silent-third-site](bugs/declare-lost-silent-third-site.md) | `declare-lost` resumed a desktop that ran at a silent site |
+| [declared-lost-site-still-runs](bugs/declared-lost-site-still-runs.md) | A site that was cut off ran on after it was declared lost |
 | [default-guest-ruins-disk](bugs/default-guest-ruins-disk.md) | With no guest named, the stand-in wrote over a real image's disk |
 | [deleted-desktop-is-recovered](bugs/deleted-desktop-is-recovered.md) | A deleted desktop was recovered, and its ended token worked |
+| [deleted-desktop-still-listed](bugs/deleted-desktop-still-listed.md) | A desktop that was deleted at a site which then fell silent was still listed |
 | [deletion-dies-with-its-site](bugs/deletion-dies-with-its-site.md) | A desktop that was deleted at a site which was then lost could be recovered |
 | [demo-leaves-folder](bugs/demo-leaves-folder.md) | Closing the demo's terminal left 404 MB behind |
 | [discard-erases-absent-nodes-disk](bugs/discard-erases-absent-nodes-disk.md) | A discard erased the latest disk on a node that was off |
 | [discard-erases-set-aside-disks](bugs/discard-erases-set-aside-disks.md) | Discarding an old standby erased the latest disk |
+| [disk-serve-outlives-restore](bugs/disk-serve-outlives-restore.md) | An open `disk serve` went on over a disk that a restore had put back |
 | [disk-serve-outlives-second-recovery](bugs/disk-serve-outlives-second-recovery.md) | `disk serve` outlived `desktop recover` after an earlier `site recover` |
 | [disk-serve-outlives-site-recover](bugs/disk-serve-outlives-site-recover.md) | `disk serve` went on with an older disk after `site recover` |
 | [disk-serve-outlives-start](bugs/disk-serve-outlives-start.md) | `disk serve` outlived a start of its desktop |
 | [disk-served-before-verdict](bugs/disk-served-before-verdict.md) | A disk could be served by the record from before its desktop arrived |
 | [disks-newer-than-ledgers](bugs/disks-newer-than-ledgers.md) | With only its ledgers restored, a site never booted its desktops |
+| [ditto-in-first-column-drops-row](bugs/ditto-in-first-column-drops-row.md) | Ditto marks in the first column dropped a row |
 | [dns-first-server-only](bugs/dns-first-server-only.md) | Guests had no DNS while the node's first name server was down |
 | [doctor-port-in-use](bugs/doctor-port-in-use.md) | The doctor could fail a sound machine, by chance |
 | [doubt-refuses-new-token](bugs/doubt-refuses-new-token.md) | A source in doubt refused a token that its destination had issued |
 | [down-node-blames-scheduler](bugs/down-node-blames-scheduler.md) | A move to a node that was down blamed the link's scheduler |
 | [drain-ends-with-one-copy](bugs/drain-ends-with-one-copy.md) | A site's drain ended while a disk's layer was on one node of its new site |
+| [drain-hides-its-flows](bugs/drain-hides-its-flows.md) | A drain did not always say that it would end flows |
 | [drain-ignores-set-aside-disks](bugs/drain-ignores-set-aside-disks.md) | A site was called empty while it held the only copies of a disk |
+| [drain-misses-unsent-image](bugs/drain-misses-unsent-image.md) | A site was called empty while it had the only copies of another site's image |
+| [drain-outruns-audit](bugs/drain-outruns-audit.md) | A drain was done before its node had verified the moves that left it |
 | [drain-waits-for-degraded-site](bugs/drain-waits-for-degraded-site.md) | One dead node at another site held up a site's drain |
+| [drained-sites-vouch-for-each-other](bugs/drained-sites-vouch-for-each-other.md) | Two drained sites counted each other's copies of an image |
 | [dry-run-of-a-dead-desktop](bugs/dry-run-of-a-dead-desktop.md) | A dry run misled about a desktop that was not running |
+| [ejected-card-stays-gone](bugs/ejected-card-stays-gone.md) | A device that a guest ejected stayed gone through its restarts, and came back at a move |
+| [ejected-disk-misses-restart](bugs/ejected-disk-misses-restart.md) | A guest that ejected its disk and restarted at once never booted |
 | [emptied-folder-takes-keys](bugs/emptied-folder-takes-keys.md) | Emptying a data folder could delete the node's keys |
 | [emptied-run-dir-hangs-disks](bugs/emptied-run-dir-hangs-disks.md) | Desktops hung on their disks after run_dir was emptied |
 | [emptied-run-dir-leaks-guests](bugs/emptied-run-dir-leaks-guests.md) | Guests kept their memory for ever after run_dir was emptied |
 | [emptied-run-dir-reboots-later](bugs/emptied-run-dir-reboots-later.md) | A run_dir that was once emptied cost later desktops their memory |
+| [emptied-run-dir-reboots](bugs/emptied-run-dir-reboots.md) | After run_dir was emptied, the daemon's next restart rebooted its desktops |
 | [emptied-store-spreads](bugs/emptied-store-spreads.md) | A copy that vanished under its daemon emptied the other two |
 | [empty-allow-list-leaks-by-dns](bugs/empty-allow-list-leaks-by-dns.md) | A guest that was allowed nothing could pass data out by DNS |
 | [empty-data-folders-wipe-site](bugs/empty-data-folders-wipe-site.md) | A site that once started on empty folders deleted its real ones |
@@ -316,32 +359,54 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [ended-token-leaves-guest-waiting](bugs/ended-token-leaves-guest-waiting.md) | A guest's program waited for ever for a client that had been cut off |
 | [erase-repeat-refused](bugs/erase-repeat-refused.md) | An erasure whose answer was lost was reported as refused |
 | [erase-takes-layer-of-rollout](bugs/erase-takes-layer-of-rollout.md) | An erasure deleted the last copy of a layer that another site awaited |
+| [erase-takes-removed-image](bugs/erase-takes-removed-image.md) | Erasing a desktop takes the layer of an identical image that was removed |
+| [erase-takes-replaced-image](bugs/erase-takes-replaced-image.md) | Erasing a trial desktop erased a replaced image at once |
+| [erased-desktop-comes-back](bugs/erased-desktop-comes-back.md) | An order at a site that is cut off is lost with that site |
 | [erased-namesake-stays-aside](bugs/erased-namesake-stays-aside.md) | An erased desktop's disk stays aside at a site that is half upgraded |
+| [erasure-misses-set-aside](bugs/erasure-misses-set-aside.md) | An erasure missed a copy that was set aside |
+| [evenly-filled-host-reboots](bugs/evenly-filled-host-reboots.md) | A host that filled a little before its peers rebooted its desktops |
 | [eviction-trusts-hostless-site](bugs/eviction-trusts-hostless-site.md) | A standby was given up because its desktop's site answered |
+| [expel-ignores-set-aside-disk](bugs/expel-ignores-set-aside-disk.md) | The last step of a removal locked out a node that was not empty |
 | [expelled-node-gets-credentials](bugs/expelled-node-gets-credentials.md) | Nodes passed tokens to an expelled node's keys |
 | [expired-admin-keeps-disk](bugs/expired-admin-keeps-disk.md) | An expired admin went on using a disk |
+| [expiry-by-node-clock](bugs/expiry-by-node-clock.md) | A node whose clock was behind took expired tokens |
 | [export-position-picks-older-copy](bugs/export-position-picks-older-copy.md) | `node export` pointed to the older of two checkpoints |
 | [export-replaces-file](bugs/export-replaces-file.md) | An export replaced a file that appeared meanwhile |
 | [export-revives-erased-layer](bugs/export-revives-erased-layer.md) | An export brought an erased desktop's disk back |
+| [export-saves-namesake](bugs/export-saves-namesake.md) | An export saved another desktop of the same name |
+| [failed-sync-layer-trusted](bugs/failed-sync-layer-trusted.md) | A layer whose sync failed counted as a good copy |
+| [failing-boot-stays](bugs/failing-boot-stays.md) | A boot that kept failing stayed on its node, with no alarm |
+| [failover-to-node-without-layer](bugs/failover-to-node-without-layer.md) | A desktop was given to a node that had no room for its image |
+| [false-lost-writes-alarm](bugs/false-lost-writes-alarm.md) | Two sound machines that restarted together raised an alarm about lost writes |
 | [firewall-drops-move-reset](bugs/firewall-drops-move-reset.md) | A guest with a firewall was not told that a move had ended its connections |
+| [first-ailment-hides-full-disk](bugs/first-ailment-hides-full-disk.md) | A lossy port hid a full disk |
 | [forbidden-tcp-gets-no-detour](bugs/forbidden-tcp-gets-no-detour.md) | A rule that forbids only TCP between two neighbours got no detour |
 | [forecast-ignores-cores](bugs/forecast-ignores-cores.md) | The forecast said 100% for sites that were short of cores |
 | [forecast-shown-stale](bugs/forecast-shown-stale.md) | The console showed an old forecast as live |
+| [foreign-ledger-same-names](bugs/foreign-ledger-same-names.md) | A ledger from another cluster with the same names was not noticed |
 | [foreign-ledger-takes-site](bugs/foreign-ledger-takes-site.md) | Another site's backup on one node took the site over |
+| [forgotten-cutover-resumes-source](bugs/forgotten-cutover-resumes-source.md) | A source resumes after its destination's ledger has forgotten the cutover |
 | [forks-share-a-term](bugs/forks-share-a-term.md) | Two ledgers that were forced from one index passed for one |
 | [format-change-breaks-viewer](bugs/format-change-breaks-viewer.md) | A change of colour depth during an update ended the viewer |
 | [full-desktop-drops-silent-client](bugs/full-desktop-drops-silent-client.md) | A full desktop dropped a client that had been silent for 5 s |
 | [full-disk-create-says-refused](bugs/full-disk-create-says-refused.md) | `desktop create` said that it was refused, and the desktop later ran |
+| [full-disk-loses-lease](bugs/full-disk-loses-lease.md) | A disk that stayed full for thousands of entries could cost its node's lease |
+| [full-disk-wait-not-recorded](bugs/full-disk-wait-not-recorded.md) | A write's wait for room is not on record |
 | [full-host-drain-never-pauses](bugs/full-host-drain-never-pauses.md) | A desktop whose write had met a full disk could not be drained |
 | [full-host-reboots-its-desktops](bugs/full-host-reboots-its-desktops.md) | A host whose disk filled rebooted its desktops in mid-drain |
+| [full-peer-never-recovers](bugs/full-peer-never-recovers.md) | A peer that writes have filled stays full after they are trimmed |
 | [full-porter-blocks-push](bugs/full-porter-blocks-push.md) | One node without room kept a pushed image from its whole site |
 | [full-site-says-not-ready](bugs/full-site-says-not-ready.md) | A move into a site whose disks were all full gave no cause |
+| [full-tmp-stops-vms](bugs/full-tmp-stops-vms.md) | A full temporary folder kept virtual machines down |
 | [grown-disk-at-older-site](bugs/grown-disk-at-older-site.md) | A disk that was grown while an older site was cut off gave I/O errors there |
 | [grown-disk-loses-checkpoint](bugs/grown-disk-loses-checkpoint.md) | Growing a disk voided its checkpoints |
 | [grown-disk-loses-notes](bugs/grown-disk-loses-notes.md) | Growing a stand-in's disk lost its notes |
 | [guest-broadcast-reaches-nodes](bugs/guest-broadcast-reaches-nodes.md) | A guest reached its node by broadcast |
+| [guest-dns-leak](bugs/guest-dns-leak.md) | A guest can look up the site's private names |
 | [guest-flows-never-freed](bugs/guest-flows-never-freed.md) | A hung server kept a guest's connections for ever |
+| [guest-network-gaps](bugs/guest-network-gaps.md) | Inward connections beyond 512 got no reset when their client went |
 | [half-close-cuts-upload](bugs/half-close-cuts-upload.md) | An upload was cut off ten seconds after the guest closed its own half |
+| [half-upgraded-restore-revives-token](bugs/half-upgraded-restore-revives-token.md) | A restore of a half-upgraded site revived a revoked token |
 | [halted-vm-shown-running](bugs/halted-vm-shown-running.md) | A machine that QEMU had halted was listed as running |
 | [hangup-leaves-files](bugs/hangup-leaves-files.md) | Closing a terminal left `disk serve`'s folder behind |
 | [hangup-leaves-socket](bugs/hangup-leaves-socket.md) | A socket that `connect` left behind kept it from starting again |
@@ -351,22 +416,41 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [held-move-forecasts-arrival](bugs/held-move-forecasts-arrival.md) | A move that could not send said that it should arrive in 0 ms |
 | [hiccup-holds-moves](bugs/hiccup-holds-moves.md) | A daemon with a short stop every few seconds held moves for good |
 | [history-loses-events](bugs/history-loses-events.md) | The history could lose an expulsion, a new credential or an opened disk |
+| [home-never-expected](bugs/home-never-expected.md) | A desktop that had never left work was not expected home |
+| [host-believes-gateway](bugs/host-believes-gateway.md) | A host believed any gateway that named a token |
 | [host-fails-in-freeze](bugs/host-fails-in-freeze.md) | A fault at the old or the new host inside the freeze stretches it |
 | [host-without-peers-never-resigns](bugs/host-without-peers-never-resigns.md) | A host that reached neither peer held its writes for ever |
+| [hung-calls-block-cached-reads](bugs/hung-calls-block-cached-reads.md) | A few desktops' hung calls blocked every desktop's cached reads |
 | [hung-desktop-looks-well](bugs/hung-desktop-looks-well.md) | A desktop whose process had hung was shown as running |
+| [hung-disk-blocks-import](bugs/hung-disk-blocks-import.md) | One hung disk blocked every import at its site |
 | [hung-host-disk](bugs/hung-host-disk.md) | A disk that hung held its desktops' writes for ever |
+| [hung-keeper-holds-move](bugs/hung-keeper-holds-move.md) | A move waited for ever for a keeper whose disk hung |
+| [hung-log-reboots-desktops](bugs/hung-log-reboots-desktops.md) | A log that blocked stopped the daemon, and rebooted its desktops |
 | [hung-new-process-holds-moves](bugs/hung-new-process-holds-moves.md) | A guest's process that hung as it started was waited for without limit |
 | [hung-qemu-move-never-ends](bugs/hung-qemu-move-never-ends.md) | A move of a guest whose QEMU hung never ended |
+| [idle-disk-serve-outlives-delete](bugs/idle-disk-serve-outlives-delete.md) | An idle disk serve outlived its desktop's deletion |
+| [idle-flows-test-race](bugs/idle-flows-test-race.md) | The uplink's tests failed now and then |
 | [idle-move-keeps-stale-round-trip](bugs/idle-move-keeps-stale-round-trip.md) | An idle desktop's move was refused for a round trip that the link no longer had |
 | [idle-stop-ends-disk-serve](bugs/idle-stop-ends-disk-serve.md) | A stop that did nothing ended `disk serve` later |
+| [idle-wan-cut-no-alarm](bugs/idle-wan-cut-no-alarm.md) | An idle node's loss of its WAN raised no alarm for half a minute |
+| [image-read-blocks-rescue](bugs/image-read-blocks-rescue.md) | One failed read of the image kept a failing host from being drained |
+| [import-makes-user-a-newcomer](bugs/import-makes-user-a-newcomer.md) | `desktop import` took its user for a newcomer, and said nothing |
+| [input-after-revocation](bugs/input-after-revocation.md) | A token went on working while a sweep asked its age |
+| [interrupted-import-outlives-erasure](bugs/interrupted-import-outlives-erasure.md) | An interrupted import left a user's disk on the nodes |
 | [invitation-outlives-revocation](bugs/invitation-outlives-revocation.md) | A revoked admin could still add a node |
+| [keep-6m-is-minutes](bugs/keep-6m-is-minutes.md) | `--keep 6m` erased a disk after six minutes |
+| [keep-mine-drops-last-copy](bugs/keep-mine-drops-last-copy.md) | Keep mine and a reload dropped the last copy |
 | [keeper-out-of-reach](bugs/keeper-out-of-reach.md) | A move failed with a false cause if only its standby's keeper was out of reach |
 | [killed-host-reboot-too-short](bugs/killed-host-reboot-too-short.md) | An outage of 15 s was recorded as a reboot of 41 ms |
+| [kv-multi-runs-at-once](bugs/kv-multi-runs-at-once.md) | A write in a discarded transaction took effect |
+| [kvm-unguarded](bugs/kvm-unguarded.md) | Nothing stopped a move between accelerators |
 | [lagging-node-builds-old-image](bugs/lagging-node-builds-old-image.md) | A node that lagged built a desktop on a replaced image |
 | [lagging-node-denies-desktop](bugs/lagging-node-denies-desktop.md) | A node that lagged said that a new desktop did not exist |
 | [lagging-node-refuses-new-token](bugs/lagging-node-refuses-new-token.md) | A node that lagged refused a token that had just been issued |
+| [lapsed-token-returns-with-desktop](bugs/lapsed-token-returns-with-desktop.md) | A leaver's token opened a newcomer's desktop once that was given back |
 | [late-declare-lost-node](bugs/late-declare-lost-node.md) | A late `declare-lost` locked out a node that was up |
 | [late-move-by-clock](bugs/late-move-by-clock.md) | A late move or stop undid a later move if clocks differed |
+| [late-orders-by-clock](bugs/late-orders-by-clock.md) | Clocks ranked two moves that saw one revision, and pauses at a silent site |
 | [late-purge-takes-later-standby](bugs/late-purge-takes-later-standby.md) | A late purge took a standby from after a restore |
 | [late-push-after-rm](bugs/late-push-after-rm.md) | A late `image push` brought back a removed image |
 | [late-remove-after-drain](bugs/late-remove-after-drain.md) | A late node remove locked a node out after a later drain |
@@ -378,52 +462,92 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [later-backup-downs-site](bugs/later-backup-downs-site.md) | One node from a backup that a restore had undone took its site down |
 | [later-checkpoint-not-set-aside](bugs/later-checkpoint-not-set-aside.md) | A later checkpoint was dropped or replaced after a restore |
 | [layer-wait-blocks-moves](bugs/layer-wait-blocks-moves.md) | Moves that waited for a layer blocked their node |
+| [layout-characters-dropped](bugs/layout-characters-dropped.md) | Characters of the guest's layout were dropped |
 | [leader-off-wan-stops-moves](bugs/leader-off-wan-stops-moves.md) | One node off the WAN, or two that lose each other, closed a site to moves |
-| [left-input-outlives-token](bugs/left-input-outlives-token.md) | The input of a client that has left can outlive its token |
+| [leaver-token-opens-namesake](bugs/leaver-token-opens-namesake.md) | A leaver's token opened a newcomer's desktop |
+| [ledger-keeps-last-sender](bugs/ledger-keeps-last-sender.md) | A node kept the sender of its last move in memory |
+| [left-input-outlives-token](bugs/left-input-outlives-token.md) | The input of a client that had left outlived its token |
 | [linked-qemu-never-boots](bugs/linked-qemu-never-boots.md) | A QEMU that was a link to another prefix never started |
 | [list-lags-behind-order](bugs/list-lags-behind-order.md) | A list showed an image that had just been removed |
 | [list-misses-moving-desktop](bugs/list-misses-moving-desktop.md) | `desktop list` left out a moving desktop |
+| [live-backup-restores-blank-disk](bugs/live-backup-restores-blank-disk.md) | A backup of running nodes restored the bare image |
+| [lone-no-stretches-freeze](bugs/lone-no-stretches-freeze.md) | One peer's NO stretched a freeze after the other had crashed |
+| [lone-node-delete-exits-0](bugs/lone-node-delete-exits-0.md) | A delete that no other site had heard of exited with 0 |
 | [lookups-use-up-flows](bugs/lookups-use-up-flows.md) | DNS queries used up a guest's outward connections |
+| [loopback-open-to-all](bugs/loopback-open-to-all.md) | Any user of a machine could use another's loopback port |
+| [loopback-reorders-clients](bugs/loopback-reorders-clients.md) | A loopback port swapped clients that followed each other |
 | [lost-answer-import-refused](bugs/lost-answer-import-refused.md) | After one lost answer, `desktop import` reported as refused what it had done |
 | [lost-ledger-sweeps-replicas](bugs/lost-ledger-sweeps-replicas.md) | A site that lost only its ledgers deleted its replicas |
 | [lost-mark-fills-standby](bugs/lost-mark-fills-standby.md) | A standby set every checkpoint aside once its desktop had lost its mark |
 | [lost-old-node-blocks-set](bugs/lost-old-node-blocks-set.md) | An older node that was declared lost still blocked `desktop set` |
 | [lost-writes-alarm-ends-at-move](bugs/lost-writes-alarm-ends-at-move.md) | The alarm about lost writes ended when the desktop moved |
 | [marks-go-back-too](bugs/marks-go-back-too.md) | A node that was put back together with its marks could lose writes |
+| [memory-copy-blocks-drain](bugs/memory-copy-blocks-drain.md) | A cache on the hung disk blocked the drain |
 | [mid-upgrade-backup-runs-twice](bugs/mid-upgrade-backup-runs-twice.md) | Backups from the middle of an upgrade left twins |
+| [missed-drain-never-retried](bugs/missed-drain-never-retried.md) | A drain that could not begin at once never began |
+| [missed-survey-hides-older-node](bugs/missed-survey-hides-older-node.md) | One missed survey hid an older node for a minute |
 | [missed-write-says-match](bugs/missed-write-says-match.md) | A move whose tracker had missed a write still said that its checksums matched |
 | [mounted-device-imported](bugs/mounted-device-imported.md) | An import took a block device that was mounted and being written |
-| [move-adds-to-round-trip](bugs/move-adds-to-round-trip.md) | A move added over 500 ms to a user's round trip on busy cores |
+| [move-adds-to-round-trip](bugs/move-adds-to-round-trip.md) | A move can add over 500 ms to a user's round trip |
+| [move-clears-float-flags](bugs/move-clears-float-flags.md) | A move cleared a guest's floating-point flags |
+| [move-clears-x87-selectors](bugs/move-clears-x87-selectors.md) | A move clears the segment selectors of the last x87 instruction |
+| [move-drops-acknowledged-upload](bugs/move-drops-acknowledged-upload.md) | A move or a power-off lost an upload that was wholly acknowledged |
+| [move-into-hung-process](bugs/move-into-hung-process.md) | A desktop was handed to a process that had hung |
 | [move-loses-mouse-clicks](bugs/move-loses-mouse-clicks.md) | A move lost mouse clicks |
 | [move-overtaken-within-epoch](bugs/move-overtaken-within-epoch.md) | A move waited on "overtaken by a later change" |
-| [move-resets-outward-connections](bugs/move-resets-outward-connections.md) | A move resets a guest's outward connections |
+| [move-resets-outward-connections](bugs/move-resets-outward-connections.md) | A move reset a guest's outward connections |
+| [move-spins-without-witnesses](bugs/move-spins-without-witnesses.md) | A move ran endless rounds while it lacked witnesses |
+| [move-stops-guests-timers](bugs/move-stops-guests-timers.md) | A move stopped a guest's timers for 20 s |
+| [name-leaks-in-a-cut](bugs/name-leaks-in-a-cut.md) | A user can tell that another's desktop is at a site that is cut off |
+| [names-differ-in-case](bugs/names-differ-in-case.md) | Two desktops' names differed only in letter case |
 | [namesake-deletes-resident](bugs/namesake-deletes-resident.md) | `site recover` deleted a disk because another desktop had its name |
 | [new-site-misses-loss](bugs/new-site-misses-loss.md) | A new site never heard of an earlier loss |
 | [newcomer-drops-left-input](bugs/newcomer-drops-left-input.md) | A newcomer to a full desktop cost a client that had left its input |
+| [no-fallocate-stops-ledger](bugs/no-fallocate-stops-ledger.md) | Without fallocate, a full disk stopped the ledger |
+| [no-inodes-stop-ledger](bugs/no-inodes-stop-ledger.md) | A volume with no free inodes stopped the ledger |
 | [no-replica-no-way-out](bugs/no-replica-no-way-out.md) | A desktop that lost every replica could not boot its checkpoint |
 | [no-reset-after-guest-restart](bugs/no-reset-after-guest-restart.md) | A waiting connection hung after the guest restarted itself |
+| [no-room-for-second-failure](bugs/no-room-for-second-failure.md) | An uneven site was thought to have no room for a second failure |
 | [node-down-holds-moves-inside](bugs/node-down-holds-moves-inside.md) | With a node of three down, a running desktop does not move inside its site |
 | [node-down-takes-no-moves](bugs/node-down-takes-no-moves.md) | A site with one node down took no moves |
 | [node-export-cuts-grown-disk](bugs/node-export-cuts-grown-disk.md) | `node export` cut a grown disk to its image's size |
 | [node-export-leaves-half-file](bugs/node-export-leaves-half-file.md) | A killed `node export` left a part under the file's name |
+| [node-export-names-former-user](bugs/node-export-names-former-user.md) | `node export` named a former user |
+| [node-export-needs-write](bugs/node-export-needs-write.md) | `node export` could not read a read-only volume |
+| [node-export-passes-half-standby](bugs/node-export-passes-half-standby.md) | `node export` saved a half-copied standby as if it were whole |
 | [node-export-saves-half-replica](bugs/node-export-saves-half-replica.md) | `node export` passed a half-filled replica off as whole |
+| [node-export-stops-at-rotten-layer](bugs/node-export-stops-at-rotten-layer.md) | node export saved nothing if one block of the node's layer had rotted |
 | [node-export-takes-wrong-image](bugs/node-export-takes-wrong-image.md) | `node export --image` built a disk on any file |
+| [node-invents-token](bugs/node-invents-token.md) | A stolen node could invent a token for a user's next desktop |
 | [node-remove-loses-image](bugs/node-remove-loses-image.md) | Replacing a site's nodes lost its images |
+| [nodes-see-tokens](bugs/nodes-see-tokens.md) | Every node saw the tokens of those who called through it |
+| [nohup-fails-terminal-tests](bugs/nohup-fails-terminal-tests.md) | The tests of a closed terminal failed under `nohup` |
 | [non-voter-stays-on-in-restore](bugs/non-voter-stays-on-in-restore.md) | A non-voter that stayed on through a restore was stuck |
+| [not-restored-believed](bugs/not-restored-believed.md) | A wrong `--not-restored` let a stale copy run for good |
 | [not-restored-ignores-copies](bugs/not-restored-ignores-copies.md) | `--not-restored` was believed by a site that had seen its disks to be copies |
 | [notes-doubled-in-composition](bugs/notes-doubled-in-composition.md) | An input method's draft stayed in the notes |
 | [notes-lost-after-recovery](bugs/notes-lost-after-recovery.md) | A recovered desktop replaced the last copy of its notes |
+| [notes-tab-forgets](bugs/notes-tab-forgets.md) | A tab gave up the last copy once it could not place it |
 | [odd-file-in-aside-breaks-status](bugs/odd-file-in-aside-breaks-status.md) | A file in `aside` whose name was not UTF-8 broke `status` |
 | [old-admins-cannot-sign](bugs/old-admins-cannot-sign.md) | Admins of an upgraded cluster could not sign the loss of a site |
+| [old-backup-mixes-stores](bugs/old-backup-mixes-stores.md) | A backup from before stores had tags could mix with a newer store |
 | [old-finding-refuses-token](bugs/old-finding-refuses-token.md) | A host that lagged refused a token because it had once found it unknown |
 | [old-folder-rolls-back-all](bugs/old-folder-rolls-back-all.md) | One data folder that was put back rolled back all three copies |
-| [old-source-waits-for-ever](bugs/old-source-waits-for-ever.md) | A move from a host of the last release into a site with a node down never ended. It went with protocol 2 |
+| [old-source-waits-for-ever](bugs/old-source-waits-for-ever.md) | A move from a host of the last release into a site with a node down never ended |
 | [old-supervisor-rebooted-by-move](bugs/old-supervisor-rebooted-by-move.md) | A move could reboot a busy virtual machine that still had a process of 5ede9da |
+| [older-notes-called-newer](bugs/older-notes-called-newer.md) | A tab called its older notes the newer ones |
 | [older-site-erases-orphans](bugs/older-site-erases-orphans.md) | A create at a site of an older release erased last copies |
+| [one-outage-two-stalls](bugs/one-outage-two-stalls.md) | One outage was listed as two stalls |
 | [one-sided-site-loss](bugs/one-sided-site-loss.md) | A site was lost for one site and alive for the others |
 | [one-user-fills-gateway](bugs/one-user-fills-gateway.md) | One user could fill a gateway |
+| [one-writer-starves-boots](bugs/one-writer-starves-boots.md) | One writer starved a node's boots |
+| [only-site-restore-revives-tokens](bugs/only-site-restore-revives-tokens.md) | A restore of a cluster's only site revived revoked tokens |
 | [orphan-nobody-can-decide](bugs/orphan-nobody-can-decide.md) | An alarm named lost desktops that were running |
+| [others-reading-widens-yes](bugs/others-reading-widens-yes.md) | One operator's look at a plan widened another's `--yes` |
 | [out-of-reach-lists-healthy](bugs/out-of-reach-lists-healthy.md) | A search listed desktops at a dead site that had left it |
+| [outage-makes-user-a-newcomer](bugs/outage-makes-user-a-newcomer.md) | A user whose site was down was taken for a newcomer |
+| [outage-revives-leavers-token](bugs/outage-revives-leavers-token.md) | A silent site let a leaver's token into a newcomer's desktop |
+| [outage-splits-tokenless-user](bugs/outage-splits-tokenless-user.md) | A user with no live token was taken for a newcomer while their site was down |
 | [outlived-ledger-disowns-desktops](bugs/outlived-ledger-disowns-desktops.md) | A forced ledger that later gave way had disowned live desktops |
 | [outward-port-reuse-hangs](bugs/outward-port-reuse-hangs.md) | A guest's connections hung after about 1,200 short ones to one server |
 | [outward-reset-looks-complete](bugs/outward-reset-looks-complete.md) | A server's reset reached the guest as a clean end of data |
@@ -431,20 +555,33 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [passphrase-file-keeps-bom](bugs/passphrase-file-keeps-bom.md) | A byte order mark became part of the key's passphrase |
 | [pause-returns-early](bugs/pause-returns-early.md) | The lab's pause returned before it had taken effect |
 | [piled-stalls-recorded-as-one](bugs/piled-stalls-recorded-as-one.md) | Stalls that piled up were recorded as one |
+| [plain-delete-erases-kept-desktop](bugs/plain-delete-erases-kept-desktop.md) | A plain delete erased a desktop that was to be kept |
 | [pointer-never-lines-up](bugs/pointer-never-lines-up.md) | The guest's pointer was hundreds of pixels from the user's |
+| [port-connections-leak](bugs/port-connections-leak.md) | connect kept memory for each connection to a port while an earlier one was open |
 | [port-dial-times-out](bugs/port-dial-times-out.md) | A connection to a guest's port was reset after 127 s of an outage |
+| [port-drops-closed-clients-input](bugs/port-drops-closed-clients-input.md) | A closed client's input to a guest's port was cut short |
+| [port-reset-before-server-reads](bugs/port-reset-before-server-reads.md) | A guest's port was reset before its server had read a closed client's input |
 | [port-stalls-after-outage](bugs/port-stalls-after-outage.md) | Connections to a guest's port stood still long after an outage |
 | [porter-never-gets-pushed-layer](bugs/porter-never-gets-pushed-layer.md) | A site's first node never got a large pushed layer |
 | [power-button-dropped](bugs/power-button-dropped.md) | A press of the power button could be dropped |
 | [power-cut-awaits-non-voter](bugs/power-cut-awaits-non-voter.md) | After a power cut, a node that stays off keeps its desktops down |
 | [power-cut-holds-moves](bugs/power-cut-holds-moves.md) | A dry run did not say that a move would be held |
+| [power-cut-in-cutover-sets-aside](bugs/power-cut-in-cutover-sets-aside.md) | A recovery in the middle of a cutover set the source's copies aside |
+| [power-off-drops-last-output](bugs/power-off-drops-last-output.md) | A console's last output was lost when its guest powered off |
+| [pre-upgrade-backup-erases-desktop](bugs/pre-upgrade-backup-erases-desktop.md) | A backup from before the upgrade erased a desktop that had been brought back |
+| [pre-upgrade-backup-revives-tokens](bugs/pre-upgrade-backup-revives-tokens.md) | An only site's backup from before the upgrade revived revoked tokens |
 | [pre-upgrade-backup-runs-twice](bugs/pre-upgrade-backup-runs-twice.md) | A site restored from before its upgrade never reviewed its ledger |
+| [private-layer-left-on-one-node](bugs/private-layer-left-on-one-node.md) | An imported desktop was left with one copy of its layer |
 | [push-fills-site](bugs/push-fills-site.md) | One `image push` stopped every desktop's writes at a site |
 | [put-back-before-first-start](bugs/put-back-before-first-start.md) | A host that was put back to before a desktop's first boot emptied its disk |
 | [put-back-with-memory](bugs/put-back-with-memory.md) | A node that is put back with its memory can cost acknowledged writes |
 | [qemu-outruns-its-lease](bugs/qemu-outruns-its-lease.md) | A stale QEMU computed beside the new owner |
 | [qemu-reads-keys](bugs/qemu-reads-keys.md) | QEMU could read the node's keys |
 | [queued-move-refused](bugs/queued-move-refused.md) | Moves that shared a link were refused as not converging |
+| [quick-restart-understates-reboot](bugs/quick-restart-understates-reboot.md) | A quick restart's reboot was listed too short, as if exact |
+| [raw-export-imported-as-qcow2](bugs/raw-export-imported-as-qcow2.md) | A raw export that began with a qcow2 file was imported as that file's disk |
+| [read-only-host-strands-desktops](bugs/read-only-host-strands-desktops.md) | A host that could not write kept its idle and stopped desktops |
+| [read-stuck-on-failed-host](bugs/read-stuck-on-failed-host.md) | A read hung on a host whose disk had failed |
 | [ready-ignores-third-replica](bugs/ready-ignores-third-replica.md) | `desktop ready` and the dry run promised a move that would wait |
 | [reboot-awaits-absent-voter](bugs/reboot-awaits-absent-voter.md) | One voter reboots while another is down, and the site stops |
 | [reboot-length-is-rough](bugs/reboot-length-is-rough.md) | A reboot's length can be 2 s too short |
@@ -453,71 +590,110 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [recovery-boots-rotten-checkpoint](bugs/recovery-boots-rotten-checkpoint.md) | `desktop recover` used a rotten checkpoint while another node had it sound |
 | [recovery-drops-unseen-checkpoint](bugs/recovery-drops-unseen-checkpoint.md) | A recovery deleted a later checkpoint that the operator was not shown |
 | [recovery-forgets-first-user](bugs/recovery-forgets-first-user.md) | A recovered desktop had no user, or an earlier one |
+| [recovery-undoes-user-remove](bugs/recovery-undoes-user-remove.md) | A recovery gave a removed user's desktop back to their name |
+| [redirected-port-never-answers](bugs/redirected-port-never-answers.md) | A loopback port that is reached through NAT never answers (open) |
 | [redo-doubles-notes](bugs/redo-doubles-notes.md) | Undo and redo garbled the notes after another tab's edit |
 | [refusals-blamed-on-link](bugs/refusals-blamed-on-link.md) | The report blamed an idle link for refusals |
 | [refused-create-in-history](bugs/refused-create-in-history.md) | The history showed a creation that had been refused |
 | [refused-import-keeps-disk](bugs/refused-import-keeps-disk.md) | A refused `desktop import` left the user's disk on every node |
 | [refused-recovery-never-ends](bugs/refused-recovery-never-ends.md) | A refused recovery closed a site to that desktop |
+| [rejected-tcp-reboots-desktops](bugs/rejected-tcp-reboots-desktops.md) | TCP resets between two neighbours rebooted healthy desktops |
 | [reload-drops-last-copy](bugs/reload-drops-last-copy.md) | A tab could give up the last copy of notes that a recovery had lost |
+| [reload-drops-unsent-typing](bugs/reload-drops-unsent-typing.md) | A reload dropped typing that the page had promised to keep |
+| [removal-check-too-loose](bugs/removal-check-too-loose.md) | `node remove` passed with a tight mix of sizes |
 | [removal-skips-rebooting-node](bugs/removal-skips-rebooting-node.md) | A removal that waited for a disk went ahead once its node rebooted |
 | [removal-spends-failover-room](bugs/removal-spends-failover-room.md) | `node remove` spent the memory that a site keeps for a failover |
 | [removal-vacates-last-standby](bugs/removal-vacates-last-standby.md) | `node remove` erased a standby from all three nodes |
+| [removed-mark-never-returns](bugs/removed-mark-never-returns.md) | A mark that was removed under an open replica never came back |
+| [removed-users-generation-reused](bugs/removed-users-generation-reused.md) | A newcomer got a removed user's generation |
+| [removed-users-move-returns](bugs/removed-users-move-returns.md) | A removed user's move came back after a rescue |
 | [removed-voter-blames-network](bugs/removed-voter-blames-network.md) | A restored site that waited for a removed voter blamed the network |
 | [renamed-nodes-sweep-replicas](bugs/renamed-nodes-sweep-replicas.md) | Machines that joined under new names deleted their replicas |
 | [repeated-restore-overtakes](bugs/repeated-restore-overtakes.md) | A repeated restore changed the desktop's revision |
 | [reset-port-reuse-refused](bugs/reset-port-reuse-refused.md) | A guest's connection was refused if it reused a port that it had just reset |
 | [resignation-outlasts-fault](bugs/resignation-outlasts-fault.md) | A desktop rebooted just as its host's disk recovered |
 | [rest-before-restore-is-noticed](bugs/rest-before-restore-is-noticed.md) | The simulation came to rest before a restore had been noticed |
+| [restart-erases-replaced-image](bugs/restart-erases-replaced-image.md) | A restart erased a replaced image at once |
+| [restart-forgets-match](bugs/restart-forgets-match.md) | A daemon's restart forgot that a move had matched |
 | [restart-inverts-case](bugs/restart-inverts-case.md) | After a guest restarted itself, letters came in the wrong case |
 | [restart-on-slow-disk-stalls](bugs/restart-on-slow-disk-stalls.md) | A restart on one slow disk stalled writes for five syncs |
 | [restart-says-copy-went-back](bugs/restart-says-copy-went-back.md) | A plain restart was reported as a copy that had gone back |
 | [restart-waits-for-torn-tail](bugs/restart-waits-for-torn-tail.md) | A daemon's restart on a slow disk stalled a desktop in a cutover, or with a torn tail |
 | [restarts-erase-last-checkpoint](bugs/restarts-erase-last-checkpoint.md) | Restarting a standby's nodes in turn erased its last checkpoint |
+| [restore-after-site-removal-revives-tokens](bugs/restore-after-site-removal-revives-tokens.md) | An only site revived tokens if its backup had a second site |
+| [restore-forgets-newcomer](bugs/restore-forgets-newcomer.md) | A leaver's restored desktop went to the newcomer |
+| [restore-revives-deleted-standby](bugs/restore-revives-deleted-standby.md) | A restored site brought back a deleted desktop's standby |
 | [restore-undoes-assign](bugs/restore-undoes-assign.md) | Restoring a site gave a desktop back to its former user |
 | [restore-within-an-epoch](bugs/restore-within-an-epoch.md) | A site's restore that changed no epoch went unnoticed |
 | [restored-copy-moves-on](bugs/restored-copy-moves-on.md) | A restored site's stale copy could move on |
-| [restored-deletion-runs-out](bugs/restored-deletion-runs-out.md) | A restored ledger went on counting a deletion that had been undone |
+| [restored-deletion-runs-out](bugs/restored-deletion-runs-out.md) | A deletion from a backup erased a desktop that had been brought back |
 | [restored-first-site-skips-review](bugs/restored-first-site-skips-review.md) | A site restored from before the others had formed did not find them |
 | [restored-folder-keeps-erased-disk](bugs/restored-folder-keeps-erased-disk.md) | A node on an old data folder kept an erased desktop's disk |
 | [restored-folder-keeps-private-layer](bugs/restored-folder-keeps-private-layer.md) | A restored data folder brought back an erased desktop's private layer |
+| [restored-leaver-passes-token-to-newcomer](bugs/restored-leaver-passes-token-to-newcomer.md) | A leaver's restored desktop passed their token to a newcomer's |
 | [restored-non-voter-never-joins](bugs/restored-non-voter-never-joins.md) | A restored non-voter with the latest backup never joined |
+| [restored-roster-trusts-expelled](bugs/restored-roster-trusts-expelled.md) | A restored site took an expelled node's word on the roster |
 | [restored-site-forgets-standbys](bugs/restored-site-forgets-standbys.md) | A ledger that had gone back forgot the standbys made since |
+| [restored-site-obeys-revoked-admin](bugs/restored-site-obeys-revoked-admin.md) | A restored site that is cut off obeys a revoked admin |
+| [restored-site-runs-stale-copy](bugs/restored-site-runs-stale-copy.md) | A restored site ran a desktop that had left |
 | [restored-site-runs-stale-desktops](bugs/restored-site-runs-stale-desktops.md) | A site that was restored from a backup ran desktops that had left |
+| [returned-site-runbook-fails](bugs/returned-site-runbook-fails.md) | The runbook for a lost site that returns could not save a disk |
+| [reused-name-hides-erasure](bugs/reused-name-hides-erasure.md) | A restored site kept an erased disk if its name had been used again |
 | [reused-socket-loses-lookup](bugs/reused-socket-loses-lookup.md) | A DNS query was lost if its socket was reused as its flow ended |
 | [review-trusts-older-sites](bugs/review-trusts-older-sites.md) | Sites of the last release answered a review in part |
+| [revocation-misses-cut-off-site](bugs/revocation-misses-cut-off-site.md) | A revoked token works on at a site that is cut off |
 | [revocation-recorded-twice](bugs/revocation-recorded-twice.md) | `events` showed one `token revoke` twice at each site |
 | [revocation-sent-to-dead-node](bugs/revocation-sent-to-dead-node.md) | A revocation was sent to a dead node five times running |
+| [revoked-admin-signs-loss](bugs/revoked-admin-signs-loss.md) | A revoked admin's key could still sign the loss of a site |
 | [revoked-console-paste-runs-on](bugs/revoked-console-paste-runs-on.md) | A revoked user's paste went on into the console |
+| [revoked-port-input-runs-later](bugs/revoked-port-input-runs-later.md) | A revoked user's input to a port ran long after the revocation |
 | [revoked-user-types-on](bugs/revoked-user-types-on.md) | A revoked user's keys went on reaching the guest |
 | [rolling-restart-freezes-move](bugs/rolling-restart-freezes-move.md) | Restarting daemons in turn froze a moving desktop for 2 s |
 | [rot-taken-for-torn](bugs/rot-taken-for-torn.md) | Synced records that rot after a power cut were dropped as torn |
 | [rotten-block-holds-all-writes](bugs/rotten-block-holds-all-writes.md) | One rotten block held up the writes to all others |
 | [rounds-never-refused](bugs/rounds-never-refused.md) | A desktop that wrote its disk faster than the link was never refused |
+| [row-above-header-dropped](bugs/row-above-header-dropped.md) | A row above the header was dropped if one of its cells was wrong |
 | [rush-blames-wrong-link](bugs/rush-blames-wrong-link.md) | The report blamed a wide link for a thin one |
+| [same-user-means-leaver](bugs/same-user-means-leaver.md) | `--same-user` meant the user before the last |
+| [scrub-said-nothing](bugs/scrub-said-nothing.md) | A layer that had rotted could be repaired with no word in the log |
 | [seal-by-root-hash](bugs/seal-by-root-hash.md) | A replica could seal a disk that it was about to change |
+| [second-crash-shortens-reboot](bugs/second-crash-shortens-reboot.md) | A second crash before the boot hid the first part of a stop |
+| [second-fault-in-cutover](bugs/second-fault-in-cutover.md) | One fault beside an ailing replica stretches a freeze |
 | [second-restore-replaces-checkpoint](bugs/second-restore-replaces-checkpoint.md) | A second restore from one backup replaced a later checkpoint |
+| [settings-misread](bugs/settings-misread.md) | A node's settings could mean something else than was written |
 | [shared-disk-slows-under-boots](bugs/shared-disk-slows-under-boots.md) | A write can wait over 500 ms when a shared disk turns slow under a crowd of boots |
 | [shared-eio-downs-site](bugs/shared-eio-downs-site.md) | I/O errors that passed set sound copies aside |
 | [shared-full-reboots](bugs/shared-full-reboots.md) | Three disks that filled at once rebooted desktops |
 | [shared-hang-reboots](bugs/shared-hang-reboots.md) | A hang of all disks rebooted the desktops whose disk returned last |
+| [shared-layers-read-by-every-node](bugs/shared-layers-read-by-every-node.md) | Each node read a shared folder's layers from the disk, and desktops' writes waited |
 | [shared-run-dir-kills-desktops](bugs/shared-run-dir-kills-desktops.md) | A second daemon killed the first one's desktops |
+| [sheet-forms-misread](bugs/sheet-forms-misread.md) | A sheet lost a row, misread a size, and refused a title |
 | [shelving-removes-mark](bugs/shelving-removes-mark.md) | Setting a checkpoint aside made a later restart of the daemon reboot the desktop |
+| [shift-tab-dropped](bugs/shift-tab-dropped.md) | Shift+Tab never reached the guest |
 | [shrunk-standby-downs-site](bugs/shrunk-standby-downs-site.md) | A standby of a larger disk put its whole site out of use |
+| [sick-leader-keeps-its-vote](bugs/sick-leader-keeps-its-vote.md) | A leader whose disk had failed kept its vote |
 | [signer-readdress-never-spreads](bugs/signer-readdress-never-spreads.md) | A signer's own new address reached nobody |
 | [silence-told-late](bugs/silence-told-late.md) | `connect` said nothing for half a minute when the network was down |
 | [silent-move-never-fails](bugs/silent-move-never-fails.md) | A move whose destination had no quorum never failed |
+| [silent-site-blocks-orders](bugs/silent-site-blocks-orders.md) | One silent site blocked orders that did not concern it |
+| [silent-site-holds-moves](bugs/silent-site-holds-moves.md) | One silent site held a restarted site's moves |
+| [site-and-registrar-restored](bugs/site-and-registrar-restored.md) | Two restored sites took each other's word on tokens |
 | [site-clocks-erase-deleted](bugs/site-clocks-erase-deleted.md) | One wrong time server erased deleted desktops |
+| [site-drain-ends-with-no-layer](bugs/site-drain-ends-with-no-layer.md) | A site was called empty while it had the only copies of a disk |
+| [site-loss-outruns-plan](bugs/site-loss-outruns-plan.md) | `declare-lost --yes` gave up a desktop that its plan had not listed |
 | [site-recover-doubles-names](bugs/site-recover-doubles-names.md) | Two desktops ran under one name |
 | [site-recover-hides-risk](bugs/site-recover-hides-risk.md) | The plan of `site recover` called desktops safe that lost writes |
 | [site-recover-runs-desktop-twice](bugs/site-recover-runs-desktop-twice.md) | After `site recover` at a site that was cut off, a desktop ran twice for good |
 | [site-recover-silent-loss](bugs/site-recover-silent-loss.md) | `site recover` booted from a spoiled disk without saying so |
 | [site-recover-strands-names](bugs/site-recover-strands-names.md) | Forgotten desktops could be neither recovered, deleted nor created |
 | [site-removal-drops-last-copies](bugs/site-removal-drops-last-copies.md) | The steps for removing a site dropped last copies |
+| [site-restore-goes-back](bugs/site-restore-goes-back.md) | A restored disk booted though another site had a later checkpoint |
 | [skew-lists-private-layers](bugs/skew-lists-private-layers.md) | `image skew` said that every other site lacked an imported desktop's layer |
 | [sleeping-guest-unreachable](bugs/sleeping-guest-unreachable.md) | Connections to a suspended guest hung, with no word |
 | [slow-disk-called-damaged](bugs/slow-disk-called-damaged.md) | A slow disk was said to have lost acknowledged writes |
 | [slow-exit-looks-like-crash](bugs/slow-exit-looks-like-crash.md) | A power-off during a move could be taken for a crash |
 | [slow-gateways-test-race](bugs/slow-gateways-test-race.md) | `TestAClientStaysWhenEveryGatewayIsSlow` failed now and then |
+| [slow-guest-loses-keys](bugs/slow-guest-loses-keys.md) | A guest that was slow for a fifth of a second lost what was typed |
 | [slow-link-never-exports](bugs/slow-link-never-exports.md) | An export over a slow link never finished |
 | [slow-port-drain-starves](bugs/slow-port-drain-starves.md) | One desktop that could not converge held up the drain of a slow port |
 | [slow-port-never-drained](bugs/slow-port-never-drained.md) | Desktops were never moved off a slow port |
@@ -525,42 +701,85 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [slow-receiver-does-not-answer](bugs/slow-receiver-does-not-answer.md) | On crowded cores, a virtual machine's move said that a node which was up "does not answer" |
 | [slow-supervisor-orphaned](bugs/slow-supervisor-orphaned.md) | A slow guest was rebooted, ran twice, and outlived its erasure |
 | [slow-warm-up-long-freeze](bugs/slow-warm-up-long-freeze.md) | An emulated guest that is slow to get going has a freeze of over 500 ms |
+| [sound-disk-doubted](bugs/sound-disk-doubted.md) | A disk of random bytes was taken for another type of file |
 | [spent-reserve-reboots](bugs/spent-reserve-reboots.md) | A ledger that had spent its reserve rebooted its node's desktops |
 | [spill-exceeds-limit](bugs/spill-exceeds-limit.md) | Spills took twenty times what was counted |
+| [stale-caps-lock-capitalises-accents](bugs/stale-caps-lock-capitalises-accents.md) | A stale Caps Lock made capitals of accented letters |
 | [stale-node-takes-site](bugs/stale-node-takes-site.md) | A recovery on a long-absent node replaced a healthy site's ledger |
+| [stale-qemu-computes](bugs/stale-qemu-computes.md) | A stale QEMU computed past its lease |
+| [stalled-host-overstates-freeze](bugs/stalled-host-overstates-freeze.md) | A move's reported freeze can be too long by a stall of its new host |
 | [stalled-save-blocks-moves](bugs/stalled-save-blocks-moves.md) | One ill-timed pause left a guest that could never move |
 | [standby-lacks-private-layer](bugs/standby-lacks-private-layer.md) | A standby had three checkpoints and one copy of its layer |
+| [standin-writes-over-unknown-disk](bugs/standin-writes-over-unknown-disk.md) | A stand-in that nobody asked for wrote over a disk of raw data |
 | [start-refused-in-empty-site](bugs/start-refused-in-empty-site.md) | A start was refused as "full" while a node of the site was empty |
 | [starved-node-blamed-on-disk](bugs/starved-node-blamed-on-disk.md) | A node that lacked CPU was drained for a slow disk |
 | [status-sticks-to-cut-off-node](bugs/status-sticks-to-cut-off-node.md) | `status`, `events` and `move list` stayed with a node that had no quorum |
 | [stop-cuts-power-in-upgrade](bugs/stop-cuts-power-in-upgrade.md) | desktop stop cut the power at a host of 5ede9da |
+| [stopped-connect-drops-input](bugs/stopped-connect-drops-input.md) | Stopping connect dropped a closed client's input, in silence |
+| [stopped-desktop-strands-without-layer](bugs/stopped-desktop-strands-without-layer.md) | A stopped desktop stayed on a node that could not store its layer |
+| [straggler-holds-reboots](bugs/straggler-holds-reboots.md) | One hung guest held up other desktops' reboots, and was then killed |
 | [strangers-pin-memory](bugs/strangers-pin-memory.md) | A stranger could make a daemon hold any amount of memory |
 | [stray-older-than-lineage](bugs/stray-older-than-lineage.md) | A backup that a restore had undone cost writes, if the lineage did not reach back to it |
 | [stuck-moves-hold-drain](bugs/stuck-moves-hold-drain.md) | Four moves that could not send held up a host's whole drain |
+| [stuck-read-blocks-rescue](bugs/stuck-read-blocks-rescue.md) | A read that was stuck on the host's disk held its desktop until a reboot |
 | [superseded-move-sent-nothing](bugs/superseded-move-sent-nothing.md) | A superseded move was said to have sent nothing |
+| [suspended-pair-vouches](bugs/suspended-pair-vouches.md) | Nodes that were suspended together vouched for each other |
 | [sweep-ends-replacement-token](bugs/sweep-ends-replacement-token.md) | A sweep revoked the replacement token of a desktop that had changed site |
 | [sweep-forgets-token-age](bugs/sweep-forgets-token-age.md) | A sweep revokes a replacement token whose age nobody can tell it |
+| [take-theirs-cannot-be-undone](bugs/take-theirs-cannot-be-undone.md) | One click destroyed the last copy of the notes |
+| [tcp-dns-cuts-long-answers](bugs/tcp-dns-cuts-long-answers.md) | A guest got only the first message of a zone transfer |
+| [tcp-dns-no-failover](bugs/tcp-dns-no-failover.md) | A guest's DNS over TCP stayed with a name server that failed |
 | [tcp-firewall-stops-moves](bugs/tcp-firewall-stops-moves.md) | A firewall that dropped only TCP between one node and another site stopped its moves |
+| [tcp-only-cut-stalls](bugs/tcp-only-cut-stalls.md) | A cut of TCP alone stalled writes for 6 to 8 s |
 | [throttled-source-long-freeze](bugs/throttled-source-long-freeze.md) | A source that kept standing still froze desktops for over 500 ms, and reported less |
 | [token-escapes-waiting-sweep](bugs/token-escapes-waiting-sweep.md) | A token escaped a sweep that was asking for its age |
-| [token-misses-replacement-desktop](bugs/token-misses-replacement-desktop.md) | Nothing said that a user who had lost their only desktop needs a new token |
+| [token-misses-desktop](bugs/token-misses-desktop.md) | A token missed a desktop whose site was silent at its issue |
+| [token-misses-replacement-desktop](bugs/token-misses-replacement-desktop.md) | A token does not open a later desktop if its user had none for a moment |
+| [token-races-assign](bugs/token-races-assign.md) | A token missed a desktop that was assigned as it was issued |
+| [tracker-test-expects-no-surplus](bugs/tracker-test-expects-no-surplus.md) | `TestTrackersAgree` failed now and then |
+| [truncated-raw-imported](bugs/truncated-raw-imported.md) | A truncated raw disk was imported as if it were whole |
+| [ttl-255-swallows-input](bugs/ttl-255-swallows-input.md) | A loopback port swallowed the input of a client whose TTL was 255 |
+| [turns-fill-desktops-connections](bugs/turns-fill-desktops-connections.md) | Connections that waited for their turn filled the desktop |
 | [twin-outlives-upgrade](bugs/twin-outlives-upgrade.md) | A twin from an earlier release outlives the upgrade |
 | [twin-purge-ends-live-desktop](bugs/twin-purge-ends-live-desktop.md) | Deleting a stale twin destroyed the real desktop in its next move |
+| [two-bad-disks-boot-anyway](bugs/two-bad-disks-boot-anyway.md) | A desktop booted by itself from two restored disks |
+| [two-hung-disks-shown-running](bugs/two-hung-disks-shown-running.md) | With two hung disks, a stuck desktop was shown as running |
 | [two-old-disks-boot-unnoticed](bugs/two-old-disks-boot-unnoticed.md) | A disk that lacked writes could boot unnoticed |
+| [two-processors-run-stale-code](bugs/two-processors-run-stale-code.md) | An emulated guest with two processors locked up |
 | [two-replica-freeze](bugs/two-replica-freeze.md) | One fault in a cutover onto two replicas froze a desktop without limit |
+| [typed-connection-reset-late](bugs/typed-connection-reset-late.md) | A connection with input waiting was reset late after the guest's restart |
+| [udp-blocked-node-shuts-site](bugs/udp-blocked-node-shuts-site.md) | One node that gets TCP and no UDP keeps moves out of its site |
+| [uefi-disk-shown-running](bugs/uefi-disk-shown-running.md) | A disk that only UEFI boots hung, and was listed as running |
 | [unix-socket-never-reset](bugs/unix-socket-never-reset.md) | A failed connection on a unix socket ended cleanly |
 | [unix-upload-hangs](bugs/unix-upload-hangs.md) | An upload through a unix socket hung if its client had a small send buffer |
+| [unread-answer-drops-input](bugs/unread-answer-drops-input.md) | A stopped connect dropped the input of a client that had left an answer unread |
+| [unread-greeting-cuts-upload](bugs/unread-greeting-cuts-upload.md) | An upload to a port was cut if its client had left the server's greeting unread |
+| [unread-input-dropped](bugs/unread-input-dropped.md) | Input that a guest had not read in five minutes was dropped |
 | [unreadable-sector](bugs/unreadable-sector.md) | A bad sector was an I/O error for the desktop |
 | [upgrade-erases-real-desktop](bugs/upgrade-erases-real-desktop.md) | An upgrade erased the real desktop if its twin had been erased |
+| [upgrade-forgets-undeletion](bugs/upgrade-forgets-undeletion.md) | A desktop that was brought back before the upgrade was erased by a later restore |
 | [upgrade-surrenders-real-desktop](bugs/upgrade-surrenders-real-desktop.md) | An upgrade gave up the real desktop for a restored twin |
+| [upgrade-visit-zeroes-generation](bugs/upgrade-visit-zeroes-generation.md) | A move during an upgrade let a leaver's token open a newcomer's next desktop |
+| [user-remove-fails-in-upgrade](bugs/user-remove-fails-in-upgrade.md) | `user remove` failed during an upgrade |
 | [user-revocation-by-clock](bugs/user-revocation-by-clock.md) | Revoking all of a user's tokens compared two clocks |
 | [v2-recover-strands-desktops](bugs/v2-recover-strands-desktops.md) | Desktops that a ledger of protocol version 2 had forgotten could never be recovered |
+| [v3-create-ruins-disk](bugs/v3-create-ruins-disk.md) | In an upgrade, an older node let a stand-in write over a disk |
+| [v3-delete-erases-later-checkpoint](bugs/v3-delete-erases-later-checkpoint.md) | A deletion erased a later checkpoint at a site in protocol version 3 |
+| [v3-site-keeps-wrong-memory](bugs/v3-site-keeps-wrong-memory.md) | A site in protocol version 3 let wrong memory run on |
 | [viewer-layout-scrambled](bugs/viewer-layout-scrambled.md) | Keyboards that are not American typed the wrong characters |
 | [viewers-keys-go-wrong](bugs/viewers-keys-go-wrong.md) | A viewer's Shift was lost, and its keys were mixed with the next viewer's |
 | [vm-freeze-too-short](bugs/vm-freeze-too-short.md) | A virtual machine's reported freeze was too short |
+| [vm-save-stops-uncounted](bugs/vm-save-stops-uncounted.md) | Stops to save a guest's devices were not in the reported freeze |
 | [vm-unmovable-after-run-dir](bugs/vm-unmovable-after-run-dir.md) | A virtual machine could not move once `run_dir` had been emptied |
+| [vmclock-save-reboots](bugs/vmclock-save-reboots.md) | A virtual node that is only saved and resumed reboots its desktops |
+| [waiting-move-blocks-rescue](bugs/waiting-move-blocks-rescue.md) | A move that waited kept its desktop on a failing host |
 | [waiting-move-said-not-to-converge](bugs/waiting-move-said-not-to-converge.md) | A move that only waited for its destination was refused as not converging |
 | [wake-asks-once](bugs/wake-asks-once.md) | A connection that came during a shutdown never started the guest |
 | [wiped-source-keeps-checkpoint](bugs/wiped-source-keeps-checkpoint.md) | A source whose replica was wiped offered an empty disk as a checkpoint |
+| [witnesses-change-while-off](bugs/witnesses-change-while-off.md) | A site whose witnesses changed while it was off waited for every site |
+| [wrong-memory-for-good](bugs/wrong-memory-for-good.md) | A source's silence passed for a match |
 | [wrong-memory-runs-on](bugs/wrong-memory-runs-on.md) | After a missed dirty page the desktop ran on, and a restart could lose the alarm |
+| [wrong-memory-until-audit](bugs/wrong-memory-until-audit.md) | Ownership passed with memory that the tracker had missed |
+| [wrong-reasons](bugs/wrong-reasons.md) | Two reasons named the wrong cause |
 | [yes-outruns-plan](bugs/yes-outruns-plan.md) | `--yes` could give up more than the plan that was read |
+| [yes-unbound-to-plan](bugs/yes-unbound-to-plan.md) | A plan that was read on another machine did not bind `--yes` |

@@ -11,10 +11,25 @@ Each bug's file has its own cost. These are the ones that a user or an operator 
 | [Generations of users](user-generations.md) | One more round trip for a create or an assignment |
 | [Private loopback ports](bugs/loopback-open-to-all.md) | Up to 10 ms for a new connection, and none through NAT |
 | [Deletions after a restore](bugs/restored-deletion-runs-out.md) | They wait for an operator |
+| [A second sync](bugs/rot-taken-for-torn.md) | [Each write](#a-write) takes about half as long again |
+| [The lease between sites](site-lease.md) | Desktops with standbys pause after a cut of 51 to 60 s, and a recovery waits for 63 s |
+| [Witnesses](witnesses.md) | After a whole restart, boots wait for other sites or an operator |
+| [Logbooks](logbooks.md) | A sync a second on each node. A desktop with two bad disks waits for an operator |
+| [Signed calls](signed-calls.md) | About 0.2 ms and 800 bytes a call |
+| [Outward flows](guest-flows.md) | A process for each guest with flows, whose old ones cross the WAN twice |
+
+## A write
+
+`go test ./internal/storage/store -bench Synced` ran on each side in turn, on a virtual machine of 32 cores that did nothing else. It times one replica's append and sync.
+
+| Runs 1, 2 and 3, in µs | 044f7a6 | 3e6093b8 |
+|---|---|---|
+| 4 KiB | 220, 206, 182 | 372, 295, 301 |
+| 1 MiB | 1,412, 1,363, 1,315 | 1,577, 1,469, 1,357 |
 
 ## The rush hour
 
-`driftdesk lab run scenarios/rush-hour.toml --seed 50101` ran on each side in turn, on a virtual machine of 32 cores that did nothing else. Its host starved the first pair of runs, and the first was ended after 560 s. The latency of a write was not timed.
+`driftdesk lab run scenarios/rush-hour.toml --seed 50101` ran on each side in turn, on a virtual machine of 32 cores that did nothing else. Its host starved the first pair of runs, and the first was ended after 560 s.
 
 | Runs 1, 2 and 3 | 044f7a6 | 44d2f795 |
 |---|---|---|
@@ -26,7 +41,7 @@ Each bug's file has its own cost. These are the ones that a user or an operator 
 | The regulars' p99, s | unknown, 2.67, 2.66 | 9.09, 2.88, 3.00 |
 | The daemons' CPU, s | unknown, 1,907, 1,710 | 2,465, 1,722, 1,717 |
 
-**The violations are a regression, which is open.** Those that were read are waits for a disk as the desktops first boot, with all nodes on one disk. So I ran the scenario's set-up alone:
+**The violations were a regression.** Those that were read are waits for a disk as the desktops first boot, with all nodes on one disk. So I ran the scenario's set-up alone:
 
 | Build | Violations in each run | Seconds |
 |---|---|---|
@@ -40,7 +55,7 @@ Each bug's file has its own cost. These are the ones that a user or an operator 
 On a second machine, in turn, 044f7a6 had 10, 0 and 0, and the last row's build had 8, 8 and 15.
 
 My first guess was [the change to boots](bugs/one-writer-starves-boots.md), and undoing that did not help. The set-up is already slower at 3a31ec5a, whose only change to the disk's load is that layers are checked past the page cache.
-So the next thing to try is to make those reads give way to desktops' writes. That is a guess too.
+That [was the cause](bugs/shared-layers-read-by-every-node.md). With it mended, and with the second sync, the set-up ran in turn again. 044f7a6 had 1, 0 and 0 violations, and had booted after 40, 23 and 18 s. 3e6093b8 had none, and took 25, 33 and 25 s.
 
 ## A busy virtual machine
 
