@@ -75,7 +75,7 @@ func race[T any](ctx context.Context, nodes []cluster.Node, hedge time.Duration,
 	r, err := parallel.Race[cluster.Node, result[T]]{
 		Stagger: hedge, Discard: func(result[T]) {},
 		Try: func(ctx context.Context, node cluster.Node, _ func()) (r result[T], err error) {
-			if r.value, r.err = try(ctx, node); connect.CodeOf(r.err) == connect.CodeUnavailable {
+			if r.value, r.err = try(ctx, node); connect.CodeOf(r.err) == connect.CodeUnavailable && !client.IsChallenge(r.err) {
 				err = r.err
 			}
 			return r, err

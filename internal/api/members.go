@@ -49,7 +49,7 @@ func atSigner[Request, Response any](ctx context.Context, s *server, except clus
 		}
 		return response, err
 	})
-	if connect.CodeOf(err) == connect.CodeUnavailable {
+	if connect.CodeOf(err) == connect.CodeUnavailable && !client.IsChallenge(err) {
 		err = unavailable("this needs the cluster's key, which is out of reach at %s (%s): wait, or %s", enumerate(signers), client.Message(err), advice)
 	}
 	return response, err
@@ -105,7 +105,12 @@ func (s *server) JoinCluster(ctx context.Context, q *apiv1.JoinClusterRequest) (
 	if copy(a.DatagramKey[:], q.GetDatagramKey()); len(q.GetDatagramKey()) != len(a.DatagramKey) {
 		return nil, invalid("the datagram key must be %d bytes", len(a.DatagramKey))
 	}
-	if theirs := int(q.GetProtocol()); !wan.Compatible(wan.Version, theirs) {
+	var reached int // clients go by that, and take it for the whole cluster's for good
+	s.Site.Read(func(state *ledger.State) { reached = state.Version })
+	if s.Members.View().TakesKeys {
+		reached = max(reached, ledger.Version5)
+	}
+	if theirs := int(q.GetProtocol()); !wan.Compatible(wan.Version, theirs) || theirs < reached {
 		return nil, errorf(connect.CodeFailedPrecondition, "the new node speaks protocol version %d, and %s speaks %d: %w", theirs, s.self, wan.Version, wan.ErrVersion)
 	}
 	signer, err := s.Members.Signer()

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -122,4 +123,14 @@ func TestAWrongClockStopsNoCallButAnOldSignatureOpensNothing(t *testing.T) {
 		repeater.Close()
 		require.ErrorContains(t, err, "from the clock of")
 	}
+}
+
+func TestANodesChallengeIsNotLostToAnothersSilence(t *testing.T) {
+	_, err := race(t.Context(), []cluster.Node{"a/1", "a/2"}, noHedge, func(_ context.Context, node cluster.Node) (any, error) {
+		if node == "a/1" {
+			return nil, detailed(connect.CodeUnavailable, errors.New("stale"), &apiv1.Challenge{Nonce: 1})
+		}
+		return nil, unavailable("silent")
+	})
+	require.True(t, client.IsChallenge(err))
 }

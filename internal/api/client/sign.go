@@ -73,6 +73,12 @@ func (r route) authorize(request *http.Request) (connected func(net.Conn), err e
 // subjects lets authorize see each call's request, and the nonces that nodes have asked for.
 type subjects struct{ transport *Transport }
 
+// IsChallenge reports whether a node has asked for the call to be signed again, with its nonce.
+func IsChallenge(err error) bool {
+	_, ok := detail[*apiv1.Challenge](err)
+	return ok
+}
+
 func (s subjects) hear(err error) error {
 	if challenge, ok := detail[*apiv1.Challenge](err); ok {
 		s.transport.nonces.Add(pki.Nonce(challenge.GetNonce()), struct{}{})

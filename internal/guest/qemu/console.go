@@ -108,13 +108,14 @@ func (c *console) check() int {
 func (c *console) takeInput(conn *session.Conn) {
 	state, input := conn.State()[8:], conn.Input()
 	ticket := binary.LittleEndian.Uint64(state)
-	if len(input) > 0 && c.line.Admits(&ticket) {
+	switch {
+	case len(input) > 0 && c.line.Admits(&ticket):
 		n := moved(unix.Write(c.typed, input[:min(len(input), max(maxTyped-c.backlog(), 0))]))
 		conn.Consume(n)
 		c.given += uint64(n)
-	} else if len(input) > 0 {
+	case len(input) > 0:
 		c.wanted = c.wanted || conn.Silence() < pasteSilentFor/2
-	} else if conn.Unfinished() && conn.Silence() > pasteSilentFor && c.wantedBefore {
+	case conn.Unfinished() && conn.Silence() > pasteSilentFor && c.wantedBefore:
 		conn.Overrun()
 		return
 	}

@@ -72,6 +72,9 @@ type outcome struct {
 }
 
 func listenOnLoopback(ctx context.Context, address string, refused func(error)) (net.Listener, error) {
+	if _, err := callersOf(netip.AddrPort{}); err != nil {
+		return nil, fmt.Errorf("this kernel does not say who connects, so load its module tcp_diag, or listen on a unix socket: %w", err)
+	}
 	deaf := net.ListenConfig{Control: setHighest(unix.IP_MINTTL, unix.IPV6_MINHOPCOUNT)}
 	deaf.SetMultipathTCP(false)
 	listener, err := deaf.Listen(ctx, "tcp", address)

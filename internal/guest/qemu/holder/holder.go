@@ -73,8 +73,8 @@ type holder struct {
 	known   map[guestnet.Flow]bool // that the guest sends here, until it is told of their end
 	listed  map[guestnet.Flow]bool // to the daemon; nil if it has had no list
 	cuts    map[guestnet.Flow]func()
-	owed    map[guestnet.Kind]uint64 // see spend
-	sockets int
+	owed    map[guestnet.Kind]uint64         // see spend
+	sockets map[*guestnet.Flow]guestnet.Flow // one may outlast its flow, to finish an upload
 }
 
 // Run takes one daemon after another at the listener. It returns when it has nothing left to do for a guest that has ended or is elsewhere.
@@ -87,6 +87,7 @@ func Run(ctx context.Context, listener net.Listener, spec Spec) (err error) {
 	h := &holder{
 		spec: spec, end: end, wake: make(chan struct{}, 1), tunnel: guestnet.NewTunnel(clock.Now(), guestnet.Position{}),
 		known: map[guestnet.Flow]bool{}, cuts: map[guestnet.Flow]func(){}, owed: map[guestnet.Kind]uint64{},
+		sockets: map[*guestnet.Flow]guestnet.Flow{},
 	}
 	h.changed.L = &h.mu
 	if h.router, err = lan.NewRouter(func() { chans.Signal(h.wake) }, func(f guestnet.Flow) (net.Conn, error) { return h.open(ctx, f) }); err != nil {
@@ -218,11 +219,14 @@ func (h *holder) sweep() {
 			delete(h.cuts, f)
 		}
 	}
+	for _, f := range h.sockets {
+		live[f] = true
+	}
 	if h.listed == nil || !maps.Equal(live, h.listed) {
 		h.listed = live
 		h.line.Send(guestnet.Frame{Kind: guestnet.List, Node: cluster.Node(h.spec.Desktop), Body: guestnet.EncodeFlows(slices.Collect(maps.Keys(live))...)})
 	}
-	if h.sockets == 0 && (h.ended || h.node != "" && h.node != h.spec.Node && len(h.known) == 0 && h.tunnel.Idle()) {
+	if len(h.sockets) == 0 && (h.ended || h.node != "" && h.node != h.spec.Node && len(h.known) == 0 && h.tunnel.Idle()) {
 		h.end()
 	}
 }

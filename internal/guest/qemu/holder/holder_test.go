@@ -153,3 +153,11 @@ func TestAGuestThatKnowsAnothersHolderCannotReachIt(t *testing.T) {
 	other.dial() // behind its frames for that holder
 	require.Equal(t, "?", exchange(t, conn, "?"))
 }
+
+func TestAConnectionIsResetIfItsHostGoesBackToTheLastRelease(t *testing.T) {
+	_, b, _, conn := away(t)
+	b.stop()
+	b.older = true
+	b.start(far.Port())
+	isReset(t, conn)
+}

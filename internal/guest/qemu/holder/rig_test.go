@@ -80,6 +80,7 @@ type node struct {
 	guests   sync.Map
 	exchange atomic.Pointer[outbound.Exchange] // nil while it has no daemon
 	stop     func()                            // the daemon
+	older    bool                              // its next daemon knows no holders
 	machine  context.Context
 	crash    func() // its holders
 }
@@ -122,6 +123,9 @@ func (n *node) start(port uint16) {
 	n.exchange.Store(x)
 	n.stop = func() { n.exchange.Store(nil); cancel(); daemon.Wait() }
 	n.t.Cleanup(n.stop)
+	if n.older {
+		x = nil
+	}
 	daemon.Go(func() {
 		_ = outbound.Serve(ctx, listener, outbound.Config{
 			Allow: []config.Target{{Range: netip.PrefixFrom(far.Addr(), 32), Port: port}}, Log: log, Exchange: x,

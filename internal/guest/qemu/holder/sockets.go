@@ -29,14 +29,14 @@ var errRefused = errors.New("the guest may not or cannot connect there")
 func (h *holder) open(ctx context.Context, f guestnet.Flow) (net.Conn, error) {
 	ctx, cut := context.WithCancel(ctx)
 	h.mu.Lock()
-	h.sockets++
+	h.sockets[&f] = f
 	h.cuts[f] = cut
-	q, full := guestnet.Request{Guest: h.guest, UDP: f.UDP(), To: f.To(), Handover: true}, h.sockets > maxSockets
+	q, full := guestnet.Request{Guest: h.guest, UDP: f.UDP(), To: f.To(), Handover: true}, len(h.sockets) > maxSockets
 	h.mu.Unlock()
 	context.AfterFunc(ctx, func() {
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		h.sockets--
+		delete(h.sockets, &f)
 		h.changed.Broadcast()
 	})
 	var outside net.Conn

@@ -31,7 +31,8 @@ func TestAWholeUploadOutlivesItsGuest(t *testing.T) {
 			require.NoError(t, err)
 			defer listener.Close()
 			w.lease, w.servers["tcp"] = time.Second, listener.Addr().String()
-			d := w.pinging("a/1").boot("anns")
+			a := w.pinging("a/1")
+			d := a.boot("anns")
 			connect := func() (*gonet.TCPConn, net.Conn) {
 				conn, err := gonet.DialTCP(d.inside.Stack, farAddress, ipv4.ProtocolNumber)
 				require.NoError(t, err)
@@ -62,6 +63,7 @@ func TestAWholeUploadOutlivesItsGuest(t *testing.T) {
 			}
 
 			time.Sleep(w.lease) // so that the last one from this node has run out
+			require.NotZero(t, a.exchange.Load().Holding(), "a drain would not wait for it")
 			w.crowded.Store(false)
 			got, err := io.Copy(io.Discard, server)
 			require.NoError(t, err)

@@ -153,6 +153,9 @@ func (l *LAN) hearHolders() {
 			}
 		})
 	}
+	for len(l.held.holders) > 0 && !l.held.daemon.hasHolders() {
+		l.lose(l.held.holders[0])
+	}
 	if !renewed {
 		return
 	}

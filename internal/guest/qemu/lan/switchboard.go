@@ -56,6 +56,7 @@ func (s *switchboard) connect(cfg Config) {
 	conn, err := ask(cfg.Daemon, guestnet.Request{Guest: cfg.Guest, Line: true})
 	if errors.Is(err, io.EOF) {
 		s.refusals.Add(1)
+		cfg.Wake()
 		return
 	}
 	if s.refusals.Store(0); err != nil {
