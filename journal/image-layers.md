@@ -9,11 +9,11 @@ One wrong layer silently corrupts a disk, so a layer is named by the SHA-256 of 
 block's hash and the parent's name. Swapped layers and a wrong base then fail a comparison of names.
 
 The index was 48 bytes a block, 24 MiB here, and is 52 since it gained the CRCs of [disk-path.md](disk-path.md). A lab has some 130 nodes on one machine, so a copy on each node's heap
-would come to 3 GiB. The index is mapped instead, and an open, verified layer keeps under 2 KiB of heap.
+would come to 3 GiB. The index was mapped at first for that reason, but [a mapping lets a hung disk stop the daemon](bugs/cold-index-freezes-daemon.md), so each node now has its copy.
 
-But a mapping is checked once and read for months. Hashing the blocks doesn't cover it: if a bit flips in an entry's block
+The index is checked once and read for months. Hashing the blocks doesn't cover it: if a bit flips in an entry's block
 number, the search misses the entry, takes the block for a hole, and returns zeros with no hash to check. Three guards
-close this. Each was taken out once, to see that a test fails without it.
+closed this for the mapping, and the first two remain. Each was taken out once, to see that a test fails without it.
 
 | Guard | Without it |
 |---|---|

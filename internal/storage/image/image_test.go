@@ -104,8 +104,8 @@ func TestWrongStacksAreRefused(t *testing.T) {
 }
 
 func TestDamageUnderAnOpenImageNeverGivesWrongData(t *testing.T) {
-	for name, damage := range damages {
-		t.Run(name, func(t *testing.T) {
+	for kind, damage := range damages {
+		t.Run(kind, func(t *testing.T) {
 			l, name := stocked(t)
 			image, want := open(t, l, name), sample(1)
 			require.NoError(t, l.Verify(t.Context(), name))
@@ -126,7 +126,12 @@ func TestDamageUnderAnOpenImageNeverGivesWrongData(t *testing.T) {
 					require.Equal(t, block, got)
 				}
 			}
-			require.Positive(t, failures)
+			if kind == "a bit in the index" {
+				require.Zero(t, failures, "the index is in memory")
+				requireCorrupt(t, name, l.Scrub(t.Context(), name))
+			} else {
+				require.Positive(t, failures)
+			}
 			requireCorrupt(t, name, l.Verify(t.Context(), name))
 		})
 	}

@@ -60,7 +60,10 @@ func (f *File) ReadSlots(first int, dst []byte) error {
 
 // Match checks data against the hashes of the slots from first on, which must exist.
 func (f *File) Match(first int, data []byte) error {
-	return f.guard(func() error { return f.match(first, data, Entry.hasHash) })
+	if err := f.match(first, data, Entry.hasHash); err != nil {
+		return f.corrupt(err)
+	}
+	return nil
 }
 
 func (e Entry) hasHash(block []byte) bool { return page.Sum(block) == e.Hash }

@@ -3,14 +3,10 @@ package layer
 import (
 	"crypto/sha256"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
-	"runtime"
 	"sync/atomic"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
 )
@@ -18,14 +14,14 @@ import (
 // A File is an open layer, safe for concurrent use. Whatever happens to the file
 // afterwards, it gives right answers or a *CorruptError.
 //
-// It has no Close: the garbage collector releases the descriptor and the mapping,
+// It has no Close: the garbage collector releases the descriptor,
 // so that a layer can be replaced while readers are still inside it.
 type File struct {
 	name    page.Hash
 	file    *os.File
 	info    fs.FileInfo
 	trailer trailer
-	index   []byte // mapped: touch it only under guard
+	index   []byte // never mapped: a page fault on a hung disk would hold up the garbage collector, and so every goroutine
 	rotten  atomic.Bool
 }
 
@@ -47,12 +43,10 @@ func Open(path string, name page.Hash) (_ *File, err error) {
 	if err := f.checkIndex(); err != nil {
 		return nil, f.corrupt(err)
 	}
-	mapping, err := unix.Mmap(int(file.Fd()), 0, int(f.info.Size()), unix.PROT_READ, unix.MAP_SHARED)
-	if err != nil {
-		return nil, fmt.Errorf("map %s: %w", path, err)
+	f.index = make([]byte, IndexSize(f.Blocks())) // only now does the name vouch for the size
+	if _, err := io.ReadFull(f.Index(), f.index); err != nil {
+		return nil, f.corrupt(err)
 	}
-	runtime.AddCleanup(f, func(m []byte) { _ = unix.Munmap(m) }, mapping)
-	f.index = mapping[Offset(f.Blocks()):]
 	return f, nil
 }
 

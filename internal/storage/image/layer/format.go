@@ -14,8 +14,8 @@
 // Blocks are checked by SHA-256 when they are fetched, served or scanned. A disk's
 // reads, which have only accidents to fear, check the CRC, at a tenth of the cost.
 //
-// The name is checked when a file is opened, but the index is then mapped, and
-// the file may change under the mapping. So each entry has a check that is tested
+// The name is checked when a file is opened, but the index is then read again,
+// and kept in memory for months. So each entry has a check that is tested
 // on every use. It covers the entry's slot and the seed, a digest of all the
 // entries, so that neither a misplaced entry nor another layer's will pass.
 package layer

@@ -56,6 +56,8 @@ func TestEveryBitOfTheIndexIsGuarded(t *testing.T) {
 
 		_, err = Open(file.Name(), name)
 		require.ErrorAs(t, err, new(*CorruptError))
+		copy(opened.index, original[Offset(sampleBlocks):])
+		opened.index[at-int(Offset(sampleBlocks))] ^= 1 << (bit % 8)
 		for n := range page.Number(len(fills)) {
 			if opened.Read(n, got, zeros) == nil && !bytes.Equal(block(n), got) {
 				t.Fatalf("bit %d gives wrong data in block %d", bit, n)

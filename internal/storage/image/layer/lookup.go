@@ -3,7 +3,6 @@ package layer
 import (
 	"errors"
 	"fmt"
-	"runtime/debug"
 	"sort"
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
@@ -89,31 +88,11 @@ func (f *File) entry(slot int) (Entry, error) {
 	return Entry{Number: page.Number(le.Uint32(b[:])), Hash: page.Hash(b[4:]), crc: le.Uint32(b[crcOffset:])}, nil
 }
 
-// use is guard for a reader, whose failure makes the file count as changed.
+// use runs a reader, whose failure is corruption, and makes the file count as changed.
 func (f *File) use(do func() error) error {
-	err := f.guard(do)
-	if err != nil {
+	if err := do(); err != nil {
 		f.rotten.Store(true)
+		return f.corrupt(err)
 	}
-	return err
-}
-
-// guard runs do, which may touch the mapping, and reports any failure as corruption.
-// A mapped page that is truncated or unreadable raises SIGBUS, which is caught here.
-// The deferred call also keeps f, and with it the mapping, alive.
-func (f *File) guard(do func() error) (err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		switch r := recover().(type) {
-		case nil:
-		case interface{ Addr() uintptr }:
-			err = errors.New("its index is truncated or unreadable")
-		default:
-			panic(r)
-		}
-		if err != nil {
-			err = f.corrupt(err)
-		}
-	}()
-	return do()
+	return nil
 }
