@@ -6,8 +6,8 @@
 
 **Cause.** A holder listed the flows of its router, which had forgotten this one.
 
-**Fix.** It also lists each that still has a socket.
+**Fix.** It also lists each that still has a socket, and keeps that until the server has the data. The first alone did not help, since the kernel had taken the rest.
 
 **Cost.** None.
 
-**Test.** `TestAWholeUploadOutlivesItsGuest` asks for the count, but passed without the fix too. Only the tester's script shows the difference.
+**Test.** `TestAnUploadCountsUntilItsServerHasIt`.

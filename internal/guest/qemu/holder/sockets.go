@@ -5,9 +5,12 @@ import (
 	"errors"
 	"net"
 	"os"
+	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/driftdesk/driftdesk/internal/base/chans"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/wire"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu/lan"
@@ -55,15 +58,48 @@ func (h *holder) open(ctx context.Context, f guestnet.Flow) (net.Conn, error) {
 		cut()
 		return nil, err
 	}
+	relayed := outside
+	if tcp, ok := outside.(halfCloser); ok {
+		relayed = untilTaken{tcp, ctx.Done()}
+	}
 	go func() {
 		defer cut()
 		guestnet.Relay{
-			Request: q, Socket: outside, Stream: outer, Abort: reset, Outer: true,
+			Request: q, Socket: relayed, Stream: outer, Abort: reset, Outer: true,
 			Sending:  func(size int) error { return h.spend(ctx, guestnet.Sent, size) },
 			Received: func(size int) error { return h.spend(ctx, guestnet.Fetched, size) },
 		}.Run()
 	}()
 	return inner, nil
+}
+
+type halfCloser interface {
+	net.Conn
+	syscall.Conn
+	CloseWrite() error
+}
+
+// An untilTaken closes only once its server has all that was written, so that a drain counts what is still in this node's kernel.
+type untilTaken struct {
+	halfCloser
+	cut <-chan struct{}
+}
+
+func (u untilTaken) Close() error {
+	for began := time.Now(); u.delivering() && !chans.Closed(u.cut) && time.Since(began) < abandonedAfter; {
+		time.Sleep(sweepBusy)
+	}
+	return u.halfCloser.Close()
+}
+
+func (u untilTaken) delivering() (delivering bool) {
+	if raw, err := u.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { // or it has been reset
+			info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+			delivering = err == nil && info.State != unix.BPF_TCP_CLOSE && info.Unacked+info.Notsent_bytes > 0
+		})
+	}
+	return delivering
 }
 
 // spend waits until so many bytes may pass: for the uplink, and if they go out for the guest's lease too.

@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"errors"
 	"io"
 	"net"
 	"slices"
@@ -70,4 +71,23 @@ func TestAWholeUploadOutlivesItsGuest(t *testing.T) {
 			require.EqualValues(t, size, got)
 		})
 	}
+}
+
+func TestAnUploadCountsUntilItsServerHasIt(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	conn, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	require.NoError(t, conn.SetWriteDeadline(time.Now().Add(100*time.Millisecond)))
+	sent, _ := conn.Write(make([]byte, 64<<20)) // as much as the kernel takes
+	closed := make(chan error, 1)
+	go func() { closed <- untilTaken{conn.(*net.TCPConn), t.Context().Done()}.Close() }()
+	require.Never(t, func() bool { return len(closed) > 0 && sent > 0 }, 3*sweepBusy, time.Millisecond)
+	server, err := listener.Accept()
+	require.NoError(t, err)
+	defer server.Close()
+	got, err := io.Copy(io.Discard, server)
+	require.NoError(t, errors.Join(err, <-closed))
+	require.EqualValues(t, sent, got)
 }
