@@ -45,7 +45,7 @@ type Holder struct {
 	rounds  []round                     // oldest first
 	started clock.Time
 	turn    int
-	inTouch int // the rounds in a row in which most sites' leases were fresh
+	inTouch int // the rounds in a row in which this node held most sites' leases
 }
 
 // NewHolder returns a holder that has no lease, and takes none for longer than length.
@@ -91,8 +91,9 @@ func (h *Holder) fresh(end clock.Time, part time.Duration) bool {
 	return end >= h.node.Now().Add(h.length-h.length/part)
 }
 
+// endWaiver takes leases of any length for contact, since a waiver is offered only once most sites' have run out.
 func (h *Holder) endWaiver() {
-	if h.inTouch++; !h.fresh(h.ofMost(), othersPart) {
+	if h.inTouch++; h.ofMost() <= h.node.Now() {
 		h.inTouch = 0
 	}
 	if h.inTouch > waiverRounds && h.node.State().SiteLeases.Waived && h.node.Current() && h.node.Leading() {

@@ -262,3 +262,20 @@ func TestALeaseIsWaitedOutThoughTheSettingHasBeenShortenedSince(t *testing.T) {
 		d.end()
 	})
 }
+
+func TestAWaiverEndsThoughTheOtherSiteGrantsShorterLeases(t *testing.T) {
+	playOn(t, leasing(2), *plays, func(s stage) {
+		s.tour("b")
+		s.stormy, s.siteLease = true, shortSiteLease/2
+		for _, n := range s.site("a") {
+			n.crashDaemon().heal()
+		}
+		cut := s.cut("b", "", bothWays)
+		s.run(shortSiteLease + soon)
+		s.command("b", ledger.WaiveSiteLease{})
+		s.runsOn("b", time.Second)
+		cut.heal()
+		s.until("the contact ends the waiver", 4*soon, func() bool { return !s.state("b").SiteLeases.Waived })
+		s.dropsStandbys()
+	})
+}
