@@ -35,8 +35,20 @@ func (s *server) ExportDisk(ctx context.Context, q *apiv1.ExportDiskRequest, out
 	})
 }
 
-func (s *server) export(ctx context.Context, name string, out *download) error {
+// hostedDisk is hosted, and refuses a disk whose requests would wait for other sites to confirm the desktop.
+func (s *server) hostedDisk(name string) (view, error) {
 	v, err := s.hosted(name)
+	if err != nil {
+		return v, err
+	}
+	if s.Site.Do(func() { err = s.Site.Agent.State().ErrIfDiskMayBeStale(v.Desktop) }); err != nil {
+		return v, unavailable("the disk of desktop %s cannot be opened yet: %v", name, err)
+	}
+	return v, nil
+}
+
+func (s *server) export(ctx context.Context, name string, out *download) error {
+	v, err := s.hostedDisk(name)
 	if err != nil {
 		return err
 	}
@@ -77,7 +89,7 @@ func (s *server) OpenDisk(ctx context.Context, stream *connect.BidiStream[apiv1.
 
 func (s *server) attach(ctx context.Context, q *apiv1.OpenDiskRequest, conn net.Conn) error {
 	name := q.GetName()
-	v, err := s.hosted(name)
+	v, err := s.hostedDisk(name)
 	if err != nil {
 		return err
 	}

@@ -84,6 +84,14 @@ func (s *State) ErrIfMayBeStale(d *Desktop) error {
 	return nil
 }
 
+// ErrIfDiskMayBeStale is ErrIfMayBeStale for a desktop's disk, which an operator can open while it is stopped too.
+func (s *State) ErrIfDiskMayBeStale(d *Desktop) error {
+	if d.Stopped && s.MayBeStale(d) {
+		return s.ErrIfHeld(d)
+	}
+	return s.ErrIfMayBeStale(d)
+}
+
 // Unconfirmed reports whether a review has yet to show that the ledger knows all that became of its desktops and names.
 // That takes the witnesses' word or else every site's, since one that was cut off may have told no other what it has.
 func (s *State) Unconfirmed() bool {

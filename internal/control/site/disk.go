@@ -83,6 +83,8 @@ func (d *desktop) syncDisk() {
 			w = nil
 		case r.epoch != d.owned() || w == nil || w.Term() != d.opened || d.writesBlocked() || !d.agent.Current() || d.cutOff():
 			return
+		case d.agent.ledger.ErrIfDiskMayBeStale(d.record) != nil: // N5
+			return
 		}
 		d.disk.held = d.disk.held[1:]
 		r.run(w)

@@ -10,6 +10,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
 	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/replica"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 )
 
@@ -148,4 +149,27 @@ func TestACheckpointIsComparedWithADiskThatIsReadAfterTheReview(t *testing.T) {
 		require.NotEmpty(s, s.record("a/1").Halted)
 		s.d.remove()
 	})
+}
+
+func TestADiskThatMayBeStaleAnswersOnlyOnceOtherSitesHave(t *testing.T) {
+	for name, on := range map[string]bool{"due to boot": true, "stopped": false} {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, withStandbys, *plays, func(s stage) {
+				s.command("a", ledger.SetPower{Name: s.d.name, On: on})
+				s.rest()
+				heal := s.silence("b", "c", "d")
+				s.powersUp("a", func(*node) {})
+				s.run(2 * soon)
+				rec, answered := s.record("a/1"), false
+				host := s.node(rec.Host.Node).daemon
+				host.post(func() {
+					host.agent.Readable(s.d.name, rec.Epoch, false, func(_ *replica.Replica, err error) { answered = err == nil })
+				})
+				s.run(soon)
+				require.False(s, answered)
+				heal()
+				s.until("the disk answers", 4*soon, func() bool { return answered })
+			})
+		})
+	}
 }
