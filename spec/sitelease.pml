@@ -3,6 +3,7 @@
  *
  * Site 0 runs a desktop, is never switched off, and never hears that it is lost. Site 1 has the standby. There are four sites,
  * and any message may be lost or late. Site 0 is declared lost, and site 3 may be too, which then goes on granting leases.
+ * Site 2 may be restored from before the loss. No witnesses or operator vouch for it then.
  *
  * Flags
  *   MOST   1 lets site 2 be declared lost as well, so that most sites are, and still reach each other
@@ -27,6 +28,7 @@ bit answer[4];               /* message: a grant for that question */
 byte wait[4];                /* each leader: of the last lease that its site may have granted */
 bit knows[4], ended[4];      /* each ledger: site 0 is lost, and its lease has run out */
 bit lost[4];                 /* site 1 has lost these too */
+bit unheard[4];              /* a restored ledger: most sites have yet to answer its review */
 bit recovered;
 
 #define HOLDS(i)    (held[i] > 0)
@@ -38,7 +40,7 @@ bit recovered;
 #define TICK(t)     t = (t > 0 -> t - 1 : 0)
 
 #define SITE(i) \
-  /* R11 */ STEP(!knows[i] || BREAK == 4, answer[i] = 1; wait[i] = LEASE) \
+  /* R11 */ STEP((!knows[i] || BREAK == 4) && !unheard[i], answer[i] = 1; wait[i] = LEASE) \
   /* R10 */ STEP(answer[i], answer[i] = 0; held[i] = (BREAK == 5 -> LEASE : asked)) \
   /* an election */ \
             STEP(true, wait[i] = (BREAK == 6 -> 0 : LEASE)) \
@@ -55,6 +57,9 @@ end:
   SITE(1)
   SITE(2)
   SITE(3)
+  STEP(true, knows[2] = 0; ended[2] = 0; wait[2] = LEASE; unheard[2] = (BREAK != 9))
+  /* N4: only a site that agrees on which there are can answer */
+  STEP(knows[1] == knows[2] && knows[3] == knows[2], unheard[2] = 0)
   STEP(true, lost[3] = 1)
   STEP(MOST, lost[2] = 1)
   /* R3 */

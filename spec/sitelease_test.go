@@ -21,6 +21,7 @@ func TestEachRuleOfTheLeaseBetweenSitesIsNeeded(t *testing.T) {
 		"a new leader does not wait",
 		"no leader waits",
 		"a site that starts again has a lease",
+		"a restored site grants leases at once",
 	} {
 		t.Run(fmt.Sprint(i+1, " ", name), counterexample{name, fmt.Sprintf("BREAK=%d", i+1), "1"}.in(siteLease))
 	}

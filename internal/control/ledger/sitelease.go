@@ -35,6 +35,17 @@ func (d *Desktop) StandbysOnArrival() []cluster.Site {
 	return d.Standbys
 }
 
+// MayHaveLost reports whether the ledger may have recorded a site's loss in entries that a restore has undone. It then grants that site no lease.
+// A recovery waits until every site that is left has recorded the loss. So it is enough that most sites have answered the review, and agree on which there are.
+func (s *State) MayHaveLost(site cluster.Site) bool {
+	dir := s.Directory
+	if r := dir.Review; r.Round == 0 || (r.Vouched || r.Excused) && !r.Discredited() {
+		return false
+	}
+	silent := len(dir.Awaited) - len(s.awaited([]cluster.Site{site}))
+	return silent > 0 && len(dir.Sites)-1-silent <= len(dir.Sites)/2
+}
+
 // awaitLease comes before a site is recorded as lost.
 func (t *txn) awaitLease(lost cluster.Site) {
 	if t.Version >= Version5 && !t.LostSites[lost] {

@@ -54,7 +54,7 @@ func (g *Grantor) Asked(from cluster.Node, q directory.AmILost) {
 		}
 	case g.leads():
 		g.port.Refresh(func(fresh bool) {
-			if state := g.node.State(); fresh && g.leads() && !state.LockedOut(q.For) {
+			if state := g.node.State(); fresh && g.leads() && !state.LockedOut(q.For) && !state.MayHaveLost(q.For.Site()) {
 				g.granted[q.For.Site()] = g.node.Now()
 				g.node.Send(from, directory.NotLost{Nonce: q.Nonce, For: q.For, Lease: min(g.length, state.SiteLeases.Longest)})
 			}

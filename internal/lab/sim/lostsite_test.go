@@ -85,7 +85,7 @@ func (d *disaster) recoverAt(site cluster.Site) {
 		agent.Propose(agent.Copies().Adoption(d.last), func(err error) {
 			if err == nil {
 				agent.Copies().RollBack(d.d.name, d.d.id, c.Root, true, func(r ledger.Recover, err error) {
-					if r.Recovery.Standbys = []cluster.Site{"a", "c", "d"}; err == nil {
+					if r.Recovery.Standbys = slices.DeleteFunc([]cluster.Site{"a", "c", "d"}, func(at cluster.Site) bool { return len(d.roster.Nodes(at)) == 0 }); err == nil {
 						for _, n := range d.site(site) {
 							if !slices.Contains(ledger.NodesOf(r.Replicas), n.name) {
 								d.dropped = append(d.dropped, n.name)
