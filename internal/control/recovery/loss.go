@@ -108,10 +108,10 @@ func PlanSiteLoss(state *ledger.State, lost cluster.Site) Plan {
 	p := newPlan()
 	p.Risks.Add("site")
 	p.Say("no other site hears from %s again; if it is only cut off, it pauses the desktops that have standbys before any can boot elsewhere, "+
-		"but switch it off first if any site still runs an earlier release", lost)
-	left := slices.DeleteFunc(slices.Clone(state.Directory.Sites), func(site cluster.Site) bool { return site == lost })
-	if earlier := slices.DeleteFunc(state.Lost(), func(site cluster.Site) bool { return site == lost }); len(earlier) > 0 && len(earlier) >= len(left) {
-		p.Say("most sites are then lost, and would keep each other running, so make sure that %s is off or cannot reach %s", lost, prose.Enumerate(earlier))
+		"but switch it off first if any site still runs an earlier release, or one has been added on its side of the cut", lost)
+	// The lost sites count a majority among those that they know of, which need not be those that this one does.
+	if earlier := slices.DeleteFunc(state.Lost(), func(site cluster.Site) bool { return site == lost }); len(earlier) > 0 {
+		p.Say("several sites are then lost, and may keep each other running, so make sure that %s is off or cannot reach %s", lost, prose.Enumerate(earlier))
 	}
 	p.Say("every desktop at %s loses its memory; 'driftdesk desktop recover' can then boot those that have a checkpoint, as their disks were at that time", lost)
 	p.Say("a desktop that has a standby keeps its name until it is recovered or discarded, and any other is lost for good")

@@ -83,3 +83,13 @@ func TestAHostThatAMajorityMayHaveReplacedIsAtRisk(t *testing.T) {
 }
 
 func noneRemoved(cluster.Node) bool { return false }
+
+// Sites a and b are a majority if they have not heard of d.
+func TestThePlanOfASecondLossSaysThatTheLostSitesMustBeOff(t *testing.T) {
+	state := ledger.NewState("c")
+	state.Directory.Sites = []cluster.Site{"b", "c", "d"}
+	said := func() string { return strings.Join(PlanSiteLoss(state, "b").Consequences, "\n") }
+	require.NotContains(t, said(), "keep each other running")
+	state.LostSites["a"] = true
+	require.Contains(t, said(), "keep each other running, so make sure that b is off or cannot reach a")
+}
