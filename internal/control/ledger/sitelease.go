@@ -27,10 +27,14 @@ func (s *State) Rivals(standbys []cluster.Site) []cluster.Site {
 	return slices.DeleteFunc(slices.Clone(standbys), func(site cluster.Site) bool { return site == s.Site || s.LostSites[site] })
 }
 
-// StandbysOnArrival is Standbys, or what that becomes if the desktop's cutover to this site passes ownership.
-func (d *Desktop) StandbysOnArrival() []cluster.Site {
+// PossibleStandbys is a desktop's Standbys, or what that becomes if its cutover to this site passes ownership.
+// Witnesses are not told of a new standby, so any site that has yet to answer a review may have one too.
+func (s *State) PossibleStandbys(d *Desktop) []cluster.Site {
 	if a := d.Attempt; a.Inbound() && d.Presence != Resident {
 		return append(slices.Clip(a.History.Standbys), a.From.Node.Site())
+	}
+	if d.Unproven != 0 && !s.Directory.Review.Excused {
+		return slices.Concat(d.Standbys, s.Directory.Awaited)
 	}
 	return d.Standbys
 }

@@ -15,7 +15,7 @@ import (
 
 // CutOff reports whether a desktop of this site waits for that lease, as far as this node knows.
 func (a *Agent) CutOff(d *ledger.Desktop) bool {
-	return a.now() >= a.siteLeases.End(d.StandbysOnArrival())
+	return a.now() >= a.siteLeases.End(a.ledger.PossibleStandbys(d))
 }
 
 func (d *desktop) cutOff() bool { return d.agent.CutOff(d.record) }
@@ -27,7 +27,7 @@ func (a *Agent) wordAwaited() string {
 
 // leaseOf returns until when the desktop's process may run. It keeps what an earlier daemon gave it, whose site leases this one has yet to learn.
 func (d *desktop) leaseOf(m guest.Control) clock.Time {
-	return min(d.agent.lease, max(d.agent.siteLeases.End(d.record.StandbysOnArrival()), m.LeaseEnd()))
+	return min(d.agent.lease, max(d.agent.siteLeases.End(d.agent.ledger.PossibleStandbys(d.record)), m.LeaseEnd()))
 }
 
 // errIfCutOff refuses a desktop that would stand still as soon as it had arrived.

@@ -55,3 +55,20 @@ func TestASiteThatRestartsBesideASilentOneGrantsLeasesOnTheWordOfWitnessesOrAnOp
 		})
 	}
 }
+
+func TestADesktopNeedsALeaseWhileASilentSiteMayHaveAStandbyThatItsLedgerForgot(t *testing.T) {
+	playOn(t, leasing(4), *plays, func(s stage) {
+		s.rest()
+		heal := s.silence("d")
+		s.powersUp("a", func(*node) {})
+		s.runsOn("a", 4*soon)
+		s.keepsWriting(shortSiteLease)
+		require.Empty(s, s.record("a/1").Standbys)
+		rest := s.silence("b", "c")
+		s.run(shortSiteLease + soon)
+		s.staysStopped(soon)
+		heal()
+		s.runsOn("a", 4*soon)
+		rest()
+	})
+}
