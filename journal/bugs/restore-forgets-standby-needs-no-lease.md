@@ -12,4 +12,4 @@
 
 **Test.** `TestADesktopNeedsALeaseWhileASilentSiteMayHaveAStandbyThatItsLedgerForgot`.
 
-**What is left.** By reading, a desktop that moves away before the silent site answers does not take that doubt along. It can then run at a lost site that still reaches every standby's site that it knows of.
+**What is left.** By reading, a desktop that moves away before the silent site answers does not take that doubt along. It still needs the restored site's lease or a majority's, so this matters only if that site is lost too.
