@@ -96,20 +96,27 @@ func (d *desktop) enlist() {
 // renew follows a renewal of the node's lease. For a desktop that just runs it is one store to memory, which wakes nothing.
 // The desktop has a machine only while mayHold is true of it, since syncMachine follows every change of its record.
 func (d *desktop) renew(lapsed bool) {
-	if m := d.machine; m != nil {
-		now, until := d.agent.now(), d.leaseOf(m)
-		switch {
-		case until <= now:
-		case lapsed:
-			d.noteLapse()
-		case m.LeaseEnd() < now && !m.Paused():
-			d.stalled(now.Sub(m.LeaseEnd()), "its site was cut off from the others")
-		}
-		m.Lease(until)
+	switch m := d.machine; {
+	case m == nil:
+	case lapsed && d.leaseOf(m) > d.agent.now():
+		d.noteLapse()
+		m.Lease(d.leaseOf(m))
+	default:
+		d.extendLease("its site was cut off from the others")
 	}
 	if d.waiting() {
 		d.reconcile()
 	}
+}
+
+// extendLease leases the process. If that ends a stall, the stall is recorded with the cause.
+func (d *desktop) extendLease(cause string) {
+	m := d.machine
+	now, until := d.agent.now(), d.leaseOf(m)
+	if until > now && m.LeaseEnd() < now && !m.Paused() {
+		d.stalled(now.Sub(m.LeaseEnd()), cause)
+	}
+	m.Lease(until)
 }
 
 // noteLapse records the time for which the process has lacked a lease.

@@ -21,7 +21,7 @@ func (a *Agent) AwaitsProcess(name string) bool {
 		return a.joined == 0
 	}
 	rec := d.record
-	return d.machine == nil && (d.mayHold(rec.Epoch) || rec.Attempt.Inbound() && d.mayHold(rec.Attempt.Epoch))
+	return d.machine == nil && (rec.Started && d.mayHold(rec.Epoch) || rec.Attempt.Inbound() && d.mayHold(rec.Attempt.Epoch))
 }
 
 // AdoptLate settles one of Config.Stragglers: it has answered, or with nil, it has ended.
@@ -33,7 +33,11 @@ func (a *Agent) AdoptLate(desktop string, m guest.Control) {
 	if a.joined == 0 {
 		return
 	}
-	a.adopt()
+	if a.adopt(); m != nil {
+		if d := a.desktops[m.Config().Desktop]; d != nil && d.machine == m {
+			d.extendLease("its process did not answer its host's new daemon")
+		}
+	}
 	for _, name := range slices.Sorted(maps.Keys(a.desktops)) {
 		a.Poke(name)
 	}
