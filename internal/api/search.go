@@ -125,7 +125,7 @@ func (s *server) searchHere(ctx context.Context, q *apiv1.SearchDesktopsRequest)
 	err := s.read(func(state *ledger.State) {
 		for i, r := range page {
 			views[i] = s.viewOf(state, r.Desktop)
-			views[i].stuck, page[i].degraded = stuck, state.Degraded(r.Desktop)
+			views[i].stuck, page[i].degraded = stuck, state.LacksCurrentCopy(r.Desktop)
 		}
 	})
 	if err != nil {
@@ -160,7 +160,7 @@ func candidates(state *ledger.State, q *apiv1.SearchDesktopsRequest) []record {
 		case q.GetSite() != "" && q.GetSite() != string(d.Site):
 		case d.Presence == ledger.Resident && q.GetFilter() == apiv1.DesktopFilter_DESKTOP_FILTER_UNREACHABLE && !outOfReach(state, d):
 		case d.Presence == ledger.Resident:
-			records = append(records, record{d, q.GetFilter() == apiv1.DesktopFilter_DESKTOP_FILTER_TROUBLED && (state.Degraded(d) || outOfReach(state, d))})
+			records = append(records, record{d, q.GetFilter() == apiv1.DesktopFilter_DESKTOP_FILTER_TROUBLED && (state.LacksCurrentCopy(d) || outOfReach(state, d))})
 		case heardDeleted(d):
 		case d.Presence == ledger.Away && slices.Contains(q.GetSilentSites(), string(d.Site)),
 			state.Orphaned(d) && q.GetFilter() != apiv1.DesktopFilter_DESKTOP_FILTER_UNREACHABLE:

@@ -148,7 +148,7 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 		if !d.Stopped && !state.CanRun(d.Heir, d.Spec) && len(slices.DeleteFunc(state.Able(d.Spec), func(n cluster.Node) bool { return n == d.Host.Node })) == 0 {
 			troubles.Add(fmt.Sprintf("no other node could run these if their host failed (at %s, %s)", d.Heir, state.Inability(d.Heir, d.Spec)), d.Name)
 		}
-		if state.Degraded(d) {
+		if state.LacksCurrentCopy(d) {
 			if d.InUse() { // as for Desktops, of which these are a part
 				status.DegradedDesktops++
 			}

@@ -17,6 +17,11 @@ func (s *State) Degraded(d *Desktop) bool {
 	return len(d.Replicas) < Replication || len(d.Shunned) > 0 || slices.ContainsFunc(d.Replicas, func(m cluster.Member) bool { return !s.Live(m) })
 }
 
+// LacksCurrentCopy is Degraded as operators are told it. It also counts a peer at its floor, which stays listed while it falls behind.
+func (s *State) LacksCurrentCopy(d *Desktop) bool {
+	return s.Degraded(d) || slices.ContainsFunc(d.Replicas, func(m cluster.Member) bool { return m != d.Host && s.Nodes[m.Node].Space.Short() })
+}
+
 // upNodes returns the nodes that are up, lightest first by the given weight, but those that are ailing and then those that are being drained last.
 func (s *State) upNodes(weight func(cluster.Node) int64) []cluster.Node {
 	nodes := slices.DeleteFunc(slices.Collect(maps.Keys(s.Nodes)), func(n cluster.Node) bool { return s.Nodes[n].Health != Up })

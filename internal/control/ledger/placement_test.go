@@ -162,3 +162,12 @@ func TestStandbyKeepsItsNodesWhenItsKeeperChanges(t *testing.T) {
 	require.Positive(t, after.Term.Compare(before.Term))
 	require.Equal(t, Load{Expected: 1, Copies: 1}, f.Load(keep.On))
 }
+
+func TestAPeerAtItsFloorIsNoCurrentCopy(t *testing.T) {
+	f := newFixture(t, 3)
+	peer := f.create("ann").Replicas[1].Node
+	f.commit(f.batch(peer, SetSpace{Space{Size: 1000, Free: 1}}))
+	require.True(t, f.LacksCurrentCopy(f.Desktop("ann")))
+	f.commit(f.batch(peer, SetSpace{Space{Size: 1000, Free: 900}}))
+	require.False(t, f.LacksCurrentCopy(f.Desktop("ann")))
+}

@@ -81,7 +81,7 @@ func readSite(r *reading, state *ledger.State) {
 			continue
 		}
 		desktops += truth(d.InUse())
-		degraded += truth(d.InUse() && state.Degraded(d))
+		degraded += truth(d.InUse() && state.LacksCurrentCopy(d))
 		recovering += truth(d.Recovering())
 		if m := d.Pending(); m != nil {
 			moves, oldest = moves+1, max(oldest, time.Since(m.Requested))
