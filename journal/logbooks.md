@@ -16,4 +16,4 @@ A node tells of an entry only once it is synced, and writes two files in turn, s
 At first every node told two other sites all the time. `TestNodeCostsTheSameInALargerCluster` refused that, since an idle site must cost the others nothing.
 Now each message says which of the listener's own entries the sender has synced, and a node turns to other sites only while fewer than two of its own keep up. That is six datagrams a second, and widens the blind spot from one second to three just after a node stops.
 
-A restarted replica asks its listeners before it answers a failover, for up to 2 s if some are silent. The boot waits as long for the last host's lease anyway. No write and no freeze waits for a logbook.
+A restarted replica asks its listeners before it answers a failover, for up to 2 s if some are silent. The boot waits as long for the last host's lease anyway. After a whole site's restart it may [wait longer](bugs/late-listener-boots-old-disks.md). No write and no freeze waits for a logbook.

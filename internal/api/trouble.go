@@ -20,10 +20,10 @@ func failsOver(state *ledger.State, d *ledger.Desktop, after time.Duration) time
 // trouble says why a desktop does not run, unless that is for the moment of a cutover. Its host's fault comes first, since that makes the host's last word old.
 func (v view) trouble() string {
 	switch state := v.state(); {
-	case state == apiv1.DesktopState_DESKTOP_STATE_RECOVERING:
-		return "its host has failed or given it up, and it boots again from its disk"
 	case v.unproven != nil:
 		return v.unproven.Error()
+	case state == apiv1.DesktopState_DESKTOP_STATE_RECOVERING:
+		return "its host has failed or given it up, and it boots again from its disk"
 	case state == apiv1.DesktopState_DESKTOP_STATE_STOPPED:
 		return v.Halted
 	case state == apiv1.DesktopState_DESKTOP_STATE_UNKNOWN:

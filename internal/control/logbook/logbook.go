@@ -22,8 +22,8 @@ const (
 	// InTouchWithin outlasts the syncs by which a listener keeps an entry, and says so.
 	InTouchWithin = 5 * enterEvery / 2
 
-	// recallWithin is how long a failover waits for silent listeners. Its boot waits as long for the last host's lease.
-	recallWithin     = 2 * time.Second
+	// RecallWithin is how long a failover waits for silent listeners. Its boot waits as long for the last host's lease.
+	RecallWithin     = 2 * time.Second
 	recallAgainAfter = time.Minute
 
 	// So many other sites have so many listeners each.
@@ -40,6 +40,9 @@ type Entry struct {
 
 	// Filled, in a node's own entry, is the latest index of the ledger at which none of its replicas was empty, as a new desktop's are.
 	Filled uint64 `cbor:",omitempty"`
+
+	// WentBack, in another node's entry, means that a daemon of that incarnation began on a disk which lacked an entry. Its own entries then hide that.
+	WentBack bool `cbor:",omitempty"`
 }
 
 // Entries have the last of each incarnation, in the order in which those were first heard of.
@@ -69,7 +72,7 @@ func (es Entries) ofNode(node cluster.Node) Entries {
 func (es *Entries) add(e Entry, kept int) {
 	if i := es.index(e.Member); i >= 0 {
 		was := (*es)[i]
-		(*es)[i] = Entry{e.Member, max(was.At, e.At), max(was.Filled, e.Filled)}
+		(*es)[i] = Entry{e.Member, max(was.At, e.At), max(was.Filled, e.Filled), was.WentBack || e.WentBack}
 		return
 	}
 	if known := es.ofNode(e.Member.Node); len(known) >= kept {
@@ -86,6 +89,9 @@ type (
 	Entered struct {
 		At     clock.Time
 		Copied Entry `cbor:",omitzero"`
+
+		// The sender's daemon found no entry of its incarnation after Found, and made none before Began.
+		Found, Began clock.Time `cbor:",omitempty"`
 	}
 
 	// Recall asks a listener what it has heard from the sender's node.
@@ -119,6 +125,7 @@ type Book struct {
 	entries Entries // this node's and the others'
 	writing bool
 
+	found  clock.Time                  // the last entry of this incarnation that was on the disk
 	began  clock.Time                  // zero until the ledger is in a version that has logbooks
 	copied map[cluster.Node]clock.Time // the last entry of this node's that each of its site has synced
 
@@ -129,7 +136,7 @@ type Book struct {
 // Open reads the logbook in a data folder. One that cannot be read is empty. It blocks.
 func Open(node *port.Node, fs vfs.FS, dir string, host Host) *Book {
 	files, entries := openFiles(fs, dir)
-	return &Book{node: node, host: host, files: files, entries: entries, copied: map[cluster.Node]clock.Time{}, recalled: map[cluster.Node]Entries{}}
+	return &Book{node: node, host: host, files: files, entries: entries, found: entries.Of(node.Self).At, copied: map[cluster.Node]clock.Time{}, recalled: map[cluster.Node]Entries{}}
 }
 
 // Follow is called after each change to the ledger, once the daemon has joined it and knows all its replicas.
@@ -183,14 +190,14 @@ func (b *Book) enter() {
 func (b *Book) tell(synced Entries) {
 	at, keepingUp := synced.Of(b.node.Self).At, 0
 	for _, node := range b.near() {
-		b.node.Send(node, Entered{at, synced.Of(b.node.State().Member(node))})
+		b.node.Send(node, Entered{at, synced.Of(b.node.State().Member(node)), b.found, b.began})
 		if at.Sub(max(b.copied[node], b.began)) < InTouchWithin {
 			keepingUp++
 		}
 	}
 	if keepingUp < 2 {
 		for _, node := range b.far() {
-			b.node.Send(node, Entered{At: at})
+			b.node.Send(node, Entered{At: at, Found: b.found, Began: b.began})
 		}
 	}
 }
@@ -199,10 +206,11 @@ func (b *Book) tell(synced Entries) {
 func (b *Book) Receive(from cluster.Member, msg Message) {
 	switch msg := msg.(type) {
 	case Entered:
-		if b.entries.Of(from).At.Sub(msg.At) > enterEvery { // it has been put back with its memory, or the message was overtaken
+		heard := b.entries.Of(from).At
+		if heard.Sub(msg.At) > enterEvery { // it has been put back with its memory, or the message was overtaken
 			b.Receive(from, Recall{})
 		}
-		if b.entries.add(Entry{Member: from, At: msg.At}, keptOthers); msg.Copied.Member == b.node.Self {
+		if b.entries.add(Entry{Member: from, At: msg.At, WentBack: msg.Found < heard && heard < msg.Began}, keptOthers); msg.Copied.Member == b.node.Self {
 			b.copied[from.Node] = msg.Copied.At
 		}
 	case Recall:
@@ -230,7 +238,17 @@ func (b *Book) Recall() (done bool) {
 			b.node.Send(node, Recall{})
 		}
 	}
-	return now.Sub(b.recalling) >= recallWithin
+	return now.Sub(b.recalling) >= RecallWithin
+}
+
+// WentBack reports whether a listener that has answered Recall shows that the disk has lost entries of this incarnation.
+func (b *Book) WentBack() bool {
+	for _, entries := range b.recalled {
+		if e := entries.Of(b.node.Self); e.WentBack || b.found < e.At && e.At < b.began {
+			return true
+		}
+	}
+	return false
 }
 
 // An Account is what one of a desktop's replicas knows of their disks, in the incarnations that were listed.
@@ -239,15 +257,18 @@ type Account struct {
 
 	// Recalled is the last entry of its own that a listener which is no replica has heard of.
 	Recalled clock.Time `cbor:",omitempty"`
+	WentBack bool       `cbor:",omitempty"` // as its listeners have it
 }
 
 // Account returns this node's, for the listed replicas.
 func (b *Book) Account(replicas []cluster.Member) Account {
 	a := Account{Entries: b.entries.only(func(m cluster.Member) bool { return slices.Contains(replicas, m) })}
+	a.WentBack = slices.Contains(replicas, b.node.Self) && b.WentBack()
 	nodes := ledger.NodesOf(replicas)
 	for listener, entries := range b.recalled {
 		if i := slices.Index(nodes, b.node.Self.Node); i >= 0 && !slices.Contains(nodes, listener) {
 			a.Recalled = max(a.Recalled, entries.Of(replicas[i]).At)
+			a.WentBack = a.WentBack || entries.Of(replicas[i]).WentBack
 		}
 	}
 	return a

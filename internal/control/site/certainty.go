@@ -43,7 +43,30 @@ func (e *task) entered(m cluster.Member, pass func(cluster.Member) bool) (own, h
 func (e *task) restored(m cluster.Member) bool {
 	_, returned := e.returned(m)
 	own, heard := e.entered(m, func(cluster.Member) bool { return true })
-	return returned && (e.failover.provenances[m.Node].Copied || own < heard)
+	return returned && (e.failover.provenances[m.Node].Copied || own < heard || e.wentBack(m))
+}
+
+// wentBack reports whether a replica has had itself unlisted in an incarnation in which its node lost entries.
+func (e *task) wentBack(m cluster.Member) bool {
+	accounts := e.failover.provenances
+	return m.Incarnation == 0 && (accounts[m.Node].Logbook.WentBack || slices.ContainsFunc(replicasRead(e.record), func(other cluster.Member) bool {
+		return accounts[other.Node].Logbook.Entries.Of(e.record.AsListed(m)).WentBack
+	}))
+}
+
+// unheard reports whether a replica ran on after another had last heard from it, and nothing shows yet whether it has gone back since.
+func (e *task) unheard(m cluster.Member) bool {
+	_, returned := e.returned(m)
+	return returned && !e.restored(m) && slices.ContainsFunc(e.record.Replicas, func(other cluster.Member) bool {
+		own, heard := e.entered(m, func(o cluster.Member) bool { return o == other })
+		return other != m && heard != 0 && own.Sub(heard) > logbook.InTouchWithin
+	})
+}
+
+// needsListeners reports whether a listener that has yet to answer could show that a second disk has gone back.
+func (e *task) needsListeners() bool {
+	unheard, restored := count(e.record.Replicas, e.unheard), count(e.record.Replicas, e.restored)
+	return restored < 2 && unheard+restored >= 2
 }
 
 // emptied reports whether a replica has been begun again. One that is empty may also have had no write yet.

@@ -10,6 +10,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/logbook"
 	"github.com/driftdesk/driftdesk/internal/control/port"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
@@ -44,6 +45,8 @@ type failover struct {
 
 	// A reading counts only if its clock has passed what each reader had heard as it first answered. One that is repeated has, unless its node has been put back.
 	heard, readAt chimes
+
+	deferred clock.Time // when it last waited for other sites' logbooks; zero if it never has
 }
 
 // readOf returns what a failover asks, or an inbound attempt whose quorum of NOs is of unlisted replicas.
@@ -83,7 +86,12 @@ func (e *task) poll() {
 	e.alarm.In(port.Repeat)
 }
 
-// readReplicas asks those that have yet to answer.
+// recalling reports whether listeners that were out of reach may yet add to the replicas' accounts.
+func (f *failover) recalling(now clock.Time) bool {
+	return f.deferred != 0 && now.Sub(f.deferred) < logbook.RecallWithin
+}
+
+// readReplicas asks those that have yet to answer, or may have more to say.
 func (e *task) readReplicas() {
 	f := &e.failover
 	if f.read != readOf(e.record) {
@@ -91,7 +99,7 @@ func (e *task) readReplicas() {
 	}
 	for _, r := range replicasRead(e.record) {
 		m := e.agent.ledger.Member(r.Node)
-		if _, answered := f.positions[m]; !answered && e.agent.ledger.Live(m) {
+		if _, answered := f.positions[m]; (!answered || f.recalling(e.agent.now())) && e.agent.ledger.Live(m) {
 			e.agent.Send(r.Node, f.read)
 		}
 	}
@@ -141,7 +149,7 @@ func (e *task) assign() {
 		answered = others
 	}
 	answered = f.withoutStrays(rec, answered)
-	f.discountStray(rec, answered)
+	e.discountStray(answered)
 	room := func(m cluster.Member) int64 {
 		if m.Node == rec.Heir {
 			return math.MaxInt64
@@ -158,7 +166,10 @@ func (e *task) assign() {
 		return cmp.Or(f.positions[a].Compare(f.positions[b]), cmp.Compare(salvage(a), salvage(b)), cmp.Compare(room(a), room(b)))
 	})
 	whole := handoff.Quorum(rec.Replicas, e.withLost(answered, rec.Replicas)) && f.positions[best].Compare(rec.Floor) >= 0 && !e.needsLeave()
-	if whole || e.agent.ledger.MaySalvage(rec, heard) {
+	if whole && e.agent.ledger.MayBeStale(rec) && e.needsListeners() { // it could not boot before other sites answer anyway (N5)
+		f.deferred = e.agent.now()
+	}
+	if whole && !f.recalling(e.agent.now()) || e.agent.ledger.MaySalvage(rec, heard) {
 		unsure := len(heard) < len(rec.Replicas)-1 || f.positions[best].Compare(rec.Floor) < 0
 		e.propose(ledger.Assign{Name: e.name, Epoch: rec.Epoch, Host: best, Unlistings: rec.Unlistings, Unsure: unsure, Certainty: e.certainty(),
 			Spoiled: slices.ContainsFunc(rec.Replicas, e.readSpoiled), Copied: e.copies() > 1, From: f.positions[best]})
@@ -177,9 +188,15 @@ func (f *failover) withoutStrays(rec *ledger.Desktop, answered []cluster.Member)
 }
 
 // discountStray takes a replica whose term is not of the ledger's history for an empty one, if all the others are sound (D10).
-// A term that had a write acknowledged is on two replicas. So if two are strays, or one may have been wiped, it is the ledger that is old.
-func (f *failover) discountStray(rec *ledger.Desktop, answered []cluster.Member) {
-	sound := slices.DeleteFunc(slices.Clone(answered), func(m cluster.Member) bool { return f.strays[m.Node] || f.positions[m] == store.Position{} })
+// A term that had a write acknowledged is on two replicas. So if two are strays, or one may have been wiped or is restored, it is the ledger that is old.
+func (e *task) discountStray(answered []cluster.Member) {
+	rec, f := e.record, &e.failover
+	restored := func(m cluster.Member) bool {
+		return slices.ContainsFunc(rec.Replicas, func(listed cluster.Member) bool { return listed.Node == m.Node && e.restored(listed) })
+	}
+	sound := slices.DeleteFunc(slices.Clone(answered), func(m cluster.Member) bool {
+		return f.strays[m.Node] || restored(m) || f.positions[m] == store.Position{}
+	})
 	if len(sound) < ledger.Replication-1 || !slices.ContainsFunc(sound, func(m cluster.Member) bool { return f.positions[m].Compare(rec.Floor) >= 0 }) {
 		return
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/port"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
@@ -18,6 +19,16 @@ func (d *desktop) fitToHost() bool {
 		d.log.Error("this node's copy of the disk has lost acknowledged writes")
 		d.propose(ledger.Unlist{Name: d.name})
 		return false
+	}
+	if d.held.Replica().Unmarked() && !d.othersLive() { // peers that lag, or have gone back too, would bear out an old disk (D11)
+		if !d.agent.logbook.Recall() {
+			d.alarm.By(d.agent.now().Add(port.Repeat))
+			return false
+		}
+		if d.agent.logbook.WentBack() {
+			d.held.Replica().Disown()
+			return false
+		}
 	}
 	return d.held.Replica().Vouched(replica.Tenure{Term: d.record.Term, Joined: d.agent.joined}, d.witnesses())
 }

@@ -1,0 +1,123 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
+	"github.com/driftdesk/driftdesk/internal/control/logbook"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
+)
+
+var withListeners = config{sites: []int{3, 3}, failoverAfter: time.Minute}
+
+// losesTwoDisksAndTheWAN is losesTwoDisks for a site that comes back cut off.
+func (s stage) losesTwoDisksAndTheWAN(lag time.Duration, restore func(*node, *memfs.FS)) (heal func()) {
+	s.losesTwoDisks(lag, restore)
+	heal = s.silence("b")
+	s.staysStopped(3 * soon)
+	return heal
+}
+
+func TestTwoSnapshotsWaitForAnOperatorThoughTheirListenersAnswerLate(t *testing.T) {
+	for _, lag := range []time.Duration{5 * time.Second, 30 * time.Second} {
+		t.Run(lag.String(), func(t *testing.T) {
+			playOn(t, withListeners, *plays, func(s stage) {
+				s.losesTwoDisksAndTheWAN(lag, fromSnapshot)()
+				s.staysStopped(6 * soon)
+				s.acceptsLoss("a")
+				s.failsOver("a")
+			})
+		})
+	}
+}
+
+func TestSoundDisksThatWaitForListenersBootWithNoAlarm(t *testing.T) {
+	for name, release := range map[string]func(s stage, heal func()){
+		"the WAN returns":    func(_ stage, heal func()) { heal() },
+		"an operator's word": func(s stage, _ func()) { s.saysNotRestored("a") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, withListeners, *plays, func(s stage) {
+				heal := s.losesTwoDisksAndTheWAN(5*time.Second, func(*node, *memfs.FS) {})
+				defer heal()
+				release(s, heal)
+				s.runsOn("a", restWithin)
+				require.Zero(s, s.d.record.Doubted)
+			})
+		})
+	}
+}
+
+func TestAListenerThatAnswersAfterTheFailoverStillShowsTwoSnapshots(t *testing.T) {
+	for name, err := range map[string]error{
+		"snapshots from when the third stopped": staged(withListeners, func(s stage) {
+			s.losesTwoDisksAndTheWAN(0, fromSnapshot)()
+			s.run(6 * soon)
+			s.acceptsLoss("a")
+		})(0, nil),
+		"the fourth node of an only site": staged(config{sites: []int{4}, failoverAfter: time.Minute}, func(s stage) {
+			answers := lose[logbook.Recalled](s)
+			s.losesTwoDisks(5*time.Second, func(n *node, old *memfs.FS) {
+				if n.name != "a/4" {
+					fromSnapshot(n, old)
+				}
+			})
+			s.run(3 * soon)
+			answers.stop()
+			s.run(3 * soon)
+			s.acceptsLoss("a")
+		})(0, nil),
+	} {
+		t.Run(name, func(t *testing.T) {
+			breaksOnly(t, err, "C3")
+			openbug.Shows(t, "late-listener-boots-old-disks", func(t openbug.T) { require.NoError(t, err) })
+		})
+	}
+}
+
+// The machines stay up, so each new daemon goes on in the same incarnation.
+func TestTwoSnapshotsThatHaveLostTheirMarksWaitForAnOperator(t *testing.T) {
+	playOn(t, withListeners, *plays, func(s stage) {
+		s.stormy = true
+		s.keepsWriting(soon)
+		s.node("a/3").crash()
+		s.run(5 * time.Second)
+		old := s.snapshots()
+		s.keepsWriting(2 * soon)
+		s.d.last.crash()
+		for _, n := range s.site("a")[:2] {
+			n.crashDaemon()
+			n.fs = old[n]
+			s.must(n.ram.RemoveAll("marks"))
+		}
+		s.heal()
+		s.staysStopped(6 * soon)
+		s.acceptsLoss("a")
+		s.failsOver("a")
+	})
+}
+
+func TestANewerDiskThatIsPutBackBesideARestoredOneKeepsItsWrites(t *testing.T) {
+	playOn(t, config{sites: []int{3}, failoverAfter: shortFailover}, *plays, func(s stage) {
+		s.stormy = true
+		s.keepsWriting(soon)
+		old := s.backups()
+		s.node("a/1").crash()
+		s.failsOver("a")
+		s.keepsWriting(soon)
+		var newer *memfs.FS
+		s.powerCut("a", func(n *node) {
+			if n.name != "a/1" {
+				newer, n.fs = n.fs, old[n]
+			}
+		})
+		s.heal()
+		s.staysStopped(6 * soon)
+		s.node("a/3").crashOnto(newer)
+		s.heal()
+		s.failsOver("a") // the world fails a boot that lacks any write
+	})
+}
