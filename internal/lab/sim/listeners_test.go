@@ -100,23 +100,28 @@ func TestTwoSnapshotsThatHaveLostTheirMarksWaitForAnOperator(t *testing.T) {
 	})
 }
 
+// restoresTwoAfterAFailover leaves the desktop waiting for an operator, and returns the real disks.
+func (s stage) restoresTwoAfterAFailover() map[*node]*memfs.FS {
+	s.stormy = true
+	s.keepsWriting(soon)
+	old, newer := s.backups(), map[*node]*memfs.FS{}
+	s.node("a/1").crash()
+	s.failsOver("a")
+	s.keepsWriting(soon)
+	s.powerCut("a", func(n *node) {
+		if n.name != "a/1" {
+			newer[n], n.fs = n.fs, old[n]
+		}
+	})
+	s.heal()
+	s.staysStopped(6 * soon)
+	return newer
+}
+
 func TestANewerDiskThatIsPutBackBesideARestoredOneKeepsItsWrites(t *testing.T) {
 	playOn(t, config{sites: []int{3}, failoverAfter: shortFailover}, *plays, func(s stage) {
-		s.stormy = true
-		s.keepsWriting(soon)
-		old := s.backups()
-		s.node("a/1").crash()
-		s.failsOver("a")
-		s.keepsWriting(soon)
-		var newer *memfs.FS
-		s.powerCut("a", func(n *node) {
-			if n.name != "a/1" {
-				newer, n.fs = n.fs, old[n]
-			}
-		})
-		s.heal()
-		s.staysStopped(6 * soon)
-		s.node("a/3").crashOnto(newer)
+		n := s.node("a/3")
+		n.crashOnto(s.restoresTwoAfterAFailover()[n])
 		s.heal()
 		s.failsOver("a") // the world fails a boot that lacks any write
 	})
