@@ -7,6 +7,7 @@
 **Cause.** The old ledger did not know the newer disk's term, and D10 took that stray for empty since two others looked sound. One of those was known to be restored, so it proved nothing.
 
 **Fix.** A restored replica does not count against a stray. The desktop boots from the newer disk by itself.
+That alone used the stray's epoch again in 3 of 20 seeds, so the failover first tells the ledger that it is old.
 
 **Cost.** None.
 

@@ -170,6 +170,10 @@ func (e *task) assign() {
 		f.deferred = e.agent.now()
 	}
 	if whole && !f.recalling(e.agent.now()) || e.agent.ledger.MaySalvage(rec, heard) {
+		if term := f.positions[best].Term; f.strays[best.Node] && term.Epoch >= rec.Epoch && rec.Attempt == nil { // lost entries have used this epoch
+			e.propose(ledger.Outdated{Name: e.name, ID: rec.Spec.ID, Term: term})
+			return
+		}
 		unsure := len(heard) < len(rec.Replicas)-1 || f.positions[best].Compare(rec.Floor) < 0
 		e.propose(ledger.Assign{Name: e.name, Epoch: rec.Epoch, Host: best, Unlistings: rec.Unlistings, Unsure: unsure, Certainty: e.certainty(),
 			Spoiled: slices.ContainsFunc(rec.Replicas, e.readSpoiled), Copied: e.copies() > 1, From: f.positions[best]})
