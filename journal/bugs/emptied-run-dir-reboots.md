@@ -6,7 +6,7 @@
 
 **Cause.** A daemon finds guests by the sockets in their folders. It could only [wait out the lease](emptied-run-dir-reboots-later.md) of one that had lost its own.
 
-**Fix.** A guest makes its folder and its socket again. It does so only under a lease, which the next daemon waits out, so none can appear after that daemon has looked.
+**Fix.** A guest makes its folder and its socket again. It does so only under a lease, and ends unless that is then renewed. Without that last rule, one that came back just after the next daemon had looked kept its memory for good, which `TestAGuestThatNoDaemonCanFindEnds` shows.
 QEMU cannot listen again for its screen, so its supervisor holds that socket's file open, and connects through the descriptor.
 
 **Cost.** Each guest wakes twice a second for one `lstat`, where it woke every ten seconds.

@@ -24,17 +24,24 @@ const (
 )
 
 // stayFindable makes this process's folder again if it is removed, as when run_dir is emptied, and calls serve with each new listener.
-// It does so only under a lease, which the next daemon waits out. So no guest appears after a daemon has looked, and one that none can find ends.
+// It does so only under a lease. Unless that is then renewed, the next daemon may have looked already, so the guest ends as one that none can find.
 func (s *Shell) stayFindable(ctx context.Context, dir string, serve func(*net.UnixListener)) {
+	var remadeUnder clock.Time
 	for lost := 0; clock.Sleep(ctx, lookEvery) == nil; {
-		if _, err := os.Lstat(filepath.Join(dir, SocketName)); !errors.Is(err, os.ErrNotExist) {
-			lost = 0
-		} else if s.Control.Permit().Leased() {
+		_, err := os.Lstat(filepath.Join(dir, SocketName))
+		missing, permit := errors.Is(err, os.ErrNotExist), s.Control.Permit()
+		if permit.Until > remadeUnder {
+			remadeUnder = 0
+		}
+		if missing && permit.Leased() {
 			if listener, err := remake(dir); err == nil { // or else at the next look
 				serve(listener)
+				remadeUnder = permit.Until
 			}
+		}
+		if lost++; permit.Leased() || !missing && remadeUnder == 0 {
 			lost = 0
-		} else if lost++; lost == abandonedAfter {
+		} else if lost == abandonedAfter {
 			os.Exit(1)
 		}
 	}
