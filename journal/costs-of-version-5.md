@@ -15,6 +15,8 @@ Each bug's file has its own cost. These are the ones that a user or an operator 
 | [The lease between sites](site-lease.md) | Desktops with standbys pause after a cut of 51 to 60 s, and a recovery waits for 63 s |
 | [Witnesses](witnesses.md) | After a whole restart, boots wait for other sites or an operator |
 | [Logbooks](logbooks.md) | A sync a second on each node. A desktop with two bad disks waits for an operator |
+| [No pause on busy cores](bugs/busy-cores-long-freeze.md) | Moves and drains of such a node wait |
+| [Indexes in memory](bugs/cold-index-freezes-daemon.md) | RAM of 1.6% of a node's images |
 | [Signed calls](signed-calls.md) | About 0.2 ms and 800 bytes a call |
 | [Outward flows](guest-flows.md) | A process for each guest with flows, whose old ones cross the WAN twice |
 

@@ -40,6 +40,7 @@ Each bug's own file has the details.
 | [stuck-read-blocks-rescue](bugs/stuck-read-blocks-rescue.md) | Writes still wait after 32 MiB, and a desktop that no drain can move reboots |
 | [emptied-run-dir-reboots](bugs/emptied-run-dir-reboots.md) | Guests' outward connections are still lost, and guests that have no lease |
 | [failing-boot-stays](bugs/failing-boot-stays.md) | A boot that hangs on the disk does not count as failing |
+| [busy-cores-long-freeze](bugs/busy-cores-long-freeze.md) | Crowding that begins inside a pause still stretches it, and the rolling restart on crowded cores has not been shown to keep 500 ms |
 | [kvm-unguarded](bugs/kvm-unguarded.md) | KVM is allowed, and has never been run |
 | [silent-site-blocks-orders](bugs/silent-site-blocks-orders.md) | The collection of layers and a recovery still wait for every site |
 | [arriving-move-fills-site](bugs/arriving-move-fills-site.md) | A move that does not fit is refused only after it has used the link |
@@ -59,3 +60,5 @@ Each bug's own file has the details.
 - A reboot of 9.1 s was listed as 7.5 s, and a slow reader of a guest's port stalled for 18 s and was reset. Both were at 044f7a6.
 - `TestElectionTakesUnderASecond` fails for about one seed in 400 when the leader is cut off inwards. `TestRandomRestoresLoseNoLaterCheckpoint` once had a site that was not back in 30 s, on a tree that was never merged.
 - `node remove` of a node whose disk hung once waited for over a minute.
+- On a machine with two to five times as much work as cores, `TestCancelInEveryStateTwiceAndRacingTheRelease` had no cancel that won its race of 20 ms, and `TestACrowdOfRequestsArrivesAndRebootsNobody` had a freeze of 591 ms. That build still paused on busy cores.
+- In one run of five, on crowded cores, `status` hung in an emulated cluster whose clock had been two months ahead, also after its daemons' restart.
