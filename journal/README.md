@@ -237,6 +237,8 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [accents-dropped](bugs/accents-dropped.md) | A viewer that sends only characters lost its accented letters |
 | [accept-error-ends-connect](bugs/accept-error-ends-connect.md) | One failure to accept ended `connect` |
 | [accept-error-ends-daemon](bugs/accept-error-ends-daemon.md) | One failure to accept ended `disk serve`, a daemon or a guest |
+| [added-site-hides-lost-majority](bugs/added-site-hides-lost-majority.md) | A site that was added during a cut hid that the lost sites keep each other running |
+| [added-site-keeps-lost-one-running](bugs/added-site-keeps-lost-one-running.md) | A site that is added during a cut keeps a lost one running |
 | [ailing-replica-left-out](bugs/ailing-replica-left-out.md) | A move went onto two replicas, though the third needed only a moment |
 | [alarm-advises-useless-recover](bugs/alarm-advises-useless-recover.md) | An alarm advised a recovery that could not help |
 | [alarm-claims-a-reboot](bugs/alarm-claims-a-reboot.md) | An alarm said that a desktop with wrong memory had been rebooted, when it had not |
@@ -252,6 +254,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [backup-in-cutover-runs-twice](bugs/backup-in-cutover-runs-twice.md) | A site that was restored to the middle of an arrival ran the desktop twice |
 | [backup-in-review-keeps-user](bugs/backup-in-review-keeps-user.md) | A backup that was made during a review gave a desktop back to its former user |
 | [backup-mixes-two-stores](bugs/backup-mixes-two-stores.md) | A backup that was copied over a replica could mix two stores |
+| [backup-runbook-mixes-stores](bugs/backup-runbook-mixes-stores.md) | The runbook unpacked a backup over the old files |
 | [boot-crowd-stalls-disks](bugs/boot-crowd-stalls-disks.md) | Running desktops waited for their disks while many others booted |
 | [brief-eio-reboots-desktop](bugs/brief-eio-reboots-desktop.md) | Six seconds of I/O errors at the host rebooted its desktop |
 | [broken-move-retried-without-limit](bugs/broken-move-retried-without-limit.md) | A move that always broke was retried for ever |
@@ -279,6 +282,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [closed-viewer-loses-last-keys](bugs/closed-viewer-loses-last-keys.md) | A viewer that typed and closed lost its last keys if QEMU was late |
 | [closed-viewers-fill-desktop](bugs/closed-viewers-fill-desktop.md) | Clients that had left in good order filled a desktop |
 | [cold-guest-drops-keys](bugs/cold-guest-drops-keys.md) | A guest that had just moved dropped ten keys |
+| [cold-index-freezes-daemon](bugs/cold-index-freezes-daemon.md) | A hung disk stopped the whole daemon if a layer's index was not cached |
 | [compaction-fills-full-disk](bugs/compaction-fills-full-disk.md) | Compaction filled a full disk, and the nodes flapped |
 | [compare-move-refused-late](bugs/compare-move-refused-late.md) | A move whose scans were too slow was refused late, for a wrong reason |
 | [compare-tracker-overcommits](bugs/compare-tracker-overcommits.md) | A node with the comparing tracker took 1.6 times its memory |
@@ -340,6 +344,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [drain-ends-with-one-copy](bugs/drain-ends-with-one-copy.md) | A site's drain ended while a disk's layer was on one node of its new site |
 | [drain-hides-its-flows](bugs/drain-hides-its-flows.md) | A drain did not always say that it would end flows |
 | [drain-ignores-set-aside-disks](bugs/drain-ignores-set-aside-disks.md) | A site was called empty while it held the only copies of a disk |
+| [drain-misses-finished-upload](bugs/drain-misses-finished-upload.md) | A drain did not count a stopped guest's finished upload |
 | [drain-misses-unsent-image](bugs/drain-misses-unsent-image.md) | A site was called empty while it had the only copies of another site's image |
 | [drain-outruns-audit](bugs/drain-outruns-audit.md) | A drain was done before its node had verified the moves that left it |
 | [drain-waits-for-degraded-site](bugs/drain-waits-for-degraded-site.md) | One dead node at another site held up a site's drain |
@@ -420,6 +425,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [host-believes-gateway](bugs/host-believes-gateway.md) | A host believed any gateway that named a token |
 | [host-fails-in-freeze](bugs/host-fails-in-freeze.md) | A fault at the old or the new host inside the freeze stretches it |
 | [host-without-peers-never-resigns](bugs/host-without-peers-never-resigns.md) | A host that reached neither peer held its writes for ever |
+| [hung-boot-waits-for-ever](bugs/hung-boot-waits-for-ever.md) | A process that hung as it booted left its desktop starting for ever |
 | [hung-calls-block-cached-reads](bugs/hung-calls-block-cached-reads.md) | A few desktops' hung calls blocked every desktop's cached reads |
 | [hung-desktop-looks-well](bugs/hung-desktop-looks-well.md) | A desktop whose process had hung was shown as running |
 | [hung-disk-blocks-import](bugs/hung-disk-blocks-import.md) | One hung disk blocked every import at its site |
@@ -449,6 +455,8 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [lagging-node-refuses-new-token](bugs/lagging-node-refuses-new-token.md) | A node that lagged refused a token that had just been issued |
 | [lapsed-token-returns-with-desktop](bugs/lapsed-token-returns-with-desktop.md) | A leaver's token opened a newcomer's desktop once that was given back |
 | [late-declare-lost-node](bugs/late-declare-lost-node.md) | A late `declare-lost` locked out a node that was up |
+| [late-guest-blames-wan](bugs/late-guest-blames-wan.md) | A guest that answered late was said to have been cut off |
+| [late-listener-boots-old-disks](bugs/late-listener-boots-old-disks.md) | Two snapshots booted if the nodes that had heard from them answered late |
 | [late-move-by-clock](bugs/late-move-by-clock.md) | A late move or stop undid a later move if clocks differed |
 | [late-orders-by-clock](bugs/late-orders-by-clock.md) | Clocks ranked two moves that saw one revision, and pauses at a silent site |
 | [late-purge-takes-later-standby](bugs/late-purge-takes-later-standby.md) | A late purge took a standby from after a restore |
@@ -474,6 +482,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [lone-no-stretches-freeze](bugs/lone-no-stretches-freeze.md) | One peer's NO stretched a freeze after the other had crashed |
 | [lone-node-delete-exits-0](bugs/lone-node-delete-exits-0.md) | A delete that no other site had heard of exited with 0 |
 | [lookups-use-up-flows](bugs/lookups-use-up-flows.md) | DNS queries used up a guest's outward connections |
+| [loopback-needs-inet-diag](bugs/loopback-needs-inet-diag.md) | A loopback port answered nobody on a kernel without tcp_diag |
 | [loopback-open-to-all](bugs/loopback-open-to-all.md) | Any user of a machine could use another's loopback port |
 | [loopback-reorders-clients](bugs/loopback-reorders-clients.md) | A loopback port swapped clients that followed each other |
 | [lost-answer-import-refused](bugs/lost-answer-import-refused.md) | After one lost answer, `desktop import` reported as refused what it had done |
@@ -503,6 +512,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [namesake-deletes-resident](bugs/namesake-deletes-resident.md) | `site recover` deleted a disk because another desktop had its name |
 | [new-site-misses-loss](bugs/new-site-misses-loss.md) | A new site never heard of an earlier loss |
 | [newcomer-drops-left-input](bugs/newcomer-drops-left-input.md) | A newcomer to a full desktop cost a client that had left its input |
+| [newer-disks-wedge-site](bugs/newer-disks-wedge-site.md) | Two newer disks that are put back beside a running voter wedge their site |
 | [no-fallocate-stops-ledger](bugs/no-fallocate-stops-ledger.md) | Without fallocate, a full disk stopped the ledger |
 | [no-inodes-stop-ledger](bugs/no-inodes-stop-ledger.md) | A volume with no free inodes stopped the ledger |
 | [no-replica-no-way-out](bugs/no-replica-no-way-out.md) | A desktop that lost every replica could not boot its checkpoint |
@@ -537,6 +547,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [old-supervisor-rebooted-by-move](bugs/old-supervisor-rebooted-by-move.md) | A move could reboot a busy virtual machine that still had a process of 5ede9da |
 | [older-notes-called-newer](bugs/older-notes-called-newer.md) | A tab called its older notes the newer ones |
 | [older-site-erases-orphans](bugs/older-site-erases-orphans.md) | A create at a site of an older release erased last copies |
+| [older-site-shuts-keys-out](bugs/older-site-shuts-keys-out.md) | A site of 044f7a6 could join an upgraded cluster, and refused its keys |
 | [one-outage-two-stalls](bugs/one-outage-two-stalls.md) | One outage was listed as two stalls |
 | [one-sided-site-loss](bugs/one-sided-site-loss.md) | A site was lost for one site and alive for the others |
 | [one-user-fills-gateway](bugs/one-user-fills-gateway.md) | One user could fill a gateway |
@@ -587,6 +598,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [reboot-length-is-rough](bugs/reboot-length-is-rough.md) | A reboot's length can be 2 s too short |
 | [reboot-length-too-short](bugs/reboot-length-too-short.md) | A reboot's length left out the time without a quorum |
 | [recover-overwrites-checkpoint](bugs/recover-overwrites-checkpoint.md) | An old disk booted, and overwrote a later checkpoint |
+| [recover-overwrites-newer-disk](bugs/recover-overwrites-newer-disk.md) | A newer disk that was put back was ignored, and then overwritten |
 | [recovery-boots-rotten-checkpoint](bugs/recovery-boots-rotten-checkpoint.md) | `desktop recover` used a rotten checkpoint while another node had it sound |
 | [recovery-drops-unseen-checkpoint](bugs/recovery-drops-unseen-checkpoint.md) | A recovery deleted a later checkpoint that the operator was not shown |
 | [recovery-forgets-first-user](bugs/recovery-forgets-first-user.md) | A recovered desktop had no user, or an earlier one |
@@ -622,6 +634,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [restarts-erase-last-checkpoint](bugs/restarts-erase-last-checkpoint.md) | Restarting a standby's nodes in turn erased its last checkpoint |
 | [restore-after-site-removal-revives-tokens](bugs/restore-after-site-removal-revives-tokens.md) | An only site revived tokens if its backup had a second site |
 | [restore-forgets-newcomer](bugs/restore-forgets-newcomer.md) | A leaver's restored desktop went to the newcomer |
+| [restore-forgets-standby-needs-no-lease](bugs/restore-forgets-standby-needs-no-lease.md) | A restored site forgot a standby, so its desktop needed no lease |
 | [restore-revives-deleted-standby](bugs/restore-revives-deleted-standby.md) | A restored site brought back a deleted desktop's standby |
 | [restore-undoes-assign](bugs/restore-undoes-assign.md) | Restoring a site gave a desktop back to its former user |
 | [restore-within-an-epoch](bugs/restore-within-an-epoch.md) | A site's restore that changed no epoch went unnoticed |
@@ -633,8 +646,10 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [restored-leaver-passes-token-to-newcomer](bugs/restored-leaver-passes-token-to-newcomer.md) | A leaver's restored desktop passed their token to a newcomer's |
 | [restored-non-voter-never-joins](bugs/restored-non-voter-never-joins.md) | A restored non-voter with the latest backup never joined |
 | [restored-roster-trusts-expelled](bugs/restored-roster-trusts-expelled.md) | A restored site took an expelled node's word on the roster |
+| [restored-site-disk-takes-writes](bugs/restored-site-disk-takes-writes.md) | A restored site took writes to a copy that it refused to boot |
 | [restored-site-forgets-standbys](bugs/restored-site-forgets-standbys.md) | A ledger that had gone back forgot the standbys made since |
 | [restored-site-obeys-revoked-admin](bugs/restored-site-obeys-revoked-admin.md) | A restored site that is cut off obeys a revoked admin |
+| [restored-site-renews-lost-lease](bugs/restored-site-renews-lost-lease.md) | A restored site granted a lease to a lost one |
 | [restored-site-runs-stale-copy](bugs/restored-site-runs-stale-copy.md) | A restored site ran a desktop that had left |
 | [restored-site-runs-stale-desktops](bugs/restored-site-runs-stale-desktops.md) | A site that was restored from a backup ran desktops that had left |
 | [returned-site-runbook-fails](bugs/returned-site-runbook-fails.md) | The runbook for a lost site that returns could not save a disk |
@@ -648,6 +663,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [revoked-console-paste-runs-on](bugs/revoked-console-paste-runs-on.md) | A revoked user's paste went on into the console |
 | [revoked-port-input-runs-later](bugs/revoked-port-input-runs-later.md) | A revoked user's input to a port ran long after the revocation |
 | [revoked-user-types-on](bugs/revoked-user-types-on.md) | A revoked user's keys went on reaching the guest |
+| [rollback-hangs-outward-flows](bugs/rollback-hangs-outward-flows.md) | A daemon that went back to 044f7a6 left a guest's connections hanging |
 | [rolling-restart-freezes-move](bugs/rolling-restart-freezes-move.md) | Restarting daemons in turn froze a moving desktop for 2 s |
 | [rot-taken-for-torn](bugs/rot-taken-for-torn.md) | Synced records that rot after a power cut were dropped as torn |
 | [rotten-block-holds-all-writes](bugs/rotten-block-holds-all-writes.md) | One rotten block held up the writes to all others |
@@ -702,6 +718,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [slow-supervisor-orphaned](bugs/slow-supervisor-orphaned.md) | A slow guest was rebooted, ran twice, and outlived its erasure |
 | [slow-warm-up-long-freeze](bugs/slow-warm-up-long-freeze.md) | An emulated guest that is slow to get going has a freeze of over 500 ms |
 | [sound-disk-doubted](bugs/sound-disk-doubted.md) | A disk of random bytes was taken for another type of file |
+| [spared-replica-counted-current](bugs/spared-replica-counted-current.md) | A replica that fell behind at its floor was counted as current |
 | [spent-reserve-reboots](bugs/spent-reserve-reboots.md) | A ledger that had spent its reserve rebooted its node's desktops |
 | [spill-exceeds-limit](bugs/spill-exceeds-limit.md) | Spills took twenty times what was counted |
 | [stale-caps-lock-capitalises-accents](bugs/stale-caps-lock-capitalises-accents.md) | A stale Caps Lock made capitals of accented letters |
@@ -752,6 +769,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [uefi-disk-shown-running](bugs/uefi-disk-shown-running.md) | A disk that only UEFI boots hung, and was listed as running |
 | [unix-socket-never-reset](bugs/unix-socket-never-reset.md) | A failed connection on a unix socket ended cleanly |
 | [unix-upload-hangs](bugs/unix-upload-hangs.md) | An upload through a unix socket hung if its client had a small send buffer |
+| [unmarked-snapshots-boot](bugs/unmarked-snapshots-boot.md) | Two snapshots without their marks booted unnoticed |
 | [unread-answer-drops-input](bugs/unread-answer-drops-input.md) | A stopped connect dropped the input of a client that had left an answer unread |
 | [unread-greeting-cuts-upload](bugs/unread-greeting-cuts-upload.md) | An upload to a port was cut if its client had left the server's greeting unread |
 | [unread-input-dropped](bugs/unread-input-dropped.md) | Input that a guest had not read in five minutes was dropped |
@@ -774,9 +792,11 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [vmclock-save-reboots](bugs/vmclock-save-reboots.md) | A virtual node that is only saved and resumed reboots its desktops |
 | [waiting-move-blocks-rescue](bugs/waiting-move-blocks-rescue.md) | A move that waited kept its desktop on a failing host |
 | [waiting-move-said-not-to-converge](bugs/waiting-move-said-not-to-converge.md) | A move that only waited for its destination was refused as not converging |
+| [waiver-never-ends](bugs/waiver-never-ends.md) | A waiver of the lease between sites never ended at the site with the longer lease |
 | [wake-asks-once](bugs/wake-asks-once.md) | A connection that came during a shutdown never started the guest |
 | [wiped-source-keeps-checkpoint](bugs/wiped-source-keeps-checkpoint.md) | A source whose replica was wiped offered an empty disk as a checkpoint |
 | [witnesses-change-while-off](bugs/witnesses-change-while-off.md) | A site whose witnesses changed while it was off waited for every site |
+| [wrong-clock-stops-signer-calls](bugs/wrong-clock-stops-signer-calls.md) | A wrong clock stopped the calls that need the cluster's key |
 | [wrong-memory-for-good](bugs/wrong-memory-for-good.md) | A source's silence passed for a match |
 | [wrong-memory-runs-on](bugs/wrong-memory-runs-on.md) | After a missed dirty page the desktop ran on, and a restart could lose the alarm |
 | [wrong-memory-until-audit](bugs/wrong-memory-until-audit.md) | Ownership passed with memory that the tracker had missed |
