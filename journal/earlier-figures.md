@@ -297,3 +297,101 @@ On the machine that gave it 16.5%, the next two runs were of 495cd3d and e58fb9a
 
 eda56c4 took turns with 5ede9da on a quiet large machine, in the few commits for which the lab did not pace its set-up. Both had 99.2%, 98.3% and 100% on time with seeds 1 to 3.
 eda56c4 had 24 violations with seed 1, and 5ede9da had 5 with seed 2. Those that I read were waits for a disk, of up to 2.1 s, in the first minute of the run. With seed 2, regulars' p99 was 6.9 s against 3.5.
+
+## Figures that later changes have outdated
+
+"The last release" below is commit 5ede9da. On the large machine it took 3.4 cores for the recorded desktop's first visit, and kept 10 to 11% of its memory.
+
+### A whole site over eleven days
+
+Under bd0bd81's policy, over eleven days with seed 1 and at 1.25 times the commuters, no regular is late on the same trip for the whole first working week, and every day has at least 96.1% on time.
+At 1.5 times, 44 heavy users are late on the same trip for the first seven days, and each has had a turn by the eleventh. The days with those turns have 90.8% to 92.4%.
+
+### day-crowded.toml
+
+The last release ran day-crowded.toml on the same three machines, with the same seeds, just before the runs above. It had **37.6%, 52.1% and 51.2%** on time, with 2,557, 73 and 51 violations.
+
+### The rush hour
+
+The last release and commit 427c629 took turns on a large machine that ran nothing else. Each cell has seeds 1, 2 and 3.
+
+| | 427c629 | The last release | Goal |
+|---|---|---|---|
+| On time | 99.2%, 98.3%, 100% | The same | 98% |
+| Regulars' moves, p50 | 0.59, 0.76, 0.73 s | 0.48, 0.73, 0.62 s | 1 s |
+| Regulars' moves, p99 | 2.8, **5.9**, 2.7 s | 1.6, **5.1**, 2.0 s | 3.75 s |
+| Slowest move | 29.3, 49.9, 25.8 s | 30.2, **51.9**, 26.8 s | 50 s |
+| Freeze, p99 | 144, 141, 140 ms | 161, 142, 152 ms | 200 ms |
+| Violations | 0, 0, 0 | 0, 0, **1** | 0 |
+| CPU for the whole run, lab included | 2,938, 2,653, 2,615 s | 4,164, 3,966, 3,493 s | |
+
+So at a load that the link can carry, regulars wait a little longer than they did.
+
+The lab now creates all desktops at once. Commit a2ef884 played seeds 7104, 7105 and 7106 that way, once each, on an idle machine of 32 cores. None had a violation, and the longest waits for a disk were 310, 243 and 395 ms.
+Every goal was met but one: the regulars' p99 was 2.2, 2.3 and **9.7** s.
+It also played `northlake.toml` once, on a machine whose host was busy. That met its other goals, but had **703** violations, and a wait for a disk of 2.7 s. The cause is not known. [The journal](crowd-of-creates.md) has the rest.
+
+### Faults at peak load, on separate machines
+
+`peak-faults.toml` ran once over a path of the same kind, at commit 427c629 and with seed 1. Downtown had five machines of four cores. There were two home sites instead of the file's three, each with four machines of two cores.
+These faults came in the first four of its eleven rushes:
+
+- Four power cuts discarded unsynced writes. Three hit one node each, of which one came back with an empty disk, and the fourth hit all of downtown.
+- Five partitions of 8 to 20 s cut off a node or a site. One of them was one-way.
+- Four machines' clocks were stepped by an hour, forward or back, and restored five minutes later. The checker was not told of these.
+
+| | Result | Goal |
+|---|---|---|
+| Moves that arrived | All 1,430, and 98.3% on time | 98% arrive |
+| Acknowledged writes read back | All 354,996 | All |
+| Longest freeze | 286 ms | 500 ms |
+| Longest outage after one node's fault | 5.4 s | |
+| Longest outage after downtown's power cut of 17 s | 20.9 s | |
+| Violations | **214** | 0 |
+
+All the violations are waits for a disk, of up to 1.9 s, while the two-core machines first booted the desktops. None came in a rush or with a fault.
+
+### Other scenarios
+
+The recorded desktop's first visit depends on that load. The last release took 23.0 s beside the second run, and at calmer times both builds took 13.3 to 15.3 s.
+In the same cut of capacity.toml, on the other small machine, the last release had 97.7% on time and three violations.
+
+### The forecast
+
+Each row is one run on an 8-core machine, with forecasts made 120, 180 and 210 s into a workday of 225.
+
+| Scenario | Run | Forecasts, % on time | What came |
+|---|---|---|---|
+| day.toml | Seed 1, an earlier policy, replayed | 96.9, 97.7, 96.2 | 96.9 |
+| day-crowded.toml | Seed 1, an earlier policy, replayed | 83.3, 84.6, 87.0 | 80.5 |
+| day.toml | Seed 2, commit 0d59eaa with the forecast | 98.4, 98.4, 98.4 | 57.3 |
+| day-crowded.toml | Seed 2, commit 0d59eaa with the forecast | 100, 100, 100 | 17.1 |
+
+The measure of churn was chosen on the first two. In the last two, moves were late while the link had room, which a model of links cannot foresee. The forecast also [expects such moves to be late again](../docs/rush.md#the-forecast), and has not been measured with that.
+
+### QEMU's other settings
+
+QEMU's other settings follow, each named by `-contenders`, with the least and the most of first visits and returns together. They are from an earlier run, and all but the first ran on a busy machine, with shorter stays.
+
+| Setting | Link | Moves | Time, s | On the wire, MB | Freeze, ms |
+|---|---|---|---|---|---|
+| `short-pause` | 20 ms | 6 | 36 to 59 | 430 to 705 | 134 to 177 |
+| | 80 ms | 6 | 35 to 70 | 388 to 533 | 442 to 4,645 |
+| `multifd-zstd`, untuned | 20 ms | 4 | 37 to 45 | 452 to 520 | 365 to 4,487 |
+| | 80 ms | 4 | 42 to 58 | 465 to 664 | 887 to 1,357 |
+| `xbzrle`, with auto-converge | 20 ms | 6 | 153 to 161 | 1,885 to 1,988 | 218 to 379 |
+| | 80 ms | 6 | 159 to 167 | 1,912 to 2,005 | 388 to 833 |
+| `postcopy` | 20 ms | 2 | 21 to 27, and done after 128 | 1,564 to 1,580 | 19,207 to 21,548 |
+
+### The disk
+
+Each cell is mean latency over qemu-nbd's, from medians of three turns, for random and compressible data.
+
+| | A guest's socket: depth 1 | Depth 32 | `disk serve`: depth 1 | Depth 32 | Goal |
+|---|---|---|---|---|---|
+| Read 4 KiB | 0.52 to 0.64 | 0.34 to 0.45 | **2.2 to 2.3** | 0.84 to **1.10** | 1 |
+| Read 1 MiB | 0.46 to 0.75 | 0.47 to 0.61 | **2.0 to 2.3** | **2.1 to 2.5** | 1 |
+| Write 4 KiB | 1.8 to 1.9 | 0.26 to 0.29 | **2.5 to 2.6** | 0.36 to 0.39 | 2 |
+| Write 1 MiB | 1.98 to **2.07** | 1.1 to 1.4 | **2.8** | 1.5 to 1.7 | 2 |
+
+`disk serve` adds a second hop, over TLS. During a move, p99 is 1.2 to 1.4 times the usual in the median of five moves, against a goal of 2, and **3 to 6 times** in the worst.
