@@ -309,6 +309,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [cut-off-site-keeps-standbys](bugs/cut-off-site-keeps-standbys.md) | A cut-off site stopped its own writes to keep a cache |
 | [cut-upload-looks-complete](bugs/cut-upload-looks-complete.md) | An upload that was cut off looked complete in the guest |
 | [cutover-in-doubt](bugs/cutover-in-doubt.md) | A cutover in doubt pauses its desktop without limit |
+| [cutover-tests-starved](bugs/cutover-tests-starved.md) | The tests of cutovers under faults ran out of cores |
 | [damaged-last-copy-wiped](bugs/damaged-last-copy-wiped.md) | One bad byte had the last copy of a disk deleted |
 | [damaged-standby-folder-stays](bugs/damaged-standby-folder-stays.md) | A folder that nothing needed could stay on a node |
 | [datagram-replayed-after-restart](bugs/datagram-replayed-after-restart.md) | A recorded datagram is accepted once more after a restart |

@@ -55,6 +55,8 @@ func TestAGuestThatNoDaemonCanFindEnds(t *testing.T) {
 	host := cluster.Node(w.idle("alice").show().GetHost())
 	require.Len(t, w.guestsAt(host), 1)
 	w.hit(w.KillDaemon, host)
-	w.eventually(func(c *assert.CollectT) { assert.NoError(c, os.RemoveAll(filepath.Join(w.nodes[host].RunDir, "guests"))) })
+	w.eventually(func(c *assert.CollectT) {
+		assert.NoError(c, os.RemoveAll(filepath.Join(w.nodes[host].RunDir, "guests")))
+	})
 	w.eventually(func(c *assert.CollectT) { assert.Empty(c, w.guestsAt(host)) })
 }
