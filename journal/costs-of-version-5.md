@@ -59,6 +59,8 @@ On a second machine, in turn, 044f7a6 had 10, 0 and 0, and the last row's build 
 My first guess was [the change to boots](bugs/one-writer-starves-boots.md), and undoing that did not help. The set-up is already slower at 3a31ec5a, whose only change to the disk's load is that layers are checked past the page cache.
 That [was the cause](bugs/shared-layers-read-by-every-node.md). With it mended, and with the second sync, the set-up ran in turn again. 044f7a6 had 1, 0 and 0 violations, and had booted after 40, 23 and 18 s. 3e6093b8 had none, and took 25, 33 and 25 s.
 
+The whole scenario then ran in turn, with the same seed. 044f7a6 had 0, 1 and 0 violations, and 85580e50 had none in three runs.
+
 ## A busy virtual machine
 
 `TestAGuestsOwnServicesLastThroughTwentyMoves` ran once on each side, at the same time, each on three cores of a busy machine. Both sides pass 500 ms there, and the wait that a user sees has grown.
