@@ -4,7 +4,10 @@ import (
 	"context"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
@@ -19,6 +22,16 @@ func (s *server) endorse(ctx context.Context, q *apiv1.IssueTokenRequest, id pki
 		return key.Endorse(q.GetUser(), id)
 	case id.IsKey() || s.Members.View().TakesKeys:
 		return cluster.Endorse(c.Key(), q.GetUser(), id)
+	}
+	return nil
+}
+
+// warrant returns the caller's for the order of which a request is a part, or nil if their credential cannot sign.
+func (c caller) warrant(part proto.Message) *cluster.Warrant {
+	if c.signed != nil {
+		return c.signed.Warrant
+	} else if key, err := pki.ParseKey(c.token); err == nil {
+		return client.Warrant(key, part)
 	}
 	return nil
 }

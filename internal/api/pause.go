@@ -66,5 +66,9 @@ func (s *server) RecordPause(ctx context.Context, q *apiv1.RecordPauseRequest) (
 		q.Seen = revision{at: order.Pause.Issued}.String()
 	}
 	order.Sites = slices.DeleteFunc(s.sites(), func(site cluster.Site) bool { return !slices.Contains(q.GetForSites(), string(site)) })
+	order.Pause.Warrant = callerOf(ctx).warrant(q)
+	if callerOf(ctx).signed != nil && slices.ContainsFunc(order.Sites, func(site cluster.Site) bool { return !order.Pause.Warranted(site, s.Roster, time.Now()) }) {
+		return nil, invalid("the order's signature is for another site or an earlier date: if your clock is behind, pass on the revision that GetRevision gives")
+	}
 	return &apiv1.RecordPauseResponse{}, s.set(ctx, q, order, enumerate(order.Sites))
 }

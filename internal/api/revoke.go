@@ -69,8 +69,10 @@ func (s *server) RevokeTokens(ctx context.Context, q *apiv1.RevokeTokensRequest)
 	}
 	var unseen bool
 	if all {
+		record.Endorsements = map[string][]byte{}
 		for _, t := range tokens[max(len(tokens)-maxRevokedIDs, 0):] {
 			t.State, record.TokenIds = apiv1.TokenState_TOKEN_STATE_REVOKED, append(record.TokenIds, t.GetId())
+			record.Endorsements[t.GetId()] = t.GetEndorsement()
 		}
 		record.Sweep = rand.Uint64() | 1
 		if late {
@@ -133,9 +135,14 @@ func (s *server) RecordRevocation(ctx context.Context, q *apiv1.RecordRevocation
 	if site != s.self.Site() {
 		return atSite(ctx, s, site, hedgeAfter, peer.RecordRevocation, q)
 	}
-	revoke, err := s.parseRevocation(q)
+	revoke, err := s.parseRevocation(q, callerOf(ctx).warrant(q))
 	if err != nil {
 		return nil, err
+	}
+	if c := callerOf(ctx); c.signed != nil && len(c.via) > 0 { // a node has put it in its own words
+		if revoke.Revocations = slices.DeleteFunc(revoke.Revocations, s.groundless); len(revoke.Revocations) == 0 {
+			return nil, errUnsigned(c, apiv1.DriftdeskServiceRecordRevocationProcedure)
+		}
 	}
 	if order := s.order(ctx, revoke, q.GetUser()); (q.GetSweep() != 0 || len(q.GetTellSites()) > 0) && s.hasRecorded(order.Event) {
 		err = s.commit(ctx, revoke) // a later round of one command
@@ -155,6 +162,11 @@ func (s *server) RecordRevocation(ctx context.Context, q *apiv1.RecordRevocation
 		answer.Removed = q.GetSuccessor() != 0 && s.Site.Agent.State().Generations[q.GetUser()] >= q.GetSuccessor()
 	})
 	return answer, err
+}
+
+func (s *server) groundless(r ledger.Revocation) (groundless bool) {
+	s.Site.Do(func() { groundless = !s.Site.Agent.State().Believes(r, s.Roster, time.Now()) })
+	return groundless
 }
 
 // hasRecorded reports whether one of the site's latest orders is just like e.
@@ -184,7 +196,11 @@ func (s *server) allCaughtUp(ctx context.Context, user string) bool {
 	})
 }
 
-func (s *server) parseRevocation(q *apiv1.RecordRevocationRequest) (revoke ledger.Revoke, err error) {
+func (s *server) parseRevocation(q *apiv1.RecordRevocationRequest, warrant *cluster.Warrant) (revoke ledger.Revoke, err error) {
+	var grounds *ledger.Grounds
+	if warrant != nil {
+		grounds = &ledger.Grounds{Warrant: warrant}
+	}
 	if len(q.GetTokenIds()) > maxRevokedIDs {
 		return revoke, invalid("one call may revoke %d tokens, not %d", maxRevokedIDs, len(q.GetTokenIds()))
 	}
@@ -193,17 +209,17 @@ func (s *server) parseRevocation(q *apiv1.RecordRevocationRequest) (revoke ledge
 		if err != nil {
 			return revoke, err
 		}
-		revoke.Revocations = append(revoke.Revocations, ledger.Revocation{Token: id})
+		revoke.Revocations = append(revoke.Revocations, ledger.Revocation{Token: id, Grounds: grounds.For(q.GetEndorsements()[text])})
 	}
 	if before := q.GetBefore(); before != nil {
 		if !before.IsValid() || time.Until(before.AsTime()) > pki.MaxUserTokenLife {
 			return revoke, invalid("the revocation's time is out of range")
 		}
-		revoke.Revocations = append(revoke.Revocations, ledger.Revocation{User: q.GetUser(), Before: before.AsTime(), Successor: q.GetSuccessor()})
+		revoke.Revocations = append(revoke.Revocations, ledger.Revocation{User: q.GetUser(), Before: before.AsTime(), Successor: q.GetSuccessor(), Grounds: grounds})
 	}
 	if q.GetSweep() != 0 {
 		sweep := ledger.Sweep{ID: q.GetSweep(), User: q.GetUser(), Age: q.GetSweepAge().AsDuration()}
-		revoke.Revocations = append(revoke.Revocations, ledger.Revocation{Sweep: sweep, Before: time.Now()})
+		revoke.Revocations = append(revoke.Revocations, ledger.Revocation{Sweep: sweep, Before: time.Now(), Grounds: grounds})
 	}
 	for _, site := range s.Roster.Sites() {
 		if slices.Contains(q.GetTellSites(), string(site)) {

@@ -1,12 +1,20 @@
-# One node's word revokes tokens, or pauses moves, at every site
+# One node's word revoked tokens, or paused moves, at every site
 
-**Found by** a reading of the manual's limits. It is open.
+**Found by** a reading of the manual's limits.
 
-**How it shows.** A stolen node that has not been expelled can shut users out, and stop moves. It opens nothing by that.
+**How it showed.** A stolen node that had not been expelled could shut users out, and stop moves.
 
-**Cause.** Sites pass those orders on to one that was cut off, with no proof.
+**Cause.** Sites passed those orders on with no proof, both to a site that had been cut off and in a name sync.
 
-**Fix.** Only the API's part is built: a signed call covers no other user or order. The operator's signature would have to travel between sites too. But a sweep names tokens that its operator never saw, and revocations from earlier releases or from a helpdesk's bearer token have no signature.
-Refusing those would revive revoked tokens, which is worse. A sweep would need each token's [endorsement](node-invents-token.md) beside it, and something that keeps a thief from using an old sweep again.
+**Fix.** The operator's client signs a warrant, which the ledger keeps with the order. It names the user or the token, or a pause's site, direction and latest date. A site takes no other order, from a site or in a call that a node has reworded.
+A token that a sweep finds is passed on with its [endorsement](node-invents-token.md), which shows whose it is. A warrant carries its operator's certificate, since a site that was cut off may have an old roster. A debt that neither site believes is dropped, so forgeries hold nothing up.
 
-**Test.** `TestOneNodesWordRevokesAndPausesNothingAtAnotherSite`.
+**Cost.** About 600 bytes for each revocation in every ledger, for a year. A message takes 32 of them, where it took 128. Tokens that the restore of an only site has ended are not revoked at sites that are added later, though their desktops refuse them.
+
+**What is left.**
+
+- A warrant for all a user's tokens can be used again on that user's later ones. Only dates could show a third site which came first, and a wrong clock would then spare a revoked token, which is worse.
+- Bearer credentials sign nothing, and refusing their orders would revive tokens. So warrants are asked for only from 367 days after the last of an admin or a helpdesk has ended.
+- A change of user is a site's own word. A forged one takes effect in a recovery or after a restore.
+
+**Test.** `TestOneNodesWordRevokesNothingAtAnotherSite`, `TestOneNodesWordPausesNothingAtAnotherSite` and `TestATokenThatASignedSweepFindsEndsAtEverySite`. `TestAnOldWarrantEndsNoLaterToken` is expected to fail.

@@ -12370,7 +12370,9 @@ type RecordRevocationRequest struct {
 	Sweep    uint64               `protobuf:"fixed64,6,opt,name=sweep,proto3" json:"sweep,omitempty"`
 	SweepAge *durationpb.Duration `protobuf:"bytes,7,opt,name=sweep_age,json=sweepAge,proto3" json:"sweep_age,omitempty"`
 	// With before: the users of that name have left, up to but not including this generation.
-	Successor     uint64 `protobuf:"varint,8,opt,name=successor,proto3" json:"successor,omitempty"`
+	Successor uint64 `protobuf:"varint,8,opt,name=successor,proto3" json:"successor,omitempty"`
+	// Of token_ids, where the operator named only the user.
+	Endorsements  map[string][]byte `protobuf:"bytes,9,rep,name=endorsements,proto3" json:"endorsements,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -12459,6 +12461,13 @@ func (x *RecordRevocationRequest) GetSuccessor() uint64 {
 		return x.Successor
 	}
 	return 0
+}
+
+func (x *RecordRevocationRequest) GetEndorsements() map[string][]byte {
+	if x != nil {
+		return x.Endorsements
+	}
+	return nil
 }
 
 type RecordRevocationResponse struct {
@@ -14395,7 +14404,7 @@ type Recoveries_Recovery struct {
 
 func (x *Recoveries_Recovery) Reset() {
 	*x = Recoveries_Recovery{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[201]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[202]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14407,7 +14416,7 @@ func (x *Recoveries_Recovery) String() string {
 func (*Recoveries_Recovery) ProtoMessage() {}
 
 func (x *Recoveries_Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[201]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[202]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15452,7 +15461,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x14RevokeTokensResponse\x12+\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x13.driftdesk.v1.TokenR\x06tokens\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x12\x18\n" +
-	"\aremoved\x18\x03 \x01(\bR\aremoved\"\x9d\x02\n" +
+	"\aremoved\x18\x03 \x01(\bR\aremoved\"\xbb\x03\n" +
 	"\x17RecordRevocationRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1b\n" +
@@ -15462,7 +15471,11 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"tell_sites\x18\x05 \x03(\tR\ttellSites\x12\x14\n" +
 	"\x05sweep\x18\x06 \x01(\x06R\x05sweep\x126\n" +
 	"\tsweep_age\x18\a \x01(\v2\x19.google.protobuf.DurationR\bsweepAge\x12\x1c\n" +
-	"\tsuccessor\x18\b \x01(\x04R\tsuccessor\"\xce\x01\n" +
+	"\tsuccessor\x18\b \x01(\x04R\tsuccessor\x12[\n" +
+	"\fendorsements\x18\t \x03(\v27.driftdesk.v1.RecordRevocationRequest.EndorsementsEntryR\fendorsements\x1a?\n" +
+	"\x11EndorsementsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xce\x01\n" +
 	"\x18RecordRevocationResponse\x121\n" +
 	"\bdesktops\x18\x01 \x03(\v2\x15.driftdesk.v1.DesktopR\bdesktops\x128\n" +
 	"\n" +
@@ -15730,7 +15743,7 @@ func file_driftdesk_v1_driftdesk_proto_rawDescGZIP() []byte {
 }
 
 var file_driftdesk_v1_driftdesk_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_driftdesk_v1_driftdesk_proto_msgTypes = make([]protoimpl.MessageInfo, 204)
+var file_driftdesk_v1_driftdesk_proto_msgTypes = make([]protoimpl.MessageInfo, 205)
 var file_driftdesk_v1_driftdesk_proto_goTypes = []any{
 	(MemberState)(0),                   // 0: driftdesk.v1.MemberState
 	(DesktopState)(0),                  // 1: driftdesk.v1.DesktopState
@@ -15940,25 +15953,26 @@ var file_driftdesk_v1_driftdesk_proto_goTypes = []any{
 	(*Readiness_Site)(nil),             // 205: driftdesk.v1.Readiness.Site
 	(*Readiness_Reason)(nil),           // 206: driftdesk.v1.Readiness.Reason
 	nil,                                // 207: driftdesk.v1.IssueTokenResponse.RevisionsEntry
-	(*Recoveries_Recovery)(nil),        // 208: driftdesk.v1.Recoveries.Recovery
-	nil,                                // 209: driftdesk.v1.ShareReadingsRequest.ReadingsEntry
-	nil,                                // 210: driftdesk.v1.ShareReadingsResponse.ReadingsEntry
-	(*timestamppb.Timestamp)(nil),      // 211: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),        // 212: google.protobuf.Duration
+	nil,                                // 208: driftdesk.v1.RecordRevocationRequest.EndorsementsEntry
+	(*Recoveries_Recovery)(nil),        // 209: driftdesk.v1.Recoveries.Recovery
+	nil,                                // 210: driftdesk.v1.ShareReadingsRequest.ReadingsEntry
+	nil,                                // 211: driftdesk.v1.ShareReadingsResponse.ReadingsEntry
+	(*timestamppb.Timestamp)(nil),      // 212: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),        // 213: google.protobuf.Duration
 }
 var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	8,   // 0: driftdesk.v1.Site.nodes:type_name -> driftdesk.v1.Node
 	40,  // 1: driftdesk.v1.Site.out:type_name -> driftdesk.v1.LinkLoad
 	40,  // 2: driftdesk.v1.Site.in:type_name -> driftdesk.v1.LinkLoad
 	0,   // 3: driftdesk.v1.Member.state:type_name -> driftdesk.v1.MemberState
-	211, // 4: driftdesk.v1.Member.joined:type_name -> google.protobuf.Timestamp
+	212, // 4: driftdesk.v1.Member.joined:type_name -> google.protobuf.Timestamp
 	9,   // 5: driftdesk.v1.ListMembersResponse.members:type_name -> driftdesk.v1.Member
-	212, // 6: driftdesk.v1.InviteNodeRequest.life:type_name -> google.protobuf.Duration
-	211, // 7: driftdesk.v1.InviteNodeResponse.expires:type_name -> google.protobuf.Timestamp
+	213, // 6: driftdesk.v1.InviteNodeRequest.life:type_name -> google.protobuf.Duration
+	212, // 7: driftdesk.v1.InviteNodeResponse.expires:type_name -> google.protobuf.Timestamp
 	2,   // 8: driftdesk.v1.Credential.state:type_name -> driftdesk.v1.TokenState
-	211, // 9: driftdesk.v1.Credential.issued:type_name -> google.protobuf.Timestamp
-	211, // 10: driftdesk.v1.Credential.expires:type_name -> google.protobuf.Timestamp
-	211, // 11: driftdesk.v1.IssueCredentialRequest.expires:type_name -> google.protobuf.Timestamp
+	212, // 9: driftdesk.v1.Credential.issued:type_name -> google.protobuf.Timestamp
+	212, // 10: driftdesk.v1.Credential.expires:type_name -> google.protobuf.Timestamp
+	212, // 11: driftdesk.v1.IssueCredentialRequest.expires:type_name -> google.protobuf.Timestamp
 	20,  // 12: driftdesk.v1.IssueCredentialResponse.credential:type_name -> driftdesk.v1.Credential
 	20,  // 13: driftdesk.v1.ListCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
 	20,  // 14: driftdesk.v1.RevokeCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
@@ -15967,38 +15981,38 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	34,  // 17: driftdesk.v1.Desktop.stalls:type_name -> driftdesk.v1.Stall
 	33,  // 18: driftdesk.v1.Desktop.tokens:type_name -> driftdesk.v1.Token
 	32,  // 19: driftdesk.v1.Desktop.pin:type_name -> driftdesk.v1.Pin
-	212, // 20: driftdesk.v1.Desktop.leaves_home:type_name -> google.protobuf.Duration
-	212, // 21: driftdesk.v1.Desktop.leaves_work:type_name -> google.protobuf.Duration
+	213, // 20: driftdesk.v1.Desktop.leaves_home:type_name -> google.protobuf.Duration
+	213, // 21: driftdesk.v1.Desktop.leaves_work:type_name -> google.protobuf.Duration
 	30,  // 22: driftdesk.v1.Desktop.deletion:type_name -> driftdesk.v1.Deletion
-	211, // 23: driftdesk.v1.Desktop.fails_over:type_name -> google.protobuf.Timestamp
+	212, // 23: driftdesk.v1.Desktop.fails_over:type_name -> google.protobuf.Timestamp
 	29,  // 24: driftdesk.v1.Desktop.held_flows:type_name -> driftdesk.v1.HeldFlow
-	211, // 25: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
-	211, // 26: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
-	211, // 27: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
-	211, // 28: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
+	212, // 25: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
+	212, // 26: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
+	212, // 27: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
+	212, // 28: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
 	2,   // 29: driftdesk.v1.Token.state:type_name -> driftdesk.v1.TokenState
-	211, // 30: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
-	211, // 31: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
-	211, // 32: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
-	212, // 33: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
-	212, // 34: driftdesk.v1.Stall.length_at_most:type_name -> google.protobuf.Duration
+	212, // 30: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
+	212, // 31: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
+	212, // 32: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
+	213, // 33: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
+	213, // 34: driftdesk.v1.Stall.length_at_most:type_name -> google.protobuf.Duration
 	3,   // 35: driftdesk.v1.Move.state:type_name -> driftdesk.v1.MoveState
-	211, // 36: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
-	211, // 37: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
-	212, // 38: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
-	212, // 39: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
+	212, // 36: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
+	212, // 37: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
+	213, // 38: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
+	213, // 39: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
 	75,  // 40: driftdesk.v1.Move.source:type_name -> driftdesk.v1.Checksums
 	75,  // 41: driftdesk.v1.Move.destination:type_name -> driftdesk.v1.Checksums
-	212, // 42: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
+	213, // 42: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
 	37,  // 43: driftdesk.v1.Move.rounds:type_name -> driftdesk.v1.Round
 	34,  // 44: driftdesk.v1.Move.reboot:type_name -> driftdesk.v1.Stall
-	212, // 45: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
+	213, // 45: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
 	36,  // 46: driftdesk.v1.Move.time_spent:type_name -> driftdesk.v1.TimeSpent
 	4,   // 47: driftdesk.v1.Move.punctuality:type_name -> driftdesk.v1.Punctuality
-	212, // 48: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
-	212, // 49: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
-	212, // 50: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
-	212, // 51: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
+	213, // 48: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
+	213, // 49: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
+	213, // 50: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
+	213, // 51: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
 	7,   // 52: driftdesk.v1.ObserveSiteResponse.site:type_name -> driftdesk.v1.Site
 	40,  // 53: driftdesk.v1.ObserveSiteResponse.out:type_name -> driftdesk.v1.LinkLoad
 	40,  // 54: driftdesk.v1.ObserveSiteResponse.in:type_name -> driftdesk.v1.LinkLoad
@@ -16010,62 +16024,62 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	1,   // 60: driftdesk.v1.DesktopSummary.state:type_name -> driftdesk.v1.DesktopState
 	35,  // 61: driftdesk.v1.DesktopSummary.move:type_name -> driftdesk.v1.Move
 	30,  // 62: driftdesk.v1.DesktopSummary.deletion:type_name -> driftdesk.v1.Deletion
-	211, // 63: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
-	211, // 64: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
+	212, // 63: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
+	212, // 64: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
 	35,  // 65: driftdesk.v1.ListMovesResponse.moves:type_name -> driftdesk.v1.Move
 	48,  // 66: driftdesk.v1.ListMovesResponse.traffic:type_name -> driftdesk.v1.Traffic
-	211, // 67: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
-	212, // 68: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
+	212, // 67: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
+	213, // 68: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
 	49,  // 69: driftdesk.v1.Traffic.in:type_name -> driftdesk.v1.LinkUse
 	49,  // 70: driftdesk.v1.Traffic.out:type_name -> driftdesk.v1.LinkUse
-	212, // 71: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
-	211, // 72: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
-	211, // 73: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
-	211, // 74: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
-	211, // 75: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
-	212, // 76: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
+	213, // 71: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
+	212, // 72: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
+	212, // 73: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
+	212, // 74: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
+	212, // 75: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
+	213, // 76: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
 	52,  // 77: driftdesk.v1.ReportRushResponse.total:type_name -> driftdesk.v1.MoveFigures
 	54,  // 78: driftdesk.v1.ReportRushResponse.links:type_name -> driftdesk.v1.LinkReport
 	35,  // 79: driftdesk.v1.ReportRushResponse.slowest:type_name -> driftdesk.v1.Move
-	211, // 80: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
-	212, // 81: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
+	212, // 80: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
+	213, // 81: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
 	53,  // 82: driftdesk.v1.MoveFigures.wait:type_name -> driftdesk.v1.Spread
 	53,  // 83: driftdesk.v1.MoveFigures.freeze:type_name -> driftdesk.v1.Spread
 	36,  // 84: driftdesk.v1.MoveFigures.time_spent:type_name -> driftdesk.v1.TimeSpent
-	212, // 85: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
-	212, // 86: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
-	212, // 87: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
+	213, // 85: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
+	213, // 86: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
+	213, // 87: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
 	52,  // 88: driftdesk.v1.LinkReport.moves:type_name -> driftdesk.v1.MoveFigures
 	49,  // 89: driftdesk.v1.LinkReport.use:type_name -> driftdesk.v1.LinkUse
-	211, // 90: driftdesk.v1.MeasureRushResponse.time:type_name -> google.protobuf.Timestamp
-	212, // 91: driftdesk.v1.MeasureRushResponse.due_within:type_name -> google.protobuf.Duration
+	212, // 90: driftdesk.v1.MeasureRushResponse.time:type_name -> google.protobuf.Timestamp
+	213, // 91: driftdesk.v1.MeasureRushResponse.due_within:type_name -> google.protobuf.Duration
 	58,  // 92: driftdesk.v1.MeasureRushResponse.sites:type_name -> driftdesk.v1.SiteMeasures
 	59,  // 93: driftdesk.v1.MeasureRushResponse.desktops:type_name -> driftdesk.v1.DesktopMeasures
 	57,  // 94: driftdesk.v1.MeasureRushResponse.slow_routes:type_name -> driftdesk.v1.SlowRoute
-	212, // 95: driftdesk.v1.SlowRoute.wait:type_name -> google.protobuf.Duration
+	213, // 95: driftdesk.v1.SlowRoute.wait:type_name -> google.protobuf.Duration
 	197, // 96: driftdesk.v1.DesktopMeasures.lacking_bytes:type_name -> driftdesk.v1.DesktopMeasures.LackingBytesEntry
-	212, // 97: driftdesk.v1.ForecastRushRequest.ahead:type_name -> google.protobuf.Duration
+	213, // 97: driftdesk.v1.ForecastRushRequest.ahead:type_name -> google.protobuf.Duration
 	198, // 98: driftdesk.v1.ForecastRushRequest.link_mbit:type_name -> driftdesk.v1.ForecastRushRequest.LinkMbitEntry
 	51,  // 99: driftdesk.v1.ForecastRushResponse.expected:type_name -> driftdesk.v1.ReportRushResponse
 	62,  // 100: driftdesk.v1.ForecastRushResponse.sites:type_name -> driftdesk.v1.SiteForecast
 	35,  // 101: driftdesk.v1.ForecastRushResponse.late:type_name -> driftdesk.v1.Move
 	63,  // 102: driftdesk.v1.SiteForecast.in:type_name -> driftdesk.v1.LinkDemand
 	63,  // 103: driftdesk.v1.SiteForecast.out:type_name -> driftdesk.v1.LinkDemand
-	211, // 104: driftdesk.v1.LinkDemand.by:type_name -> google.protobuf.Timestamp
+	212, // 104: driftdesk.v1.LinkDemand.by:type_name -> google.protobuf.Timestamp
 	67,  // 105: driftdesk.v1.ListStandbysResponse.standbys:type_name -> driftdesk.v1.Standby
 	66,  // 106: driftdesk.v1.ListStandbysResponse.content:type_name -> driftdesk.v1.StandbyContent
-	211, // 107: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
-	211, // 108: driftdesk.v1.Standby.disk_as_of:type_name -> google.protobuf.Timestamp
+	212, // 107: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
+	212, // 108: driftdesk.v1.Standby.disk_as_of:type_name -> google.protobuf.Timestamp
 	70,  // 109: driftdesk.v1.GetImageSkewResponse.images:type_name -> driftdesk.v1.ImageSkew
 	71,  // 110: driftdesk.v1.ImageSkew.sites:type_name -> driftdesk.v1.SiteSkew
 	72,  // 111: driftdesk.v1.SiteSkew.lacks:type_name -> driftdesk.v1.Lack
 	199, // 112: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
 	200, // 113: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
-	211, // 114: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
-	212, // 115: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
-	212, // 116: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
-	211, // 117: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
-	211, // 118: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
+	212, // 114: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
+	213, // 115: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
+	213, // 116: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
+	212, // 117: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
+	212, // 118: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
 	76,  // 119: driftdesk.v1.ListEventsResponse.events:type_name -> driftdesk.v1.Event
 	7,   // 120: driftdesk.v1.StatusResponse.sites:type_name -> driftdesk.v1.Site
 	201, // 121: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
@@ -16089,209 +16103,210 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	28,  // 139: driftdesk.v1.ListDesktopsResponse.departed:type_name -> driftdesk.v1.Desktop
 	28,  // 140: driftdesk.v1.GetDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	28,  // 141: driftdesk.v1.StartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	212, // 142: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
+	213, // 142: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
 	28,  // 143: driftdesk.v1.StopDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	28,  // 144: driftdesk.v1.SetHardwareResponse.desktop:type_name -> driftdesk.v1.Desktop
-	212, // 145: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
+	213, // 145: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
 	30,  // 146: driftdesk.v1.DeleteDesktopResponse.deletion:type_name -> driftdesk.v1.Deletion
 	31,  // 147: driftdesk.v1.DeleteDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
 	28,  // 148: driftdesk.v1.RestoreDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	31,  // 149: driftdesk.v1.EraseDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
 	28,  // 150: driftdesk.v1.ListDeletedResponse.desktops:type_name -> driftdesk.v1.Desktop
 	31,  // 151: driftdesk.v1.ListDeletedResponse.waiting:type_name -> driftdesk.v1.Erasure
-	212, // 152: driftdesk.v1.SetCommuteRequest.leaves_home:type_name -> google.protobuf.Duration
-	212, // 153: driftdesk.v1.SetCommuteRequest.leaves_work:type_name -> google.protobuf.Duration
+	213, // 152: driftdesk.v1.SetCommuteRequest.leaves_home:type_name -> google.protobuf.Duration
+	213, // 153: driftdesk.v1.SetCommuteRequest.leaves_work:type_name -> google.protobuf.Duration
 	204, // 154: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
 	205, // 155: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
 	35,  // 156: driftdesk.v1.RequestMoveResponse.move:type_name -> driftdesk.v1.Move
 	35,  // 157: driftdesk.v1.WatchMoveResponse.move:type_name -> driftdesk.v1.Move
 	35,  // 158: driftdesk.v1.CancelMoveResponse.move:type_name -> driftdesk.v1.Move
-	212, // 159: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
-	212, // 160: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
-	212, // 161: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
-	211, // 162: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
+	213, // 159: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
+	213, // 160: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
+	213, // 161: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
+	212, // 162: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
 	150, // 163: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
 	150, // 164: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
-	211, // 165: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
+	212, // 165: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
 	28,  // 166: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	28,  // 167: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	33,  // 168: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
 	207, // 169: driftdesk.v1.IssueTokenResponse.revisions:type_name -> driftdesk.v1.IssueTokenResponse.RevisionsEntry
 	33,  // 170: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
 	33,  // 171: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	211, // 172: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
-	212, // 173: driftdesk.v1.RecordRevocationRequest.sweep_age:type_name -> google.protobuf.Duration
-	28,  // 174: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
-	212, // 175: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
-	33,  // 176: driftdesk.v1.RecordRevocationResponse.tokens:type_name -> driftdesk.v1.Token
-	175, // 177: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
-	178, // 178: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	179, // 179: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	211, // 180: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
-	179, // 181: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	178, // 182: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	178, // 183: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
-	28,  // 184: driftdesk.v1.RecoverDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	208, // 185: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
-	189, // 186: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
-	178, // 187: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
-	189, // 188: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
-	209, // 189: driftdesk.v1.ShareReadingsRequest.readings:type_name -> driftdesk.v1.ShareReadingsRequest.ReadingsEntry
-	210, // 190: driftdesk.v1.ShareReadingsResponse.readings:type_name -> driftdesk.v1.ShareReadingsResponse.ReadingsEntry
-	27,  // 191: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
-	67,  // 192: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
-	206, // 193: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
-	178, // 194: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
-	28,  // 195: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
-	79,  // 196: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
-	130, // 197: driftdesk.v1.DriftdeskService.GetRevision:input_type -> driftdesk.v1.GetRevisionRequest
-	77,  // 198: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
-	38,  // 199: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
-	41,  // 200: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
-	43,  // 201: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
-	46,  // 202: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
-	50,  // 203: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
-	55,  // 204: driftdesk.v1.DriftdeskService.MeasureRush:input_type -> driftdesk.v1.MeasureRushRequest
-	64,  // 205: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
-	68,  // 206: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
-	73,  // 207: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
-	81,  // 208: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
-	83,  // 209: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
-	85,  // 210: driftdesk.v1.DriftdeskService.InspectImage:input_type -> driftdesk.v1.InspectImageRequest
-	100, // 211: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
-	87,  // 212: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
-	89,  // 213: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
-	96,  // 214: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
-	91,  // 215: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
-	93,  // 216: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
-	98,  // 217: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
-	102, // 218: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
-	103, // 219: driftdesk.v1.DriftdeskService.HoldName:input_type -> driftdesk.v1.HoldNameRequest
-	106, // 220: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
-	108, // 221: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
-	110, // 222: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
-	112, // 223: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
-	114, // 224: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
-	116, // 225: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
-	118, // 226: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
-	120, // 227: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
-	122, // 228: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
-	124, // 229: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
-	132, // 230: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
-	134, // 231: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
-	136, // 232: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
-	138, // 233: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
-	140, // 234: driftdesk.v1.DriftdeskService.GetFullHash:input_type -> driftdesk.v1.GetFullHashRequest
-	142, // 235: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
-	144, // 236: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
-	146, // 237: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
-	148, // 238: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
-	151, // 239: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
-	153, // 240: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
-	155, // 241: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
-	157, // 242: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
-	159, // 243: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
-	161, // 244: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
-	163, // 245: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
-	165, // 246: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
-	167, // 247: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
-	169, // 248: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
-	171, // 249: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
-	173, // 250: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
-	10,  // 251: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
-	12,  // 252: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
-	14,  // 253: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
-	16,  // 254: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
-	18,  // 255: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
-	21,  // 256: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
-	23,  // 257: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
-	25,  // 258: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
-	176, // 259: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
-	190, // 260: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
-	180, // 261: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
-	187, // 262: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
-	182, // 263: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
-	184, // 264: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
-	194, // 265: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
-	192, // 266: driftdesk.v1.DriftdeskService.ShareReadings:input_type -> driftdesk.v1.ShareReadingsRequest
-	60,  // 267: driftdesk.v1.ForecastService.ForecastRush:input_type -> driftdesk.v1.ForecastRushRequest
-	80,  // 268: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
-	131, // 269: driftdesk.v1.DriftdeskService.GetRevision:output_type -> driftdesk.v1.GetRevisionResponse
-	78,  // 270: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
-	39,  // 271: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
-	42,  // 272: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
-	44,  // 273: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
-	47,  // 274: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
-	51,  // 275: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
-	56,  // 276: driftdesk.v1.DriftdeskService.MeasureRush:output_type -> driftdesk.v1.MeasureRushResponse
-	65,  // 277: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
-	69,  // 278: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
-	74,  // 279: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
-	82,  // 280: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
-	84,  // 281: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
-	86,  // 282: driftdesk.v1.DriftdeskService.InspectImage:output_type -> driftdesk.v1.InspectImageResponse
-	101, // 283: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
-	88,  // 284: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
-	90,  // 285: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
-	97,  // 286: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
-	92,  // 287: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
-	94,  // 288: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
-	99,  // 289: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
-	105, // 290: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
-	104, // 291: driftdesk.v1.DriftdeskService.HoldName:output_type -> driftdesk.v1.HoldNameResponse
-	107, // 292: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
-	109, // 293: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
-	111, // 294: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
-	113, // 295: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
-	115, // 296: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
-	117, // 297: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
-	119, // 298: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
-	121, // 299: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
-	123, // 300: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
-	125, // 301: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
-	133, // 302: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
-	135, // 303: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
-	137, // 304: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
-	139, // 305: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
-	141, // 306: driftdesk.v1.DriftdeskService.GetFullHash:output_type -> driftdesk.v1.GetFullHashResponse
-	143, // 307: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
-	145, // 308: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
-	147, // 309: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
-	149, // 310: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
-	152, // 311: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
-	154, // 312: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
-	156, // 313: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
-	158, // 314: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
-	160, // 315: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
-	162, // 316: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
-	164, // 317: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
-	166, // 318: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
-	168, // 319: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
-	170, // 320: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
-	172, // 321: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
-	174, // 322: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
-	11,  // 323: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
-	13,  // 324: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
-	15,  // 325: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
-	17,  // 326: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
-	19,  // 327: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
-	22,  // 328: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
-	24,  // 329: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
-	26,  // 330: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
-	177, // 331: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
-	191, // 332: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
-	181, // 333: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
-	188, // 334: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
-	183, // 335: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
-	185, // 336: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
-	195, // 337: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
-	193, // 338: driftdesk.v1.DriftdeskService.ShareReadings:output_type -> driftdesk.v1.ShareReadingsResponse
-	61,  // 339: driftdesk.v1.ForecastService.ForecastRush:output_type -> driftdesk.v1.ForecastRushResponse
-	268, // [268:340] is the sub-list for method output_type
-	196, // [196:268] is the sub-list for method input_type
-	196, // [196:196] is the sub-list for extension type_name
-	196, // [196:196] is the sub-list for extension extendee
-	0,   // [0:196] is the sub-list for field type_name
+	212, // 172: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
+	213, // 173: driftdesk.v1.RecordRevocationRequest.sweep_age:type_name -> google.protobuf.Duration
+	208, // 174: driftdesk.v1.RecordRevocationRequest.endorsements:type_name -> driftdesk.v1.RecordRevocationRequest.EndorsementsEntry
+	28,  // 175: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
+	213, // 176: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
+	33,  // 177: driftdesk.v1.RecordRevocationResponse.tokens:type_name -> driftdesk.v1.Token
+	175, // 178: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
+	178, // 179: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	179, // 180: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	212, // 181: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
+	179, // 182: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	178, // 183: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	178, // 184: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
+	28,  // 185: driftdesk.v1.RecoverDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	209, // 186: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
+	189, // 187: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
+	178, // 188: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
+	189, // 189: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
+	210, // 190: driftdesk.v1.ShareReadingsRequest.readings:type_name -> driftdesk.v1.ShareReadingsRequest.ReadingsEntry
+	211, // 191: driftdesk.v1.ShareReadingsResponse.readings:type_name -> driftdesk.v1.ShareReadingsResponse.ReadingsEntry
+	27,  // 192: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
+	67,  // 193: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
+	206, // 194: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
+	178, // 195: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
+	28,  // 196: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
+	79,  // 197: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
+	130, // 198: driftdesk.v1.DriftdeskService.GetRevision:input_type -> driftdesk.v1.GetRevisionRequest
+	77,  // 199: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
+	38,  // 200: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
+	41,  // 201: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
+	43,  // 202: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
+	46,  // 203: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
+	50,  // 204: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
+	55,  // 205: driftdesk.v1.DriftdeskService.MeasureRush:input_type -> driftdesk.v1.MeasureRushRequest
+	64,  // 206: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
+	68,  // 207: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
+	73,  // 208: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
+	81,  // 209: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
+	83,  // 210: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
+	85,  // 211: driftdesk.v1.DriftdeskService.InspectImage:input_type -> driftdesk.v1.InspectImageRequest
+	100, // 212: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
+	87,  // 213: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
+	89,  // 214: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
+	96,  // 215: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
+	91,  // 216: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
+	93,  // 217: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
+	98,  // 218: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
+	102, // 219: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
+	103, // 220: driftdesk.v1.DriftdeskService.HoldName:input_type -> driftdesk.v1.HoldNameRequest
+	106, // 221: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
+	108, // 222: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
+	110, // 223: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
+	112, // 224: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
+	114, // 225: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
+	116, // 226: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
+	118, // 227: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
+	120, // 228: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
+	122, // 229: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
+	124, // 230: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
+	132, // 231: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
+	134, // 232: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
+	136, // 233: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
+	138, // 234: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
+	140, // 235: driftdesk.v1.DriftdeskService.GetFullHash:input_type -> driftdesk.v1.GetFullHashRequest
+	142, // 236: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
+	144, // 237: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
+	146, // 238: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
+	148, // 239: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
+	151, // 240: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
+	153, // 241: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
+	155, // 242: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
+	157, // 243: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
+	159, // 244: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
+	161, // 245: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
+	163, // 246: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
+	165, // 247: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
+	167, // 248: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
+	169, // 249: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
+	171, // 250: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
+	173, // 251: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
+	10,  // 252: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
+	12,  // 253: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
+	14,  // 254: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
+	16,  // 255: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
+	18,  // 256: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
+	21,  // 257: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
+	23,  // 258: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
+	25,  // 259: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
+	176, // 260: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
+	190, // 261: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
+	180, // 262: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
+	187, // 263: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
+	182, // 264: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
+	184, // 265: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
+	194, // 266: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
+	192, // 267: driftdesk.v1.DriftdeskService.ShareReadings:input_type -> driftdesk.v1.ShareReadingsRequest
+	60,  // 268: driftdesk.v1.ForecastService.ForecastRush:input_type -> driftdesk.v1.ForecastRushRequest
+	80,  // 269: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
+	131, // 270: driftdesk.v1.DriftdeskService.GetRevision:output_type -> driftdesk.v1.GetRevisionResponse
+	78,  // 271: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
+	39,  // 272: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
+	42,  // 273: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
+	44,  // 274: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
+	47,  // 275: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
+	51,  // 276: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
+	56,  // 277: driftdesk.v1.DriftdeskService.MeasureRush:output_type -> driftdesk.v1.MeasureRushResponse
+	65,  // 278: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
+	69,  // 279: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
+	74,  // 280: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
+	82,  // 281: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
+	84,  // 282: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
+	86,  // 283: driftdesk.v1.DriftdeskService.InspectImage:output_type -> driftdesk.v1.InspectImageResponse
+	101, // 284: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
+	88,  // 285: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
+	90,  // 286: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
+	97,  // 287: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
+	92,  // 288: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
+	94,  // 289: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
+	99,  // 290: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
+	105, // 291: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
+	104, // 292: driftdesk.v1.DriftdeskService.HoldName:output_type -> driftdesk.v1.HoldNameResponse
+	107, // 293: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
+	109, // 294: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
+	111, // 295: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
+	113, // 296: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
+	115, // 297: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
+	117, // 298: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
+	119, // 299: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
+	121, // 300: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
+	123, // 301: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
+	125, // 302: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
+	133, // 303: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
+	135, // 304: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
+	137, // 305: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
+	139, // 306: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
+	141, // 307: driftdesk.v1.DriftdeskService.GetFullHash:output_type -> driftdesk.v1.GetFullHashResponse
+	143, // 308: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
+	145, // 309: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
+	147, // 310: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
+	149, // 311: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
+	152, // 312: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
+	154, // 313: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
+	156, // 314: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
+	158, // 315: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
+	160, // 316: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
+	162, // 317: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
+	164, // 318: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
+	166, // 319: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
+	168, // 320: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
+	170, // 321: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
+	172, // 322: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
+	174, // 323: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
+	11,  // 324: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
+	13,  // 325: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
+	15,  // 326: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
+	17,  // 327: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
+	19,  // 328: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
+	22,  // 329: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
+	24,  // 330: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
+	26,  // 331: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
+	177, // 332: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
+	191, // 333: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
+	181, // 334: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
+	188, // 335: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
+	183, // 336: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
+	185, // 337: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
+	195, // 338: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
+	193, // 339: driftdesk.v1.DriftdeskService.ShareReadings:output_type -> driftdesk.v1.ShareReadingsResponse
+	61,  // 340: driftdesk.v1.ForecastService.ForecastRush:output_type -> driftdesk.v1.ForecastRushResponse
+	269, // [269:341] is the sub-list for method output_type
+	197, // [197:269] is the sub-list for method input_type
+	197, // [197:197] is the sub-list for extension type_name
+	197, // [197:197] is the sub-list for extension extendee
+	0,   // [0:197] is the sub-list for field type_name
 }
 
 func init() { file_driftdesk_v1_driftdesk_proto_init() }
@@ -16322,7 +16337,7 @@ func file_driftdesk_v1_driftdesk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftdesk_v1_driftdesk_proto_rawDesc), len(file_driftdesk_v1_driftdesk_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   204,
+			NumMessages:   205,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

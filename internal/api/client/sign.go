@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"path"
+	"strconv"
 	"strings"
 	"time"
 
@@ -64,10 +65,38 @@ func (r route) authorize(request *http.Request) (connected func(net.Conn), err e
 		call := pki.Call{Node: pki.Peer(state), Procedure: request.URL.Path, At: time.Now(), Nonces: append(r.transport.nonces.Keys(), pki.ConnectionNonce(&state))}
 		if s, _ := request.Context().Value(subjectKey{}).(*subject); s != nil && s.request != nil {
 			call.Digest, call.Blank = digest.Of(s.request)
-			call.About = digest.About(s.request)
+			call.About, call.Warrant = digest.About(s.request), Warrant(key, s.request)
 		}
 		signature[0] = key.SignCall(call)
 	}, nil
+}
+
+// Warrant signs an order. It returns nil for a request that sites do not pass on.
+func Warrant(key *pki.Key, request proto.Message) *cluster.Warrant {
+	switch q := request.(type) {
+	case *apiv1.RevokeTokensRequest:
+		return key.Warrant(cluster.Terms{User: q.GetUser(), Token: q.GetTokenId(), Left: q.GetLeft()})
+	case *apiv1.PauseMovesRequest:
+		seen := q.GetSeen() // which ends with the order's date
+		until, err := strconv.ParseInt(seen[strings.LastIndexByte(seen, ' ')+1:], 10, 64)
+		if err != nil { // a node dates it
+			until = time.Now().Add(time.Hour).UnixMicro()
+		}
+		return key.Warrant(cluster.Terms{Paused: q.GetPaused(), Site: cluster.Site(q.GetSite()), Until: until})
+	case *apiv1.RecordRevocationRequest:
+		terms := cluster.Terms{User: q.GetUser(), Left: q.GetSuccessor() != 0}
+		if len(q.GetTokenIds()) == 1 && q.GetBefore() == nil && q.GetSweep() == 0 {
+			terms.Token = q.GetTokenIds()[0]
+		}
+		return key.Warrant(terms)
+	case *apiv1.RecordPauseRequest:
+		terms := cluster.Terms{Paused: q.GetPaused(), Until: q.GetIssued().AsTime().UnixMicro()}
+		if len(q.GetForSites()) == 1 {
+			terms.Site = cluster.Site(q.GetForSites()[0])
+		}
+		return key.Warrant(terms)
+	}
+	return nil
 }
 
 // subjects lets authorize see each call's request, and the nonces that nodes have asked for.

@@ -57,7 +57,8 @@ type Membership struct {
 	// A site that has none is still forming: its nodes can be reached, but it takes no part in anything.
 	Founders map[Site][]Node
 
-	Admins Admins
+	Admins   Admins
+	Warrants Warrants
 }
 
 // A Roster lists a cluster's nodes. It is safe for concurrent use, and may change between any two calls.
@@ -73,6 +74,7 @@ type index struct {
 	former   map[Site][]Node
 	sites    []Site
 	admins   Admins
+	warrants Warrants
 }
 
 // NewRoster checks the names and the sites' sizes, and returns a roster in which each node is a founder of its site.
@@ -101,7 +103,7 @@ func NewRoster(contacts []Contact) (*Roster, error) {
 
 // Set replaces all that the roster says. It must come before any other call.
 func (r *Roster) Set(m Membership) {
-	x := &index{contacts: map[Node]Contact{}, removed: map[Node]bool{}, tags: map[Tag]Contact{}, founders: m.Founders, admins: m.Admins}
+	x := &index{contacts: map[Node]Contact{}, removed: map[Node]bool{}, tags: map[Tag]Contact{}, founders: m.Founders, admins: m.Admins, warrants: m.Warrants}
 	for _, c := range m.Removed {
 		x.removed[c.Node], x.tags[c.Tag()] = true, c
 	}

@@ -39,8 +39,8 @@ type (
 // ageless returns the suspects that would be ended for want of an age, and have not been asked about.
 func (g *Guard) ageless(all, asked suspects) (ids []pki.TokenID) {
 	for _, sweep := range slices.Sorted(maps.Keys(all)) {
-		for _, id := range all[sweep] {
-			if g.lacksAge(id) && !slices.Contains(asked[sweep], id) && !slices.Contains(ids, id) {
+		for _, id := range all[sweep].IDs() {
+			if _, done := asked[sweep][id]; g.lacksAge(id) && !done && !slices.Contains(ids, id) {
 				ids = append(ids, id)
 			}
 		}

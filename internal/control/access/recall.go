@@ -23,8 +23,10 @@ func (r Recall) Asking() Recall { return Recall{true, r.After} }
 func (r Recall) Next(answer []ledger.Revocation) (_ Recall, last bool) {
 	if len(answer) > 0 {
 		r.After = answer[len(answer)-1]
+		r.After.Grounds = nil
 	}
-	return r, len(answer) < maxRevocations
+	_, full := batch(answer)
+	return r, !full
 }
 
 // Is reports whether two ask for the same.
@@ -36,12 +38,13 @@ func (g *Guard) Answer(r Recall) []ledger.Revocation {
 		return nil
 	}
 	all := slices.DeleteFunc(g.node.State().Revoked.All(), func(one ledger.Revocation) bool { return one.Compare(r.After) <= 0 })
-	return all[:min(len(all), maxRevocations)]
+	some, _ := batch(all)
+	return some
 }
 
 // Recalled takes such a part. It is in the ledger before anything that this node proposes later.
 func (g *Guard) Recalled(answer []ledger.Revocation) {
-	if news := slices.DeleteFunc(slices.Clone(answer), g.node.State().Revoked.Has); len(news) > 0 {
+	if news, _ := g.sift(slices.DeleteFunc(slices.Clone(answer), g.node.State().Revoked.Has)); len(news) > 0 {
 		g.node.Propose(ledger.Revoke{Revocations: news}, nil)
 	}
 }

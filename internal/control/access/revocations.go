@@ -14,6 +14,7 @@ import (
 const (
 	announceRepeat = time.Second
 	maxRevocations = 128 // in one message
+	groundsWeigh   = 3   // how many of those a revocation's grounds count for
 )
 
 // The messages by which revocations reach a site that was cut off when they were made. Any node answers for its site.
@@ -21,27 +22,58 @@ type (
 	// Revoked tells a site of revocations. It can only take rights away.
 	Revoked struct{ Revocations []ledger.Revocation }
 
-	// RevokedHeard says that they are in its ledger.
+	// RevokedHeard says which of them are in its ledger.
 	RevokedHeard struct{ Revocations []ledger.Revocation }
 )
+
+// batch returns the first revocations, as many as one message takes, and whether they fill it.
+func batch(all []ledger.Revocation) (_ []ledger.Revocation, full bool) {
+	room := maxRevocations
+	for i, r := range all {
+		if room--; r.Grounds != nil {
+			room -= groundsWeigh
+		}
+		if room <= 0 {
+			return all[:i+1], true
+		}
+	}
+	return all, false
+}
+
+// sift parts one message's worth of revocations into those that may be an operator's, and the rest.
+func (g *Guard) sift(all []ledger.Revocation) (believed, groundless []ledger.Revocation) {
+	all, _ = batch(all)
+	for _, r := range all {
+		if g.node.State().Believes(r, g.node.Roster, g.node.Loop.Wall()) {
+			believed = append(believed, r)
+		} else {
+			groundless = append(groundless, r)
+		}
+	}
+	return believed, groundless
+}
 
 // revocationLetters returns the revocations that the site owes to others.
 func (g *Guard) revocationLetters() (letters []outbox.Letter) {
 	owed := g.node.State().Revoked.Owed
 	for _, site := range slices.Sorted(maps.Keys(owed)) {
-		all := g.withAges(owed[site])
-		letters = append(letters, outbox.Letter{To: site, Message: Revoked{all[:min(len(all), maxRevocations)]}, Every: announceRepeat})
+		some, _ := batch(g.withAges(owed[site]))
+		letters = append(letters, outbox.Letter{To: site, Message: Revoked{some}, Every: announceRepeat})
 	}
 	return letters
 }
 
 func (g *Guard) revoked(from cluster.Node, msg Revoked) {
-	g.hearRevocations(from, msg, g.node.Now(), nil)
+	if believed, _ := g.sift(msg.Revocations); len(believed) > 0 {
+		g.hearRevocations(from, Revoked{believed}, g.node.Now(), nil)
+	} else {
+		g.node.Send(from, RevokedHeard{})
+	}
 }
 
 // hearRevocations acts on a message that came at the given time. Its sweeps wait until each token of unknown age has been asked about.
 func (g *Guard) hearRevocations(from cluster.Node, msg Revoked, came clock.Time, asked suspects) {
-	if len(msg.Revocations) > maxRevocations || !g.node.Current() {
+	if !g.node.Current() {
 		return
 	}
 	all := g.suspectsOf(msg.Revocations, asked)
@@ -61,8 +93,11 @@ func (g *Guard) hearRevocations(from cluster.Node, msg Revoked, came clock.Time,
 	})
 }
 
+// revokedHeard also gives up those that neither site believes.
 func (g *Guard) revokedHeard(from cluster.Node, msg RevokedHeard) {
-	if len(msg.Revocations) <= maxRevocations && len(g.node.State().Revoked.Owed[from.Site()]) > 0 {
-		g.node.Propose(ledger.Delivered{Site: from.Site(), Revocations: msg.Revocations}, nil)
+	owed := g.node.State().Revoked.Owed[from.Site()]
+	_, groundless := g.sift(owed)
+	if done := slices.Concat(msg.Revocations, groundless); len(msg.Revocations) <= maxRevocations && len(owed) > 0 && len(done) > 0 {
+		g.node.Propose(ledger.Delivered{Site: from.Site(), Revocations: done}, nil)
 	}
 }

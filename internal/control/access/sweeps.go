@@ -1,6 +1,7 @@
 package access
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -65,20 +66,21 @@ func (g *Guard) isNewSweep(r ledger.Revocation) bool {
 }
 
 // suspects are the tokens that sweeps may end, by the sweeps' IDs.
-type suspects map[uint64][]pki.TokenID
+type suspects map[uint64]ledger.Suspects
 
 // suspectsOf returns those of the new sweeps among the news. An earlier suspect that has left the ledger may be in another site's,
 // so it stays one, even if another node has finished the sweep.
 func (g *Guard) suspectsOf(news []ledger.Revocation, earlier suspects) suspects {
 	all := suspects{}
 	for _, r := range news {
-		isNew, kept := g.isNewSweep(r), slices.Clone(earlier[r.Sweep.ID])
-		if !isNew && len(kept) == 0 {
+		isNew, kept := g.isNewSweep(r), ledger.Suspects{}
+		if maps.Copy(kept, earlier[r.Sweep.ID]); !isNew && len(kept) == 0 {
 			continue
 		}
-		listed := g.node.State().Sweepable(r.Sweep)
-		if kept = slices.DeleteFunc(kept, func(id pki.TokenID) bool { return slices.Contains(listed, id) }); isNew {
-			kept = append(kept, listed...)
+		for id, endorsement := range g.node.State().Suspects(r.Sweep) {
+			if delete(kept, id); isNew {
+				kept[id] = endorsement
+			}
 		}
 		all[r.Sweep.ID] = kept
 	}
@@ -96,9 +98,9 @@ func (g *Guard) sweptTokens(news []ledger.Revocation, came clock.Time, all suspe
 		if g.freshness() < given {
 			return nil, false
 		}
-		for _, id := range ids {
+		for _, id := range ids.IDs() {
 			if after, known := g.tokenAges.issuedAfter[id]; !known || after < given {
-				ended = append(ended, ledger.Revocation{Token: id})
+				ended = append(ended, ledger.Revocation{Token: id, Grounds: r.Grounds.For(ids[id])})
 			}
 		}
 	}

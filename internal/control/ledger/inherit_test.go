@@ -42,6 +42,6 @@ func TestATokenThatWasIssuedAfterASweepWasHeardNeedsNoAge(t *testing.T) {
 	for _, id := range []pki.TokenID{before, after} { // the first is a repeat
 		f.do(AddToken{Name: "ann", User: "lee", ID: id})
 	}
-	require.Equal(t, []pki.TokenID{before}, f.Sweepable(first))
-	require.Equal(t, []pki.TokenID{before, after}, f.Sweepable(second))
+	require.Equal(t, []pki.TokenID{before}, f.Suspects(first).IDs())
+	require.Equal(t, []pki.TokenID{before, after}, f.Suspects(second).IDs())
 }

@@ -18,6 +18,7 @@ type Pause struct {
 	On         bool
 	By, Reason string
 	Issued     time.Time
+	Warrant    *cluster.Warrant `cbor:",omitempty"` // nil if its operator's credential could not sign
 }
 
 // Err returns what the order means for a move into, out of or inside the site.
@@ -56,6 +57,9 @@ type SetPause struct {
 }
 
 func (c SetPause) apply(t *txn) error {
+	if t.Version < Version5 {
+		c.Pause.Warrant = nil
+	}
 	for _, site := range c.Sites {
 		order := c.Pause
 		switch {

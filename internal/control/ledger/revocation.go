@@ -28,6 +28,9 @@ type Revocation struct {
 
 	// Sweep, made at Before, ends nothing by itself.
 	Sweep Sweep `cbor:",omitzero"`
+
+	// Grounds are nil if its operator's credential could not sign.
+	Grounds *Grounds `cbor:",omitempty"`
 }
 
 // equal allows for a site in protocol version 2, which confirms a handover or a sweep without that field.
@@ -47,6 +50,10 @@ func (r Revocation) spent(now time.Time) bool {
 type Revocations struct {
 	Tokens map[pki.TokenID]bool
 	Users  map[string]time.Time // the latest Before
+
+	// The grounds of those that have any.
+	TokenGrounds map[pki.TokenID]*Grounds `cbor:",omitempty"`
+	UserGrounds  map[string]*Grounds      `cbor:",omitempty"`
 
 	// Owed holds what this site must go on telling each other site until it confirms. No list is empty.
 	Owed map[cluster.Site][]Revocation
@@ -95,8 +102,14 @@ func (c Revoke) apply(t *txn) error {
 			t.noteSweep(r.Sweep)
 		case r.User == "":
 			known.Tokens[r.Token] = true
+			if r.Grounds != nil && t.Revoked.TokenGrounds[r.Token] == nil {
+				t.Revoked.TokenGrounds = with(t.Revoked.TokenGrounds, r.Token, r.Grounds)
+			}
 		case r.Before.After(known.Users[r.User]):
 			known.Users[r.User] = r.Before
+			if r.Grounds != nil {
+				t.Revoked.UserGrounds = with(t.Revoked.UserGrounds, r.User, r.Grounds)
+			}
 			t.markRevocation(r.User)
 		}
 		t.owe(r, c.Tell)
@@ -108,6 +121,8 @@ func (c Revoke) apply(t *txn) error {
 	past := t.surelyPast()
 	maps.DeleteFunc(known.Tokens, func(id pki.TokenID, _ bool) bool { return Revocation{Token: id}.spent(past) })
 	maps.DeleteFunc(known.Users, func(_ string, before time.Time) bool { return Revocation{Before: before}.spent(past) })
+	maps.DeleteFunc(t.Revoked.TokenGrounds, func(id pki.TokenID, _ *Grounds) bool { return !known.Tokens[id] })
+	maps.DeleteFunc(t.Revoked.UserGrounds, func(user string, _ *Grounds) bool { return known.Users[user].IsZero() })
 	t.forgetSweeps(past)
 	return nil
 }
@@ -147,10 +162,10 @@ func (r Revocations) Has(one Revocation) bool {
 // All returns the revocations that are in force, in order.
 func (r Revocations) All() (all []Revocation) {
 	for _, id := range slices.SortedFunc(maps.Keys(r.Tokens), compareTokens) {
-		all = append(all, Revocation{Token: id})
+		all = append(all, Revocation{Token: id, Grounds: r.TokenGrounds[id]})
 	}
 	for _, user := range slices.Sorted(maps.Keys(r.Users)) {
-		all = append(all, Revocation{User: user, Before: r.Users[user]})
+		all = append(all, Revocation{User: user, Before: r.Users[user], Grounds: r.UserGrounds[user]})
 	}
 	return all
 }

@@ -23,6 +23,8 @@ type Sweep struct {
 type Departed struct {
 	User   string
 	Tokens []pki.TokenID
+
+	Endorsements Suspects `cbor:",omitempty"` // of those that have one
 }
 
 // maxAfter bounds Token.After.
@@ -41,35 +43,46 @@ func (s *State) owedSweeps(user string) (ids []uint64) {
 }
 
 // Unrevoked returns the tokens that have not been revoked.
-func (a *Access) Unrevoked() []pki.TokenID { return a.exposed(Sweep{}) }
-
-// exposed returns those of them that are not known to come after the sweep.
-func (a *Access) exposed(sweep Sweep) (ids []pki.TokenID) {
+func (a *Access) Unrevoked() (ids []pki.TokenID) {
 	for _, token := range a.Tokens {
-		if !token.Revoked && !slices.Contains(token.After, sweep.ID) {
+		if !token.Revoked {
 			ids = append(ids, token.ID)
 		}
 	}
 	return ids
 }
 
-// Sweepable returns the tokens that a sweep may end: in the user's record, and on desktops that are here, are arriving or have left.
-func (s *State) Sweepable(sweep Sweep) (ids []pki.TokenID) {
-	user := sweep.User
-	ids = (&Access{Tokens: s.Users[user]}).exposed(sweep)
-	for _, d := range s.Desktops {
-		if d.User == user {
-			ids = append(ids, d.exposed(sweep)...)
-		}
-		if a := d.Attempt; a.Inbound() && a.History.User == user {
-			ids = append(ids, a.History.exposed(sweep)...)
-		}
-		if d.Departed.User == user {
-			ids = append(ids, d.Departed.Tokens...)
+// Suspects are tokens that a sweep may end, each with any endorsement.
+type Suspects map[pki.TokenID]cluster.Endorsement
+
+// IDs returns them in order.
+func (s Suspects) IDs() []pki.TokenID { return slices.SortedFunc(maps.Keys(s), compareTokens) }
+
+// Suspects returns those in the user's record, and on desktops that are here, are arriving or have left, unless they are known to come after the sweep.
+func (s *State) Suspects(sweep Sweep) Suspects {
+	user, all := sweep.User, Suspects{}
+	add := func(tokens ...Token) {
+		for _, token := range tokens {
+			if !token.Revoked && !s.Revoked.Tokens[token.ID] && !slices.Contains(token.After, sweep.ID) && all[token.ID] == nil {
+				all[token.ID] = token.Endorsement
+			}
 		}
 	}
-	slices.SortFunc(ids, compareTokens)
-	return slices.DeleteFunc(slices.Compact(ids), func(id pki.TokenID) bool { return s.Revoked.Tokens[id] })
+	add(s.Users[user]...)
+	for _, d := range s.Desktops {
+		if d.User == user {
+			add(d.Tokens...)
+		}
+		if a := d.Attempt; a.Inbound() && a.History.User == user {
+			add(a.History.Tokens...)
+		}
+		if d.Departed.User == user {
+			for _, id := range d.Departed.Tokens {
+				add(Token{ID: id, Endorsement: d.Departed.Endorsements[id]})
+			}
+		}
+	}
+	return all
 }
 
 // HasSwept reports whether the site has acted on the sweep, or answered its order.
@@ -118,7 +131,12 @@ func (t *txn) followTokens(old, d *Desktop) {
 	switch was, is := old.Presence == Resident, d.Presence == Resident; {
 	case !t.Guarded() || was == is:
 	case was && d.Presence == Away && len(old.Unrevoked()) > 0:
-		d.Departed = Departed{old.User, old.Unrevoked()}
+		d.Departed = Departed{User: old.User, Tokens: old.Unrevoked()}
+		for _, token := range old.Tokens {
+			if !token.Revoked && len(token.Endorsement) > 0 && t.Version >= Version5 {
+				d.Departed.Endorsements = with(d.Departed.Endorsements, token.ID, token.Endorsement)
+			}
+		}
 	case is:
 		d.Departed = Departed{}
 		if _, unswept := t.Revoked.Unswept[unsweptKey(old.Site, d.User)]; unswept && old.Recovery != nil {

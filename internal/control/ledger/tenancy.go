@@ -113,7 +113,7 @@ func (h Handover) tenancy(was Tenancy) Tenancy {
 // keptRevocation returns a revocation without what a ledger in protocol version 4 does not keep.
 func (t *txn) keptRevocation(r Revocation) Revocation {
 	if t.Version < Version5 {
-		r.Successor, r.Handover = 0, r.Handover.inVersion4()
+		r.Successor, r.Handover, r.Grounds = 0, r.Handover.inVersion4(), nil
 	}
 	return r
 }

@@ -20,6 +20,8 @@ type Call struct {
 	Blank     []string     `cbor:"5,keyasint,omitempty"` // the fields that are left for nodes to fill in
 	About     string       `cbor:"6,keyasint,omitempty"` // what the calls that carry it out must be about
 	Nonces    []Nonce      `cbor:"7,keyasint,omitempty"`
+
+	Warrant *cluster.Warrant `cbor:"8,keyasint,omitempty"` // of an order that sites pass on
 }
 
 // A signedCall is sent in base64, as its signature and then its CBOR.

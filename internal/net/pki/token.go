@@ -173,10 +173,18 @@ func (t *Trust) verify(token string) (Operator, error) {
 		return o.(Operator), nil
 	}
 	t.verified.Delete(token)
+	o, err := t.parse(token, jwt.WithAudience(tokenAudience, certificateAudience), jwt.WithExpirationRequired())
+	if err == nil {
+		t.verified.Store(token, o)
+	}
+	return o, err
+}
+
+// parse reads a JWT that the authority has signed.
+func (t *Trust) parse(token string, options ...jwt.ParserOption) (Operator, error) {
 	var c claims
 	_, err := jwt.ParseWithClaims(token, &c, func(*jwt.Token) (any, error) { return t.cert.PublicKey, nil },
-		jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}), jwt.WithStrictDecoding(),
-		jwt.WithAudience(tokenAudience, certificateAudience), jwt.WithExpirationRequired())
+		append(options, jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}), jwt.WithStrictDecoding())...)
 	if err != nil {
 		return Operator{}, err
 	}
@@ -184,6 +192,5 @@ func (t *Trust) verify(token string) (Operator, error) {
 	if err := o.Check(); err != nil {
 		return Operator{}, fmt.Errorf("token has invalid claims: %w", err)
 	}
-	t.verified.Store(token, o)
 	return o, nil
 }

@@ -110,6 +110,8 @@ func (b *Book) merge(entries [][]byte) (changed bool, err error) {
 // publish changes the roster first, so that it is never behind the view.
 func (b *Book) publish(entries map[entryID]entry) {
 	view := newView(entries)
-	b.roster.Set(view.membership())
+	m := view.membership()
+	m.Warrants = view.warrants(b.trust)
+	b.roster.Set(m)
 	b.view.Store(view)
 }

@@ -109,11 +109,14 @@ func (f issued) apply(v *View) {
 	case !f.Signs || v.TakesKeys:
 	case f.Founder:
 		v.endorsedAfter = f.At
-	default: // with a day for clocks, and for this entry to spread
-		v.endorsedAfter = f.At.Add(pki.MaxUserTokenLife + 24*time.Hour)
+	default:
+		v.endorsedAfter = tokensEnd(f.At)
 	}
 	v.Credentials[f.ID], v.TakesKeys = f.Credential, v.TakesKeys || f.Signs
 }
+
+// tokensEnd returns when the users' tokens of some date have all expired, with a day for clocks and for entries to spread.
+func tokensEnd(at time.Time) time.Time { return at.Add(pki.MaxUserTokenLife + 24*time.Hour) }
 
 // revoked ends an operator's token.
 type revoked struct {

@@ -163,6 +163,27 @@ func (v *View) membership() cluster.Membership {
 	return m
 }
 
+func (v *View) warrants(trust *pki.Trust) (w cluster.Warrants) {
+	if v.TakesKeys {
+		w.Signed = trust.Signed
+	}
+	founded := false
+	for _, c := range v.Credentials {
+		ends := c.Expires
+		if at, revoked := v.revokedAt[c.ID]; revoked && at.Before(ends) {
+			ends = at
+		}
+		if !c.Signs && c.Role.Allows(pki.Helpdesk) && tokensEnd(ends).After(w.NeededAfter) {
+			w.NeededAfter = tokensEnd(ends)
+		}
+		founded = founded || c.Founder
+	}
+	if !founded && v.endorsedAfter.After(w.NeededAfter) { // the roster need not list an earlier release's credentials
+		w.NeededAfter = v.endorsedAfter
+	}
+	return w
+}
+
 // except returns the entries that do not have one of the IDs.
 func (v *View) except(ids []entryID) (signed [][]byte) {
 	rest := maps.Clone(v.entries)
