@@ -26,3 +26,6 @@ In most dumps of a late loop in `TestRestartingEveryDaemonOnANewBinaryRebootsNoD
 | Without it | 8 | 0 | 0 | 256 ms |
 
 Before those three pauses, the hosts' wakeups had been 10 to 25 ms late on average. So had those before five of the eight. A limit low enough to cover the hook would hold up moves that fit well.
+
+Daemons now wait for the hook only as an attempt begins, and for a desktop on which a test has set a trap. Before that, `TestACrowdOfRequestsArrivesAndRebootsNobody` failed in CI, and on six cores had a freeze of 604 ms.
+Its 480 clients run in the process that answers the hook.

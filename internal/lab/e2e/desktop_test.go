@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"crypto/rand"
+	"os"
 	"regexp"
 	"slices"
 	"sync"
@@ -196,7 +197,11 @@ func (d *desktop) verdict() check.Verdict {
 func (d *desktop) onStep(hook func(step) order) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.hook = hook
+	if d.hook = hook; hook == nil {
+		assert.NoError(d.t, os.RemoveAll(hookedPath(d.stepsPath(), d.name)))
+	} else {
+		assert.NoError(d.t, os.WriteFile(hookedPath(d.stepsPath(), d.name), nil, 0o600))
+	}
 }
 
 func (d *desktop) decide(s step) order {

@@ -80,7 +80,7 @@ func (w *world) qemus() (found []qemu) {
 		environment, _ := os.ReadFile(folder + "/environ")
 		stat, _ := os.ReadFile(folder + "/stat") // "PID (NAME) STATE PARENT ..."
 		variables, fields := strings.Split(string(environment), "\x00"), strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))
-		if len(fields) < 2 || !slices.Contains(variables, stepsVariable+"="+filepath.Join(w.dir, "steps")) {
+		if len(fields) < 2 || !slices.Contains(variables, stepsVariable+"="+w.stepsPath()) {
 			continue
 		}
 		for node := range w.nodes {

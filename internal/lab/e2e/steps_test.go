@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/gob"
 	"net"
+	"os"
+	"path/filepath"
 	"sync"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -15,6 +17,12 @@ import (
 
 // stepsVariable names the socket on which a daemon reports each step of a cutover, and waits to be let go on.
 const stepsVariable = "DRIFTDESK_TEST_STEPS"
+
+// hookedPath names the file that exists while a desktop has a hook. Without it a daemon reports only that an attempt has begun,
+// since each wait for the test inside a pause lengthens the freeze.
+func hookedPath(steps, desktop string) string { return steps + "." + desktop }
+
+func (w *world) stepsPath() string { return filepath.Join(w.dir, "steps") }
 
 // A step is a node.Step at which a daemon is waiting.
 type step struct {
@@ -37,6 +45,9 @@ func dialSteps(path string, self cluster.Node) (node.Hook, error) {
 	var mu sync.Mutex
 	out, in := gob.NewEncoder(conn), gob.NewDecoder(conn)
 	return func(s node.Step) {
+		if _, err := os.Stat(hookedPath(path, s.Desktop)); err != nil && s.Name != "send Prepare" {
+			return
+		}
 		mu.Lock()
 		defer mu.Unlock()
 		var o order

@@ -144,7 +144,7 @@ func (w *world) importBase(site cluster.Site) {
 
 // watch listens to desktops and to the steps of cutovers, and returns the environment that leads daemons there.
 func (w *world) watch() (env []string) {
-	events, steps := filepath.Join(w.dir, "probe"), filepath.Join(w.dir, "steps")
+	events, steps := filepath.Join(w.dir, "probe"), w.stepsPath()
 	listener, err := socket.Listen(steps)
 	require.NoError(w.t, err)
 	w.observer, err = probe.Listen(events, func(p probe.Process, e probe.Event) { w.desktop(p.Desktop).hear(p, e) })
