@@ -3,6 +3,7 @@ package replica
 import (
 	"iter"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -67,6 +68,7 @@ type write struct {
 	position store.Position
 	began    clock.Time
 	done     func(error)
+	before   func() // done, unless it is nil
 }
 
 // A listing is D2 under way. The replaced node's acknowledgements have not counted alone since barrier.
@@ -118,6 +120,18 @@ func (w *Writer) Term() store.Term { return w.role.Term }
 // Drained reports whether every write has been acknowledged.
 func (w *Writer) Drained() bool { return len(w.writes) == 0 }
 
+// BeforeAck calls f just before the oldest write in flight is acknowledged, or once that is as old as limit, or at once if there is none.
+// f must not use the writer.
+func (w *Writer) BeforeAck(limit time.Duration, f func()) {
+	if w.Drained() {
+		f()
+		return
+	}
+	oldest := &w.writes[0]
+	oldest.before = sync.OnceFunc(f)
+	w.r.cfg.Loop.After(max(limit-w.r.cfg.Loop.Now().Sub(oldest.began), 0), oldest.before)
+}
+
 // InStep returns the peers that hold the whole disk and are sent each write as it is made.
 func (w *Writer) InStep() []cluster.Member {
 	var peers []cluster.Member
@@ -162,7 +176,7 @@ func (w *Writer) urgent() bool {
 func (w *Writer) Write(blocks []store.Block, more bool, done func(error)) {
 	w.position.Seq++
 	position := w.position
-	w.writes = append(w.writes, write{position, w.r.cfg.Loop.Now(), done})
+	w.writes = append(w.writes, write{position: position, began: w.r.cfg.Loop.Now(), done: done})
 	w.r.enqueue(change{blocks: blocks, position: &position, branch: w.role.Branch, opening: position.Seq == 1 && len(blocks) == 0, more: more, done: func() {
 		w.synced = position
 		w.advance()
@@ -209,6 +223,9 @@ func (w *Writer) advance() {
 	}
 	w.list()
 	for len(w.writes) > 0 && w.safe(w.writes[0].position) {
+		if before := w.writes[0].before; before != nil {
+			before()
+		}
 		done := w.writes[0].done
 		w.writes = w.writes[1:]
 		done(nil)

@@ -119,13 +119,23 @@ func (d *desktop) inStep() []cluster.Member {
 	return members
 }
 
-// Pause freezes the desktop and starts the deadline (M3). It reports whether it did. Trip is the least round trip to the destination, or zero.
-func (p *Departure) Pause(trip time.Duration) bool {
-	defer p.d.reconcile()
-	if err := p.d.steady(); err != nil {
+// Pause freezes the desktop and starts the deadline (M3). It tells done whether it did, unless the attempt ends first.
+// A pause must wait for the writes in flight, so it begins only as they are about to be acknowledged. Trip is the least round trip to the destination, or zero.
+func (p *Departure) Pause(trip time.Duration, done func(paused bool)) {
+	d := p.d
+	defer d.reconcile()
+	if err := d.steady(); err != nil {
 		p.Abandon(err.Error())
 	}
-	return p.d.departure == p && p.source != nil && p.source.Pause(p.d.agent.now(), trip)
+	pause := func() {
+		d.alarm.In(0)
+		done(d.departure == p && p.source != nil && d.steady() == nil && p.source.Pause(d.agent.now(), trip))
+	}
+	if w := d.writer(); w != nil {
+		w.BeforeAck(handoff.ReadyDeadline, pause)
+	} else {
+		pause()
+	}
 }
 
 // Drain blocks the paused desktop's writes, and calls done with the disk's hashes once none is in flight.

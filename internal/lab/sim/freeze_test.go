@@ -237,3 +237,22 @@ func watchForStops(n *node) {
 		watchForStops(n)
 	})
 }
+
+func TestAPauseBeginsAsTheWritesInFlightEnd(t *testing.T) {
+	const commit = 120 * time.Millisecond
+	for phase := time.Duration(0); phase < commit; phase += commit / 6 {
+		t.Run(phase.String(), func(t *testing.T) {
+			play(t, func(s stage) {
+				for _, name := range []cluster.Node{"a/1", "a/2", "a/3"} {
+					s.node(name).slowDisk(commit)
+				}
+				s.keepsWriting(time.Second + phase)
+				prepared := see[handoff.Prepared](s)
+				s.d.move("b")
+				s.runsOn("b", soon)
+				first, last := prepared.packets[0], prepared.packets[len(prepared.packets)-1]
+				require.Equal(s, first.msg.(handoff.Prepared).ID, last.msg.(handoff.Prepared).ID, "a pause was abandoned")
+			})
+		})
+	}
+}

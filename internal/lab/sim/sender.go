@@ -159,9 +159,14 @@ type cutover struct {
 }
 
 func (c *cutover) pause() {
-	if !c.over && c.departure.Pause(0) {
-		c.drain()
+	if c.over {
+		return
 	}
+	c.departure.Pause(0, func(paused bool) {
+		if paused {
+			c.After(0, c.drain)
+		}
+	})
 }
 
 func (c *cutover) drain() {

@@ -91,18 +91,25 @@ func (m *migration) conclude(ctx context.Context, failure error) error {
 // freeze pauses the desktop and sends the last delta (M3). The attempt is over when it returns nil.
 func (m *migration) freeze() error {
 	t, s, a := m.transfer, m.transfer.sender, m.attempt
-	var paused bool
 	took := move.StartLaps()
 	if err := s.source.Guest().Stoppable(); err != nil {
 		m.putOff(err)
 		return err
 	}
 	m.checker.rest()
-	if s.mover.cfg.Site.Do(func() { paused = a.departure.Pause(m.policy.Path.MinRTT) }); !paused {
+	trip := m.policy.Path.MinRTT
+	paused, _ := loop.Await(a.live, s.mover.cfg.Site.Real, func(done func(bool, error)) { // the attempt's end has its own reason
+		a.departure.Pause(trip, func(paused bool) {
+			if paused {
+				s.tracker.update(func(p *Progress) { p.Stage, p.Pauses = Cutover, p.Pauses+1 })
+			}
+			done(paused, nil)
+		})
+	})
+	if !paused {
 		a.over()
 		return nil
 	}
-	s.tracker.update(func(p *Progress) { p.Stage, p.Pauses = Cutover, p.Pauses+1 })
 	if err := m.still(); err != nil {
 		if errors.Is(err, guest.ErrDiskBusy) {
 			m.putOff(err)
