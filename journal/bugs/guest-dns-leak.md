@@ -1,13 +1,15 @@
-# A guest can look up the site's private names
-
-This is open.
+# A guest could look up the site's private names
 
 **Found by** a review of the manual's limits at 044f7a6.
 
-**How it shows.** Unless `guest_allow` is empty, a guest gets every answer of the node's name servers, and can pass data out in its questions.
+**How it showed.** Unless `guest_allow` was empty, a guest got every answer of the node's name servers.
 
-**Cause.** The node passes DNS on without holding it to `guest_allow`.
+**Cause.** The node passed DNS on without holding it to `guest_allow`.
 
-**What a fix needs.** None has been tried. Every answer now passes through `lookUp`, where private addresses that the guest may not reach could be dropped. That would also hide them from a VPN inside the guest, and break the promise that its DNS works. Stopping the questions needs a list of allowed names.
+**Fix.** A private address of which the guest may reach no port is left out of answers and zone transfers, and has no reverse name. A name that has only such addresses does not exist. The ranges for documentation and loopback are shown, since they tell nothing of a site, and blocklists answer with the latter.
 
-**Test.** `TestAGuestLearnsNoPrivateAddressThatItMayNotReach`.
+**Cost.** A VPN in the guest needs its own name server for private names. An edited answer fails DNSSEC.
+
+**What is left.** Queries can carry data out. A guest with a narrow `guest_allow` needs names too, and only a list of allowed ones could tell them apart. Records of other types, such as SRV and TXT, are passed on.
+
+**Test.** `TestAGuestLearnsNoPrivateAddressThatItMayNotReach`. `TestAGuestThatMayNotReachTheInternetSendsItNoQuestion` is expected to fail.

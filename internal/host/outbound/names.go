@@ -96,7 +96,7 @@ func (s server) lookUp(ctx context.Context, over transport, servers []netip.Addr
 
 // settles reports whether a resolver would take an answer, and not try its next server.
 func settles(answer []byte) bool {
-	const codeAt, serverFailure, notImplemented, refused = 3, 2, 4, 5
+	const serverFailure, notImplemented, refused = 2, 4, 5
 	return len(answer) > codeAt && !slices.Contains([]byte{serverFailure, notImplemented, refused}, answer[codeAt]&0xf)
 }
 
@@ -116,7 +116,7 @@ func (s server) connectToNames(ctx context.Context, udp bool, servers []netip.Ad
 			}
 			questions.Go(func() error {
 				if answer, _ := s.lookUp(ctx, over, servers, question); answer != nil {
-					return over.write(ours, answer)
+					return over.write(ours, s.censor(ctx, answer))
 				} else if !udp { // on which it would wait for ever
 					return theirs.Close()
 				}

@@ -12,12 +12,9 @@ import (
 
 // asksForZone reports whether a question's answer may take many messages.
 func asksForZone(question []byte) bool {
-	const nameAt, ixfr, axfr = 12, 251, 252
-	end := nameAt
-	for end < len(question) && question[end] != 0 {
-		end += 1 + int(question[end])
-	}
-	return end+2 < len(question) && question[end+1] == 0 && (question[end+2] == ixfr || question[end+2] == axfr)
+	const ixfr, axfr = 251, 252
+	_, end := readName(question, headerSize)
+	return end+1 < len(question) && question[end] == 0 && (question[end+1] == ixfr || question[end+1] == axfr)
 }
 
 // transfer finds a server that gives a zone, asks it again, and joins the guest's connection to that one until it ends.
@@ -48,5 +45,9 @@ func (s server) transfer(ctx context.Context, servers []netip.AddrPort, question
 			_ = half.CloseWrite()
 		}
 	})
-	_, _ = io.Copy(guest, socket) // a zone's last record shows whether it is whole
+	for part := tcp.read(socket); part != nil; part = tcp.read(socket) { // a zone's last record shows whether it is whole
+		if tcp.write(guest, s.censor(ctx, part)) != nil {
+			return
+		}
+	}
 }
