@@ -48,7 +48,7 @@ Each bug's own file has the details.
 
 ## Not attempted
 
-- **A stolen node or a broken guest.** A node can write to its own site's ledger, and so reach that site's desktops. QEMU runs as the daemon's user.
+- **A stolen node.** A node can write to its own site's ledger, and so reach that site's desktops.
 - **Answers.** A source in doubt says `held`. A [late `declare-lost`](bugs/late-declare-lost-node.md) can lock out a node that is back. Some events are inexact.
 - **Freezes and stalls.** A move onto two replicas stands still if its only peer fails. A daemon's restart, a slow port and a crowd of reboots stall writes.
 - **Availability.** A port that drops only large packets reboots its desktops. Dead clients fill a desktop's connections. TFTP fails from a guest. An import is refused if the node that it reaches lacks room, although the others have some.

@@ -6,7 +6,7 @@
 
 **Cause.** Nothing confined QEMU but its own seccomp filter.
 
-**Fix.** QEMU is started through this program, which applies a Landlock ruleset and then becomes QEMU. Confining a thread of the supervisor was rejected, since QEMU would share its domain and could trace it. Sockets are not confined, which docs/qemu.md says.
+**Fix.** QEMU is started through this program, which applies a Landlock ruleset and then becomes QEMU. Confining a thread of the supervisor was rejected, since QEMU would share its domain and could trace it. [Sockets](qemu-reaches-other-desktops.md) came later.
 
 **Cost.** One more start of this program for each virtual machine, outside the freeze. It was not timed.
 

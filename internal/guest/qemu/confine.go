@@ -17,7 +17,7 @@ import (
 // confineVariable has a program and its arguments, a line each. This program then confines itself to its working folder, and becomes that one.
 const confineVariable = "DRIFTDESK_CONFINE"
 
-// confined returns a command that runs a program with no access to the node's keys or data, nor to any other process.
+// confined returns a command that runs a program with no access to the node's keys or data, nor to any other process or socket.
 func confined(program string, arguments ...string) *exec.Cmd {
 	path, err := exec.LookPath(program)
 	return &exec.Cmd{
@@ -26,15 +26,22 @@ func confined(program string, arguments ...string) *exec.Cmd {
 	}
 }
 
-// confine returns only if it fails. On a kernel without Landlock it confines nothing.
+// confine returns only if it fails.
 func confine(variable string) error {
 	command := strings.Split(variable, "\n")
 	program, err := filepath.EvalSymlinks(command[0])
 	if err != nil {
 		return err
 	}
+	if _, err := rights.LandlockGetABIVersion(); err != nil {
+		return fmt.Errorf("a guest needs Landlock to confine it, so add landlock to the kernel's lsm= list: %w", err)
+	}
+	sockets := "."
+	if isScript(program) { // which may add a monitor
+		sockets = "/"
+	}
 	bin := filepath.Dir(program)
-	readable := []string{bin, "/proc", "/sys", "/etc/qemu"}
+	readable := []string{".", bin, "/proc", "/sys", "/etc/qemu"}
 	for _, prefix := range []string{"/", "/usr", "/usr/local", filepath.Dir(bin)} {
 		for _, dir := range []string{"bin", "lib", "lib64", "libexec", "share"} {
 			readable = append(readable, filepath.Join(prefix, dir))
@@ -45,14 +52,30 @@ func confine(variable string) error {
 		landlock.RODirs(readable...).IgnoreIfMissing(),
 		landlock.ROFiles("/etc/ld.so.cache", "/etc/localtime").IgnoreIfMissing(),
 		landlock.RWFiles("/dev/null", "/dev/zero", "/dev/urandom", "/dev/kvm").IgnoreIfMissing(),
-		landlock.RWDirs("."),
-		landlock.PathAccess(rights.AccessFSMakeSock, "/"), // for a wrapper that adds a monitor; it opens nothing that exists
+		landlock.PathAccess(rights.AccessFSMakeSock, sockets), // and no link, which would lead the supervisor elsewhere
 	)
 	if err == nil {
-		err = cmp.Or(os.Unsetenv(confineVariable), unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0))
+		err = cmp.Or(os.Unsetenv(confineVariable), unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0), dropCapabilities(), filterCalls())
 	}
 	if err == nil {
 		err = unix.Exec(command[0], command, os.Environ())
 	}
 	return fmt.Errorf("start %s: %w", command[0], err)
+}
+
+func isScript(program string) bool {
+	file, err := os.Open(program)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	var start [2]byte
+	_, err = file.ReadAt(start[:], 0)
+	return err == nil && string(start[:]) == "#!"
+}
+
+// dropCapabilities is for a daemon that runs as root. Landlock has already ruled out that a program gains any.
+func dropCapabilities() error {
+	var none [2]unix.CapUserData
+	return os.NewSyscallError("capset", unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &none[0]))
 }

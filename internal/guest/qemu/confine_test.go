@@ -3,12 +3,15 @@
 package qemu
 
 import (
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
 
 	landlock "github.com/landlock-lsm/go-landlock/landlock/syscall"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func TestAConfinedProgramReadsOnlyItsOwnFolder(t *testing.T) {
@@ -37,6 +40,40 @@ func TestAConfinedProgramMayBeALinkToAnotherPrefix(t *testing.T) {
 	require.NoError(t, os.Symlink(program, link))
 	cmd := confined(link)
 	cmd.Dir = t.TempDir()
+	output, err := cmd.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+}
+
+// neighbourVariable has the folder of a mock desktop, for the confined half of the test below.
+const neighbourVariable = "DRIFTDESK_TEST_NEIGHBOUR"
+
+func TestAConfinedProgramReachesNoOtherDesktop(t *testing.T) {
+	if other := os.Getenv(neighbourVariable); other != "" {
+		_, dialing := net.Dial("unix", filepath.Join(other, "s"))
+		_, listening := net.Listen("unix", filepath.Join(other, "new"))
+		_, network := unix.Socket(unix.AF_INET, unix.SOCK_STREAM, 0)
+		_, datagrams := unix.Socketpair(unix.AF_UNIX, unix.SOCK_DGRAM, 0)
+		for what, err := range map[string]error{
+			"dial": dialing, "listen": listening, "network": network, "datagrams": datagrams,
+			"signal": unix.Kill(os.Getppid(), 0), "chmod": os.Chmod(other, 0o700), "link": os.Symlink(filepath.Join(other, "s"), screenSocket),
+		} {
+			assert.ErrorIs(t, err, os.ErrPermission, what)
+		}
+		_, err := net.Listen("unix", incomingSocket)
+		require.NoError(t, err)
+		require.NoError(t, unix.Kill(os.Getpid(), 0))
+		return
+	}
+	other, err := os.MkdirTemp("", "") // a socket's path is short
+	require.NoError(t, err)
+	defer os.RemoveAll(other)
+	listener, err := net.Listen("unix", filepath.Join(other, "s"))
+	require.NoError(t, err)
+	defer listener.Close()
+	self, err := os.Executable()
+	require.NoError(t, err)
+	cmd := confined(self, "-test.run=^"+t.Name()+"$")
+	cmd.Dir, cmd.Env = t.TempDir(), append(cmd.Env, neighbourVariable+"="+other)
 	output, err := cmd.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 }
