@@ -6,8 +6,8 @@
 
 **Cause.** The desktop's ID was compared only after a reboot, and a session that had heard no boot counted none.
 
-**Fix.** A session whose desktop was not running when it began compares the ID before its first connection too. One whose desktop was listed as running, but was never heard before it was replaced, still relies on its inquiries into the silence. Comparing always would drop a first request whenever the API is out of reach.
+**Fix.** An admin's session compares the ID for the first boot that it hears too, since even a desktop that was listed as running may have been replaced by then. It asks as soon as it hears that boot, so a later outage of the API drops no first request.
 
-**Cost.** That connection waits for the API, and fails if that does.
+**Cost.** One more call. A connection that comes before its answer waits for the API, and fails if that does.
 
-**Test.** `TestASessionThatBeganOnAStoppedDesktopReachesNoNamesake`.
+**Test.** `TestASessionThatBeganOnAStoppedDesktopReachesNoNamesake` and `TestTheFirstBootOfARunningDesktopIsConfirmedOnce`.

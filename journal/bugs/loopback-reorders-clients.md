@@ -8,6 +8,8 @@
 
 **Fix.** No new caller is answered while an earlier one has been, and is yet to be accepted.
 
-**Cost.** None. A caller that has gone in silence still holds up nobody.
+That left one swap in 3,000. A client that was still open when its turn came gave that up for good, and the next could overtake its relay. Now each connection waits for all earlier ones that have closed by its own turn. The tester's case was not run again after that.
 
-**Test.** `TestALoopbackPortKeepsTheOrderOfCallersThatFollowEachOther`, which failed three times in five without the fix.
+**Cost.** A new connection polls each open one. A caller that has gone in silence still holds up nobody.
+
+**Test.** `TestALoopbackPortKeepsTheOrderOfCallersThatFollowEachOther`, which failed three times in five without the fix, and `TestAClientThatClosesAfterItsTurnStillGoesBeforeTheNext`.

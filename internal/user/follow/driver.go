@@ -14,6 +14,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/user/follow/policy"
 	"github.com/driftdesk/driftdesk/internal/user/gateway"
 )
@@ -50,9 +51,11 @@ func (h *driver) run(ctx context.Context) {
 	h.notify(Event{Kind: Located, Site: h.place.Site})
 	h.enter(h.gateway.Gateway().Site())
 	rerouted := h.tellRoute()
+	heard := pki.IsUserToken(h.cfg.Settings.Token) // which needs no proof of the first boot
 	for ticks := time.Tick(h.cfg.Interval); ; {
 		place, changed := h.gateway.Place()
-		if place.Reboots > h.place.Reboots {
+		if place.Reboots > h.place.Reboots || place.Epoch != 0 && !heard {
+			heard = true
 			h.tasks.Go(func() { _ = h.confirm(ctx) }) // no order reaches another desktop even if this fails
 		}
 		h.locate(place)

@@ -61,7 +61,7 @@ type Session struct {
 	notifying  sync.Mutex
 	waking     sync.Mutex
 	unanswered atomic.Int64          // when the user was last told so, as a clock.Time
-	confirmed  atomic.Int64          // the reboots after which the desktop is known to be the same
+	confirmed  atomic.Int64          // how many of the boots that have been heard are known to be the same desktop's
 	woke       atomic.Int64          // the clock.Time of the latest start
 	silent     atomic.Pointer[error] // why the desktop does not answer, once that has been told
 	refusal    atomic.Pointer[error] // the API's, if that ended the Session
@@ -85,9 +85,7 @@ func Open(ctx context.Context, cfg Config) (_ *Session, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.first = found; found.GetDesktop().GetState() != apiv1.DesktopState_DESKTOP_STATE_RUNNING {
-		s.confirmed.Store(-1) // the first boot that is heard may be another's
-	}
+	s.first = found
 	s.gateway, err = gateway.Open(ctx, gateway.Config{
 		Desktop: cfg.Desktop, API: s.api, Token: cfg.Settings.Token, Dial: cfg.Dial, Fallback: cluster.Site(found.GetDesktop().GetSite()),
 		Trails: cmp.Or(client.CachePath(cfg.Settings.Authority, "sessions"), homelessTrails(cfg.Settings.Authority)),

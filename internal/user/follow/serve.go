@@ -124,8 +124,7 @@ func join(end ending, local armed, dial dialer, place turn) error {
 	}
 	if _, isPort := remote.(interface{ Reset() }); isPort { // whose connections have no order, and of which one may be slow to open
 		place.pass()
-	} else {
-		place.take(local)
+		return splice(end, local, remote, func() {})
 	}
-	return splice(end, local, remote, place.pass)
+	return splice(end, local, remote, place.take(local))
 }

@@ -3,9 +3,11 @@ package follow
 import (
 	"context"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/chans"
 	"github.com/driftdesk/driftdesk/internal/net/hangup"
 )
 
@@ -22,12 +24,23 @@ type turn struct {
 
 	bounded bool              // by maxWaiting
 	latest  []<-chan struct{} // the passed of up to maxWaiting earlier turns, and of this one
+
+	senders *[]*sender // shared by all turns, and used only by the one that has come
+}
+
+// A sender is a client that has had its turn, and whose input the session may not have whole.
+type sender struct {
+	socket net.Conn
+	queued chan struct{}
 }
 
 func (t turn) next() turn {
+	if t.senders == nil {
+		t.senders = new([]*sender)
+	}
 	passed := make(chan struct{})
 	earlier := t.latest[max(len(t.latest)-maxWaiting, 0):]
-	return turn{t.passed, passed, sync.OnceFunc(func() { close(passed) }), t.bounded, append(earlier, passed)}
+	return turn{t.passed, passed, sync.OnceFunc(func() { close(passed) }), t.bounded, append(earlier, passed), t.senders}
 }
 
 // dial connects once the turn is near.
@@ -48,11 +61,23 @@ func (t turn) await() {
 	}
 }
 
-// take waits for the turn, and keeps it only for a client that has ended its data. The caller passes it once the session has that.
-func (t turn) take(local armed) {
-	if t.await(); hangup.Ended(local.socket()) {
-		time.AfterFunc(turnLasts, t.pass)
-	} else {
-		t.pass()
+// take waits for the turn, and then for the input of each earlier client that has ended its data by now. The caller calls queued once the session has this one's.
+func (t turn) take(local armed) (queued func()) {
+	t.await()
+	defer t.pass()
+	own := &sender{local.socket(), make(chan struct{})}
+	*t.senders = append(slices.DeleteFunc(*t.senders, (*sender).finish), own)
+	return sync.OnceFunc(func() { close(own.queued) })
+}
+
+// finish reports false at once for a client that may send more.
+func (s *sender) finish() bool {
+	if chans.Closed(s.queued) || !hangup.Ended(s.socket) {
+		return chans.Closed(s.queued)
 	}
+	select {
+	case <-s.queued:
+	case <-time.After(turnLasts):
+	}
+	return true
 }

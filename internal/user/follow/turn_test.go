@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -116,4 +117,27 @@ func TestAPortsOpenConnectionKeepsNoTurn(t *testing.T) {
 	place := turn{}.next()
 	go func() { _ = join(end, arm(local), dialing(guestPort{remote}), place) }()
 	require.Eventually(t, func() bool { return chans.Closed(place.passed) }, 20*time.Second, time.Millisecond)
+}
+
+func TestAClientThatClosesAfterItsTurnStillGoesBeforeTheNext(t *testing.T) {
+	listener, early := listenAndDial(t)
+	local, err := listener.Accept()
+	require.NoError(t, err)
+	defer local.Close()
+	synctest.Test(t, func(t *testing.T) {
+		first := turn{}.next()
+		queued, second := first.take(arm(local)), first.next()
+		require.NoError(t, early.Close())
+		var taken atomic.Bool
+		go func() {
+			later, _ := net.Pipe()
+			second.take(arm(later))
+			taken.Store(true)
+		}()
+		synctest.Wait()
+		require.False(t, taken.Load())
+		queued()
+		synctest.Wait()
+		require.True(t, taken.Load())
+	})
 }
