@@ -75,11 +75,6 @@ func (s *server) StackImage(ctx context.Context, q *apiv1.StackImageRequest) (*a
 	}
 	defer s.Depot.Hold(layers...)()
 	fetch := callerOf(ctx).fetch
-	if !fetch {
-		if err := s.checkNewImage(ctx, q.GetName()); err != nil {
-			return nil, err
-		}
-	}
 	stack, err := s.Depot.Open(layers)
 	if err != nil || fetch {
 		s.Depot.Readmit(layers...)
@@ -93,7 +88,7 @@ func (s *server) StackImage(ctx context.Context, q *apiv1.StackImageRequest) (*a
 	}
 	image := ledger.Image{Layers: layers, Size: stack.Size()}
 	if !fetch {
-		err = s.set(ctx, q, ledger.NameImage{Name: q.GetName(), Image: image}, q.GetName())
+		err = s.nameImage(ctx, q, ledger.NameImage{Name: q.GetName(), Image: image})
 	}
 	return &apiv1.StackImageResponse{Image: describeImage(q.GetName(), site, image)}, err
 }

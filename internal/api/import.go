@@ -57,7 +57,7 @@ func (s *server) ImportImage(ctx context.Context, stream *upload) (*apiv1.Import
 	if err := s.spread(ctx, &apiv1.StackImageRequest{Name: name, Layers: texts(stack.Layers), Seen: header.GetSeen()}); err != nil {
 		return nil, err
 	}
-	err = s.set(ctx, header, ledger.NameImage{Name: name, Image: stack}, name)
+	err = s.nameImage(ctx, header, ledger.NameImage{Name: name, Image: stack})
 	return &apiv1.ImportImageResponse{Image: describeImage(name, s.self.Site(), stack)}, err
 }
 

@@ -27,7 +27,7 @@ import (
 
 // parts lists the changes that a node may ask of another in its own words, each with the signed calls that allow it.
 var parts = map[string][]string{
-	apiv1.DriftdeskServiceHoldNameProcedure:         {apiv1.DriftdeskServiceCreateDesktopProcedure, apiv1.DriftdeskServiceAssignDesktopProcedure},
+	apiv1.DriftdeskServiceHoldNameProcedure:         {apiv1.DriftdeskServiceCreateDesktopProcedure, apiv1.DriftdeskServiceAssignDesktopProcedure, apiv1.DriftdeskServiceImportImageProcedure, apiv1.DriftdeskServiceStackImageProcedure},
 	apiv1.DriftdeskServiceRecordImageProcedure:      {apiv1.DriftdeskServicePushImageProcedure, apiv1.DriftdeskServiceRemoveImageProcedure},
 	apiv1.DriftdeskServiceRecordPauseProcedure:      {apiv1.DriftdeskServicePauseMovesProcedure},
 	apiv1.DriftdeskServiceRecordRevocationProcedure: {apiv1.DriftdeskServiceRevokeTokensProcedure},

@@ -9,7 +9,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
 // Names are exact, since stored data may have alice and Alice as two people. But nobody means that, so a new name is
@@ -45,6 +47,21 @@ func (s *server) reserveUser(ctx context.Context, user string) error {
 	}
 	contested := s.hold(ctx, "user", user)
 	return cmp.Or(errIfTwin("user", user, s.twinUser(ctx, user)), contested)
+}
+
+// nameImage refuses an image that has a twin by now, or is about to.
+func (s *server) nameImage(ctx context.Context, q client.Order, c ledger.NameImage) error {
+	ctx, release := context.WithCancel(ctx)
+	defer release()
+	for s.hold(ctx, "image", c.Name) != nil { // an upload cannot be repeated, so it waits for the other order's outcome
+		if err := pause(ctx, twinsWithin/10, nil); err != nil {
+			return err
+		}
+	}
+	if err := s.checkNewImage(ctx, c.Name); err != nil {
+		return err
+	}
+	return s.set(ctx, q, c, c.Name)
 }
 
 func (s *server) checkNewImage(ctx context.Context, name string) error {

@@ -6,10 +6,10 @@
 
 **Cause.** Each call searched for the other before either existed.
 
-**Fix.** A call first holds its spelling at a node that the name's lower case picks, for as long as it lasts. Users' names are held too. The search also finds desktops that wait for their names, and `bulk-create` no longer skips it.
+**Fix.** A call first holds its spelling at a node that the name's lower case picks, for as long as it lasts. Users' names are held too, and an image's once its upload has ended. The search also finds desktops that wait for their names, and `bulk-create` no longer skips it.
 
 **Rejected.** Granting names by their lower case, for [the old reasons](../letter-case.md). A reservation in a ledger needs two more entries, and an expiry.
 
-**Cost.** One more round trip for a creation or an assignment, and a second if that node is silent. Each new row of a sheet asks every site twice more. The race is still open if the holding node restarts during it or runs the last release, and for images.
+**Cost.** One more round trip for a creation, an assignment or an import, and a second if that node is silent. Each new row of a sheet asks every site twice more. The race is still open if the holding node restarts during it or runs the last release.
 
-**Test.** `TestANameIsHeldInOneLetterCaseAtATime` and `TestNamesThatDifferOnlyInCaseAreNeverTakenAsTwo`.
+**Test.** `TestANameIsHeldInOneLetterCaseAtATime`, `TestImagesThatDifferOnlyInCaseAreNotImportedAtOnce` and `TestNamesThatDifferOnlyInCaseAreNeverTakenAsTwo`.

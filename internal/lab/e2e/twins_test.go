@@ -54,3 +54,21 @@ func TestNamesThatDifferOnlyInCaseAreNeverTakenAsTwo(t *testing.T) {
 		require.EqualValues(t, 1, made.Load(), "of two that were created at once")
 	}
 }
+
+func TestImagesThatDifferOnlyInCaseAreNotImportedAtOnce(t *testing.T) {
+	w := onLoopback(t)
+	w.importBase(north)
+	for i := range 4 {
+		var imports sync.WaitGroup
+		var made atomic.Int32
+		for site, name := range map[string]string{"north": "disk", "south": "Disk"} {
+			imports.Go(func() {
+				if w.on(desk).run("image", "import", filepath.Join(w.dir, "base.raw"), "--name", fmt.Sprint(name, i), "--site", site).code == 0 {
+					made.Add(1)
+				}
+			})
+		}
+		imports.Wait()
+		require.EqualValues(t, 1, made.Load())
+	}
+}
