@@ -19,13 +19,11 @@ Each bug's own file has the details.
 | [foreign-ledger-same-names](bugs/foreign-ledger-same-names.md), [old-backup-mixes-stores](bugs/old-backup-mixes-stores.md), [v3-delete-erases-later-checkpoint](bugs/v3-delete-erases-later-checkpoint.md) | Some files of earlier releases are still not told apart |
 | [api-ignores-unknown-fields](bugs/api-ignores-unknown-fields.md) | In the binary form, an empty field still means all |
 | [yes-unbound-to-plan](bugs/yes-unbound-to-plan.md) | Nodes that have restarted forget a plan that was read on another machine |
-| [names-differ-in-case](bugs/names-differ-in-case.md) | Images' names can still race |
 | [evenly-filled-host-reboots](bugs/evenly-filled-host-reboots.md) | A failing host's desktop still reboots if its site's moves are paused |
 | [two-processors-run-stale-code](bugs/two-processors-run-stale-code.md) | On few cores, most moves of a busy emulated guest now [add over 500 ms](costs-of-version-5.md#a-busy-virtual-machine) to its user's round trip |
 | [slow-guest-loses-keys](bugs/slow-guest-loses-keys.md) | A tablet's clicks can be lost if only the guest's processors stall |
 | [ejected-card-stays-gone](bugs/ejected-card-stays-gone.md) | A guest that ejects its disk, restarts and is paused, all within a second, does not boot |
 | [port-reset-before-server-reads](bugs/port-reset-before-server-reads.md) | A guest's server loses a closed client's unread input after 10 s, or when `connect` is stopped |
-| [connect-to-stopped-follows-namesake](bugs/connect-to-stopped-follows-namesake.md) | An admin's `connect` can reach the namesake of a running desktop that it has never heard |
 | [restored-roster-trusts-expelled](bugs/restored-roster-trusts-expelled.md) | Most nodes of a site that was expelled whole are believed |
 | [erasure-misses-set-aside](bugs/erasure-misses-set-aside.md) | The copy stays if its name has a new desktop before it comes back |
 | [pre-upgrade-backup-revives-tokens](bugs/pre-upgrade-backup-revives-tokens.md) | An only site's tokens come back if one of its nodes starts late after such a restore |
@@ -33,10 +31,6 @@ Each bug's own file has the details.
 | [input-after-revocation](bugs/input-after-revocation.md) | What QEMU has already taken still reaches the guest |
 | [chown-makes-power-cut-a-restore](bugs/chown-makes-power-cut-a-restore.md) | A `chown` while the daemons are stopped still passes for a restore |
 | [late-orders-by-clock](bugs/late-orders-by-clock.md) | Dates still rank two moves if the host is down or its clock is set back, and two pauses of which no site saw both |
-| [deleted-desktop-still-listed](bugs/deleted-desktop-still-listed.md) | One that a drain has moved since is still listed |
-| [import-makes-user-a-newcomer](bugs/import-makes-user-a-newcomer.md) | A daemon that dies in a create can leave the desktop with no user |
-| [same-user-means-leaver](bugs/same-user-means-leaver.md) | After `--same-user` has undone a wrong guess, the user's deleted desktops are restored as nobody's |
-| [loopback-reorders-clients](bugs/loopback-reorders-clients.md) | The tester's case still had one swap in 3,000, where it had 47. That is not traced |
 | [stuck-read-blocks-rescue](bugs/stuck-read-blocks-rescue.md) | Writes still wait after 32 MiB, and a desktop that no drain can move reboots |
 | [emptied-run-dir-reboots](bugs/emptied-run-dir-reboots.md) | Guests' outward connections are still lost, and guests that have no lease |
 | [failing-boot-stays](bugs/failing-boot-stays.md) | A boot that hangs on the disk does not count as failing |

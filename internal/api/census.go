@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"strings"
 
@@ -64,6 +65,7 @@ func (s *server) listOnce(ctx context.Context, sites []cluster.Site, q *apiv1.Li
 			s.Site.Do(func() {
 				state := s.Site.Agent.State()
 				answer.UserSites, answer.UserGeneration = state.KeptElsewhere(q.GetUser()), state.Generations[q.GetUser()]
+				answer.UserSequels = state.Sequels[q.GetUser()]
 			})
 		}
 		if site == s.self.Site() {
@@ -82,8 +84,9 @@ func (s *server) listOnce(ctx context.Context, sites []cluster.Site, q *apiv1.Li
 
 func addTraces(all, answer *apiv1.ListDesktopsResponse) {
 	if all.UserSites == nil {
-		all.UserSites = map[string]uint64{}
+		all.UserSites, all.UserSequels = map[string]uint64{}, map[uint64]uint64{}
 	}
+	maps.Copy(all.UserSequels, answer.GetUserSequels())
 	for site, generation := range answer.GetUserSites() {
 		all.UserSites[site] = max(all.GetUserSites()[site], generation)
 	}

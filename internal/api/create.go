@@ -13,6 +13,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -108,14 +110,23 @@ func desktopID(name, request string) string {
 
 // create returns once the name has been granted to the desktop with the spec's ID.
 func (s *server) create(ctx context.Context, givenUp func() error, spec ledger.Spec, q *apiv1.CreateDesktopRequest) error {
-	if err := s.reserveNames(ctx, q); err != nil {
+	var assign *ledger.SetUser
+	var finding errgroup.Group
+	if q.GetUser() != "" {
+		finding.Go(func() error {
+			c, err := s.namesakes(ctx, q.GetUser()).assign(&ledger.Desktop{Name: q.GetName()}, q.GetSameUser())
+			assign = &c
+			return err
+		})
+	}
+	if err := cmp.Or(s.reserveNames(ctx, q), finding.Wait()); err != nil {
 		return err
 	}
 	name, id := q.GetName(), spec.ID
 	if err := s.errIfRecoverable(ctx, name); err != nil {
 		return err
 	}
-	order := ledger.Create{Name: name, Spec: spec, User: q.GetUser()}
+	order := ledger.Create{Name: name, Spec: spec, User: q.GetUser(), Assign: assign}
 	if key, seen, err := seenDesktop(q); err != nil {
 		return err
 	} else if seen != nil && key != name {

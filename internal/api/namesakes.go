@@ -25,6 +25,8 @@ type namesakes struct {
 	unseen   bool   // a desktop at a site that is silent or lost keeps the name
 	latest   uint64 // of all generations
 	next     uint64 // a newcomer's
+
+	sequels map[uint64]uint64 // as in ledger.State
 }
 
 // namesakes does not wait for the sites that are known to be silent.
@@ -36,7 +38,7 @@ func (s *server) namesakes(ctx context.Context, user string, silent ...string) n
 }
 
 func namesakesIn(found *apiv1.ListDesktopsResponse, user string, lost []string, now time.Time) namesakes {
-	n := namesakes{user: user, desktops: found.GetDesktops(), recorded: found.GetTokens(), silent: found.GetUnreachableSites(), latest: found.GetUserGeneration()}
+	n := namesakes{user: user, desktops: found.GetDesktops(), recorded: found.GetTokens(), silent: found.GetUnreachableSites(), latest: found.GetUserGeneration(), sequels: found.GetUserSequels()}
 	absent := slices.Concat(n.silent, lost)
 	for site, generation := range found.GetUserSites() {
 		n.unseen = n.unseen || generation >= n.latest && slices.Contains(absent, site)
@@ -64,11 +66,22 @@ func (n namesakes) last() uint64 {
 	return n.latest
 }
 
+// is reports whether a generation of the name is the tenant's own, even if they have been taken for a newcomer in between.
+func (n namesakes) is(t ledger.Tenant, generation uint64) bool {
+	first := func(person uint64) uint64 {
+		for earlier, ok := n.sequels[person]; ok && earlier < person; earlier, ok = n.sequels[person] {
+			person = earlier
+		}
+		return person
+	}
+	return t.User == n.user && first(t.Generation/ledger.PerPerson) == first(generation/ledger.PerPerson)
+}
+
 // succeeded reports whether the user of a generation has been removed, or their name has gone to someone else.
 func (n namesakes) succeeded(generation uint64) bool {
 	user := ledger.Tenant{User: n.user, Generation: generation}
-	return generation < n.latest && !user.Is(n.user, n.latest) &&
-		!slices.ContainsFunc(n.keepers(), func(d *apiv1.Desktop) bool { return user.Is(n.user, d.GetUserGeneration()) })
+	return generation < n.latest && !n.is(user, n.latest) &&
+		!slices.ContainsFunc(n.keepers(), func(d *apiv1.Desktop) bool { return n.is(user, d.GetUserGeneration()) })
 }
 
 // theirs returns the desktops in sight that a new token opens.
@@ -80,11 +93,12 @@ func (n namesakes) theirs() []*apiv1.Desktop {
 func (n namesakes) assign(d *ledger.Desktop, same bool) (ledger.SetUser, error) {
 	last := n.last()
 	c := ledger.SetUser{Name: d.Name, Generation: last, Earlier: last}
-	switch theirs := d.Tenant().Is(n.user, last) || d.Predecessor.Is(n.user, last); {
+	switch theirs := n.is(d.Tenant(), last) || n.is(d.Predecessor, last); {
 	case !n.kept() && !same && !theirs:
 		c.Generation = n.next
 	case d.User == n.user && d.Generation == last && !d.Lapsed:
 		if c.Earlier = d.Earlier; same && len(d.Tokens) == 0 { // they were taken for a newcomer, and are none
+			c.Same = true
 			return n.give(c, last, c.Earlier)
 		}
 	}

@@ -107,7 +107,7 @@ func (w *town) namesakes() namesakes {
 		for _, token := range l.Users[sam] {
 			found.Tokens = append(found.Tokens, describeToken(sam, token))
 		}
-		addTraces(found, &apiv1.ListDesktopsResponse{UserSites: l.KeptElsewhere(sam), UserGeneration: l.Generations[sam]})
+		addTraces(found, &apiv1.ListDesktopsResponse{UserSites: l.KeptElsewhere(sam), UserGeneration: l.Generations[sam], UserSequels: l.Sequels[sam]})
 	}
 	return namesakesIn(found, sam, nil, w.now)
 }
@@ -299,4 +299,55 @@ func TestADesktopGetsATokenThatWasIssuedAsItWasAssigned(t *testing.T) {
 	s.do("b", held)
 	s.deliver()
 	require.Len(t, s.record("lent").Unrevoked(), 1)
+}
+
+func TestAUserWhoWasTakenForANewcomerGetsTheirDeletedDesktopsBack(t *testing.T) {
+	s := newStory(t, 0)
+	for i, name := range []string{"leavers", "first", "second", "third"} {
+		s.create(name, townSites[i])
+		if s.assign(name, false); i > 1 {
+			s.assign(name, true)
+		}
+		s.do(townSites[i], ledger.Trash{Name: name, For: time.Hour})
+		s.deliver()
+	}
+	for name, want := range map[string]string{"leavers": "", "first": sam, "second": sam} {
+		c, err := s.namesakes().restore(s.record(name))
+		require.NoError(t, err)
+		require.Equal(t, want, c.User, name)
+	}
+}
+
+func TestADesktopHasItsUserFromItsFirstEntry(t *testing.T) {
+	s := newStory(t, 0)
+	s.create("own", "a")
+	s.assign("own", false)
+	s.issue()
+	for _, name := range []string{"new", "late"} {
+		c, err := s.namesakes().assign(&ledger.Desktop{Name: name}, false)
+		require.NoError(t, err)
+		s.homes[name] = "b"
+		s.do("b", ledger.Create{Name: name, Spec: ledger.Spec{ID: name, MemoryBytes: 1}, User: sam, Assign: &c})
+	}
+	s.do("b", ledger.Grant{Name: "new", ID: "new", Epoch: 1})
+	require.Equal(t, sam, s.record("new").User)
+	require.Len(t, s.record("new").Unrevoked(), 1)
+
+	s.do("b", ledger.Revoke{Revocations: []ledger.Revocation{{User: sam, Before: s.now, Successor: s.namesakes().next}}})
+	s.do("b", ledger.Grant{Name: "late", ID: "late", Epoch: 1})
+	require.Empty(t, s.record("late").User, "who was removed while it waited for its name")
+}
+
+func TestADeletedDesktopIsNotListedInALaterEpoch(t *testing.T) {
+	s := newStory(t, 0)
+	s.create("desk", "a")
+	registrar := s.ledgers[without(s.ledgers["a"].Registrars("desk"), []string{"a"})[0]]
+	listedAfter := func(c ledger.Command) bool {
+		s.do("a", c)
+		s.deliver()
+		return len(candidates(registrar.State, &apiv1.SearchDesktopsRequest{SilentSites: []string{"a"}})) > 0
+	}
+	require.False(t, listedAfter(ledger.Trash{Name: "desk", For: time.Hour}))
+	require.False(t, listedAfter(ledger.Trash{Name: "desk", For: time.Hour, Renew: true}))
+	require.True(t, listedAfter(ledger.Undelete{Name: "desk"}))
 }

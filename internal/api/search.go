@@ -94,7 +94,7 @@ func lastHeardOf(state *ledger.State, names []string) *apiv1.SearchDesktopsRespo
 
 // heardDeleted reports whether the last news of a desktop at another site was its deletion.
 func heardDeleted(d *ledger.Desktop) bool {
-	return d.Presence == ledger.Away && d.Trashed != 0 && d.Trashed >= d.Epoch
+	return d.Presence == ledger.Away && d.Trashed != 0 && max(d.Trashed, d.StillTrashed) >= d.Epoch
 }
 
 func (s *server) searchSites(ctx context.Context, sites []cluster.Site, q *apiv1.SearchDesktopsRequest) ([]*apiv1.SearchDesktopsResponse, []string) {

@@ -6,8 +6,8 @@
 
 **Cause.** A search took other sites' records of it for a desktop in use.
 
-**Fix.** It heeds the deletion, of which the name's registrars are told.
+**Fix.** It heeds the deletion, of which the name's registrars are told. A drain, a failover or a new `--keep` begins a later epoch, so a sighting also says whether the desktop was still deleted in that.
 
-**Cost.** None. One that a drain has moved since its deletion is still listed, as hearsay.
+**Cost.** One more number in such a record.
 
-**Test.** `TestADesktopThatHasLeftASilentSiteIsNotListedThere`.
+**Test.** `TestADesktopThatHasLeftASilentSiteIsNotListedThere` and `TestADeletedDesktopIsNotListedInALaterEpoch`.

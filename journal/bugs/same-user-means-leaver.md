@@ -6,8 +6,8 @@
 
 **Cause.** The flag chose the latest generation that had a desktop or a token.
 
-**Fix.** That of [restore-forgets-newcomer](restore-forgets-newcomer.md).
+**Fix.** That of [restore-forgets-newcomer](restore-forgets-newcomer.md). When the flag undoes a wrong guess, the site records that the two generations are one person's, so that their deleted desktops are restored as theirs.
 
-**Cost.** No more.
+**Cost.** Two numbers for each such order. While that site is silent, those desktops are still restored as nobody's.
 
-**Test.** `TestPeopleOfOneNameShareNothingAndLoseNothing`.
+**Test.** `TestPeopleOfOneNameShareNothingAndLoseNothing` and `TestAUserWhoWasTakenForANewcomerGetsTheirDeletedDesktopsBack`.

@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -133,6 +134,9 @@ type SetUser struct {
 	Generation, Earlier uint64 `cbor:",omitempty"`
 	Lapsed              bool   `cbor:",omitempty"`
 
+	// Same means that Generation was taken for a newcomer's, and is the person's who had Earlier.
+	Same bool `cbor:",omitempty"`
+
 	// Vacant refuses a desktop whose memory may hold another user's session.
 	Vacant bool `cbor:",omitempty"`
 }
@@ -161,6 +165,9 @@ func (t *txn) setUser(d *Desktop, c SetUser) {
 	}
 	t.setTenancy(d, c.Generation, c.Lapsed)
 	d.Earlier, d.Intended = c.Earlier, ""
+	if c.Same && t.Version >= Version5 && c.Earlier/PerPerson < c.Generation/PerPerson {
+		t.Sequels = with(t.Sequels, c.User, with(maps.Clone(t.Sequels[c.User]), c.Generation/PerPerson, c.Earlier/PerPerson))
+	}
 	if t.Guarded() {
 		d.Unasked, d.UserUnproven = c.Unasked, 0
 		if t.Version >= Version4 && d.Unproven != 0 {

@@ -17,6 +17,7 @@ type Claim struct {
 	Expected   cluster.Epoch `cbor:",omitempty"` // as in Create
 	Order      *Event        `cbor:",omitempty"` // which is recorded once the name is granted
 	User       string        `cbor:",omitempty"` // as in Create
+	Assign     *SetUser      `cbor:",omitempty"` // likewise
 }
 
 // Create asks for a desktop at this site. It exists once its name's registrar has granted the name.
@@ -29,6 +30,9 @@ type Create struct {
 	Expected cluster.Epoch `cbor:",omitempty"`
 
 	User string `cbor:",omitempty"` // whom the sender will go on to give it to
+
+	// Assign gives it to them as it comes to exist, in case the sender does not get that far.
+	Assign *SetUser `cbor:",omitempty"`
 }
 
 func (c Create) apply(t *txn) error {
@@ -57,9 +61,9 @@ func (c Create) apply(t *txn) error {
 		c.Expected = 0
 	}
 	if t.Version < Version5 {
-		c.User = ""
+		c.User, c.Assign = "", nil
 	}
-	t.Claims[c.Name] = Claim{Spec: c.Spec, Host: trial.Host.Node, Heir: trial.Heir, Overhead: trial.Overhead, Expected: c.Expected, User: c.User}
+	t.Claims[c.Name] = Claim{Spec: c.Spec, Host: trial.Host.Node, Heir: trial.Heir, Overhead: trial.Overhead, Expected: c.Expected, User: c.User, Assign: c.Assign}
 	t.countClaim(t.Claims[c.Name], 1)
 	t.changed = append(t.changed, c.Name)
 	return nil
@@ -117,6 +121,9 @@ func (c Grant) apply(t *txn) error {
 		d.Presence, d.Site, d.Highest = Resident, t.Site, max(d.Highest, c.Epoch-1)
 		d.renew(t.Index)
 		t.announce(d)
+		if a := claim.Assign; a != nil && a.Generation >= t.Generations[a.User] { // or the name means someone else by now
+			t.setUser(d, *a)
+		}
 		if t.place(d, "", d.memory(), t.storing(d.Spec, 0)) == nil {
 			return nil
 		}

@@ -14,6 +14,9 @@ type Setbacks struct {
 	// Trashed is the epoch of its latest deletion, even if it has been restored since.
 	Trashed cluster.Epoch `cbor:",omitempty"`
 
+	// StillTrashed is the latest epoch that it has begun while deleted, as by a drain or a failover. No command reads it.
+	StillTrashed cluster.Epoch `cbor:",omitempty"`
+
 	// Rewound rises whenever it goes on from a disk that may lack acknowledged writes.
 	Rewound cluster.Epoch `cbor:",omitempty"`
 
@@ -22,6 +25,7 @@ type Setbacks struct {
 
 func (s *Setbacks) merge(other Setbacks) {
 	s.Trashed, s.Rewound = max(s.Trashed, other.Trashed), max(s.Rewound, other.Rewound)
+	s.StillTrashed = max(s.StillTrashed, other.StillTrashed)
 	if other.Revival.Epoch > s.Revival.Epoch {
 		s.Revival = other.Revival
 	}
@@ -32,6 +36,15 @@ func (t *txn) noteTrashed(d *Desktop) {
 	if t.Guarded() {
 		d.Trashed = d.Epoch
 		t.announce(d)
+	}
+}
+
+func (t *txn) followTrashed(old, d *Desktop) {
+	left := old.Presence == Resident && old.Deletion != nil && old.Attempt != nil && d.Presence == Away && d.Epoch == old.Attempt.Epoch
+	if t.Version < Version5 {
+		d.StillTrashed = 0
+	} else if d.Epoch > d.Trashed && !d.Held && (left || d.Presence == Resident && d.Deletion != nil) {
+		d.StillTrashed = d.Epoch
 	}
 }
 

@@ -64,6 +64,9 @@ type State struct {
 
 	Generations map[string]uint64 `cbor:",omitempty"` // the latest that the site has heard of, for each user's name
 
+	// Sequels has, for each name, the persons who have turned out to be an earlier one. The inner maps are replaced, never changed.
+	Sequels map[string]map[uint64]uint64 `cbor:",omitempty"`
+
 	Drains     map[cluster.Node]Drain `cbor:",omitempty"`
 	Pause      Pause                  `cbor:",omitzero"`
 	OwedPauses map[cluster.Site]Pause `cbor:",omitempty"` // what this site must go on telling others until they confirm

@@ -33,6 +33,7 @@ func (t *txn) edit(name string, change func(*Desktop) error) error {
 	t.compareDisk(old, d)
 	t.followTokens(old, d)
 	t.welcome(old, d)
+	t.followTrashed(old, d)
 	t.registerDropped(old, d)
 	t.markRevoked(d)
 	t.keepGrave(old, d)
