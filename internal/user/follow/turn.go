@@ -64,9 +64,13 @@ func (t turn) await() {
 // take waits for the turn, and then for the input of each earlier client that has ended its data by now. The caller calls queued once the session has this one's.
 func (t turn) take(local armed) (queued func()) {
 	t.await()
+	if *t.senders = slices.DeleteFunc(*t.senders, (*sender).finish); hangup.Ended(local.socket()) {
+		time.AfterFunc(turnLasts, t.pass)
+		return t.pass
+	}
 	defer t.pass()
 	own := &sender{local.socket(), make(chan struct{})}
-	*t.senders = append(slices.DeleteFunc(*t.senders, (*sender).finish), own)
+	*t.senders = append(*t.senders, own)
 	return sync.OnceFunc(func() { close(own.queued) })
 }
 
