@@ -8,6 +8,6 @@
 
 **Fix.** The supervisor keeps each connection's latest dropped packet, and queues it once there is room. Its acknowledgement restarts that connection. Keeping part of the queue free instead would have shrunk what a download may have waiting.
 
-**Cost.** At most 1.5 MB for each client. The spares do not move, so after a move in an outage a connection waits for its next retransmission.
+**Cost.** At most 1.5 MB for each client. The shortest 64 KiB of them move with the guest, in the freeze. After a move in an outage, any others wait for their next retransmission.
 
-**Test.** `TestAConnectionThatFindsTheQueueFullIsHeardOnceThereIsRoom`.
+**Test.** `TestAConnectionThatFindsTheQueueFullIsHeardOnceThereIsRoom` and `TestAConnectionThatFindsTheQueueFullIsHeardAfterAMove`.

@@ -126,15 +126,8 @@ func (l *LAN) enqueue(ip header.IPv4) bool {
 	if i < 0 {
 		return false
 	}
-	if l.trackInward(ip); s.push(i, ip) {
-		return true
-	}
-	if l.spares[i] == nil {
-		l.spares[i] = map[flow][]byte{}
-	}
-	segment, f, ok := segmentOf(ip)
-	if held := l.spares[i][f] != nil; ok && (held && len(segment.Payload()) > 0 || !held && len(l.spares[i]) < maxSpares) {
-		l.spares[i][f] = slices.Clone(ip)
+	if l.trackInward(ip); !s.push(i, ip) {
+		l.spare(i, ip)
 	}
 	return true
 }

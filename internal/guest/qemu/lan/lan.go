@@ -48,6 +48,8 @@ type State struct {
 
 	held heldState
 	_    [page.Size - unsafe.Sizeof(heldState{})%page.Size]byte
+
+	spares [sparesSize]byte
 }
 
 // Config describes a LAN.
@@ -93,6 +95,7 @@ func (l *LAN) Arrive() {
 	l.outward.left = l.cfg.State.flows()
 	l.adoptInward()
 	l.adoptHeld()
+	l.adoptSpares()
 	l.probe(time.Now())
 }
 
@@ -122,6 +125,7 @@ func (l *LAN) Drain() {
 	l.note(l.cfg.State.flows()) // with any that it has made since Settle
 	l.tellHolders(clock.Now())
 	l.noteHeld()
+	l.noteSpares()
 }
 
 func (l *LAN) listen(most int) (more bool) {

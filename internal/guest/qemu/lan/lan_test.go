@@ -162,6 +162,20 @@ func FuzzNoFrameOfTheGuestsEndsItsSupervisor(f *testing.F) {
 }
 
 func TestAConnectionThatFindsTheQueueFullIsHeardOnceThereIsRoom(t *testing.T) {
+	overflowQueue(t, func(l *LAN) *LAN { return l })
+}
+
+func TestAConnectionThatFindsTheQueueFullIsHeardAfterAMove(t *testing.T) {
+	overflowQueue(t, func(l *LAN) *LAN {
+		l.Drain()
+		next := newLAN(t)
+		*next.cfg.State = *l.cfg.State
+		next.Arrive()
+		return next
+	})
+}
+
+func overflowQueue(t *testing.T, meanwhile func(*LAN) *LAN) {
 	l := newLAN(t)
 	c, address := l.connect()
 	segment := func(port uint16, data []byte) []byte {
@@ -175,6 +189,7 @@ func TestAConnectionThatFindsTheQueueFullIsHeardOnceThereIsRoom(t *testing.T) {
 	message := segment(22, []byte("a message"))
 	l.say(message)
 	l.say(segment(22, nil))
+	l = meanwhile(l)
 	for range 2 {
 		c.room = queueSize
 		l.Serve(c)
