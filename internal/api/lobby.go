@@ -7,8 +7,11 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/base/cork"
 	"github.com/driftdesk/driftdesk/internal/base/places"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
@@ -115,11 +118,12 @@ type seatedConn struct {
 	net.Conn
 	seat      *seat
 	read      int
+	pinged    atomic.Bool // so it is silent only if its client has gone
 	closed    <-chan struct{}
 	interrupt func()
 }
 
-func (c *seatedConn) Read(p []byte) (int, error) {
+func (c *seatedConn) Read(p []byte) (n int, err error) {
 	if c.read > strangersBytes {
 		select {
 		case <-c.seat.proved:
@@ -128,7 +132,11 @@ func (c *seatedConn) Read(p []byte) (int, error) {
 			return 0, errors.New("the connection has sent too much with no good token")
 		}
 	}
-	n, err := c.Conn.Read(p)
+	if c.pinged.Load() {
+		n, err = client.ReadUnlessSilent(cork.Unwrap(c.Conn), p, clientGoneAfter)
+	} else {
+		n, err = c.Conn.Read(p)
+	}
 	c.read += n
 	return n, err
 }

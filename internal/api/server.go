@@ -151,9 +151,9 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 		MaxHeaderBytes:    maxHeaders,
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
-		HTTP2:             &http.HTTP2Config{SendPingTimeout: 15 * time.Second},
 		ErrorLog:          slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),
 	}
+	judgeByBytes(web)
 	defer calls.Lock()
 	defer web.Close()
 	defer context.AfterFunc(ctx, func() { web.Close() })()

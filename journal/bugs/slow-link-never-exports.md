@@ -6,8 +6,8 @@
 
 **Cause.** HTTP/2's health check counts whole frames, and gave a ping four seconds. A frame of 1 MiB takes longer than that, and the ping's answer waits behind it.
 
-**Fix.** The client judges a connection by bytes: it is dead after five seconds in which none has come, and no upload that waits for the link has advanced. Pings only give it something to hear. Smaller frames would have cost the nodes more work, and left the ping behind the queue.
+**Fix.** The client judges a connection by bytes: it is dead after five seconds in which none has come, and no upload that waits for the link has advanced. Pings only give it something to hear. A node judges its clients in the same way, with 30 s. Smaller frames would have cost the nodes more work, and left the ping behind the queue.
 
-**Cost.** A deadline for each read of an API connection. A node that is paused in a large upload is given up on five seconds after its buffers have filled. A node still judges its clients by frames, with 30 s, which a download under about 300 kbit/s may miss.
+**Cost.** A deadline for each read of an API connection. A node that is paused in a large upload is given up on five seconds after its buffers have filled.
 
-**Test.** `TestAFrameMayTakeLongerThanANodeMayBeSilent`.
+**Test.** `TestAFrameMayTakeLongerThanANodeMayBeSilent` and `TestAClientIsDroppedForSilenceAndNotForASlowFrame`.

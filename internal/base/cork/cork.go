@@ -34,6 +34,14 @@ type conn struct {
 // one does when TLS closes. So a failure may be reported by a later Write than the one that it hit.
 func Wrap(c net.Conn) net.Conn { return &conn{Conn: c} }
 
+// Unwrap returns the connection beneath any cork, for reading.
+func Unwrap(c net.Conn) net.Conn {
+	if corked, ok := c.(*conn); ok {
+		return corked.Conn
+	}
+	return c
+}
+
 func (c *conn) Write(p []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
