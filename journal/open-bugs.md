@@ -17,13 +17,11 @@ Each bug's own file has the details.
 | [restart-erases-replaced-image](bugs/restart-erases-replaced-image.md) | An image that was replaced before the upgrade can still be erased early, if its file was once an erased desktop's |
 | [private-layer-left-on-one-node](bugs/private-layer-left-on-one-node.md) | A create and a recovery do not wait for the second copy. The dry run does not foresee a refusal for want of it. The simulation has no invariant for collection |
 | [foreign-ledger-same-names](bugs/foreign-ledger-same-names.md), [old-backup-mixes-stores](bugs/old-backup-mixes-stores.md), [v3-delete-erases-later-checkpoint](bugs/v3-delete-erases-later-checkpoint.md) | Some files of earlier releases are still not told apart |
-| [api-ignores-unknown-fields](bugs/api-ignores-unknown-fields.md) | In the binary form, an empty field still means all |
 | [yes-unbound-to-plan](bugs/yes-unbound-to-plan.md) | Nodes that have restarted forget a plan that was read on another machine |
 | [evenly-filled-host-reboots](bugs/evenly-filled-host-reboots.md) | A failing host's desktop still reboots if its site's moves are paused |
 | [two-processors-run-stale-code](bugs/two-processors-run-stale-code.md) | On few cores, most moves of a busy emulated guest now [add over 500 ms](costs-of-version-5.md#a-busy-virtual-machine) to its user's round trip |
 | [slow-guest-loses-keys](bugs/slow-guest-loses-keys.md) | A tablet's clicks can be lost if only the guest's processors stall |
 | [ejected-card-stays-gone](bugs/ejected-card-stays-gone.md) | A guest that ejects its disk, restarts and is paused, all within a second, does not boot |
-| [port-reset-before-server-reads](bugs/port-reset-before-server-reads.md) | A guest's server loses a closed client's unread input after 10 s, or when `connect` is stopped |
 | [restored-roster-trusts-expelled](bugs/restored-roster-trusts-expelled.md) | Most nodes of a site that was expelled whole are believed |
 | [erasure-misses-set-aside](bugs/erasure-misses-set-aside.md) | The copy stays if its name has a new desktop before it comes back |
 | [pre-upgrade-backup-revives-tokens](bugs/pre-upgrade-backup-revives-tokens.md) | An only site's tokens come back if one of its nodes starts late after such a restore |
@@ -45,7 +43,7 @@ Each bug's own file has the details.
 - **A stolen node.** A node can write to its own site's ledger, and so reach that site's desktops.
 - **Answers.** A source in doubt says `held`. A [late `declare-lost`](bugs/late-declare-lost-node.md) can lock out a node that is back. Some events are inexact.
 - **Freezes and stalls.** A move onto two replicas stands still if its only peer fails. A daemon's restart, a slow port and a crowd of reboots stall writes.
-- **Availability.** A port that drops only large packets reboots its desktops. Dead clients fill a desktop's connections. TFTP fails from a guest. An import is refused if the node that it reaches lacks room, although the others have some.
+- **Availability.** A port that drops only large packets reboots its desktops. An export ignores the uplink's schedule. An import is refused if the node that it reaches lacks room, although the others have some.
 
 ## Seen once, and not explained
 

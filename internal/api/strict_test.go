@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 func TestASlipInJSONReachesNoHandler(t *testing.T) {
@@ -42,4 +43,14 @@ func TestASlipInJSONReachesNoHandler(t *testing.T) {
 			assert.Regexp(t, c[2], w.Body.String(), "%s %s as %s", c[0], c[1], kind)
 		}
 	}
+}
+
+func TestAnEmptyFieldInTheBinaryFormDoesNotMeanAll(t *testing.T) {
+	prefix, handler := apiv1.NewDriftdeskServiceHandler(apiv1.UnimplementedDriftdeskServiceHandler{}, strictJSON())
+	const onlyAUser = "\x0a\x01a"
+	r, w := httptest.NewRequest(http.MethodPost, prefix+"RevokeTokens", strings.NewReader(onlyAUser)), httptest.NewRecorder()
+	r.Header.Set("Content-Type", "application/proto")
+	handler.ServeHTTP(w, r)
+	assert.Regexp(t, "give either|not implemented", w.Body.String())
+	openbug.Shows(t, "api-ignores-unknown-fields", func(t openbug.T) { assert.Contains(t, w.Body.String(), "give either") })
 }

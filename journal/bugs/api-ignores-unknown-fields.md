@@ -16,3 +16,5 @@
 **Cost.** A program that sends JSON must add the flag where it means all. The last release ignores the flag, so it can be added before the upgrade.
 
 **Test.** `TestASlipInJSONReachesNoHandler`, `TestAnEmptyFlagIsNotTakenForItsDefault`.
+
+**What is left.** In the binary form an empty field still means all. The last release's commands send just that, with no header that tells them from another program. `TestAnEmptyFieldInTheBinaryFormDoesNotMeanAll` is expected to fail.

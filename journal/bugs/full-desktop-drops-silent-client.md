@@ -11,3 +11,5 @@
 **Cost.** If a machine dies while its clients fill a desktop, another machine is refused for up to five minutes. A guest keeps the old rule until it next moves or boots.
 
 **Test.** `TestASilentClientKeepsItsConnectionsInAFullDesktop` and `TestASilentClientWithNoConnectionMakesWayUnnoticed`. `TestDeadClientsMakeWay`, `TestADeadClientsConnectionsMakeWay` and the step "of a dead client make way" on real nodes held the desktop to the old rule, and now have the farewell come from the next client.
+
+**What is left.** That refusal, which `TestTheClientsOfADeadMachineKeepNobodyOut` shows. Only the user knows that the other machine is dead and not asleep, and no command lets them say so.

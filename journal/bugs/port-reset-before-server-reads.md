@@ -10,4 +10,4 @@
 
 **Cost.** An endless answer to such a client goes on for 10 s.
 
-**Test.** `TestAGuestsServerMayGoOnAnsweringAClientThatHasClosed`.
+**Test.** `TestAGuestsServerMayGoOnAnsweringAClientThatHasClosed`. `TestAGuestsServerMayGoOnAnsweringAClosedClientAsConnectStops` is expected to fail: nothing shows when a server has read, so any wait would be a guess.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"path/filepath"
 	"runtime"
 	"syscall"
@@ -12,6 +13,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // stopped serves a listener whose ending has begun before any client is accepted.
@@ -159,4 +162,20 @@ func TestAStopWaitsForTheInputOfAClientThatLeftAnAnswerUnread(t *testing.T) {
 		require.ErrorIs(t, splice(end, arm(local), unacknowledged{closesAsASocket{inFlight}}, func() {}), errUndelivered, network)
 		release()
 	}
+}
+
+func TestAGuestsServerMayGoOnAnsweringAClosedClientAsConnectStops(t *testing.T) {
+	listener, client := listenAndDial(t)
+	require.NoError(t, client.Close())
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	end, release := newEnding(t.Context(), nil, time.Hour)
+	defer release()
+	end.begin()
+	remote, server := net.Pipe()
+	defer server.Close()
+	require.NoError(t, server.SetReadDeadline(time.Now().Add(time.Minute)))
+	go func() { _ = splice(end, arm(accepted), guestPort{remote}, func() {}) }()
+	_, err = server.Read(make([]byte, 1))
+	openbug.Shows(t, "port-reset-before-server-reads", func(t openbug.T) { require.ErrorIs(t, err, os.ErrDeadlineExceeded, "it is still open") })
 }

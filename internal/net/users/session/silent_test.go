@@ -6,6 +6,8 @@ import (
 	"unsafe"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 func TestASilentClientKeepsItsConnectionsInAFullDesktop(t *testing.T) {
@@ -58,4 +60,16 @@ func TestAWatchedClientIsSilentOnlyInAnOutage(t *testing.T) {
 	require.Less(t, longest(10*time.Second), 2*r.delay+3*probeEvery)
 	r.dead[client] = true
 	require.Greater(t, longest(time.Second), time.Second-2*r.delay)
+}
+
+func TestTheClientsOfADeadMachineKeepNobodyOut(t *testing.T) {
+	r := newRig(t, 1, mib)
+	for range 2 {
+		client := r.client()
+		r.mustDial(client, "echo")
+		r.dead[client] = true
+	}
+	r.run(Timeout / 5)
+	_, err := r.dial(r.client(), "echo")
+	openbug.Shows(t, "full-desktop-drops-silent-client", func(t openbug.T) { require.NoError(t, err) })
 }
