@@ -64,7 +64,7 @@ func TestAConfinedProgramReachesNoOtherDesktop(t *testing.T) {
 		require.NoError(t, unix.Kill(os.Getpid(), 0))
 		return
 	}
-	other, err := os.MkdirTemp("", "") // a socket's path is short
+	other, err := os.MkdirTemp("", "") //nolint:usetesting // a socket's path must be short
 	require.NoError(t, err)
 	defer os.RemoveAll(other)
 	listener, err := net.Listen("unix", filepath.Join(other, "s"))
