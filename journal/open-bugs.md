@@ -15,7 +15,7 @@ Each bug's own file has the details.
 | [only-site-restore-revives-tokens](bugs/only-site-restore-revives-tokens.md) | A snapshot of the only site's whole disks revives tokens, and any restore of it revives operators' credentials |
 | [disk-serve-outlives-restore](bugs/disk-serve-outlives-restore.md) | An open `disk serve` goes on after a restore in place |
 | [restart-erases-replaced-image](bugs/restart-erases-replaced-image.md) | An image that was replaced before the upgrade can still be erased early, if its file was once an erased desktop's |
-| [private-layer-left-on-one-node](bugs/private-layer-left-on-one-node.md) | A create and a recovery do not wait for the second copy. The dry run does not foresee a refusal for want of it. The simulation has no invariant for collection |
+| [private-layer-left-on-one-node](bugs/private-layer-left-on-one-node.md) | A desktop that is recovered as stopped, or stopped before its first boot, does not wait for the second copy. The dry run does not foresee a refusal for want of it. The simulation has no invariant for collection |
 | [foreign-ledger-same-names](bugs/foreign-ledger-same-names.md), [old-backup-mixes-stores](bugs/old-backup-mixes-stores.md), [v3-delete-erases-later-checkpoint](bugs/v3-delete-erases-later-checkpoint.md) | Some files of earlier releases are still not told apart |
 | [yes-unbound-to-plan](bugs/yes-unbound-to-plan.md) | Nodes that have restarted forget a plan that was read on another machine |
 | [evenly-filled-host-reboots](bugs/evenly-filled-host-reboots.md) | A failing host's desktop still reboots if its site's moves are paused |

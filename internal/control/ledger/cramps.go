@@ -37,6 +37,11 @@ func (s *State) storingFirst(nodes []cluster.Node, spec Spec) []cluster.Node {
 	return append(able, slices.DeleteFunc(nodes, func(n cluster.Node) bool { return s.CanStore(n, spec) })...)
 }
 
+// NeverRanHere reports whether a resident has been created or recovered, and has yet to start. A reboot of one that is older than Booted is neither.
+func (d *Desktop) NeverRanHere() bool {
+	return d.Booted == 0 && (!d.Outage.Rebooted || d.Revival.Epoch != 0)
+}
+
 // Seconders returns the nodes that a keeper may ask to hold a second copy of a desktop's layers: its peers, and the rest.
 // Those whose disks are slow are left out unless all are, since they may never answer.
 func (s *State) Seconders(d *Desktop, keeper cluster.Node) (peers, spares []cluster.Node) {

@@ -3,6 +3,7 @@ package depot
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -11,6 +12,8 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/net/wan"
 	"github.com/driftdesk/driftdesk/internal/storage/image"
 )
@@ -25,12 +28,38 @@ const vouchedFor = 5 * time.Second
 // The reasons for which Second fails.
 var (
 	ErrNoSecondYet = errors.New("no other node has the layers yet")
-	ErrNoSecond    = errors.New("no other node can store the layers")
+	ErrNoSecond    = errors.New("free some disk on the others, and look at their logs")
 )
 
 type vouch struct {
 	node cluster.Node
 	top  page.Hash
+}
+
+// SecondFor is Second for a desktop that is coming into the site. It asks the desktop's peers, and if they cannot, the site's other nodes.
+// Nodes of protocol version 4 cannot be asked.
+func (d *Depot) SecondFor(ctx context.Context, h *site.Handle, name string, layers []page.Hash) error {
+	var peers, spares []cluster.Node
+	var version int
+	h.Do(func() {
+		state := h.Agent.State()
+		peers, spares = state.Seconders(state.Desktop(name), d.self)
+		version = state.Version
+	})
+	switch {
+	case version < ledger.Version5:
+		return nil
+	case len(peers)+len(spares) == 0:
+		return ErrNoSecondYet
+	}
+	err := d.Second(ctx, layers, peers)
+	if errors.Is(err, ErrNoSecond) {
+		err = d.Second(ctx, layers, spares)
+	}
+	if errors.Is(err, ErrNoSecond) {
+		return fmt.Errorf("only one node of site %s can store the desktop's layers: %w", d.self.Site(), err)
+	}
+	return err
 }
 
 // Second has the nodes copy a stack of layers from this site, and returns once one of them has it durably.

@@ -5,10 +5,12 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/types/known/durationpb"
 
@@ -107,28 +109,69 @@ func TestADesktopIsNotRecoveredWithoutItsLayers(t *testing.T) {
 	alice.open(alice.want).compare()
 }
 
+// blockLayer keeps the nodes from storing a layer, with a folder where its part would go.
+func (w *world) blockLayer(layer string, nodes []cluster.Node) (unblock func()) {
+	for _, node := range nodes {
+		require.NoError(w.t, os.Mkdir(w.layerFile(node, layer)+".partial", 0o700))
+	}
+	return func() {
+		for _, node := range nodes {
+			require.NoError(w.t, os.Remove(w.layerFile(node, layer)+".partial"))
+		}
+	}
+}
+
+// bootsOnlyWithASecondCopy leaves one node of north with a layer, and gives an order that brings alice there.
+func (w *world) bootsOnlyWithASecondCopy(layer string, holder cluster.Node, order ...string) {
+	peers := w.others(holder)
+	unblock := w.blockLayer(layer, peers)
+	for _, node := range peers {
+		require.NoError(w.t, os.Remove(w.layerFile(node, layer)))
+	}
+	cmd := w.on(desk).command(w.t.Context(), order...)
+	require.NoError(w.t, w.on(desk).start(cmd))
+	w.t.Cleanup(func() { _ = cmd.Wait() }) // it may have given up waiting for the boot
+	w.eventually(func(c *assert.CollectT) {
+		assert.Regexp(c, "cannot boot the desktop.*only one node of site north can store", w.log(holder))
+	})
+	require.NotEqual(w.t, apiv1.DesktopState_DESKTOP_STATE_RUNNING, w.desktop("alice").show().GetState())
+	unblock()
+	w.eventually(func(c *assert.CollectT) {
+		assert.Equal(c, apiv1.DesktopState_DESKTOP_STATE_RUNNING, w.desktop("alice").show().GetState())
+	})
+	require.True(w.t, slices.ContainsFunc(w.holders(layer), func(n cluster.Node) bool { return slices.Contains(peers, n) }))
+}
+
+func TestANewDesktopWaitsForASecondCopyOfItsLayers(t *testing.T) {
+	w := onLoopback(t)
+	layer := w.imports(north, "own", noise(mib))
+	w.heldAt(layer, north)
+	w.bootsOnlyWithASecondCopy(layer, "north/1", "desktop", "create", "alice", "--image", "own", "--site", "north", "--memory", "1MiB", "--workload", "off")
+}
+
+func TestARecoveredDesktopWaitsForASecondCopyOfItsLayers(t *testing.T) {
+	w := onLoopback(t)
+	w.stranded("alice")
+	layer := w.imports(north, "same", baseImage(baseKey))
+	w.eventually(func(c *assert.CollectT) { assert.Subset(c, w.holders(layer), w.Nodes(north)) })
+	w.hit(w.KillDaemon, w.Nodes(south)...)
+	w.must("site", "declare-lost", "south", "--yes")
+	kept := decode(w.on(desk), new(apiv1.Recoveries), "desktop", "recover", "alice").GetRecoveries()[0].GetLost().GetCheckpoints()
+	w.bootsOnlyWithASecondCopy(layer, cluster.Node(kept[0].GetNode()), "desktop", "recover", "alice", "--yes")
+}
+
 func TestASitesDrainWaitsForASecondCopyOfEachLayerThatLeft(t *testing.T) {
 	w := onLoopback(t)
 	layer := w.imports(north, "own", noise(mib))
 	w.must("desktop", "create", "alice", "--image", "own", "--site", "north", "--memory", "1MiB", "--workload", "off")
 	peers := w.others("south/1")
-	block := func() {
-		for _, node := range peers { // where the layer's part would go
-			require.NoError(t, os.Mkdir(w.layerFile(node, layer)+".partial", 0o700))
-		}
-	}
-	unblock := func() {
-		for _, node := range peers {
-			require.NoError(t, os.Remove(w.layerFile(node, layer)+".partial"))
-		}
-	}
-	block()
+	unblock := w.blockLayer(layer, peers)
 	require.Contains(t, w.fails(refused, "move", "alice", "south/1"), "only one node of site south can store")
 	unblock()
 	w.heldAt(layer, north, south)
 	move(w.desktop("alice"), "south/1")
 
-	block()
+	unblock = w.blockLayer(layer, peers)
 	for _, node := range peers {
 		require.NoError(t, os.Remove(w.layerFile(node, layer)))
 	}

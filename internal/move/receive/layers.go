@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/driftdesk/driftdesk/internal/base/cluster"
-	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/host/depot"
 	"github.com/driftdesk/driftdesk/internal/move/protocol"
 	"github.com/driftdesk/driftdesk/internal/storage/image"
@@ -31,26 +29,12 @@ func (in *intake) getLayers(ctx context.Context) (err error) {
 
 // secondLayers lets a desktop into the site only once another node has its layers too, since they are part of its disk.
 func (in *intake) secondLayers(ctx context.Context) error {
-	var peers, spares []cluster.Node
-	var version int
-	in.Site.Do(func() {
-		state := in.Site.Agent.State()
-		peers, spares = state.Seconders(state.Desktop(in.name), in.Self)
-		version = state.Version
-	})
-	if version < ledger.Version5 {
-		return nil
-	}
-	err := in.Depot.Second(ctx, in.hello.Spec.Layers, peers)
-	if errors.Is(err, depot.ErrNoSecond) {
-		err = in.Depot.Second(ctx, in.hello.Spec.Layers, spares)
-	}
-	switch site := in.Self.Site(); {
+	switch err := in.Depot.SecondFor(ctx, in.Site, in.name, in.hello.Spec.Layers); {
 	case err == nil || ctx.Err() != nil:
 		return context.Cause(ctx)
-	case errors.Is(err, depot.ErrNoSecond) && len(peers)+len(spares) > 0:
-		return protocol.Refuse("only one node of site %s can store the desktop's layers: free some disk on the others, and look at their logs", site)
+	case errors.Is(err, depot.ErrNoSecond):
+		return protocol.Refuse("%v", err)
 	default:
-		return protocol.Refusal{Reason: fmt.Sprintf("only one node of site %s has yet got the desktop's layers", site), Held: true, Copying: true}
+		return protocol.Refusal{Reason: fmt.Sprintf("only one node of site %s has yet got the desktop's layers", in.Self.Site()), Held: true, Copying: true}
 	}
 }
