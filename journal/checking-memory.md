@@ -18,7 +18,7 @@ The check could run while the last delta travels, and hold only RELEASE. That wo
 So they are checked while they run, from when the destination begins to load, and again after each rest of a second or of four times the check. No attempt opens before one check has ended.
 The last one's time is the forecast for the pause, which has its own if that is under 100 ms and fits.
 
-A desktop of up to 256 MiB is checked in the pause whatever the forecast, since on crowded cores that errs long: the pause runs at a higher priority. After five abandoned pauses the forecast decides, so that it still arrives.
+A desktop of up to 256 MiB is checked in the pause whatever the forecast, since on crowded cores that errs long: the pause runs at a higher priority. If the check never fits, the move is refused after 20 pauses.
 
 ## Who remembers an unverified move
 

@@ -8,7 +8,6 @@ Each bug's own file has the details.
 
 | Bug | What is left |
 |---|---|
-| [wrong-memory-runs-on](bugs/wrong-memory-runs-on.md) | Where the pause has no room for a check, a write that the tracker misses in the last seconds runs until the source's hash finds it |
 | [restored-site-runs-stale-copy](bugs/restored-site-runs-stale-copy.md) | A stale copy still boots if every witness that answers was restored too, if an operator had dismissed the witnesses, or on a wrong `--not-restored` |
 | [declared-lost-site-still-runs](bugs/declared-lost-site-still-runs.md) | A desktop can still run twice while any site runs 044f7a6, if most sites are declared lost while they reach each other, or if operators on both sides go on alone |
 | [site-restore-goes-back](bugs/site-restore-goes-back.md) | After a snapshot that nothing else shows, a checkpoint at a silent site stops no boot |

@@ -11,8 +11,7 @@ const (
 	// longestCheck is the most that a larger memory's may add to a freeze.
 	longestCheck = 100 * time.Millisecond
 
-	// Once so many pauses have failed, a small memory is treated as a large one, and each time longestCheck is halved.
-	// So a move on starved cores still arrives.
+	// Once so many pauses have failed, longestCheck is halved, and so on. So a large desktop on starved cores still arrives.
 	insistentPauses = mostPauses / 4
 
 	// While a pause is near, checks take at most a part of the time, and are at least so far apart.
@@ -27,6 +26,7 @@ type checks struct {
 }
 
 // ChecksFirst reports whether a move may open no attempt until a check of its memory has ended, since the pause may have no room for one.
+// Any other desktop leaves only by a pause that has had one.
 func ChecksFirst(memory int64) bool { return memory > smallMemory }
 
 // RestAfterCheck returns the time until the next, for a desktop that is still running.
@@ -41,7 +41,7 @@ func (m *Move) Checked(memory int64, took time.Duration) {
 func (f *forecast) CheckWithin() time.Duration {
 	c := f.checks
 	switch room := min(readyBudget-f.ready(), longestCheck>>(c.pauses/insistentPauses)); {
-	case c.memory <= smallMemory && c.pauses < insistentPauses:
+	case c.memory <= smallMemory:
 		return ReadyDeadline
 	case c.took <= room:
 		return room

@@ -18,8 +18,9 @@ func TestWhichPausesCheckAllOfTheMemory(t *testing.T) {
 	}{
 		"small":                       {256 * mib, 15 * ms, 80 * ms, 0, ReadyDeadline},
 		"small, and slow last time":   {256 * mib, 200 * ms, 80 * ms, 4, ReadyDeadline},
-		"small, on starved cores":     {256 * mib, 200 * ms, 80 * ms, 5, 0},
-		"small, after others' faults": {256 * mib, 15 * ms, 80 * ms, 10, 25 * ms},
+		"small, on starved cores":     {256 * mib, 200 * ms, 80 * ms, 5, ReadyDeadline},
+		"small, after others' faults": {256 * mib, 15 * ms, 80 * ms, 10, ReadyDeadline},
+		"large, after others' faults": {2048 * mib, 15 * ms, 80 * ms, 10, 25 * ms},
 		"large":                       {2048 * mib, 60 * ms, 20 * ms, 0, longestCheck},
 		"large, and far":              {2048 * mib, 60 * ms, 130 * ms, 0, 70 * ms},
 		"large, and too far":          {2048 * mib, 60 * ms, 150 * ms, 0, 0},

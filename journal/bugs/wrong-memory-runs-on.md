@@ -27,3 +27,16 @@ Rebooting then as a precaution would turn one ordinary crash into reboots at ano
 **Cost.** A source's process, and the seal on its replica, last longer by the hash. A move that matches still writes nothing more to any ledger.
 
 **Test.** `TestAMoveWhoseTrackerMissedAWriteSaysSo` and `TestASourcesNextDaemonFindsAMissedWrite` on real nodes, the four `TestAMismatch…` in the simulation, and `TestASealedGuestEndsOnlyAfterItsAudit`.
+
+## What is still open
+
+A desktop of up to 256 MiB used to go unchecked after five abandoned pauses, or if its check failed. It now leaves only by a pause that has read all of its memory, which `TestWhichPausesCheckAllOfTheMemory` asserts.
+The cost is that such a move is refused where a starved source would have got it through unchecked.
+
+A larger desktop whose check does not fit still runs before it is verified. `TestADesktopWritesNothingWhileItsMemoryIsUnverified` shows that. These ways to close it were weighed, and none was built.
+
+| Option | Against it |
+|---|---|
+| Refuse the move | 8 GiB take a core a second, so few real desktops could move, even off a failing host |
+| Hold the desktop's writes and output until the source has a match | To its user that is the same freeze, in every large move. If the source dies the hold must end without a match, or in the reboot of a sound desktop |
+| Check while the last delta travels | It gains one round trip, which is a few hundred MiB for each core |

@@ -2,6 +2,7 @@ package send
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 
@@ -65,13 +66,17 @@ func (m *migration) awaited() <-chan struct{} {
 }
 
 // checkStill checks the memory of the paused desktop if there is room, and reports whether it has read all of it.
-func (m *migration) checkStill() bool {
-	guest, within := m.transfer.sender.source.Guest(), m.policy.CheckWithin()
-	if guest == nil || within == 0 {
-		return false
+// It fails if the desktop may not leave without that.
+func (m *migration) checkStill() (bool, error) {
+	source, within := m.transfer.sender.source, m.policy.CheckWithin()
+	if source.Guest() == nil || within == 0 {
+		return false, nil
 	}
 	ctx, cancel := context.WithTimeout(m.attempt.live, within)
 	defer cancel()
-	_, err := guest.Check(ctx, true)
-	return err == nil
+	_, err := source.Guest().Check(ctx, true)
+	if err != nil && !policy.ChecksFirst(source.Record.Spec.MemoryBytes) {
+		return false, fmt.Errorf("check the paused memory: %w", err)
+	}
+	return err == nil, nil
 }

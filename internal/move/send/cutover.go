@@ -130,10 +130,12 @@ func (m *migration) freeze() error {
 	return nil
 }
 
-func (m *migration) sendLastDelta(took *move.Laps) (shipment, error) {
+func (m *migration) sendLastDelta(took *move.Laps) (_ shipment, err error) {
 	defer pace.Urgent()()
 	s := m.transfer.sender
-	m.checked = m.checkStill()
+	if m.checked, err = m.checkStill(); err != nil {
+		return shipment{}, err
+	}
 	took.Lap("check")
 	if err := s.mirror.Scan(true); err != nil {
 		return shipment{}, err
