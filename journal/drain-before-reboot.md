@@ -10,4 +10,4 @@ Wherever the two disagreed, a desktop lost its memory although a live move would
 | Let the clock that leads to the reboot make the ailment urgent (chosen) | 5 | A new field in the ledger, and several nodes may be drained at once |
 
 The ailment is urgent after 2 s if a reading explains the wait, and otherwise after half of `failover_after`, so that a busy moment drains nobody. Disk errors count as a wait.
-An urgent drain needs only three nodes up. An operator's pause of the site's moves still stops it, and the desktop then reboots.
+An urgent drain needs only three nodes up. An operator's pause of the site's moves does not stop it.

@@ -17,7 +17,6 @@ Each bug's own file has the details.
 | [private-layer-left-on-one-node](bugs/private-layer-left-on-one-node.md) | A desktop that is recovered as stopped, or stopped before its first boot, does not wait for the second copy. The dry run does not foresee a refusal for want of it. The simulation has no invariant for collection |
 | [foreign-ledger-same-names](bugs/foreign-ledger-same-names.md), [old-backup-mixes-stores](bugs/old-backup-mixes-stores.md), [v3-delete-erases-later-checkpoint](bugs/v3-delete-erases-later-checkpoint.md) | Some files of earlier releases are still not told apart |
 | [yes-unbound-to-plan](bugs/yes-unbound-to-plan.md) | Nodes that have restarted forget a plan that was read on another machine |
-| [evenly-filled-host-reboots](bugs/evenly-filled-host-reboots.md) | A failing host's desktop still reboots if its site's moves are paused |
 | [two-processors-run-stale-code](bugs/two-processors-run-stale-code.md) | On few cores, most moves of a busy emulated guest now [add over 500 ms](costs-of-version-5.md#a-busy-virtual-machine) to its user's round trip |
 | [slow-guest-loses-keys](bugs/slow-guest-loses-keys.md) | A tablet's clicks can be lost if only the guest's processors stall |
 | [ejected-card-stays-gone](bugs/ejected-card-stays-gone.md) | A guest that ejects its disk, restarts and is paused, all within a second, does not boot |
@@ -41,7 +40,7 @@ Each bug's own file has the details.
 
 - **A stolen node.** A node can write to its own site's ledger, and so reach that site's desktops.
 - **Answers.** A source in doubt says `held`. A [late `declare-lost`](bugs/late-declare-lost-node.md) can lock out a node that is back. Some events are inexact.
-- **Freezes and stalls.** A move onto two replicas stands still if its only peer fails. A daemon's restart, a slow port and a crowd of reboots stall writes.
+- **Freezes and stalls.** A daemon's restart, a slow port and a crowd of reboots stall writes.
 - **Availability.** A port that drops only large packets reboots its desktops. An export ignores the uplink's schedule. An import is refused if the node that it reaches lacks room, although the others have some.
 
 ## Seen once, and not explained

@@ -11,3 +11,5 @@
 **Cost.** Such an attempt may begin up to 0.7 s later, before any pause. If the old process outlasts that, the move still goes onto two, and [the ailing replica counts as the first fault](../../docs/guarantees.md).
 
 **Test.** `TestAMoveWaitsForAnAilingReplicaThatIsOnlyKeepingItsLastProcess` in lab/sim. The seed is in `TestSeedsThatOnceFailed`.
+
+An attempt [no longer lists an ailing peer](second-fault-in-cutover.md). It still waits for this one, so that it can be listed as soon as the desktop has arrived.

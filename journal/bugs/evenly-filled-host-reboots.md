@@ -6,8 +6,8 @@
 
 **Cause.** A failover needed only a peer above the floor, and a drain a host four times as full as its partners.
 
-**The fix.** [The wait itself asks for the drain](../drain-before-reboot.md).
+**The fix.** [The wait itself asks for the drain](../drain-before-reboot.md). An operator's pause of moves stopped that drain and not the failover, so the desktop still rebooted. Such a rescue now goes on in a pause.
 
 **Cost.** Such a desktop's writes wait for 2 s and then for its move.
 
-**Tests.** `TestAFullHostIsDrained`.
+**Tests.** `TestAFullHostIsDrained`. Tests that paused moves to reach the failover now lose the move's rounds instead.

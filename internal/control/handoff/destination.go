@@ -27,8 +27,8 @@ type DestinationPort interface {
 	// LeaseEnd returns when the held process's lease ends.
 	LeaseEnd() clock.Time
 
-	// Ailing reports whether a peer is known to be slow.
-	Ailing(cluster.Member) bool
+	// Spared reports whether READY may go without a peer, which is ailing, if the other has sealed.
+	Spared(cluster.Member) bool
 
 	// WarmUp returns how long after its resume the guest may still be silent.
 	WarmUp() time.Duration
@@ -110,7 +110,7 @@ func (d *Destination) Receive(now clock.Time, from cluster.Member, msg Message) 
 			d.port.Send(d.source, Prepared{d.id, d.replicas, d.paired})
 		}
 	case Sealed:
-		if d.phase == sealing && slices.Contains(d.unsealed, from) && (len(d.unsealed) == len(d.replicas)-1 || !d.port.Ailing(from)) {
+		if d.phase == sealing && slices.Contains(d.unsealed, from) && (len(d.unsealed) == len(d.replicas)-1 || !d.port.Spared(from)) {
 			d.peerSync = now.Sub(d.repeat.first)
 		}
 		d.unsealed = slices.DeleteFunc(d.unsealed, func(m cluster.Member) bool { return m == from })
@@ -195,7 +195,7 @@ func (d *Destination) afterRelease() time.Duration {
 	return arriving
 }
 
-// sealed reports whether this host and a peer have synced the disk, and any other peer has too or is ailing.
+// sealed reports whether this host and a peer have synced the disk, and any other peer has too or is spared.
 func (d *Destination) sealed(now clock.Time) bool {
 	if !d.port.Holds(d.root) {
 		return false
@@ -203,6 +203,6 @@ func (d *Destination) sealed(now clock.Time) bool {
 	if !d.synced {
 		d.synced, d.ownSync = true, now.Sub(d.repeat.first)
 	}
-	awaited := func(m cluster.Member) bool { return !d.port.Ailing(m) }
+	awaited := func(m cluster.Member) bool { return !d.port.Spared(m) }
 	return len(d.unsealed) < len(d.replicas)-1 && !slices.ContainsFunc(d.unsealed, awaited)
 }

@@ -68,7 +68,7 @@ func (p *port) LogOpen()                     { p.note("log") }
 func (p *port) Run(at clock.Time)            { p.frozeAt = at; p.note("run") }
 func (p *port) WarmUp() time.Duration        { return p.warmUp }
 func (p *port) Holds(r page.Hash) bool       { return r == root && !p.lagging }
-func (p *port) Ailing(m cluster.Member) bool { return m == p.ailing }
+func (p *port) Spared(m cluster.Member) bool { return m == p.ailing }
 func (p *port) LeaseEnd() clock.Time         { return p.lease }
 
 // did checks all that has been done since it was last called.

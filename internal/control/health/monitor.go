@@ -72,6 +72,9 @@ type Config struct {
 	// Failing reports whether the disk returns errors.
 	Failing func() bool
 
+	// Leased returns for how long the node has held its lease without a lapse, which takes no datagrams.
+	Leased func() time.Duration
+
 	// Report is called at each tick with what ails the node, which is zero if nothing does.
 	Report func(ledger.Ailment)
 }
@@ -164,6 +167,9 @@ func (m *Monitor) tick() {
 	}
 	m.paths = paths
 	m.measure(now)
+	if m.deaf() { // its partners are well by the ledger's word, which is all that it has of them
+		m.vitals.Loss, m.vitals.Gaps, theirs = 1, keptPings, []Vitals{{Sync: m.vitals.Sync, Late: m.vitals.Late, Space: m.vitals.Space}}
+	}
 	m.compareDates(now)
 	m.cfg.Report(m.judge.weigh(now, m.vitals, theirs))
 
@@ -179,6 +185,17 @@ func (m *Monitor) tick() {
 	case m.asked || now.Sub(m.probed) >= probeEvery || m.cfg.Waiting() > slowSync:
 		m.probe(1, 0)
 	}
+}
+
+// deaf reports whether the node is in touch with its site, and yet no ping is answered, as behind a firewall that drops UDP.
+// With one partner, the fault might be that one's.
+func (m *Monitor) deaf() bool {
+	for _, p := range m.paths {
+		if !p.silent() {
+			return false
+		}
+	}
+	return len(m.paths) > 1 && m.cfg.Leased() >= silentPings*tick
 }
 
 // measure takes the best of the paths for the port's reading. A bad port spoils all of its own node's, and only one of any other's.

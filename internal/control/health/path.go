@@ -1,6 +1,7 @@
 package health
 
 import (
+	"slices"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -15,6 +16,9 @@ const (
 
 	// A round trip is the lower quartile of this many, so that a burst of copying does not count.
 	timedPings = 12
+
+	// So many take longer than a site does to find that a partner is down.
+	silentPings = 20
 )
 
 // A path is what pings have shown of the way to one partner, and of that partner.
@@ -46,6 +50,11 @@ func (p *path) answered(now clock.Time, pong Pong) {
 }
 
 func (p *path) current(now clock.Time) bool { return p.heard != 0 && now.Sub(p.heard) < currentFor }
+
+// silent reports whether none of the last pings has been answered.
+func (p *path) silent() bool {
+	return len(p.pings) >= silentPings && !slices.ContainsFunc(p.pings[len(p.pings)-silentPings:], func(p ping) bool { return p.answered })
+}
 
 // loss returns the share of pings that were lost, and in how many separate runs. An outage is one run however long it was.
 func (p *path) loss(now clock.Time) (share float64, gaps int) {

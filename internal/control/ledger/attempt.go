@@ -28,7 +28,7 @@ func (c Open) apply(t *txn) error {
 		if !d.HostedBy(t.by) || d.Epoch != c.Epoch || !d.Started || m == nil || m.ID != c.MoveID || d.Unwitnessed != 0 {
 			return ErrStale
 		}
-		if err := t.Pause.Err(t.Site); err != nil {
+		if err := t.ErrIfPaused(d, c.To.Site()); err != nil {
 			return err
 		}
 		if err := t.ErrIfHeld(d); err != nil && c.To.Site() != t.Site {
@@ -114,21 +114,27 @@ func (c Accept) apply(t *txn) error {
 // ErrShortfall is why a running desktop stays at its source.
 var ErrShortfall = errors.New("the move waits for a third replica")
 
+// Relieving reports whether a move inside the site would take the desktop off a host that is drained or ailing.
+// It does without a sound third replica, since waiting for one could end in a reboot.
+func (s *State) Relieving(d *Desktop) bool {
+	return d.Presence == Resident && (s.hosts(d.Host.Node) != nil || s.Ailing(d.Host.Node))
+}
+
 // Shortfall says why a running desktop may not be paused for a cutover onto the given nodes, if it may not (X4).
-// With one peer, that peer alone could end the freeze, unless the source pairs.
-func (s *State) Shortfall(d *Desktop, inStep []cluster.Node, sourcePairs bool) error {
-	relieving := d.Presence == Resident && (s.hosts(d.Host.Node) != nil || s.Ailing(d.Host.Node)) // its one peer is then the old host
-	if len(inStep) >= Replication || relieving || sourcePairs && s.Pairs(d, len(inStep)) {
+// With one sound peer, that peer alone could end the freeze, unless the source pairs.
+func (s *State) Shortfall(d *Desktop, to cluster.Node, inStep []cluster.Node, sourcePairs bool) error {
+	sound := slices.DeleteFunc(slices.Clone(inStep), func(n cluster.Node) bool { return n != to && s.Ailing(n) })
+	if len(sound) >= Replication || s.Relieving(d) || sourcePairs && s.Pairs(d, min(len(inStep), Replication-1)) {
 		return nil
 	}
 	cause := "too few of its nodes are up"
 	for _, n := range slices.Concat(slices.Sorted(maps.Keys(s.Nodes)), d.Copies()) {
 		switch holder, health := slices.Contains(d.Copies(), n), s.Nodes[n].Health; {
-		case slices.Contains(inStep, n) || health == Lost:
+		case slices.Contains(sound, n) || health == Lost:
 		case health != Up:
 			cause = fmt.Sprint(n, " is down")
-		case holder && s.Ailing(n) && len(inStep) == Replication-1: // X7
-			return nil
+		case s.Ailing(n):
+			cause = fmt.Sprint(n, " ", s.Nodes[n].Ailment.Describe())
 		case holder:
 			cause = fmt.Sprint(n, " is catching up")
 		}
@@ -138,7 +144,7 @@ func (s *State) Shortfall(d *Desktop, inStep []cluster.Node, sourcePairs bool) e
 
 // ShortfallAhead is Shortfall for a move to this site, or inside it to the given node, once the nodes that are up have caught up.
 func (s *State) ShortfallAhead(d *Desktop, to cluster.Node, sourcePairs bool) error {
-	return s.Shortfall(d, slices.DeleteFunc(s.upNodes(s.byCopies), func(n cluster.Node) bool {
+	return s.Shortfall(d, to, slices.DeleteFunc(s.upNodes(s.byCopies), func(n cluster.Node) bool {
 		return !slices.Contains(d.Copies(), n) && (s.Removing(n) || d.Presence == Resident && n != to)
 	}), sourcePairs)
 }

@@ -145,7 +145,7 @@ func (s *State) hasSpare(d *Desktop) bool {
 
 // wayOut returns the drains' next move of a desktop, or why there is none. It tries each destination in turn.
 func (s *State) wayOut(d *Desktop, now time.Time) (move Move, obstacle string) {
-	if err := s.Pause.Err(s.Site); err != nil {
+	if err := s.ErrIfPaused(d, s.Site); err != nil {
 		return Move{}, err.Error()
 	}
 	var ways []Move

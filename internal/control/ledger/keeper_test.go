@@ -140,7 +140,7 @@ func TestADesktopThatArrivesOnTwoReplicasGoesOnFillingTheSameThird(t *testing.T)
 }
 
 func TestAKeeperThatAMoveWouldPassOverIsAnObstacleUntilItIsReplaced(t *testing.T) {
-	f := keeping(t, 3)
+	f := keeping(t, 3).upgraded()
 	keeper := f.Desktop("ann").Host.Node
 	obstacleWith := func(cause Cause) error {
 		require.NoError(t, f.commit(f.batch(keeper, SetAilment{Ailment{Cause: cause}}))[0])

@@ -32,6 +32,14 @@ func (p Pause) Err(site cluster.Site) error {
 	return fmt.Errorf("%w at site %s by %s (%s)", ErrPaused, site, p.By, p.Reason)
 }
 
+// ErrIfPaused is Err for a move of one of the site's desktops. A rescue goes on, as the failover that it forestalls would (X8).
+func (s *State) ErrIfPaused(d *Desktop, to cluster.Site) error {
+	if to == s.Site && s.rescuing(d) {
+		return nil
+	}
+	return s.Pause.Err(s.Site)
+}
+
 // Event describes the order for a site's history.
 func (p Pause) Event() Event {
 	if p.On {

@@ -98,7 +98,7 @@ func (d *desktop) accept(from cluster.Member, p handoff.Prepare) {
 		decline(d.agent.errIfCutOff(from.Node.Site(), p))
 	default:
 		attempt := ledger.Attempt{
-			Epoch: p.Epoch, From: from, To: d.agent.cfg.Self.Node, Replicas: d.inStep(),
+			Epoch: p.Epoch, From: from, To: d.agent.cfg.Self.Node, Replicas: d.toList(p),
 			Floor: store.Position{Term: w.Term()}, Stopped: p.Stopped, History: p.History,
 		}
 		attempt.Paired = p.Pairs && !p.Stopped && d.agent.ledger.Pairs(rec, len(attempt.Replicas))
@@ -129,9 +129,9 @@ func (a *Agent) Hindrance(name string) error {
 	return nil
 }
 
-// mayPause says why this node may not be a host in a pause for a cutover onto the given replicas, if it may not.
+// mayPause says why this node may not be a host in a pause for a cutover onto the given replicas, if it may not. The first is the new host.
 func (d *desktop) mayPause(replicas []cluster.Member, sourcePairs bool) error {
-	return cmp.Or(d.agent.Steady(), d.agent.ledger.Shortfall(d.record, ledger.NodesOf(replicas), sourcePairs))
+	return cmp.Or(d.agent.Steady(), d.agent.ledger.Shortfall(d.record, replicas[0].Node, ledger.NodesOf(replicas), sourcePairs))
 }
 
 // receive takes a message of the attempt. One that has outlasted the freeze, and has not been logged here, is polled at once (S1).
@@ -298,7 +298,11 @@ func (v *arrival) report(frozeAt, resumed clock.Time) {
 func (v *arrival) Send(to cluster.Node, msg any) { v.d.agent.Send(to, v.testify(msg)) }
 func (v *arrival) LeaseEnd() clock.Time          { return v.d.agent.lease }
 func (v *arrival) WarmUp() time.Duration         { return v.image.WarmUp }
-func (v *arrival) Ailing(m cluster.Member) bool  { return v.d.agent.ledger.Ailing(m.Node) }
+
+func (v *arrival) Spared(m cluster.Member) bool {
+	state, rec := v.d.agent.ledger, v.d.record
+	return state.Ailing(m.Node) && (v.image.Machine == nil || state.Relieving(rec))
+}
 
 // Holds first syncs, even with nothing to write. A disk that has stalled then holds
 // back READY, which costs an attempt, rather than OPEN, which would cost the promise.

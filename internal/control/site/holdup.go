@@ -124,7 +124,7 @@ func (a *Agent) FailoverAfter() time.Duration { return a.cfg.FailoverAfter }
 // LedgerStuck reports whether this node has its lease, which needs no disk, and yet has long had nothing recorded.
 func (a *Agent) LedgerStuck() bool {
 	const stuckAfter = 5 * time.Second
-	return a.Current() && min(a.ledger.Waiting(), a.now().Sub(a.leasedSince)) >= stuckAfter
+	return min(a.ledger.Waiting(), a.leasedFor()) >= stuckAfter
 }
 
 // noteProgress counts a move that has less left than ever, unless it is a drain's that has been tried at both peers already.

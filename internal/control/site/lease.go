@@ -3,6 +3,7 @@ package site
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/guest"
@@ -55,4 +56,12 @@ func (a *Agent) halt() {
 			}
 		}
 	}
+}
+
+// leasedFor returns how long this node has held its lease without a lapse.
+func (a *Agent) leasedFor() time.Duration {
+	if !a.Current() {
+		return 0
+	}
+	return a.now().Sub(a.leasedSince)
 }

@@ -12,6 +12,17 @@ import (
 // In a cutover onto a pair of replicas the host may say NO although OPEN has been logged. So OPEN
 // does not show that ownership has passed, and if that NO may have been lost, the source's ledger decides (P1 to P3).
 
+// toList returns the replicas for an attempt from another site. It leaves an ailing peer out if that makes a pair,
+// since with one more fault that peer alone could end the freeze (X4).
+func (d *desktop) toList(p handoff.Prepare) []cluster.Member {
+	state, replicas := d.agent.ledger, d.inStep()
+	i := slices.IndexFunc(replicas, func(m cluster.Member) bool { return m != d.agent.cfg.Self && state.Ailing(m.Node) })
+	if i >= 0 && p.Pairs && !p.Stopped && state.Pairs(d.record, len(replicas)-1) {
+		return slices.Delete(replicas, i, i+1)
+	}
+	return replicas
+}
+
 func (s sourcePort) Withdraw(reason string) {
 	s.p.reason = reason
 	port.ProposeOnce(s.p.d.agent.node, ledger.Withdraw{Name: s.p.d.name, Epoch: s.p.epoch}, nil)

@@ -43,6 +43,6 @@ func (a *Agent) AwaitsRepair(name string, to cluster.Node, stopped, sourcePairs 
 	case stopped && len(inStep) > 1:
 		return nil
 	default:
-		return a.ledger.Shortfall(rec, inStep, sourcePairs)
+		return a.ledger.Shortfall(rec, to, inStep, sourcePairs)
 	}
 }

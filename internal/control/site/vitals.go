@@ -38,6 +38,7 @@ func startVitals(a *Agent) *vitals {
 	v.monitor = health.Start(health.Config{
 		Loop: cmp.Or(a.cfg.LeaseLoop, a.cfg.Loop), Send: a.Send, Partners: v.partners, Sync: v.sync, Waiting: v.waiting, Report: v.report,
 		Space: func() ledger.Space { return a.space }, Failing: func() bool { return v.probeFailed.Load() || a.DiskError() != nil },
+		Leased: a.leasedFor,
 	})
 	a.cfg.Loop.After(checkEvery, v.check)
 	return v

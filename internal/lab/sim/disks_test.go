@@ -24,7 +24,7 @@ func TestFullDisk(t *testing.T) {
 	})
 	t.Run("on the host", func(t *testing.T) {
 		play(t, func(s stage) {
-			s.command("a", pause(true, wall(s.now), "a")) // or it would be drained
+			defer lose[round](s).stop() // or it would be drained
 			s.node("a/1").fillDisk()
 			s.run(time.Second)
 			require.ErrorContains(s, s.node("a/1").daemon.agent.Hosting(s.d.name).Trouble, "no space left")
@@ -37,16 +37,16 @@ func TestFullDisk(t *testing.T) {
 func TestADiskFaultThatHasEndedDoesNotCountTowardsTheNext(t *testing.T) {
 	play(t, func(s stage) {
 		former := s.node("a/1")
-		s.command("a", pause(true, wall(s.now), "a"))
+		rounds := lose[round](s)
 		full := former.fillDisk()
 		s.failsOver("a")
-		s.command("a", pause(false, wall(s.now), "a"))
+		rounds.stop()
 		full.heal()
 		s.rest()
 		s.until("its drain ends", noticedWithin, func() bool { return !former.daemon.agent.State().Draining(former.name) })
 		s.d.move("a/1")
 		s.runsOn("a/1", soon)
-		s.command("a", pause(true, wall(s.now), "a"))
+		defer lose[round](s).stop()
 		brief := former.failSyncs(1)
 		s.run(time.Second)
 		brief.heal()

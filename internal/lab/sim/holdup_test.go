@@ -38,7 +38,7 @@ func TestADesktopWhoseHostsDiskHangs(t *testing.T) {
 	})
 	t.Run("boots elsewhere if it cannot be moved", func(t *testing.T) {
 		playOn(t, smallSpills, *plays, func(s stage) {
-			s.command("a", pause(true, wall(s.now), "a"))
+			defer lose[round](s).stop()
 			s.hangs()
 			end := s.node("a/1").afflict()
 			require.NotEqual(s, s.node("a/1"), s.failsOver("a"))
@@ -48,7 +48,7 @@ func TestADesktopWhoseHostsDiskHangs(t *testing.T) {
 	})
 	t.Run("goes on where it is if the disk comes back", func(t *testing.T) {
 		playOn(t, smallSpills, *plays, func(s stage) {
-			s.command("a", pause(true, wall(s.now), "a"))
+			defer lose[round](s).stop()
 			s.hangs().heal()
 			s.keepsWriting(s.failoverAfter + soon)
 			require.Empty(s, s.d.record.HeldUp())
@@ -269,7 +269,7 @@ func TestSpillsTakeWhatTheyAreCountedAs(t *testing.T) {
 	const limit, pageSize = 96 << 10, 4096
 	playOn(t, config{sites: []int{3, 3}, failoverAfter: time.Minute, spillLimit: limit}, *plays, func(s stage) {
 		s.stormy = true
-		s.command("a", pause(true, wall(s.now), "a"))
+		defer lose[round](s).stop()
 		host, writes := s.node("a/1"), s.d.writes
 		host.slowDisk(never)
 		s.until("writes wait", time.Minute, host.daemon.agent.Replica(s.d.name).Hung)

@@ -17,18 +17,3 @@ func showsWhenTriggered(t *testing.T, bug, claim string, script func(s stage, tr
 	breaksOnly(t, err, claim)
 	openbug.Shows(t, bug, func(t openbug.T) { require.NoError(t, err) })
 }
-
-func TestASiteTakesAMoveWhileOneOfItsNodesGetsNoDatagrams(t *testing.T) {
-	showsWhenTriggered(t, "udp-blocked-node-shuts-site", "the desktop runs on b", func(s stage, getsStreams bool) {
-		s.stormy = true
-		deaf := s.node("b/3")
-		if deaf == s.leader("b") {
-			deaf = s.node("b/2")
-		}
-		s.net.listen(func(p packet) bool { return p.to == deaf && (laneOf(p.msg) < control || !getsStreams) })
-		s.run(2 * s.failoverAfter)
-		s.d.move("b/1")
-		s.runsOn("b", 4*soon)
-		s.d.remove()
-	})
-}

@@ -19,11 +19,13 @@ func (s stage) pairAt(step any) (third *fault) {
 	return third
 }
 
+var peerFaults = map[string]func(*node) *fault{
+	"a crash": (*node).crash, "a pause": (*node).pause, "a daemon's crash": (*node).crashDaemon, "a cut": (*node).unplug,
+	"a slow disk": func(n *node) *fault { return n.slowDisk(3 * time.Second) },
+}
+
 func TestNoFaultAtTheOnlyPeerStretchesAFreeze(t *testing.T) {
-	for name, strike := range map[string]func(*node) *fault{
-		"a crash": (*node).crash, "a pause": (*node).pause, "a daemon's crash": (*node).crashDaemon, "a cut": (*node).unplug,
-		"a slow disk": func(n *node) *fault { return n.slowDisk(3 * time.Second) },
-	} {
+	for name, strike := range peerFaults {
 		for _, step := range []any{handoff.Prepared{}, handoff.Seal{}, handoff.Sealed{}, handoff.Ready{}, handoff.Release{}, handoff.Open{}} {
 			t.Run(name, func(t *testing.T) {
 				playOnce(t, func(s stage) {

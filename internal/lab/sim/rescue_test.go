@@ -75,6 +75,10 @@ func TestAFullHostIsDrained(t *testing.T) {
 			s.until("the site notices", noticedWithin, func() bool { return s.ailment("a/1").Cause == ledger.Lossy })
 			s.fillHost(0)
 		},
+		"although moves are paused": func(s stage) {
+			s.command("a", pause(true, wall(s.now), "a"))
+			s.fillHost(0)
+		},
 		"although its site's drain is stuck": func(s stage) {
 			s.cut("b", "", bothWays)
 			s.command("a", ledger.StartDrain{To: []cluster.Site{"b"}})

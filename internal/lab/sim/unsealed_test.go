@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 
 // The world itself fails these scripts if the desktop stops for over 500 ms.
 
-// ails makes a node's disk slow until its site knows, so that READY does not wait for its seal.
+// ails makes a node's disk slow until its site knows.
 func (s stage) ails(name cluster.Node) *fault {
 	s.slowSyncs = 0
 	slow := s.node(name).slowDisk(300 * time.Millisecond)
@@ -25,23 +26,20 @@ func (s stage) ails(name cluster.Node) *fault {
 	return slow
 }
 
+// READY does without a peer only in a move off a host that is ailing or drained.
 func TestAPeerThatSealsLateLogsOpenWhenTheOtherHasCrashed(t *testing.T) {
-	for _, c := range []struct{ host, late, crashed cluster.Node }{{"b/1", "b/2", "b/3"}, {"a/2", "a/1", "a/3"}} {
-		t.Run(string(c.host), func(t *testing.T) {
-			play(t, func(s stage) {
-				s.ails(c.late).heal()
-				seals := lose[handoff.Seal](s, to(string(c.late)))
-				lose[handoff.Open](s, to(string(c.crashed)))
-				s.when(handoff.Open{}, func(packet) {
-					s.node(c.crashed).crash()
-					s.after(handoff.OpenDeadline+20*time.Millisecond, seals.stop)
-				})
-				s.d.move(string(c.host))
-				s.runsOn(string(c.host), soon)
-				s.neverRebooted()
-			})
+	play(t, func(s stage) {
+		s.ails("a/1").heal()
+		seals := lose[handoff.Seal](s, to("a/1"))
+		lose[handoff.Open](s, to("a/3"))
+		s.when(handoff.Open{}, func(packet) {
+			s.node("a/3").crash()
+			s.after(handoff.OpenDeadline+20*time.Millisecond, seals.stop)
 		})
-	}
+		s.d.move("a/2")
+		s.runsOn("a/2", soon)
+		s.neverRebooted()
+	})
 }
 
 func TestAPeerLogsALateOpenWhenTheOtherHasCrashed(t *testing.T) {
@@ -63,12 +61,12 @@ func TestAPeerLogsALateOpenWhenTheOtherHasCrashed(t *testing.T) {
 
 func TestAPeerThatCannotSealSaysNoWhenTheOtherHas(t *testing.T) {
 	play(t, func(s stage) {
-		s.ails("b/2")
-		lose[handoff.Seal](s, to("b/2"))
-		lose[handoff.Open](s, to("b/3"))
+		s.ails("a/1")
+		lose[handoff.Seal](s, to("a/1"))
+		lose[handoff.Open](s, to("a/3"))
 		lose[handoff.Poll](s)
-		s.d.move("b/1")
-		next[handoff.Open](s, to("b/2"))
+		s.d.move("a/2")
+		next[handoff.Open](s, to("a/1"))
 		s.runsOn("a/1", handoff.MaxFreeze)
 	})
 }
@@ -79,7 +77,12 @@ func TestAMoveWaitsForAnAilingReplicaThatIsOnlyKeepingItsLastProcess(t *testing.
 		s.d.move("b/1")
 		s.runsOn("b/1", soon)
 		s.d.move("a/2")
-		require.Len(s, next[handoff.Prepared](s, from("a/2")).Replicas, ledger.Replication)
+		require.True(s, next[handoff.Prepared](s, from("a/2")).Paired)
+		require.Len(s, s.node("a/2").daemon.agent.Replica(s.d.name).Writer().InStep(), ledger.Replication-1)
+		s.runsOn("a/2", soon)
+		s.until("it is listed", handoff.MaxFreeze, func() bool {
+			return len(s.record("a/2").Replicas) == ledger.Replication && s.record("a/2").Attempt == nil
+		})
 	})
 }
 
@@ -99,18 +102,96 @@ func TestAKeeperSaysThatItHasLongBeenUnreadyOnlyWhileItIs(t *testing.T) {
 	})
 }
 
+// freezeEnds reports whether the pause under way ends in time, wherever the desktop then runs.
+func (s stage) freezeEnds() bool {
+	memory := s.d.memory
+	s.run(s.d.stoppedAt + handoff.MaxFreeze - s.now)
+	return s.d.running() != nil || s.d.memory != memory
+}
+
 func TestOneFaultBesideAnAilingReplicaStretchesNoFreeze(t *testing.T) {
-	var resumed bool
-	require.NoError(t, staged(config{sites: []int{3, 3}, failoverAfter: time.Minute}, func(s stage) {
-		s.ails("b/2").heal() // so that it comes into step
-		s.stormy = true
+	for name, strike := range peerFaults {
+		for _, relapse := range []any{handoff.Prepared{}, handoff.Ready{}} {
+			t.Run(fmt.Sprintf("%s, slow again at %T", name, relapse), func(t *testing.T) {
+				playOn(t, config{sites: []int{3, 3}, failoverAfter: time.Minute}, *plays, func(s stage) {
+					s.ails("b/2").heal() // so that it comes into step
+					s.stormy = true
+					s.atStep(relapse, "b/1")
+					s.node("b/2").slowDisk(soon)
+					next[handoff.Release](s)
+					strike(s.node("b/3"))
+					require.True(s, s.freezeEnds())
+				})
+			})
+		}
+	}
+}
+
+func TestAPeerThatBeginsToAilDuringAnAttemptMustStillSeal(t *testing.T) {
+	play(t, func(s stage) {
+		seals, readies := lose[handoff.Seal](s, to("b/2")), see[handoff.Ready](s)
 		s.atStep(handoff.Prepared{}, "b/1")
-		s.node("b/2").slowDisk(soon)
+		d := s.node("b/2").daemon
+		for range handoff.ReadyDeadline / deltaRepeat { // its monitor keeps taking that back
+			d.post(func() { d.agent.Propose(ledger.SetAilment{Ailment: ledger.Ailment{Cause: ledger.Lossy}}, nil) })
+			s.run(deltaRepeat)
+		}
+		require.NotEmpty(s, seals.packets)
+		require.Empty(s, readies.packets)
+	})
+}
+
+func TestAMoveInsideASiteWaitsUntilItsThirdReplicaIsWell(t *testing.T) {
+	playOn(t, config{sites: []int{3, 3}, failoverAfter: time.Minute}, *plays, func(s stage) {
+		slow, attempts := s.ails("a/3"), see[handoff.Prepare](s)
+		s.d.move("a/2")
+		s.keepsWriting(soon)
+		require.Empty(s, attempts.packets)
+		require.ErrorContains(s, s.node("a/2").daemon.agent.State().ShortfallAhead(s.record("a/2"), "a/2", false), "a/3 has a slow disk")
+		slow.heal()
+		s.runsOn("a/2", 4*soon)
+	})
+}
+
+func TestASiteTakesAMoveWhileOneOfItsNodesGetsNoDatagrams(t *testing.T) {
+	for _, deaf := range []cluster.Node{"b/2", "b/3"} {
+		playOn(t, config{sites: []int{3, 3}, failoverAfter: shortFailover, keepStandbys: true}, *plays, func(s stage) {
+			s.stormy = true
+			ailment := func() ledger.Cause { return s.node("b/1").daemon.agent.State().Nodes[deaf].Ailment.Cause }
+			open := s.net.listen(func(p packet) bool { return p.to == s.node(deaf) && laneOf(p.msg) < control })
+			s.run(2 * s.failoverAfter)
+			s.d.move("b/1")
+			s.runsOn("b", 4*soon)
+			require.Equal(s, ledger.Lossy, ailment())
+			open()
+			s.until("it is well", time.Minute, func() bool { return ailment() == "" })
+			s.d.remove()
+		})
+	}
+}
+
+func TestOneFaultBesideAnAilingReplicaStretchesNoFreezeOfADrain(t *testing.T) {
+	var ends bool
+	require.NoError(t, staged(config{sites: []int{3, 3}, failoverAfter: time.Minute}, func(s stage) {
+		s.ails("a/1").heal()
+		s.stormy = true
+		s.atStep(handoff.Ready{}, "a/2")
+		s.node("a/1").slowDisk(soon)
 		next[handoff.Release](s)
-		s.node("b/3").crash()
-		memory := s.d.memory
-		s.run(s.d.stoppedAt + handoff.MaxFreeze - s.now)
-		resumed = s.d.running() != nil || s.d.memory != memory
+		s.node("a/3").crash()
+		ends = s.freezeEnds()
 	})(0, nil))
-	openbug.Shows(t, "second-fault-in-cutover", func(t openbug.T) { require.True(t, resumed) })
+	openbug.Shows(t, "second-fault-in-cutover", func(t openbug.T) { require.True(t, ends) })
+}
+
+func TestADesktopRunsOnWhenTheOnlyPeerFailsJustAfterItsOpen(t *testing.T) {
+	var runs bool
+	require.NoError(t, staged(config{sites: []int{3, 3}, failoverAfter: shortFailover}, func(s stage) {
+		s.pairAt(handoff.Opened{})
+		s.stormy = true
+		s.node("b/2").crash()
+		s.run(2 * soon)
+		runs = s.d.running() != nil
+	})(0, nil))
+	openbug.Shows(t, "pair-peer-fails", func(t openbug.T) { require.True(t, runs) })
 }

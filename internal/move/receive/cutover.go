@@ -22,7 +22,7 @@ func (in *intake) mayCutOver(since cluster.Epoch) (err error) {
 		beginning := in.hello.Worth >= ledger.Coming && !in.stepped.Load()
 		up := slices.DeleteFunc(d.Copies(), func(n cluster.Node) bool { return state.Nodes[n].Health != ledger.Up })
 		choosy := beginning && in.hello.Choosy
-		if short := state.Shortfall(d, up, in.hello.Pairs && !choosy); short != nil && (in.local || choosy || d.Highest > since || beginning && in.hello.Load) {
+		if short := state.Shortfall(d, in.Self, up, in.hello.Pairs && !choosy); short != nil && (in.local || choosy || d.Highest > since || beginning && in.hello.Load) {
 			err = shortRefusal(short)
 		} else if beginning {
 			err = in.Site.Agent.Steady()

@@ -37,10 +37,14 @@ func (g goal) idle() bool { return g.worth == 0 || g.held != "" }
 // Overdue says why the site's witnesses have yet to confirm its serial, if they are late.
 func goalsOf(state *ledger.State, record *ledger.Desktop, now time.Time, link policy.Uplink, overdue error) map[target]goal {
 	var held string
-	if err := state.Pause.Err(state.Site); err != nil && record.Attempt == nil {
+	var to cluster.Site // of its move
+	if m := record.Pending(); m != nil {
+		to = m.To
+	}
+	if err := state.ErrIfPaused(record, to); err != nil && record.Attempt == nil {
 		held = err.Error()
 	}
-	if err, m := state.ErrIfHeld(record), record.Pending(); err != nil && record.Attempt == nil && (m == nil || m.To != state.Site) {
+	if err := state.ErrIfHeld(record); err != nil && record.Attempt == nil && to != state.Site {
 		held = cmp.Or(held, err.Error())
 	}
 	if overdue != nil && record.Unwitnessed != 0 {
