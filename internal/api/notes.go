@@ -39,10 +39,15 @@ func (s *server) note(ctx context.Context, action, subject, detail string) {
 
 // record has the ledger take an event, however long that takes, and then removes its file.
 func (s *server) record(path string, e ledger.Event) {
+	recorded := func(err error) {
+		if err == nil || errors.Is(err, ledger.ErrExists) {
+			go os.Remove(path) // off the loop; if it fails, the next daemon offers the event again
+		}
+	}
 	s.Site.Do(func() {
-		s.Site.Agent.Propose(ledger.Order{Command: ledger.Barrier{}, Event: e}, func(err error) {
-			if err == nil {
-				go os.Remove(path) // off the loop; if it fails, the event is recorded once more
+		s.Site.Agent.Propose(ledger.Order{Command: ledger.Once{ID: filepath.Base(path)}, Event: e}, func(err error) {
+			if recorded(err); errors.Is(err, ledger.ErrTooNew) {
+				s.Site.Agent.Propose(ledger.Order{Command: ledger.Barrier{}, Event: e}, recorded)
 			}
 		})
 	})

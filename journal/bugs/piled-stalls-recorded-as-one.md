@@ -8,6 +8,6 @@
 
 **Fix.** Only stalls that overlap are joined, since they are one stop. The others wait apart, and each says when it ended. The ledger still takes them at its own pace.
 
-**Cost.** A field of protocol version 3. Beyond 64 for one desktop, stalls are joined with the time between them, which overstates them.
+**Cost.** A field of protocol version 3. Beyond 64 for one desktop, stalls are [added up](history-inexact.md).
 
 **Test.** `TestSeparateStallsThatWaitForTheLedgerAreEachRecorded` in the simulation.

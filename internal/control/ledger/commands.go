@@ -7,7 +7,7 @@ var commands = wire.NewUnion(map[byte]any{
 	1: SetHealth{}, 2: LoseNode{}, 3: LoseSite{}, 4: NameImage{}, 6: SetUplink{}, 5: Barrier{}, 7: SetSpace{}, 8: SetAilment{}, 9: RecordTraffic{},
 	10: Create{}, 11: Grant{}, 12: SetPower{}, 13: Reboot{}, 14: Start{}, 15: Delete{}, 16: PowerOff{}, 17: Wake{}, 18: SetHardware{},
 	20: List{}, 21: Unlist{}, 22: Assign{}, 23: Salvage{}, 24: Resign{}, 25: Yield{}, 26: Shun{}, 27: SetRot{}, 28: Forfeit{}, 29: SetHoldup{},
-	30: RequestMove{}, 31: EndMove{}, 32: RecordStall{}, 33: Prepare{}, 34: Spread{}, 35: Mismatch{}, 36: Match{}, 37: MatchUnknown{}, 38: KeepMatch{},
+	30: RequestMove{}, 31: EndMove{}, 32: RecordStall{}, 33: Prepare{}, 34: Spread{}, 35: Mismatch{}, 36: Match{}, 37: MatchUnknown{}, 38: KeepMatch{}, 39: Once{},
 	40: Keep{}, 41: Discard{}, 42: Open{}, 43: Accept{}, 44: Close{}, 45: Bar{}, 46: Forget{}, 47: Shift{}, 48: Withdraw{}, 49: Cede{},
 	150: Lapse{},
 	50:  Register{}, 51: Learn{}, 52: Told{}, 53: Enrol{},

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 func TestWhichMovesCountAsOnTime(t *testing.T) {
@@ -60,4 +62,21 @@ func TestTrafficAddsUpByPeriodAndIsBounded(t *testing.T) {
 	}
 	require.Len(t, f.Traffic, keptTraffic)
 	require.Equal(t, []Traffic{{Start: 120_000, Length: time.Minute, In: Carried{Moves: 10, Queue: 3}}}, f.TrafficBetween(time.Unix(150, 0), time.Unix(180, 0)))
+}
+
+func TestASupersededMovesFiguresOutliveACutoverThatOvertakesThem(t *testing.T) {
+	for _, overtaken := range []bool{false, true} {
+		f := newFixture(t, 3).upgraded()
+		f.create("ann")
+		f.do(RequestMove{Name: "ann", ID: "first", To: "b"})
+		f.do(RequestMove{Name: "ann", ID: "second", To: "c"})
+		figures := EndMove{Name: "ann", ID: "first", Outcome: Superseded, Report: Report{BytesSent: 7}}
+		if d := f.Desktop("ann"); overtaken {
+			require.NoError(t, f.as(d, Open{Name: "ann", Epoch: d.Epoch, MoveID: "second", To: "c/1"}))
+			openbug.Shows(t, "history-inexact", func(t openbug.T) { require.NoError(t, f.as(d, figures)) })
+		} else {
+			require.NoError(t, f.as(d, figures))
+			require.EqualValues(t, 7, f.Desktop("ann").Move("first").Report.BytesSent)
+		}
+	}
 }

@@ -74,6 +74,8 @@ type State struct {
 	OwedMismatches []Mismatch `cbor:",omitempty"` // of moves from this site, until their desktops' sites have them
 	Matches        []Match    `cbor:",omitempty"` // of the latest such moves, oldest first; replaced, never changed
 
+	Onces []Once `cbor:",omitempty"` // the latest, oldest first; replaced, never changed
+
 	Withdrawals []Withdrawal `cbor:",omitempty"` // the latest, oldest first
 
 	Uploads []Upload `cbor:",omitempty"` // replaced, never changed

@@ -14,7 +14,7 @@ const (
 	// maxRecording is how many stalls a node offers the ledger at a time.
 	maxRecording = 32
 
-	// maxWaiting is how many stalls of one desktop wait apart. A further one is joined to the last of its cause, with the time between them.
+	// maxWaiting is how many stalls of one desktop wait apart. A further one is added to the last of its cause, which then says so.
 	maxWaiting = 64
 
 	// joinWithin is how long the end of a lapse waits for those of the writes and the absence that it went with.
@@ -23,6 +23,8 @@ const (
 
 // writeWaited is a cause that any other at the same time explains.
 const writeWaited = "a disk write waited for this node's disk, its peers or its lease"
+
+const addedUp = " (several stops, added up)"
 
 // A stallQueue holds the stalls that the ledger has yet to be told of.
 //
@@ -44,13 +46,18 @@ func (q *stallQueue) add(s ledger.RecordStall) {
 		q.order = append(q.order, s.Name)
 	}
 	for i, other := range slices.Backward(own) {
-		if gap := s.Ended.Sub(other.Ended); gap <= s.Length && q.held || other.Cause == s.Cause && (gap <= s.Length || len(own) >= maxWaiting) {
+		alike := strings.TrimSuffix(other.Cause, addedUp) == s.Cause
+		if gap := s.Ended.Sub(other.Ended); gap <= s.Length && (q.held || alike) {
 			if other.Cause == writeWaited {
 				own[i].Cause = s.Cause
 			} else if s.Cause != writeWaited && !strings.Contains(other.Cause, s.Cause) {
 				own[i].Cause += "; " + s.Cause
 			}
 			own[i].Length, own[i].Ended = max(other.Length+gap, s.Length, other.Length), s.Ended
+			return
+		}
+		if alike && len(own) >= maxWaiting {
+			own[i].Length, own[i].Ended, own[i].Cause = other.Length+s.Length, s.Ended, s.Cause+addedUp
 			return
 		}
 	}

@@ -19,3 +19,14 @@ func TestOneStopThatIsNoticedInTwoWaysIsOneStall(t *testing.T) {
 	}
 	require.Equal(t, []ledger.RecordStall{stall(0, 64, "lease; daemon"), stall(65, 66, writeWaited)}, q.waiting["ann"])
 }
+
+func TestStallsThatAreTooManyToWaitApartAreAddedUp(t *testing.T) {
+	var q stallQueue
+	for i := range int64(maxWaiting + 2) {
+		q.add(ledger.RecordStall{Name: "ann", Ended: time.Unix(60*i, 0), Length: time.Second, Cause: "lease"})
+	}
+	require.Len(t, q.waiting["ann"], maxWaiting)
+	last := q.waiting["ann"][maxWaiting-1]
+	require.Equal(t, 3*time.Second, last.Length)
+	require.Equal(t, "lease (several stops, added up)", last.Cause)
+}

@@ -3,6 +3,8 @@
 package e2e
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -10,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/wire"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
 // tells waits until the events that the flags choose are these, each as "SITE BY ACTION".
@@ -61,4 +65,20 @@ func TestEventsSayWhoMovedWhat(t *testing.T) {
 	last()
 	w.whole()
 	w.tells("--by ann --action move.arrived", "south ann move.arrived")
+}
+
+// Putting the file back stands for a crash before its removal reached the disk.
+func TestAStoredEventThatIsOfferedAgainIsRecordedOnce(t *testing.T) {
+	w := onLoopback(t)
+	const node = "south/1"
+	folder := filepath.Join(w.nodes[node].DataDir, "events")
+	file := filepath.Join(folder, "1-a.event")
+	for range 2 {
+		restart := w.hit(w.KillDaemon, node)
+		require.NoError(t, os.MkdirAll(folder, 0o700))
+		require.NoError(t, os.WriteFile(file, wire.Append(nil, ledger.Event{By: ledger.Actor{Name: "ada"}, Action: "disk.open"}), 0o600))
+		restart()
+		w.eventually(func(c *assert.CollectT) { assert.NoFileExists(c, file) })
+	}
+	w.tells("--action disk.open", "south ada disk.open")
 }
