@@ -14,7 +14,6 @@ Each bug's own file has the details.
 | [only-site-restore-revives-tokens](bugs/only-site-restore-revives-tokens.md) | A snapshot of the only site's whole disks revives tokens, and any restore of it revives operators' credentials |
 | [disk-serve-outlives-restore](bugs/disk-serve-outlives-restore.md) | An open `disk serve` goes on after a restore in place |
 | [restart-erases-replaced-image](bugs/restart-erases-replaced-image.md) | An image that was replaced before the upgrade can still be erased early, if its file was once an erased desktop's |
-| [private-layer-left-on-one-node](bugs/private-layer-left-on-one-node.md) | A desktop that is recovered as stopped, or stopped before its first boot, does not wait for the second copy. The dry run does not foresee a refusal for want of it. The simulation has no invariant for collection |
 | [foreign-ledger-same-names](bugs/foreign-ledger-same-names.md), [old-backup-mixes-stores](bugs/old-backup-mixes-stores.md), [v3-delete-erases-later-checkpoint](bugs/v3-delete-erases-later-checkpoint.md) | Some files of earlier releases are still not told apart |
 | [yes-unbound-to-plan](bugs/yes-unbound-to-plan.md) | Nodes that have restarted forget a plan that was read on another machine |
 | [two-processors-run-stale-code](bugs/two-processors-run-stale-code.md) | On few cores, most moves of a busy emulated guest now [add over 500 ms](costs-of-version-5.md#a-busy-virtual-machine) to its user's round trip |
@@ -33,13 +32,12 @@ Each bug's own file has the details.
 | [busy-cores-long-freeze](bugs/busy-cores-long-freeze.md) | [Full cores](bugs/cutover-tests-starved.md) still stretch a pause that meets a fault, and the rolling restart on crowded cores has not been shown to keep 500 ms |
 | [kvm-unguarded](bugs/kvm-unguarded.md) | KVM is allowed, and has never been run |
 | [silent-site-blocks-orders](bugs/silent-site-blocks-orders.md) | The collection of layers and a recovery still wait for every site |
-| [arriving-move-fills-site](bugs/arriving-move-fills-site.md) | A move that does not fit is refused only after it has used the link |
 | [full-peer-never-recovers](bugs/full-peer-never-recovers.md) | A peer that other files have filled takes no trims |
 
 ## Not attempted
 
 - **A stolen node.** A node can write to its own site's ledger, and so reach that site's desktops.
-- **Answers.** A source in doubt says `held`. A [late `declare-lost`](bugs/late-declare-lost-node.md) can lock out a node that is back. Some events are inexact.
+- **Answers.** A source in doubt says `held`. A [late `declare-lost`](bugs/late-declare-lost-node.md) can lock out a node that is back.
 - **Freezes and stalls.** A daemon's restart, a slow port and a crowd of reboots stall writes.
 - **Availability.** A port that drops only large packets reboots its desktops. An export ignores the uplink's schedule. An import is refused if the node that it reaches lacks room, although the others have some.
 

@@ -2,14 +2,10 @@ package node
 
 import (
 	"context"
-	"errors"
-	"time"
 
-	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/guest"
-	"github.com/driftdesk/driftdesk/internal/host/depot"
 	"github.com/driftdesk/driftdesk/internal/host/machine"
 )
 
@@ -24,7 +20,7 @@ func (n *node) makeProcess(ctx context.Context, d *ledger.Desktop) (*machine.Mac
 	if _, err := n.depot.Readable(ctx, d.Spec.Layers); err != nil {
 		return nil, err
 	}
-	if err := n.secondLayers(ctx, d); err != nil {
+	if err := n.depot.AwaitSecond(ctx, n.site, d); err != nil {
 		return nil, err
 	}
 	admit := n.boots.Admit
@@ -47,20 +43,4 @@ func (n *node) makeProcess(ctx context.Context, d *ledger.Desktop) (*machine.Mac
 		_, _ = n.site.Until(ctx, d.Name, func(r *ledger.Desktop) bool { return r.Started || r.Epoch != d.Epoch || r.Presence != ledger.Resident })
 	}, func() {})
 	return m, nil
-}
-
-const askAgainAfter = 250 * time.Millisecond
-
-// secondLayers holds back the first boot of a desktop that has been created or recovered until another node has its layers too, as a move does.
-func (n *node) secondLayers(ctx context.Context, d *ledger.Desktop) error {
-	for d.NeverRanHere() {
-		err := n.depot.SecondFor(ctx, n.site, d.Name, d.Spec.Layers)
-		if now := n.site.Record(d.Name); !errors.Is(err, depot.ErrNoSecondYet) || now.Epoch != d.Epoch || now.Presence != ledger.Resident {
-			return err
-		}
-		if err := clock.Sleep(ctx, askAgainAfter); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -12,4 +12,4 @@
 
 **Cost.** Such a move is refused only once it has used the link and evicted lesser standbys. Of several that come at once, all may be refused although one would have fitted.
 
-**Test.** `TestAReturnThatWouldFillASitesDisksIsRefusedAndGivesItsRoomBack`, on real nodes.
+**Test.** `TestAReturnThatWouldFillASitesDisksIsRefusedAndGivesItsRoomBack`, on real nodes. It also shows the late refusal, as an open bug.

@@ -37,7 +37,7 @@ func (s *State) storingFirst(nodes []cluster.Node, spec Spec) []cluster.Node {
 	return append(able, slices.DeleteFunc(nodes, func(n cluster.Node) bool { return s.CanStore(n, spec) })...)
 }
 
-// NeverRanHere reports whether a resident has been created or recovered, and has yet to start. A reboot of one that is older than Booted is neither.
+// NeverRanHere reports whether a resident has been created or recovered, and has yet to boot. A reboot of one that is older than Booted is neither.
 func (d *Desktop) NeverRanHere() bool {
 	return d.Booted == 0 && (!d.Outage.Rebooted || d.Revival.Epoch != 0)
 }

@@ -41,3 +41,15 @@ func TestNodesThatCannotStoreALayerAreGivenNoDesktopOnIt(t *testing.T) {
 	}
 	require.ErrorContains(t, f.try(on("late")), "no room for the image's layers")
 }
+
+func TestADesktopThatIsStoppedBeforeItsFirstBootHasNeverRun(t *testing.T) {
+	f := newFixture(t, 3).upgraded()
+	f.create("ann")
+	for _, on := range []bool{false, true} {
+		f.do(SetPower{Name: "ann", On: on})
+		d := f.Desktop("ann")
+		require.True(t, d.NeverRanHere())
+		require.NoError(t, f.as(d, Start{Name: "ann", Epoch: d.Epoch}))
+	}
+	require.False(t, f.Desktop("ann").NeverRanHere())
+}

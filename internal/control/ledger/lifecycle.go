@@ -197,7 +197,8 @@ func (c Start) apply(t *txn) error {
 		}
 		d.Started, d.Overlap, d.Floor, d.Outage = true, 0, c.Floor, Stall{}
 		d.Unbootable = nil
-		if t.root(d); t.Version >= Version4 {
+		idle := t.Version >= Version5 && d.Stopped && d.Booted == 0 // so that it still NeverRanHere
+		if t.root(d); t.Version >= Version4 && !idle {
 			d.Booted = d.Epoch
 		}
 		return nil

@@ -67,7 +67,7 @@ func TestTrafficAddsUpByPeriodAndIsBounded(t *testing.T) {
 func TestASupersededMovesFiguresOutliveACutoverThatOvertakesThem(t *testing.T) {
 	for _, overtaken := range []bool{false, true} {
 		f := newFixture(t, 3).upgraded()
-		f.create("ann")
+		f.boot("ann", 1)
 		f.do(RequestMove{Name: "ann", ID: "first", To: "b"})
 		f.do(RequestMove{Name: "ann", ID: "second", To: "c"})
 		figures := EndMove{Name: "ann", ID: "first", Outcome: Superseded, Report: Report{BytesSent: 7}}

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -34,6 +35,22 @@ var (
 type vouch struct {
 	node cluster.Node
 	top  page.Hash
+}
+
+const askAgainAfter = 250 * time.Millisecond
+
+// AwaitSecond holds back the first use of a desktop that has been created or recovered until another node has its layers too, as a move does.
+func (d *Depot) AwaitSecond(ctx context.Context, h *site.Handle, record *ledger.Desktop) error {
+	for record.NeverRanHere() {
+		err := d.SecondFor(ctx, h, record.Name, record.Spec.Layers)
+		if now := h.Record(record.Name); !errors.Is(err, ErrNoSecondYet) || now.Epoch != record.Epoch || now.Presence != ledger.Resident {
+			return err
+		}
+		if err := clock.Sleep(ctx, askAgainAfter); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // SecondFor is Second for a desktop that is coming into the site. It asks the desktop's peers, and if they cannot, the site's other nodes.

@@ -83,6 +83,9 @@ func (d *Disks) Attach(ctx context.Context, name string, seen *ledger.Seen, conn
 	if err := cmp.Or(errIfUnsettled(record, epoch), d.errIfUsed(record, seen)); err != nil {
 		return err
 	}
+	if err := d.depot.AwaitSecond(ctx, d.site, record); err != nil {
+		return err
+	}
 	var watching sync.WaitGroup
 	ctx, end := context.WithCancel(ctx)
 	var refusal error

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 	"github.com/driftdesk/driftdesk/internal/lab/testbed"
 )
 
@@ -33,7 +34,9 @@ func TestAReturnThatWouldFillASitesDisksIsRefusedAndGivesItsRoomBack(t *testing.
 
 	id := request(alice, north)
 	w.must("moves", "resume")
-	require.Contains(t, alice.follow(id).GetReason(), "site north is full")
+	refusal := alice.follow(id)
+	require.Contains(t, refusal.GetReason(), "site north is full")
+	openbug.Shows(t, "arriving-move-fills-site", func(t openbug.T) { require.Less(t, refusal.GetBytesSent(), uint64(mib)) })
 	bob.scribble()
 	alice.goneFrom(north)
 	bob.compare()

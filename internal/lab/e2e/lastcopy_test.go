@@ -18,6 +18,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 func TestTheRepeatOfAnErasureSucceeds(t *testing.T) {
@@ -121,7 +122,7 @@ func (w *world) blockLayer(layer string, nodes []cluster.Node) (unblock func()) 
 	}
 }
 
-// bootsOnlyWithASecondCopy leaves one node of north with a layer, and gives an order that brings alice there.
+// bootsOnlyWithASecondCopy leaves one node of north with a layer, and gives an order that brings bob there.
 func (w *world) bootsOnlyWithASecondCopy(layer string, holder cluster.Node, order ...string) {
 	peers := w.others(holder)
 	unblock := w.blockLayer(layer, peers)
@@ -134,10 +135,10 @@ func (w *world) bootsOnlyWithASecondCopy(layer string, holder cluster.Node, orde
 	w.eventually(func(c *assert.CollectT) {
 		assert.Regexp(c, "cannot boot the desktop.*only one node of site north can store", w.log(holder))
 	})
-	require.NotEqual(w.t, apiv1.DesktopState_DESKTOP_STATE_RUNNING, w.desktop("alice").show().GetState())
+	require.NotEqual(w.t, apiv1.DesktopState_DESKTOP_STATE_RUNNING, w.desktop("bob").show().GetState())
 	unblock()
 	w.eventually(func(c *assert.CollectT) {
-		assert.Equal(c, apiv1.DesktopState_DESKTOP_STATE_RUNNING, w.desktop("alice").show().GetState())
+		assert.Equal(c, apiv1.DesktopState_DESKTOP_STATE_RUNNING, w.desktop("bob").show().GetState())
 	})
 	require.True(w.t, slices.ContainsFunc(w.holders(layer), func(n cluster.Node) bool { return slices.Contains(peers, n) }))
 }
@@ -146,18 +147,18 @@ func TestANewDesktopWaitsForASecondCopyOfItsLayers(t *testing.T) {
 	w := onLoopback(t)
 	layer := w.imports(north, "own", noise(mib))
 	w.heldAt(layer, north)
-	w.bootsOnlyWithASecondCopy(layer, "north/1", "desktop", "create", "alice", "--image", "own", "--site", "north", "--memory", "1MiB", "--workload", "off")
+	w.bootsOnlyWithASecondCopy(layer, "north/1", "desktop", "create", "bob", "--image", "own", "--site", "north", "--memory", "1MiB", "--workload", "off")
 }
 
 func TestARecoveredDesktopWaitsForASecondCopyOfItsLayers(t *testing.T) {
 	w := onLoopback(t)
-	w.stranded("alice")
+	w.stranded("bob")
 	layer := w.imports(north, "same", baseImage(baseKey))
 	w.eventually(func(c *assert.CollectT) { assert.Subset(c, w.holders(layer), w.Nodes(north)) })
 	w.hit(w.KillDaemon, w.Nodes(south)...)
 	w.must("site", "declare-lost", "south", "--yes")
-	kept := decode(w.on(desk), new(apiv1.Recoveries), "desktop", "recover", "alice").GetRecoveries()[0].GetLost().GetCheckpoints()
-	w.bootsOnlyWithASecondCopy(layer, cluster.Node(kept[0].GetNode()), "desktop", "recover", "alice", "--yes")
+	kept := decode(w.on(desk), new(apiv1.Recoveries), "desktop", "recover", "bob").GetRecoveries()[0].GetLost().GetCheckpoints()
+	w.bootsOnlyWithASecondCopy(layer, cluster.Node(kept[0].GetNode()), "desktop", "recover", "bob", "--yes")
 }
 
 func TestASitesDrainWaitsForASecondCopyOfEachLayerThatLeft(t *testing.T) {
@@ -166,6 +167,8 @@ func TestASitesDrainWaitsForASecondCopyOfEachLayerThatLeft(t *testing.T) {
 	w.must("desktop", "create", "alice", "--image", "own", "--site", "north", "--memory", "1MiB", "--workload", "off")
 	peers := w.others("south/1")
 	unblock := w.blockLayer(layer, peers)
+	forecast := w.on(desk).run("move", "alice", "south/1", "--dry-run")
+	openbug.Shows(t, "private-layer-left-on-one-node", func(t openbug.T) { require.Contains(t, forecast.stdout+forecast.stderr, "only one node") })
 	require.Contains(t, w.fails(refused, "move", "alice", "south/1"), "only one node of site south can store")
 	unblock()
 	w.heldAt(layer, north, south)
