@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -67,7 +68,7 @@ func (s *server) RevokeTokens(ctx context.Context, q *apiv1.RevokeTokensRequest)
 			return nil, err
 		}
 	}
-	var unseen bool
+	known := len(tokens) > 0 || len(unreachable) > 0 || all && s.hasDesktop(ctx, q.GetUser())
 	if all {
 		record.Endorsements = map[string][]byte{}
 		for _, t := range tokens[max(len(tokens)-maxRevokedIDs, 0):] {
@@ -79,7 +80,9 @@ func (s *server) RevokeTokens(ctx context.Context, q *apiv1.RevokeTokensRequest)
 			began = given
 		} else if q.GetLeft() {
 			user := s.namesakes(ctx, q.GetUser(), unreachable...)
-			record.Successor, unseen = user.next, user.unseen
+			if known = known || user.unseen || user.latest > 0; known || len(user.silent) > 0 {
+				record.Successor = user.next
+			}
 		}
 	}
 	var removed bool
@@ -92,10 +95,12 @@ func (s *server) RevokeTokens(ctx context.Context, q *apiv1.RevokeTokensRequest)
 		unreachable, again, removed = slices.Concat(unreachable, failed), len(failed) > 0, recorded.GetRemoved()
 	}
 	switch {
-	case len(tokens) > 0 || len(unreachable) > 0 || unseen:
-	case all && !s.hasDesktop(ctx, q.GetUser()):
+	case all && late && q.GetLeft(): // the name may mean someone else by now
+		return nil, detailed(connect.CodeFailedPrecondition, fmt.Errorf("the order was held up, so user %s has lost their tokens but is not removed: repeat it", q.GetUser()), new(apiv1.Overtaken))
+	case known || len(unreachable) > 0:
+	case all:
 		return nil, errorf(connect.CodeNotFound, "no desktop lists a token of user %s", q.GetUser())
-	case !all:
+	default:
 		return nil, errorf(connect.CodeNotFound, "no desktop of user %s lists token %s, which is now revoked whoever has it", q.GetUser(), q.GetTokenId())
 	}
 	return &apiv1.RevokeTokensResponse{Tokens: tokens, UnreachableSites: unreachable, Removed: removed}, pause(ctx, time.Until(inForce), nil)

@@ -33,7 +33,7 @@ If a site does not answer, the command ends with code 4. The tokens end there as
 	}
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
 		ctx, out, user := cmd.Context(), cmd.OutOrStdout(), args[0]
-		revoked, err := api.RevokeTokens(ctx, &apiv1.RevokeTokensRequest{User: user, Left: true})
+		revoked, err := recordRemoval(ctx, api, user)
 		if err != nil {
 			return err
 		}
@@ -66,6 +66,17 @@ If a site does not answer, the command ends with code 4. The tokens end there as
 		show.Line(out, "user %s is removed", user)
 		return nil
 	})
+}
+
+// recordRemoval gives its order afresh if it was held up, since the operator is still waiting for it.
+func recordRemoval(ctx context.Context, api *client.Client, user string) (revoked *apiv1.RevokeTokensResponse, err error) {
+	const tries = 3
+	for range tries {
+		if revoked, err = api.RevokeTokens(ctx, &apiv1.RevokeTokensRequest{User: user, Left: true}); !client.Overtaken(err) {
+			break
+		}
+	}
+	return revoked, err
 }
 
 // errIfAnyIsLost names the desktops that a recovery would give back to the user.

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -17,9 +18,16 @@ import (
 type leaversNode struct {
 	fakeNode
 	userOfLost string
+	heldUp     atomic.Int32 // how many orders are yet to come late
 }
 
-func (*leaversNode) RevokeTokens(context.Context, *apiv1.RevokeTokensRequest) (*apiv1.RevokeTokensResponse, error) {
+func (n *leaversNode) RevokeTokens(context.Context, *apiv1.RevokeTokensRequest) (*apiv1.RevokeTokensResponse, error) {
+	if n.heldUp.Add(-1) >= 0 {
+		late := connect.NewError(connect.CodeFailedPrecondition, errors.New("the order was held up"))
+		detail, _ := connect.NewErrorDetail(new(apiv1.Overtaken))
+		late.AddDetail(detail)
+		return nil, late
+	}
 	return new(apiv1.RevokeTokensResponse), nil
 }
 
@@ -53,5 +61,15 @@ func TestAUserWithALostDesktopIsNotSaidToBeRemoved(t *testing.T) {
 	o := (&leaversNode{userOfLost: "sam"}).removeSam(t)
 	require.Equal(t, exitUnreachable, o.code)
 	require.Contains(t, o.stderr, "still has main")
+	require.NotContains(t, o.stdout, "is removed")
+}
+
+func TestARemovalThatWasHeldUpIsRepeated(t *testing.T) {
+	n := new(leaversNode)
+	n.heldUp.Store(1)
+	require.Contains(t, n.removeSam(t).stdout, "user sam is removed")
+	n.heldUp.Store(100)
+	o := n.removeSam(t)
+	require.NotZero(t, o.code)
 	require.NotContains(t, o.stdout, "is removed")
 }

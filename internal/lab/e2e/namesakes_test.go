@@ -94,3 +94,16 @@ func TestADesktopGetsItsUserThoughItsCreatorHangsUp(t *testing.T) {
 		}
 	}, time.Minute, 100*time.Millisecond)
 }
+
+func TestALateRemovalSaysThatItIsNotDone(t *testing.T) {
+	w := onLoopback(t)
+	w.give("sam", "desk", north)
+	late := heldUp(w, w.api.RevokeTokens, &apiv1.RevokeTokensRequest{User: "sam", Left: true})
+	time.Sleep(3 * time.Second) // which makes it late
+	require.ErrorContains(t, late(), "is not removed")
+	for range 2 {
+		require.Contains(t, w.must("user", "remove", "sam"), "user sam is removed")
+		w.fails(refused, "user", "remove", "stranger")
+	}
+	require.Contains(t, w.fails(refused, "desktop", "assign", "desk", "--user", "sam"), "--keep-memory")
+}
