@@ -46,4 +46,4 @@ Inside a site every way in use is tried four times a second, since a detour must
 
 - **Two third nodes**, for a node off the WAN at each end. An answer would then take another way than its knock, and a way that works in one direction only could be chosen. I thought that asking for another keeper after 15 s covered it, and a tester showed a host that could not hear the far scheduler. So a grant also goes back through the receiver once its flow's demands have come that way for 500 ms.
 - **Third sites.** A relay there would spend an uplink that no scheduler has granted.
-- **Faults that spare small UDP packets**, such as a wrong MTU. Rule X6 covers those between replicas, and a move goes onto a pair.
+- **A wrong MTU.** Such a path [is sent small packets](bugs/wrong-mtu-reboots.md).

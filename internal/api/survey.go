@@ -71,6 +71,9 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 		if len(n.Detours) > 0 && n.Health == ledger.Up {
 			alarm("%s has no direct path to %s, so that traffic goes through another node; check the network with 'driftdesk doctor'", node, enumerate(n.Detours))
 		}
+		if len(n.Narrow) > 0 && n.Health == ledger.Up {
+			alarm("the path between %s and %s drops large packets, so it is sent small ones; check its MTU with 'driftdesk doctor'", node, enumerate(n.Narrow))
+		}
 		if n.Space.Short() {
 			alarm("%s has only %s of disk free, so desktops' writes to it are rationed and then wait; free some space, or erase or move desktops", node, humanize.IBytes(uint64(n.Space.Free)))
 		}

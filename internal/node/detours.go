@@ -12,13 +12,16 @@ import (
 // A detour is worth an alarm once it has outlasted one that a burst of loss may cause.
 const checkDetoursEvery, detourLasts = time.Second, 3 * time.Second
 
-// watchDetours keeps the ledger told where this node has no direct path to.
+// watchDetours keeps the ledger told where this node has no direct path to, or a narrow one.
 func (n *node) watchDetours(ctx context.Context) error {
 	for clock.Sleep(ctx, checkDetoursEvery) == nil {
 		n.mail.transport.SoundWAN()
-		word, news := ledger.DetoursOf(n.cfg.Name, n.mail.transport.Detoured(detourLasts)), false
+		detoured, narrow := n.mail.transport.Detoured(detourLasts), n.mail.transport.Narrowed()
+		word, news := ledger.SetDetours{}, false
 		n.site.Read(func(s *ledger.State) {
-			news = s.Version >= ledger.Version4 && !slices.Equal(word.To, s.Nodes[n.cfg.Name].Detours)
+			known := s.Nodes[n.cfg.Name]
+			word = s.DetoursOf(detoured, narrow)
+			news = s.Version >= ledger.Version4 && (!slices.Equal(word.To, known.Detours) || !slices.Equal(word.Narrow, known.Narrow))
 		})
 		if news {
 			_ = n.site.Apply(ctx, word) // the next round tries again

@@ -55,6 +55,7 @@ type Node struct {
 	Unstored []page.Hash `cbor:",omitempty"` // as in SetUnstored; replaced, never changed
 
 	Detours []string `cbor:",omitempty"` // as in SetDetours; replaced, never changed
+	Narrow  []string `cbor:",omitempty"` // likewise
 }
 
 // Member returns a node in its present incarnation.

@@ -176,3 +176,37 @@ func TestARuleThatForbidsOnlyTCPBetweenNeighboursIsGoneRound(t *testing.T) {
 	move(d, south)
 	require.Zero(t, d.reboots())
 }
+
+// It needs nft. Each node cuts its own segments, or else the rules would see them joined.
+func TestAPortThatDropsLargePacketsRebootsNobody(t *testing.T) {
+	w := newWorld(t, shaped(100))
+	d := w.boot("alice", light())
+	host := d.host()
+	for node := range w.nodes {
+		require.NoError(t, w.links().Do(node, exec.Command("sh", "-ec", `for dev in $(ip -o link | grep -oP '^\d+: \K[^:@]+'); do ip link set $dev gso_max_segs 1; done`).Run))
+	}
+	narrow := func(node cluster.Node, size int, hooks ...string) {
+		rules := "add table ip f"
+		for _, hook := range hooks {
+			rules += fmt.Sprintf("; add chain ip f %[1]s { type filter hook %[1]s priority 0; }", hook)
+			for _, other := range w.nodes {
+				if other.Name != node {
+					end := map[string]string{"input": "saddr", "output": "daddr"}[hook]
+					rules += fmt.Sprintf("; add rule ip f %s ip %s %s meta length > %d drop", hook, end, netip.MustParseAddrPort(other.APIListen).Addr(), size)
+				}
+			}
+		}
+		require.NoError(t, w.links().Do(node, exec.Command("nft", rules).Run))
+	}
+	narrow(host, 1000, "input", "output")
+	narrow("south/1", 1000, "input")
+	w.alarm(north, fmt.Sprintf("the path between %s and", host))
+	d.writes()
+	move(d, cluster.Node("south/1"))
+	d.writes()
+	require.Zero(t, d.reboots())
+	for _, node := range []cluster.Node{host, "south/1"} {
+		require.NoError(t, w.links().Do(node, exec.Command("nft", "delete table ip f").Run))
+	}
+	w.whole()
+}

@@ -1,6 +1,7 @@
 package wan
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -124,6 +125,9 @@ func (t *Transport) burst(ctx context.Context, to *peer, payload []byte, s sched
 	}
 	if err != nil {
 		return err
+	}
+	if s.shards() > s.prompt {
+		cmp.Or(via, to).width.sound()
 	}
 	return pace(ctx, s.prompt, s.shards(), s.spareGap, send)
 }

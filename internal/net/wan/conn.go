@@ -33,6 +33,8 @@ type Conn struct {
 	ctx      context.Context // ends, with the reason, when the connection is closed
 	cancel   context.CancelCauseFunc
 	peer     atomic.Pointer[cluster.Node] // once it has proved itself
+	width    atomic.Pointer[width]        // see crosses
+	narrow   bool                         // as in pipe
 	version  int
 	resting  atomic.Bool
 }
@@ -46,12 +48,13 @@ type Stats struct {
 // watched takes charge of a pipe, which is read and written through conn.
 func (t *Transport) watched(p pipe, conn net.Conn) (*Conn, error) {
 	_ = control(p.tcp, useBBR) // Listen has reported the failure
-	c := &Conn{Conn: conn, tcp: p.tcp, way: p.way, leg: p.leg}
+	c := &Conn{Conn: conn, tcp: p.tcp, way: p.way, leg: p.leg, narrow: p.narrow}
 	if outer, tunnelled := p.Conn.(*Conn); tunnelled {
 		c.ctx, c.cancel = outer.ctx, outer.cancel
 	} else {
 		c.ctx, c.cancel = context.WithCancelCause(t.ctx)
 	}
+	c.crosses(p.width)
 	if !t.spawn(func() { c.watch(t.silence, t.config.Roster) }) {
 		c.Close()
 		return nil, net.ErrClosed
@@ -59,8 +62,10 @@ func (t *Transport) watched(p pipe, conn net.Conn) (*Conn, error) {
 	return c, nil
 }
 
-// astray reports whether the connection takes a way that has since been left.
-func (c *Conn) astray() bool { return c.leg != nil && c.leg.ctx.Err() != nil }
+// astray reports whether the connection takes a way that has since been left, or has since widened.
+func (c *Conn) astray() bool {
+	return c.leg != nil && c.leg.ctx.Err() != nil || c.narrow && !c.width.Load().isNarrow()
+}
 
 // adopt takes charge of a pipe, and shakes hands as the side that wrap makes it.
 // It closes the connection if that fails.
@@ -85,6 +90,7 @@ func (t *Transport) adopt(ctx context.Context, p pipe, wrap func(net.Conn, *tls.
 func (c *Conn) watch(silence time.Duration, roster *cluster.Roster) {
 	defer c.Close()
 	var segments uint32
+	var acked uint64
 	heard := time.Now()
 	for clock.Sleep(c.ctx, silence/6) == nil {
 		if peer := c.peer.Load(); peer != nil && roster.Removed(*peer) {
@@ -94,6 +100,10 @@ func (c *Conn) watch(silence time.Duration, roster *cluster.Roster) {
 		if err != nil {
 			return
 		}
+		if stuck(info, acked) && info.Retransmits > 0 {
+			c.stalled()
+		}
+		acked = info.Bytes_acked
 		// Keepalives stop while data is waiting, so two ends that wait for each other are rightly quiet.
 		bothWaiting := info.Snd_wnd == 0 && info.Rcv_wnd == 0 && info.Probes == 0
 		switch {

@@ -154,6 +154,12 @@ func (t *Transport) receivePacket(r *reassembler, source udp.Path, packet []byte
 		if len(body) == answerSize && from.replays.admit(h.message) {
 			from.route.answered(runID(body))
 			from.way.answered(runID(body))
+			from.width.answered(runID(body))
+		}
+		return nil
+	case kindPiece:
+		if whole := from.pieces.add(h, body); whole != nil {
+			return t.receivePacket(r, source, whole, now)
 		}
 		return nil
 	default:

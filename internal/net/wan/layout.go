@@ -10,7 +10,8 @@ import (
 
 const (
 	// maxShard leaves room in maxPacket for two headers and a tag, as a relayed shard needs.
-	maxShard = 1280
+	maxShard   = 1280
+	maxRelayed = 2*packetOverhead + tagSize + layoutSize + maxShard
 
 	// A group has at most 256 shards, so that the code stays in GF(2^8). The library's
 	// code for more shards first spends 170 ms and 74 MB on tables.

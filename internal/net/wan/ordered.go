@@ -163,6 +163,7 @@ func (l *orderedLane) peerAnswers(c *Conn) bool {
 	conn, err := l.t.reachBy(ctx, l.peer, c.leg, detour.PeerPort, laneRedial)
 	if err == nil {
 		conn.Close()
+		c.stalled()
 	}
 	return err == nil || errors.Is(err, syscall.ECONNREFUSED)
 }

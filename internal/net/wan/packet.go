@@ -40,6 +40,7 @@ const (
 	kindRelay                 // the body is a recipient's tag, and a packet to pass on to it
 	kindKnock                 // see Knock
 	kindAnswer
+	kindPiece // the body is part of a packet: see pieceCount
 )
 
 const tagSize = len(cluster.Tag{})

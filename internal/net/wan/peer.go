@@ -20,6 +20,7 @@ type peer struct {
 	cluster.Contact
 	sealer  *sealer
 	replays replayFilter // only the packet reader touches it
+	pieces  joiner       // likewise
 	packets *outbox      // sealed, for this node's UDP port
 	lanes   map[Lane]*orderedLane
 	turn    chan struct{} // held by the burst that is sending its prompt shards
@@ -30,6 +31,7 @@ type peer struct {
 	relayTurn atomic.Uint32
 	route     route
 	way       *way
+	width     *width
 }
 
 // peer returns a node that is in the roster now.
@@ -65,7 +67,7 @@ func (t *Transport) peerAt(contact cluster.Contact) (*peer, error) {
 		return nil, fmt.Errorf("derive the datagram keys for %s: %w", contact.Node, err)
 	}
 	p := &peer{Contact: contact, sealer: sealer, lanes: map[Lane]*orderedLane{}, turn: make(chan struct{}, 1), farewells: rate.Sometimes{Interval: time.Second}}
-	p.way = newWay(t, p)
+	p.way, p.width = newWay(t, p), newWidth(t, p)
 	p.relayTurn.Store(rand.Uint32())
 	p.packets = &outbox{limit: datagramQueueBytes, spawn: t.spawn, write: func(packets [][]byte) { t.writePackets(p, packets) }}
 	for lane := range orderedLanes {

@@ -66,8 +66,8 @@ func knockNumber(address netip.AddrPort) runID {
 	return runID(sum[:])
 }
 
-// writePacket sends a sealed packet to a peer's UDP port. It waits only if the peer's name has never been looked up.
-func (t *Transport) writePacket(ctx context.Context, p *peer, packet []byte) error {
+// writeWhole sends one datagram by the peer's route.
+func (t *Transport) writeWhole(ctx context.Context, p *peer, packet []byte) error {
 	all, err := t.names.Addresses(ctx, p.Address)
 	if err != nil {
 		return err

@@ -107,6 +107,10 @@ func control(socket syscall.Conn, f func(fd int) error) error {
 	if err != nil {
 		return err
 	}
+	return controlRaw(raw, f)
+}
+
+func controlRaw(raw syscall.RawConn, f func(fd int) error) error {
 	var failed error
 	if err := raw.Control(func(fd uintptr) { failed = f(int(fd)) }); err != nil {
 		return err
@@ -116,10 +120,14 @@ func control(socket syscall.Conn, f func(fd int) error) error {
 
 // connect opens a TCP connection. The kernel waits a second or more to repeat a lost SYN, so connect
 // starts another attempt after each interval. The first to succeed or fail decides, and ctx must end in time.
-func (t *Transport) connect(ctx context.Context, address string, interval time.Duration) (*net.TCPConn, error) {
+func (t *Transport) connect(ctx context.Context, address string, narrow bool, interval time.Duration) (*net.TCPConn, error) {
 	type result struct {
 		conn net.Conn
 		err  error
+	}
+	dialer := net.Dialer{KeepAliveConfig: keepAlive}
+	if narrow {
+		dialer.Control = shortenSegments
 	}
 	var attempts sync.WaitGroup
 	defer attempts.Wait()
@@ -129,7 +137,7 @@ func (t *Transport) connect(ctx context.Context, address string, interval time.D
 	defer close(decided)
 	for {
 		attempts.Go(func() {
-			conn, err := t.names.DialWith(ctx, &net.Dialer{KeepAliveConfig: keepAlive}, "tcp", address)
+			conn, err := t.names.DialWith(ctx, new(dialer), "tcp", address)
 			select {
 			case results <- result{conn, err}:
 			case <-decided:

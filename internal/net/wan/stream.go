@@ -79,11 +79,15 @@ func (t *Transport) dial(ctx context.Context, to *peer, purpose string, redial t
 
 // dialDirectly takes no detour. It takes any node that has not been removed if the contact names none.
 func (t *Transport) dialDirectly(ctx context.Context, to cluster.Contact, purpose string, redial time.Duration) (*Conn, error) {
-	tcp, err := t.connect(ctx, to.Address, redial)
+	var w *width
+	if known, err := t.peer(to.Node); err == nil {
+		w = known.width
+	}
+	p, err := t.openPipe(ctx, to.Address, w, redial)
 	if err != nil {
 		return nil, fmt.Errorf("dial %s: %w", to.Node, err)
 	}
-	return t.greet(ctx, pipe{Conn: tcp, tcp: tcp}, to, purpose)
+	return t.greet(ctx, p, to, purpose)
 }
 
 // greet is the dialling end of the handshake.
@@ -100,6 +104,7 @@ func (t *Transport) greet(ctx context.Context, p pipe, to cluster.Contact, purpo
 		return nil
 	})
 	config.NextProtos = t.protocols(purpose)
+	defer time.AfterFunc(slowDial, p.width.suspect).Stop()
 	conn, state, err := t.adopt(ctx, p, tls.Client, config)
 	if err == nil {
 		_, err = t.agree(ctx, conn, state)
@@ -155,6 +160,9 @@ func (t *Transport) serve(tcp *net.TCPConn, serial uint64) {
 		return
 	}
 	defer conn.Close()
+	if purpose != echoPurpose {
+		conn.crosses(from.width)
+	}
 	if handle, ok := handlers[purpose]; ok {
 		handle(from, conn, serial)
 	}

@@ -5,6 +5,7 @@
 // go by [Transport.Dial] and [Transport.Handle]. A node takes TCP and UDP on one
 // port, and keeps no key, connection or timer for a peer that it has not talked to.
 // All of it goes through a third node while the direct way fails: see package detour.
+// It goes in small packets while a path drops large ones.
 package wan
 
 import (
@@ -124,7 +125,7 @@ func newTransport(config Config, tcp *net.TCPListener, udp *net.UDPConn) (*Trans
 	for lane, spec := range orderedLanes {
 		t.handlers[spec.purpose] = func(p *peer, conn *Conn, serial uint64) { p.lanes[lane].read(conn, serial) }
 	}
-	t.handlers[tunnelPurpose] = t.passOn
+	t.handlers[tunnelPurpose], t.handlers[echoPurpose] = t.passOn, serveEcho
 	for _, lack := range tune(tcp, udp) {
 		config.Log.Error(lack.Harm, "remedy", lack.Remedy)
 	}

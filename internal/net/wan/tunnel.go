@@ -41,9 +41,19 @@ type pipe struct {
 	net.Conn
 	tcp *net.TCPConn // its first hop
 
+	width  *width // of that hop, if its other end is known
+	narrow bool   // it was dialled with short segments
+
 	// These are nil if no way was chosen for it.
 	way *way
 	leg *leg
+}
+
+// openPipe connects directly, in packets that suit the path.
+func (t *Transport) openPipe(ctx context.Context, address string, w *width, redial time.Duration) (pipe, error) {
+	narrow := w.isNarrow()
+	tcp, err := t.connect(ctx, address, narrow, redial)
+	return pipe{Conn: tcp, tcp: tcp, width: w, narrow: narrow}, err
 }
 
 // reach connects to one of a node's ports by the way to it, and begins again if that changes meanwhile.
@@ -73,8 +83,9 @@ func (t *Transport) reachBy(ctx context.Context, p *peer, leg *leg, at detour.Po
 	defer cancel()
 	defer context.AfterFunc(leg.ctx, cancel)()
 	if leg.via == nil {
-		tcp, err := t.connect(ctx, addressOf(p.Contact, at), redial)
-		return pipe{tcp, tcp, p.way, leg}, err
+		direct, err := t.openPipe(ctx, addressOf(p.Contact, at), p.width, redial)
+		direct.way, direct.leg = p.way, leg
+		return direct, err
 	}
 	outer, err := t.dialDirectly(ctx, leg.via.Contact, tunnelPurpose, redial)
 	if err != nil {
@@ -88,7 +99,7 @@ func (t *Transport) reachBy(ctx context.Context, p *peer, leg *leg, at detour.Po
 		outer.Close()
 		return pipe{}, fmt.Errorf("%s did not pass the connection on: %w", leg.via.Node, errors.Join(ctx.Err(), err))
 	}
-	return pipe{outer, outer.tcp, p.way, leg}, nil
+	return pipe{Conn: outer, tcp: outer.tcp, width: leg.via.width, narrow: outer.narrow, way: p.way, leg: leg}, nil
 }
 
 // DialAPI is a net.Dialer's DialContext, that reaches a node's API by the way to that node.
@@ -106,7 +117,11 @@ func (t *Transport) DialAPI(ctx context.Context, network, address string) (net.C
 			if err != nil {
 				return nil, err
 			}
-			return conn.Conn, nil
+			watched, err := t.watched(conn, conn.Conn)
+			if err != nil {
+				return nil, err
+			}
+			return watched, nil
 		}
 	}
 	return t.names.Dial(ctx, network, address)
@@ -145,18 +160,18 @@ func (t *Transport) connectOnward(outer *Conn) (*Conn, error) {
 	if _, err := io.ReadFull(outer, request); err != nil {
 		return nil, err
 	}
-	to, known := t.config.Roster.Tagged(cluster.Tag(request[1:]))
-	if !known || t.config.Roster.Removed(to.Node) {
+	to, err := t.taggedPeer(cluster.Tag(request[1:]))
+	if err != nil || t.config.Roster.Removed(to.Node) {
 		return nil, errors.New("its recipient is not in the roster")
 	}
-	tcp, err := t.connect(ctx, addressOf(to, detour.Port(request[0])), streamRedial)
+	p, err := t.openPipe(ctx, addressOf(to.Contact, detour.Port(request[0])), to.width, streamRedial)
 	if err != nil {
 		return nil, err
 	}
 	if to.Node.Site() == t.self.Site() {
-		shortenTimeouts(tcp)
+		shortenTimeouts(p.tcp)
 	}
-	onward, err := t.watched(pipe{Conn: tcp, tcp: tcp}, tcp)
+	onward, err := t.watched(p, p.tcp)
 	if err == nil {
 		onward.peer.Store(&to.Node)
 	}

@@ -99,10 +99,10 @@ func readSite(r *reading, state *ledger.State) {
 	var detoured float64
 	for _, n := range state.Nodes {
 		nodes[n.Health]++
-		detoured += truth(len(n.Detours) > 0 && n.Health == ledger.Up)
+		detoured += truth(len(n.Detours)+len(n.Narrow) > 0 && n.Health == ledger.Up)
 		ailing[n.Ailment.Cause] += truth(n.Health <= ledger.Down)
 	}
-	r.add("site_detoured_nodes", "The site's nodes that reach some node only through another.", detoured)
+	r.add("site_detoured_nodes", "The site's nodes that reach some node only through another, or only with small packets.", detoured)
 	for cause := range ledger.Causes {
 		r.add("site_ailing_nodes", "The site's nodes that run badly, by the cause.", ailing[cause], "cause", string(cause))
 	}
