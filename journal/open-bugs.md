@@ -28,7 +28,6 @@ Each bug's own file has the details.
 | [late-orders-by-clock](bugs/late-orders-by-clock.md) | Dates still rank two moves if the host is down or its clock is set back, and two pauses of which no site saw both |
 | [stuck-read-blocks-rescue](bugs/stuck-read-blocks-rescue.md) | Writes still wait after 32 MiB, and a desktop that no drain can move reboots |
 | [emptied-run-dir-reboots](bugs/emptied-run-dir-reboots.md) | Guests' outward connections are still lost, and guests that have no lease |
-| [failing-boot-stays](bugs/failing-boot-stays.md) | A boot that hangs on the disk does not count as failing |
 | [busy-cores-long-freeze](bugs/busy-cores-long-freeze.md) | [Full cores](bugs/cutover-tests-starved.md) still stretch a pause that meets a fault, and the rolling restart on crowded cores has not been shown to keep 500 ms |
 | [kvm-unguarded](bugs/kvm-unguarded.md) | KVM is allowed, and has never been run |
 | [silent-site-blocks-orders](bugs/silent-site-blocks-orders.md) | The collection of layers and a recovery still wait for every site |

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -136,7 +137,7 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 		if cause := d.HeldUp(); cause != "" {
 			troubles.Add("disk requests wait for "+cause, d.Name)
 		}
-		if why := d.GuestTrouble(); why != "" {
+		if why := cmp.Or(d.GuestTrouble(), d.CrashLoop()); why != "" {
 			troubles.Add(fmt.Sprintf("a desktop does not run because %s (if that lasts, reboot it with 'driftdesk desktop stop --force' and 'start')", why), d.Name)
 		}
 		if d.Crowded && d.Heir == "" {

@@ -12,6 +12,9 @@ To mark the whole node as unable was rejected: the fault may be one desktop's, w
 
 **Cost.** A process that keeps ending boots every 4 s, and no longer every second. A desktop that no node can boot uses a few epochs a minute.
 
-**Not covered.** A boot that hangs on the node's disk, before it starts a process, is left to the rules for hung disks.
+**A boot that hung** was left out at first. It made no request, so the rules for hung disks never saw it. A boot that waits for its process or its replica while the node's probe has no answer now counts as such a request (X8).
+It has an alarm within seconds, and goes to a peer after `failover_after`. A process that hangs as it starts already had a deadline.
 
-**Test.** `TestABootThatKeepsFailingGoesElsewhereUnderAnAlarm`, `TestADesktopThatNoNodeCanBootFindsTheOneThatIsMended` and `TestADesktopWhoseProcessKeepsEndingGoesElsewhere`.
+**The alarm of a crash loop flapped,** since each boot has a new epoch, with which a host's word lapses. The ledger now keeps that one across epochs and hosts, until a process has lasted 10 s. So it outlasts a repair by as long.
+
+**Test.** `TestABootThatHangsOnItsNodesDiskGoesElsewhereUnderAnAlarm`, `TestTheAlarmOfACrashLoopLastsUntilAProcessDoes`, `TestABootThatKeepsFailingGoesElsewhereUnderAnAlarm`, `TestADesktopThatNoNodeCanBootFindsTheOneThatIsMended` and `TestADesktopWhoseProcessKeepsEndingGoesElsewhere`.

@@ -7,6 +7,17 @@ type Holdup struct {
 	Epoch cluster.Epoch
 	Cause string // of its disk requests; follows "waits for"
 	Guest string `cbor:",omitempty"` // as guest.Control's Trouble gives it
+
+	// Loop is the trouble of a desktop whose processes keep ending. It alone outlasts the epoch, since each of them has its own.
+	Loop string `cbor:",omitempty"`
+}
+
+// CrashLoop returns the trouble of a desktop whose processes keep ending, even while one of them runs.
+func (d *Desktop) CrashLoop() string {
+	if d.Presence != Resident || d.Stopped {
+		return ""
+	}
+	return d.Holdup.Loop
 }
 
 // HeldUp returns what the desktop's disk requests wait for, if they do.
@@ -38,6 +49,9 @@ type SetHoldup struct {
 }
 
 func (c SetHoldup) needs() int {
+	if c.Loop != "" {
+		return Version5
+	}
 	if c.Guest != "" {
 		return Version4
 	}
@@ -53,7 +67,7 @@ func (c SetHoldup) apply(t *txn) error {
 		default:
 			t.note(Event{Action: ActionRunning, Subject: d.Name, Detail: "it was held because " + was})
 		}
-		if d.Holdup = c.Holdup; c.Cause == "" && c.Guest == "" {
+		if d.Holdup = c.Holdup; c.Cause == "" && c.Guest == "" && c.Loop == "" {
 			d.Holdup = Holdup{}
 		}
 		return nil

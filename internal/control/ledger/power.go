@@ -68,7 +68,7 @@ func (t *txn) power(d *Desktop, on bool) error {
 		return err
 	}
 	d.Stopped, d.Crowded, d.Outage, d.Overhead = !on, false, Stall{}, t.overhead(d.Spec)
-	d.Unbootable = nil
+	d.Unbootable, d.Holdup.Loop = nil, ""
 	d.Halted = ""
 	d.renew(t.Index)
 	switch {

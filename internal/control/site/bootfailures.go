@@ -1,6 +1,7 @@
 package site
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -48,6 +49,28 @@ func (d *desktop) noteExit() {
 
 func (d *desktop) bootsFail() bool {
 	return d.failures.count >= crashLoop || d.failures.count > 1 && d.trouble != nil
+}
+
+func (d *desktop) failingBoots() string {
+	return fmt.Sprintf("its boots keep failing on %s, whose log says why", d.agent.cfg.Self.Node)
+}
+
+// crashLoop returns the ledger.Holdup's Loop. Once it has begun, only a process that lasts ends it, at whichever node.
+func (d *desktop) crashLoop() string {
+	switch f := d.failures; {
+	case d.record.Stopped || d.agent.ledger.Version < ledger.Version5:
+		return ""
+	case d.machine != nil && (f.began == 0 || d.agent.now().Sub(f.began) >= bootedAfter):
+		return ""
+	case d.bootsFail() && d.trouble == nil && d.machine == nil && d.blank == nil:
+		return d.failingBoots()
+	}
+	return d.record.CrashLoop()
+}
+
+// bootHangs reports whether a boot waits for its process or its replica while this node's disk does not answer. X8 then applies, as to a request.
+func (d *desktop) bootHangs() bool {
+	return !d.record.Started && d.record.HostedBy(d.agent.cfg.Self) && (d.creating || d.writer() == nil) && d.agent.vitals.monitor.DiskHangs()
 }
 
 func (d *desktop) givesUpBooting() bool {

@@ -36,7 +36,7 @@ type holdup struct {
 // ownDiskFails reports whether requests wait for this node's disk, which a move or a failover would end.
 func (d *desktop) ownDiskFails() bool {
 	r := d.held.Replica()
-	return d.cramped() || r != nil && (r.Err() != nil || r.Unreadable() || r.Hung())
+	return d.cramped() || d.bootHangs() || r != nil && (r.Err() != nil || r.Unreadable() || r.Hung())
 }
 
 // waitsFor names what the desktop's requests wait for, if they do.
@@ -71,7 +71,7 @@ func (a *Agent) followHoldups() {
 	var held []string
 	for name, d := range a.desktops {
 		if d.record.HostedBy(a.cfg.Self) && (d.waitsFor() != "" || d.heldSince != 0 || d.shunnedSince != 0 || d.record.HeldUp() != "" ||
-			d.guestTrouble() != "" || d.troubledSince != 0 || d.record.GuestTrouble() != "" || a.ledger.Draining(a.cfg.Self.Node)) {
+			d.guestTrouble() != "" || d.troubledSince != 0 || d.record.GuestTrouble() != "" || d.record.CrashLoop() != "" || a.ledger.Draining(a.cfg.Self.Node)) {
 			held = append(held, name)
 		}
 	}
@@ -93,7 +93,7 @@ func (d *desktop) guestTrouble() string {
 	case d.record.Started && d.agent.cfg.Stragglers.mayBe(d.name):
 		return "no process of it has answered its host's new daemon"
 	case d.bootsFail() && d.blank == nil:
-		return fmt.Sprintf("its boots keep failing on %s, whose log says why", d.agent.cfg.Self.Node)
+		return d.failingBoots()
 	case len(d.record.Unbootable) > 0 && d.blank == nil:
 		return fmt.Sprintf("its boots kept failing on %s, whose log says why", d.record.Unbootable[0])
 	}
@@ -102,7 +102,7 @@ func (d *desktop) guestTrouble() string {
 
 // reportHoldup keeps the ledger up to date with what keeps the desktop from running. An end is told at once.
 func (d *desktop) reportHoldup() {
-	known := ledger.Holdup{Epoch: d.record.Epoch, Cause: d.record.HeldUp(), Guest: d.record.GuestTrouble()}
+	known := ledger.Holdup{Epoch: d.record.Epoch, Cause: d.record.HeldUp(), Guest: d.record.GuestTrouble(), Loop: d.record.CrashLoop()}
 	news, cause, trouble := known, d.waitsFor(), d.guestTrouble()
 	if d.heldSince = d.since(d.heldSince, cause != ""); d.agent.now().Sub(d.heldSince) >= heldAfter {
 		news.Cause = cause
@@ -113,7 +113,7 @@ func (d *desktop) reportHoldup() {
 	} else if d.troubledSince = d.since(d.troubledSince, trouble != ""); d.agent.now().Sub(d.troubledSince) >= heldAfter {
 		news.Guest = trouble
 	}
-	if news != known {
+	if news.Loop = d.crashLoop(); news != known {
 		d.propose(ledger.SetHoldup{Name: d.name, Holdup: news})
 	}
 }

@@ -49,6 +49,42 @@ func TestADesktopWhoseProcessKeepsEndingGoesElsewhere(t *testing.T) {
 	})
 }
 
+func TestTheAlarmOfACrashLoopLastsUntilAProcessDoes(t *testing.T) {
+	play(t, func(s stage) {
+		s.stormy = true
+		alarm := func() bool { return s.d.record.GuestTrouble() != "" || s.d.record.CrashLoop() != "" }
+		crashes := 0
+		crash := func() {
+			if p := s.d.running(); p != nil {
+				p.crash()
+				crashes++
+			}
+		}
+		s.until("there is an alarm", time.Minute, func() bool { crash(); return crashes >= 4 && alarm() })
+		s.until("the desktop has crashed at other nodes too", 5*time.Minute, func() bool {
+			require.True(s, alarm(), "after %d crashes", crashes)
+			crash()
+			return crashes >= 12
+		})
+		s.until("the alarm ends", time.Minute, func() bool { return !alarm() })
+		require.NotNil(s, s.d.running())
+	})
+}
+
+func TestABootThatHangsOnItsNodesDiskGoesElsewhereUnderAnAlarm(t *testing.T) {
+	playOn(t, config{sites: []int{3, 3}, failoverAfter: 2 * shortFailover}, *plays, func(s stage) {
+		s.stormy = true
+		host := s.d.last.node
+		host.bootsHang = true
+		hang := host.slowDisk(never)
+		s.d.last.crash()
+		s.until("there is an alarm", 2*soon, func() bool { return s.d.record.HeldUp() == "the disk of "+string(host.name) })
+		s.until("another node runs the desktop", time.Minute, func() bool { return s.d.running() != nil })
+		host.bootsHang = false
+		hang.heal()
+	})
+}
+
 func TestAStoppedDesktopLeavesAHostThatCannotStoreItsLayers(t *testing.T) {
 	play(t, func(s stage) {
 		s = s.layered()

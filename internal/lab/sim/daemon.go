@@ -213,6 +213,8 @@ func (d *daemon) cutShort(job func(), operations int) {
 func (d *daemon) boot(rec *ledger.Desktop, done func(guest.Control, error)) {
 	d.later(d.w.between(5*time.Millisecond, 300*time.Millisecond), func() {
 		switch {
+		case d.bootsHang:
+			d.boot(rec, done)
 		case d.cramped && len(rec.Spec.Layers) > 0:
 			d.agent.Propose(ledger.SetUnstored{Layers: rec.Spec.Layers}, nil)
 			done(nil, errors.New("no room for a layer"))

@@ -42,6 +42,7 @@ type node struct {
 	daemon      *daemon             // nil while none runs
 	guests      []*process
 	bootless    bool     // it can start no process
+	bootsHang   bool     // as on a layer that its disk does not give
 	stragglers  []string // desktops whose guests do not answer its next daemon
 	frozen      bool     // with all its processes
 
