@@ -39,12 +39,11 @@ func (s *server) quick(nodes ...cluster.Node) []cluster.Node {
 	return nodes
 }
 
-// relief returns the node that should take uploads in this one's place, if any.
-func (s *server) relief() cluster.Node {
-	if len(s.quick(s.self)) > 0 {
-		return ""
-	}
-	return cmp.Or(s.quick(s.neighbours()...)...)
+// relief returns the node that should take an upload in this one's place, if any.
+func (s *server) relief(bytes int64) (node cluster.Node) {
+	neighbours := s.neighbours()
+	s.Site.Read(func(state *ledger.State) { node = state.Relief(s.self, neighbours, bytes) })
+	return node
 }
 
 // passUpload has another node take an import.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -178,6 +179,20 @@ func (s *State) storing(spec Spec, bytes int64) func(cluster.Node) bool {
 		}
 		return space.Size == 0 || space.Free-bytes >= min(space.Size/spareDisk, s.loads[node].Disks+spec.DiskBytes)
 	}
+}
+
+// Relief returns which of its neighbours should store a layer of up to so many bytes in a node's place, if any.
+// That is the one with the most room, if the node's own disk is slow, or may be too small and has clearly less.
+func (s *State) Relief(node cluster.Node, neighbours []cluster.Node, bytes int64) cluster.Node {
+	spare := func(n cluster.Node) int64 { return s.Nodes[n].Space.Free - s.Nodes[n].Space.Floor() }
+	if neighbours = slices.DeleteFunc(slices.Clone(neighbours), s.SlowToStore); len(neighbours) == 0 {
+		return ""
+	}
+	best, own := slices.MaxFunc(neighbours, func(a, b cluster.Node) int { return cmp.Compare(spare(a), spare(b)) }), s.Nodes[node].Space
+	if s.SlowToStore(node) || own.Size > 0 && spare(node) < bytes+own.Floor() && spare(best) > spare(node)+own.Floor()/2 {
+		return best
+	}
+	return ""
 }
 
 func (s *State) errNoMemory(memory int64) error {

@@ -5,12 +5,14 @@ package e2e
 import (
 	"context"
 	"crypto/rand"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/lab/testbed"
 )
@@ -43,6 +45,20 @@ func TestADesktopThatFillsItsSiteWaitsAndTheOthersGoOn(t *testing.T) {
 	free()
 	other.judge()
 	require.Zero(t, other.reboots())
+}
+
+func TestAnImportIsPassedOnByANodeThatLacksRoom(t *testing.T) {
+	w := onOwnDisks(t)
+	w.hit(func(node cluster.Node) (testbed.Undo, error) { return w.CrowdDisk(node, belowHalfTheFloor) }, "north/1")
+	w.eventually(func(c *assert.CollectT) { // in that node's own ledger
+		status, err := w.Client("north/1").Status(t.Context(), &apiv1.StatusRequest{Site: string(north)})
+		require.NoError(c, err)
+		assert.Contains(c, strings.Join(status.GetSites()[0].GetAlarms(), "\n"), "north/1 has only")
+	})
+	image, err := w.at("north/1").Import(w.soon(), "large", "", stalledDisk{noise(8 * mib), func() {}})
+	require.NoError(t, err)
+	require.EqualValues(t, north, image.GetSite())
+	require.Contains(t, w.must("image", "list"), "large")
 }
 
 func TestADesktopWhoseWritesWaitForRoomCanBeMoved(t *testing.T) {
