@@ -4,15 +4,13 @@ import (
 	"context"
 	"net/http"
 	"net/http/pprof"
-	"os"
 
 	"github.com/driftdesk/driftdesk/internal/guest/socket"
 )
 
 // serveProfiles answers Go's profiling requests on a socket that only the node's user can open.
 func serveProfiles(ctx context.Context, path string) error {
-	_ = os.Remove(path) // left by a daemon that crashed
-	listener, err := socket.Listen(path)
+	listener, err := socket.Keep(path)
 	if err != nil {
 		return err
 	}

@@ -211,6 +211,7 @@ func (n *node) run(ctx context.Context) error {
 	g.Go(func() error { return n.followRoster(ctx) })
 	g.Go(func() error { return n.keepAddresses(ctx) })
 	g.Go(func() error { return n.watchSpace(ctx) })
+	g.Go(func() error { return n.keepRunFolder(ctx) })
 	g.Go(func() error { return n.watchGuests(ctx) })
 	g.Go(func() error { return n.watchLayers(ctx) })
 	g.Go(func() error { return n.watchDetours(ctx) })

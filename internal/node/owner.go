@@ -1,15 +1,18 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/storage/record"
@@ -21,6 +24,8 @@ const (
 
 	// servedFile, beside the keys, says that the node has had a ledger. It is not lost with the data folder.
 	servedFile = "served"
+
+	keepRunFolderEvery = time.Second
 )
 
 // claimFolders makes sure that data_dir and run_dir are this node's, before anything in them is changed. It holds run_dir until release is called.
@@ -49,6 +54,14 @@ func (n *node) claimFolders() (release func(), err error) {
 	}
 	lock.Close()
 	return nil, err
+}
+
+// keepRunFolder puts back the daemon's files if run_dir is emptied. It does not touch the data folder, whose disk may hang.
+func (n *node) keepRunFolder(ctx context.Context) error {
+	for clock.Sleep(ctx, keepRunFolderEvery) == nil {
+		_, _ = n.witness.renew(), writeOwner(filepath.Join(n.cfg.RunDir, ownerFile), n.owner()) // the next round tries again
+	}
+	return nil
 }
 
 func (n *node) owner() string {

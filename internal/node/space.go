@@ -27,7 +27,6 @@ func (n *node) watchSpace(ctx context.Context) error {
 		if err := n.witness.check(); err != nil {
 			return err
 		}
-		_ = n.witness.renew() // the next round tries again
 		err := n.fillReserve()
 		if err != nil && reserved {
 			n.log.Warn("cannot reserve disk space for the ledger", "error", err)

@@ -59,7 +59,7 @@ func openWitness(dataDir, runDir string) (*witness, error) {
 		lock: lock, place: fmt.Sprintf("%s %d:%d %d %d.%09d", boot, stat.Dev_major, stat.Dev_minor, stat.Ino, stat.Btime.Sec, stat.Btime.Nsec),
 		paths: [2]string{filepath.Join(dataDir, "witness"), filepath.Join(runDir, "witness")},
 	}
-	if err := w.noteGeneration(filepath.Join(runDir, "generation")); err != nil {
+	if err := w.noteGeneration(); err != nil {
 		lock.Close()
 		return nil, err
 	}
@@ -82,9 +82,9 @@ func generation() uint64 {
 }
 
 // noteGeneration retracts the witness of a machine that has been loaded from a snapshot since an earlier daemon started (D9).
-func (w *witness) noteGeneration(path string) error {
+func (w *witness) noteGeneration() error {
 	w.generation = generation()
-	now := fmt.Appendln(nil, w.generation)
+	path, now := w.generationFile()
 	switch was, err := os.ReadFile(path); {
 	case bytes.Equal(was, now):
 		return nil
@@ -94,6 +94,10 @@ func (w *witness) noteGeneration(path string) error {
 		}
 	}
 	return vfs.WriteFile(vfs.OS, path, now)
+}
+
+func (w *witness) generationFile() (path string, content []byte) {
+	return filepath.Join(filepath.Dir(w.paths[1]), "generation"), fmt.Appendln(nil, w.generation)
 }
 
 // putBack reports whether that has happened since this daemon started.
@@ -130,7 +134,12 @@ func (w *witness) attest(fs vfs.FS) error {
 
 // renew attests again if the run folder has been emptied. It first leaves word of that, since a later daemon cannot find a guest from before until that has made its folder again.
 func (w *witness) renew() error {
-	if _, err := os.Stat(w.paths[1]); !errors.Is(err, os.ErrNotExist) || !w.attested.Load() {
+	if path, content := w.generationFile(); missing(path) {
+		if err := vfs.WriteFile(vfs.OS, path, content); err != nil {
+			return err
+		}
+	}
+	if !missing(w.paths[1]) || !w.attested.Load() {
 		return nil
 	}
 	if err := vfs.WriteFile(vfs.OS, w.emptiedPath(), nil); err != nil {
@@ -139,11 +148,16 @@ func (w *witness) renew() error {
 	return vfs.WriteFile(vfs.OS, w.paths[1], w.text())
 }
 
+func missing(path string) bool {
+	_, err := os.Stat(path)
+	return errors.Is(err, os.ErrNotExist)
+}
+
 func (w *witness) emptiedPath() string { return filepath.Join(filepath.Dir(w.paths[1]), "emptied") }
 
 // outwaitLostGuests returns once each guest that has lost its folder has made another, or cannot be running, so that its desktop may boot again (L2).
 func (w *witness) outwaitLostGuests(ctx context.Context) error {
-	if _, err := os.Stat(w.emptiedPath()); errors.Is(err, os.ErrNotExist) {
+	if missing(w.emptiedPath()) {
 		return nil
 	}
 	if err := clock.Sleep(ctx, consensus.Lease+consensus.Lease/20); err != nil {

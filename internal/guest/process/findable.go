@@ -47,6 +47,11 @@ func (s *Shell) stayFindable(ctx context.Context, dir string, serve func(*net.Un
 	}
 }
 
+// StayFindable is for a process that has no lease, and has called Inherit. While it waits for a daemon, it makes its folder again if that is removed.
+func StayFindable() net.Listener {
+	return socket.KeepBy(inherited, filepath.Join(inheritedDir, SocketName), func() (*net.UnixListener, error) { return remake(inheritedDir) })
+}
+
 // remake puts back what Spawn made. It leaves run_dir itself to the daemon.
 func remake(dir string) (*net.UnixListener, error) {
 	for _, path := range []string{filepath.Dir(dir), dir} {

@@ -2,22 +2,61 @@ package process
 
 import (
 	"context"
+	"errors"
+	"io"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/guest/socket"
 )
 
-const hangs = "hang"
+const hangs, waits = "hang", "wait"
 
 func TestMain(m *testing.M) {
 	if len(os.Args) == 2 && os.Args[1] == hangs {
 		time.Sleep(time.Minute)
 		return
 	}
+	if len(os.Args) == 2 && os.Args[1] == waits {
+		if _, err := Inherit(waits, new(any)); err == nil {
+			for listener := StayFindable(); ; {
+				conn, err := listener.Accept()
+				if err != nil {
+					return
+				}
+				conn.Close()
+			}
+		}
+		return
+	}
 	m.Run()
+}
+
+func TestAProcessWithNoLeaseListensAgainOnceItsFolderHasGone(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "holders", "one")
+	require.NoError(t, os.MkdirAll(dir, 0o700))
+	child, err := Spawn(dir, waits, nil)
+	require.NoError(t, err)
+	defer func() {
+		_ = child.Kill()
+		_, _ = child.Wait()
+	}()
+	greeted := func() bool {
+		conn, err := socket.Dial(t.Context(), filepath.Join(dir, SocketName))
+		if err == nil {
+			defer conn.Close()
+			_, err = conn.Read(make([]byte, 1))
+		}
+		return errors.Is(err, io.EOF)
+	}
+	require.True(t, greeted())
+	require.NoError(t, os.Rename(filepath.Dir(dir), filepath.Join(t.TempDir(), "gone")))
+	require.Eventually(t, greeted, time.Minute, 10*time.Millisecond)
 }
 
 func TestAGuestThatHangsAsItStartsIsGivenUp(t *testing.T) {

@@ -13,7 +13,8 @@ import (
 const lookEvery = 100 * time.Millisecond
 
 type kept struct {
-	path string
+	remake func() (*net.UnixListener, error)
+	path   string
 
 	mu       sync.Mutex // guards the rest
 	listener *net.UnixListener
@@ -27,7 +28,17 @@ func Keep(path string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &kept{path: path, listener: listener}, nil
+	return KeepBy(listener, path, func() (*net.UnixListener, error) {
+		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+			return nil, err
+		}
+		return Listen(path)
+	}), nil
+}
+
+// KeepBy is Keep for a listener that is open already, and that remake replaces.
+func KeepBy(listener *net.UnixListener, path string, remake func() (*net.UnixListener, error)) net.Listener {
+	return &kept{path: path, listener: listener, remake: remake}
 }
 
 func (k *kept) Accept() (net.Conn, error) {
@@ -43,8 +54,8 @@ func (k *kept) Accept() (net.Conn, error) {
 func (k *kept) renew() *net.UnixListener {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if _, err := os.Lstat(k.path); errors.Is(err, os.ErrNotExist) && !k.closed && os.MkdirAll(filepath.Dir(k.path), 0o700) == nil {
-		if fresh, err := Listen(k.path); err == nil { // or else at the next look
+	if _, err := os.Lstat(k.path); errors.Is(err, os.ErrNotExist) && !k.closed {
+		if fresh, err := k.remake(); err == nil { // or else at the next look
 			k.listener.Close()
 			k.listener = fresh
 		}

@@ -133,11 +133,13 @@ func TestNoDesktopRebootsWithItsDaemonAfterARunFolderWasEmptied(t *testing.T) {
 	host := before.host()
 	move(after, south)
 	run := w.nodes[host].RunDir
-	for _, name := range []string{"guests", "marks", "witness"} {
+	for _, name := range []string{"guests", "marks", "generation", "owner", "debug", "witness"} {
 		w.eventually(func(c *assert.CollectT) { assert.NoError(c, os.RemoveAll(filepath.Join(run, name))) }) // which fails if it is refilled meanwhile
 	}
 	w.eventually(func(c *assert.CollectT) {
-		assert.FileExists(c, filepath.Join(run, "witness"))
+		for _, name := range []string{"witness", "generation", "owner", "debug"} {
+			assert.FileExists(c, filepath.Join(run, name))
+		}
 		marks, _ := filepath.Glob(filepath.Join(run, "marks", "before*"))
 		assert.Len(c, marks, 1)
 	})

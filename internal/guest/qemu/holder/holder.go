@@ -45,11 +45,10 @@ type Spec struct {
 // Main is the holder's process.
 func Main() error {
 	var spec Spec
-	listener, err := process.Inherit(Command, &spec)
-	if err != nil {
+	if _, err := process.Inherit(Command, &spec); err != nil {
 		return err
 	}
-	return Run(context.Background(), listener, spec)
+	return Run(context.Background(), process.StayFindable(), spec)
 }
 
 type holder struct {
