@@ -13,3 +13,5 @@
 **Cost.** While the disk does not fit, the host sends the difference again, for at most a tenth of the time or once in five minutes. Such a desktop has two current replicas from the floor on, and not only once the disk is full.
 
 **Test.** `TestAPeerThatWritesHaveFilledCatchesUpOnceTheyAreTrimmed` and `TestAPeerThatFallsBehindAtItsFloorCatchesUpOnceItIsNeeded`, in the simulation.
+
+**Still open.** A peer whose disk other files have filled to the last byte cannot append a trim, or compact. It would need a reserve of its own, which whatever fills the disk could take as soon as it was released. That has not been tried. `TestAPeerThatOtherFilesHaveFilledTakesTrims` shows it.

@@ -12,3 +12,5 @@ It was tried on real processes, with one node of a site put behind the lab's sha
 **Cost.** A rule of protocol version 3. A large desktop takes as long as its memory needs on that port. Writes still wait until the port has been noticed.
 
 **Test.** `TestDesktopsAreMovedOffASlowPort` in `internal/lab/sim`, and `TestAMoveInsideASiteKeepsToWhatASlowPortHasToSpare` in net/uplink.
+
+**Still open.** The drain waits for 30 s, so that a port which is slow for a moment moves nobody. It could begin as soon as writes have waited over 500 ms there. That has not been tried. `TestADesktopLeavesAPortThatHoldsItsWritesWithinSeconds` shows it.

@@ -151,12 +151,19 @@ func (r *Replica) unstage(synced []change) {
 	r.shown = nil
 }
 
+// RunningOut reports whether a quarter of the room for this replica's spills, or for its node's, is taken.
+func (r *Replica) RunningOut() bool {
+	return 4*r.spilledBytes >= r.cfg.Spills.limit() || 4*r.cfg.Spills.bytes >= maxNodeSpilled
+}
+
+func (s *Spills) limit() int { return cmp.Or(s.Limit, maxSpilled) }
+
 func (r *Replica) hasSpillRoom() bool {
 	more := 0
 	if r.cfg.Leaving() {
 		more = leavingSpilled
 	}
-	return r.spilledBytes < cmp.Or(r.cfg.Spills.Limit, maxSpilled)+more && r.cfg.Spills.bytes < maxNodeSpilled+4*more
+	return r.spilledBytes < r.cfg.Spills.limit()+more && r.cfg.Spills.bytes < maxNodeSpilled+4*more
 }
 
 // spillAfterPosition returns the queue's writes that follow a position, or none if they cannot be replayed.

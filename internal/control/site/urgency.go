@@ -28,7 +28,7 @@ func (u *urgency) weigh(a *Agent, found ledger.Ailment) ledger.Ailment {
 	case found.Cause == ledger.SlowDisk && !found.Shared, a.vitals.monitor.DiskHangs():
 		cause = ledger.SlowDisk
 	}
-	if u.sound == 0 || !a.failsAlone() { // errors count as a wait, since an idle desktop's next request would meet them
+	if u.sound == 0 || !a.failsAlone() && !a.spillsRunOut() { // these count as a wait, since a later request would meet them
 		u.sound = a.now()
 	}
 	switch waited := max(a.longestFailing(), a.now().Sub(u.sound)); {
@@ -61,6 +61,19 @@ func (a *Agent) longestFailing() (longest time.Duration) {
 // failsAlone reports whether this node has desktops and a disk that gives errors, while its partners' disks work.
 func (a *Agent) failsAlone() bool {
 	return a.DiskError() != nil && a.ledger.Version >= ledger.Version5 && !a.vitals.monitor.DisksAreOut() && a.hostsAny()
+}
+
+// spillsRunOut reports whether writes will soon wait for a disk that hangs, while the partners' disks work.
+func (a *Agent) spillsRunOut() bool {
+	if !a.vitals.monitor.DiskHangs() || a.vitals.monitor.DisksAreOut() {
+		return false
+	}
+	for _, d := range a.desktops {
+		if r := d.held.Replica(); r != nil && d.record.HostedBy(a.cfg.Self) && r.RunningOut() {
+			return true
+		}
+	}
+	return false
 }
 
 func (a *Agent) hostsAny() bool {

@@ -62,6 +62,11 @@ func (s stage) writeSpare(block func(page.Number) store.Block) {
 func (s stage) overfillPeer(disk int64) {
 	s.stormy, s.d.idle = true, true
 	s.limitReplica(s.node("a/3"), disk)
+	s.writeNoise()
+}
+
+// writeNoise is writeSpare with blocks that cannot be compressed.
+func (s stage) writeNoise() {
 	noise := rand.NewChaCha8([32]byte{})
 	s.writeSpare(func(n page.Number) store.Block {
 		content := make([]byte, page.Size)

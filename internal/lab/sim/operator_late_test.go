@@ -195,28 +195,32 @@ func TestALateOrderLosesNoNodeThatIsBack(t *testing.T) {
 
 // It is as if the order had been carried out in time, and only its answer lost.
 func TestAnOrderThatWasLoggedAsTheQuorumEndedNeverLosesANodeThatHasServedSince(t *testing.T) {
-	play(t, func(s stage) {
-		s.stormy = true
-		leader := s.leader("a")
-		rest := others(s.site("a"), leader)
-		target, second := rest[1], rest[0]
-		away := target.crashDaemon()
-		s.run(soon)
-		unheard := lose[consensus.Raft](s, to(string(second.name)))
-		leader.daemon.agent.Propose(ledger.LoseSilentNode{Node: target.name, Look: leader.daemon.agent.Look()}, nil)
-		s.run(soon)
-		target.trouble.declaredLost = true
-		away.heal()
-		s.after(s.between(0, time.Second), unheard.stop)
-		served := false
-		s.until("the order is settled", 3*soon, func() bool {
-			served = served || target.serving()
-			return served || leader.daemon.agent.State().LockedOut(target.name)
-		})
-		s.run(soon)
-		require.NotEqual(s, served, leader.daemon.agent.State().LockedOut(target.name))
-		target.trouble.declaredLost = !served
+	play(t, func(s stage) { s.losesNodeAsQuorumEnds() })
+}
+
+// losesNodeAsQuorumEnds reports whether the node serves again. It is locked out if and only if it does not.
+func (s stage) losesNodeAsQuorumEnds() bool {
+	s.stormy = true
+	leader := s.leader("a")
+	rest := others(s.site("a"), leader)
+	target, second := rest[1], rest[0]
+	away := target.crashDaemon()
+	s.run(soon)
+	unheard := lose[consensus.Raft](s, to(string(second.name)))
+	leader.daemon.agent.Propose(ledger.LoseSilentNode{Node: target.name, Look: leader.daemon.agent.Look()}, nil)
+	s.run(soon)
+	target.trouble.declaredLost = true
+	away.heal()
+	s.after(s.between(0, time.Second), unheard.stop)
+	served := false
+	s.until("the order is settled", 3*soon, func() bool {
+		served = served || target.serving()
+		return served || leader.daemon.agent.State().LockedOut(target.name)
 	})
+	s.run(soon)
+	require.NotEqual(s, served, leader.daemon.agent.State().LockedOut(target.name))
+	target.trouble.declaredLost = !served
+	return served
 }
 
 func TestADesktopInDoubtStaysPausedWhileASiteIsSilent(t *testing.T) {
