@@ -26,19 +26,17 @@ Each bug's own file has the details.
 | [input-after-revocation](bugs/input-after-revocation.md) | What QEMU has already taken still reaches the guest |
 | [chown-makes-power-cut-a-restore](bugs/chown-makes-power-cut-a-restore.md) | A `chown` while the daemons are stopped still passes for a restore |
 | [late-orders-by-clock](bugs/late-orders-by-clock.md) | Dates still rank two moves if the host is down or its clock is set back, and two pauses of which no site saw both |
-| [stuck-read-blocks-rescue](bugs/stuck-read-blocks-rescue.md) | Writes still wait after 32 MiB, and a desktop that no drain can move reboots |
-| [emptied-run-dir-reboots](bugs/emptied-run-dir-reboots.md) | Guests' outward connections are still lost, and guests that have no lease |
+| [stuck-read-blocks-rescue](bugs/stuck-read-blocks-rescue.md) | A desktop that no drain can move reboots |
+| [emptied-run-dir-reboots](bugs/emptied-run-dir-reboots.md) | A guest that has no lease from then until the next daemon starts is still lost |
 | [busy-cores-long-freeze](bugs/busy-cores-long-freeze.md) | [Full cores](bugs/cutover-tests-starved.md) still stretch a pause that meets a fault, and the rolling restart on crowded cores has not been shown to keep 500 ms |
 | [kvm-unguarded](bugs/kvm-unguarded.md) | KVM is allowed, and has never been run |
 | [silent-site-blocks-orders](bugs/silent-site-blocks-orders.md) | The collection of layers and a recovery still wait for every site |
-| [full-peer-never-recovers](bugs/full-peer-never-recovers.md) | A peer that other files have filled takes no trims |
 
 ## Not attempted
 
 - **A stolen node.** A node can write to its own site's ledger, and so reach that site's desktops.
-- **Answers.** A source in doubt says `held`. A [late `declare-lost`](bugs/late-declare-lost-node.md) can lock out a node that is back.
-- **Freezes and stalls.** A daemon's restart, a slow port and a crowd of reboots stall writes.
-- **Availability.** A port that drops only large packets reboots its desktops. An export ignores the uplink's schedule. An import is refused if the node that it reaches lacks room, although the others have some.
+- **Answers.** A source in doubt says `held`.
+- **Availability.** An export ignores the uplink's schedule.
 
 ## Seen once, and not explained
 
