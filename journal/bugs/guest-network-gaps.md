@@ -8,8 +8,10 @@
 
 **Fix.** It follows them all. Those that a move leaves out of the table are noted again at their next data. Refusing the 513th connection would have broken programs that work today.
 
-**Cost.** A map entry for each connection.
+TFTP failed too, since its server answers from a new port. A flow to port 69 now follows the first port of that server to answer each request.
 
-**What is left.** A connection that did not fit the table's 1,024 at a move, and has sent nothing since, gets no reset. UDP answers from another port are still dropped, so TFTP fails.
+**Cost.** A map entry for each connection. A TFTP request to a closed port times out, where it was refused.
 
-**Test.** `TestTheGuestIsToldOfEveryUploadOfAClientThatGoes`.
+**What is left.** A connection that did not fit the table's 1,024 at a move, and has sent nothing since, gets no reset. Other UDP answers from another port are still dropped.
+
+**Test.** `TestTheGuestIsToldOfEveryUploadOfAClientThatGoes` and `TestATFTPTransferFollowsItsServerToANewPort`.

@@ -17,7 +17,7 @@ func Outside(socket net.Conn) net.Conn {
 		_, _, _ = tcp.SetLinger(0), tcp.SetReadBuffer(socketBuffer), tcp.SetWriteBuffer(socketBuffer)
 		return tcpSocket{&hangup.TCP{TCPConn: tcp}}
 	}
-	return socket
+	return followTFTP(socket)
 }
 
 // Abort closes such a socket so that its peer sees an error and is sent nothing more.
