@@ -8,8 +8,8 @@ Each bug's own file has the details.
 
 | Bug | What is left |
 |---|---|
-| [restored-site-runs-stale-copy](bugs/restored-site-runs-stale-copy.md) | A stale copy still boots if every witness that answers was restored too, if an operator had dismissed the witnesses, or on a wrong `--not-restored` |
-| [declared-lost-site-still-runs](bugs/declared-lost-site-still-runs.md) | A desktop can still run twice while any site runs 044f7a6, if most sites are declared lost while they reach each other, or if operators on both sides go on alone |
+| [restored-site-runs-stale-copy](bugs/restored-site-runs-stale-copy.md) | A stale copy still boots if the witnesses that answer were restored too or are all lost, if an operator had dismissed them, or on a wrong `--not-restored`. Nobody has checked the proof |
+| [declared-lost-site-still-runs](bugs/declared-lost-site-still-runs.md) | A site that runs 044f7a6 still recovers a desktop without a fence, and its lease counts even if it was added during the cut. The rest takes an operator's override, and has a proof that nobody has checked |
 | [site-restore-goes-back](bugs/site-restore-goes-back.md) | After a snapshot that nothing else shows, a checkpoint at a silent site stops no boot |
 | [only-site-restore-revives-tokens](bugs/only-site-restore-revives-tokens.md) | A snapshot of the only site's whole disks revives tokens, and any restore of it revives operators' credentials |
 | [disk-serve-outlives-restore](bugs/disk-serve-outlives-restore.md) | An open `disk serve` goes on after a restore in place |

@@ -15,8 +15,7 @@ A site that is cut off cannot be told that it is lost, so it must stop by itself
 
 Split the sites into two parts, with a desktop in one and its standby in the other. Neither part can tell a cut from the other's end.
 So if an operator may recover the desktop in the second part, either the first pauses it whenever the second is down, or it may run twice. The rule pauses it unless its part is a majority.
-That leaves two cases, in which the lost sites must really be off: sites that are a majority of those that they know of are declared lost while they reach each other, or operators on both sides each go on without the other. The plans of `site declare-lost` and `site recover` say so.
-To refuse those orders would strand the survivor of two real losses, and the survivor of a cluster of two.
+So a recovery waits for an operator's word that the first part is off, unless that is known to be no majority (R12). [The bug's file](bugs/declared-lost-site-still-runs.md#why-a-desktop-runs-once-by-default) has the argument.
 
 In a cluster of two, each site pauses its desktops that have standbys while the other is down. A tie-break would spare one site, whose desktops could then never be recovered safely. `site recover` lets either go on without declaring the other lost.
 

@@ -30,6 +30,8 @@ func TestWitnessesMayEndAHold(t *testing.T) { holds(t, witness, "") }
 
 func TestAWitnessMayBeLost(t *testing.T) { holds(t, witness, "CHANGE=2 SERIALS=2") }
 
+func TestAWitnessMayBeLostAndLeftOn(t *testing.T) { holds(t, witness, "CHANGE=3 RESTARTS=1") }
+
 func TestEachRuleOfWitnessesIsNeeded(t *testing.T) {
 	eachRuleIsNeeded(t, witness, []counterexample{
 		{"a move does not wait for its serial", "", "8"},
@@ -42,6 +44,8 @@ func TestEachRuleOfWitnessesIsNeeded(t *testing.T) {
 		{"witnesses that are no longer the rightful ones end the hold", "CHANGE=1 SERIALS=2", "8"},
 		{"a lost site does not count as silent", "CHANGE=2 SERIALS=2", "8"},
 		{"the serial that hands over covers a move", "CHANGE=1", "8"},
+		{"a lost witness counts as one that has confirmed", "CHANGE=3 RESTARTS=1", "8"},
+		{"a serial from before a change hands over", "CHANGE=3 RESTARTS=1", "8"},
 	})
 }
 

@@ -2,20 +2,16 @@
  * The lease between sites (R10 and R11 of docs/ownership.md). sitelease_test.go lists the searches.
  *
  * Site 0 runs a desktop, is never switched off, and never hears that it is lost. Site 1 has the standby. There are four sites,
- * and any message may be lost or late. Site 0 is declared lost, and site 3 may be too, which then goes on granting leases.
+ * and any message may be lost or late. Site 0 is declared lost, and site 3 may be too, which then goes on granting leases. sides.pml has further losses.
  * Site 2 may be restored from before the loss. No witnesses or operator vouch for it then.
  *
  * Flags
- *   MOST   1 lets site 2 be declared lost as well, so that most sites are, and still reach each other
  *   BREAK  removes one rule; sitelease_test.go names each
  *
  * Abstractions
  *   Ledger  Atomic, so that a leader's read barrier is one step. Each site records the loss in its own time.
  *   Clocks  They tick together, and every time is what is left of it. The nodes of site 0 are one.
  */
-#ifndef MOST
-#define MOST 0
-#endif
 #ifndef BREAK
 #define BREAK 0
 #endif
@@ -61,7 +57,6 @@ end:
   /* N4: only a site that agrees on which there are can answer */
   STEP(knows[1] == knows[2] && knows[3] == knows[2], unheard[2] = 0)
   STEP(true, lost[3] = 1)
-  STEP(MOST, lost[2] = 1)
   /* R3 */
   STEP(ended[1] && SYNCED(2) && SYNCED(3), recovered = 1)
   od

@@ -27,6 +27,23 @@ func TestEachRuleOfTheLeaseBetweenSitesIsNeeded(t *testing.T) {
 	}
 }
 
-func TestTheLeaseBetweenSitesDoesNotFenceMostOfThem(t *testing.T) {
-	counterexample{"most sites are declared lost while they reach each other", "MOST=1", "1"}.in(siteLease)(t)
+const sides = "sides.pml"
+
+func TestOnlyOneSideOfACutRunsADesktop(t *testing.T) { holds(t, sides, "") }
+
+func TestEachRuleForTheSidesOfACutIsNeeded(t *testing.T) {
+	for i, name := range []string{
+		"a lease counts against a site that does not know its grantor",
+		"any number of lost sites is waited out",
+		"a site counts against lost ones that do not know it",
+		"a site stops counting another as soon as it has lost it",
+		"a site of an earlier release is waited out",
+		"half of the sites outnumber the other half",
+	} {
+		t.Run(fmt.Sprint(i+1, " ", name), counterexample{name, fmt.Sprintf("BREAK=%d", i+1), "1"}.in(sides))
+	}
+}
+
+func TestTwoSitesThatDeclareEachOtherLostBothGoOn(t *testing.T) {
+	counterexample{"each site of two is declared lost at the other", "PAIR=1", "1"}.in(sides)(t)
 }

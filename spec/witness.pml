@@ -5,8 +5,9 @@
  * and restarts twice: on its own ledger, or on the backup, in which case the ledger that it had becomes the backup.
  *
  * Flags
- *   CHANGE  site 4 takes the place of witness 1 at some time: 1 because it outranks it, 2 because that is lost
- *   SERIALS how many are issued
+ *   CHANGE  site 4 takes the place of witness 1 at some time: 1 because it outranks it, 2 because that is lost and off,
+ *           3 because it is lost and left on, so that it answers a backup from before the loss
+ *   SERIALS how many are issued, and RESTARTS how many there are
  *   BREAK   removes one rule; review_test.go names each
  *
  * Abstractions
@@ -20,6 +21,9 @@
 #ifndef SERIALS
 #define SERIALS 3
 #endif
+#ifndef RESTARTS
+#define RESTARTS 2
+#endif
 #ifndef CHANGE
 #define CHANGE 0
 #endif
@@ -31,6 +35,7 @@ typedef Ledger {
   byte confirmed, pending, highest;
   bit held, doubted;
   bit set;                   /* its witnesses are sites 2 to 4 */
+  bit knows, fresh;          /* it has the loss of CHANGE 3, and had it when it issued its last serial */
   byte bound;                /* the destination as the review began */
   byte answered              /* a bit for each site */
 }
@@ -47,19 +52,22 @@ bit changed;
 #define BIT(i)      (1 << (i))
 #define OF_3(bits)  (((bits) >> 1 & 1) + ((bits) >> 2 & 1) + ((bits) >> 3 & 1))
 #define JURY(bits)  OF_3((bits) >> live.set)
-#define LOST        (CHANGE == 2 && changed -> BIT(1) : 0)
+#define CHANGED     (CHANGE == 3 -> live.knows : changed)
+#define LOST        (CHANGE >= 2 && CHANGED -> BIT(1) : 0)
+#define OFF         (CHANGE == 2 || BREAK == 11 -> LOST : 0)
+#define NEXT_SET    (CHANGE == 3 && BREAK != 12 -> live.fresh : CHANGED)
 #define UP(i)       !(LOST & BIT(i))
 #define OF_4(bits)  (OF_3(bits) + ((bits) >> 4 & 1))
-#define VOUCHED     (live.set == changed || BREAK == 8 -> JURY(live.answered) >= (BREAK == 3 -> 1 : 2) : OF_4(live.answered | (BREAK == 9 -> LOST : 0)) >= 3)
+#define VOUCHED     (live.set == CHANGED || BREAK == 8 -> JURY(live.answered) >= (BREAK == 3 -> 1 : 2) : OF_4(live.answered | (BREAK == 9 -> LOST : 0)) >= 3)
 #define SAME(a, b)  (BREAK == 5 -> COUNT(a) == COUNT(b) : (a) == (b))
 #define KNOWS(s)    (COUNT(s) < COUNT(live.confirmed) || SAME(s, live.confirmed) || SAME(s, live.pending))
 #define CLAIM(c, p) assert(c && (p))
 
 #define COPY(a, b) a.owns = b.owns; a.to = b.to; a.waits = b.waits; a.confirmed = b.confirmed; a.pending = b.pending; a.highest = b.highest; \
-  a.held = b.held; a.doubted = b.doubted; a.bound = b.bound; a.set = b.set
-#define CLEAR(a) a.owns = 0; a.to = 0; a.waits = 0; a.confirmed = 0; a.pending = 0; a.highest = 0; a.held = 0; a.doubted = 0; a.bound = 0; a.set = 0
+  a.held = b.held; a.doubted = b.doubted; a.bound = b.bound; a.set = b.set; a.knows = b.knows; a.fresh = b.fresh
+#define CLEAR(a) a.owns = 0; a.to = 0; a.waits = 0; a.confirmed = 0; a.pending = 0; a.highest = 0; a.held = 0; a.doubted = 0; a.bound = 0; a.set = 0; a.knows = 0; a.fresh = 0
 
-#define ISSUE   stamps++; live.highest++; live.pending = 16 * live.highest + stamps; acks = 0
+#define ISSUE   stamps++; live.highest++; live.pending = 16 * live.highest + stamps; acks = 0; live.fresh = live.knows
 #define MAY_ISSUE (!live.held && live.pending == 0 && stamps < SERIALS)
 #define KEEP(i, s) kept[i] = (COUNT(s) > COUNT(kept[i]) -> s : (COUNT(s) == COUNT(kept[i]) && s != kept[i] && BREAK != 6 -> 16 * COUNT(s) : kept[i]))
 #define RESTART restarts++; acks = 0; live.answered = 0; live.bound = (live.held -> live.bound : live.to); live.held = 1; \
@@ -83,17 +91,18 @@ end:
   do
   WITNESS(1) WITNESS(2) WITNESS(3) WITNESS(4)
   SITE(1, kept[1]) SITE(2, kept[2]) SITE(3, kept[3]) SITE(4, kept[4])
-  :: d_step { CHANGE && !changed -> changed = 1; live.answered = 0 }
+  :: d_step { CHANGE && !CHANGED -> changed = 1; live.knows = (CHANGE == 3); live.answered = 0 }
   /* another desktop is asked for */
   :: d_step { MAY_ISSUE -> ISSUE }
-  :: d_step { live.pending != 0 && JURY(acks | LOST) >= (BREAK == 2 -> 1 : 2) && !live.held -> live.confirmed = live.pending; live.pending = 0; acks = 0;
-       live.waits = (live.waits > COUNT(live.confirmed) || live.set != changed && BREAK != 10 -> live.waits : 0); live.set = changed }
+  :: d_step { live.pending != 0 && JURY(acks | OFF) >= (BREAK == 2 -> 1 : 2) && !live.held -> live.confirmed = live.pending; live.pending = 0; acks = 0;
+       live.waits = (live.waits > COUNT(live.confirmed) || live.set != CHANGED && BREAK != 10 -> live.waits : 0); live.set = NEXT_SET }
   /* it leaves */
   :: d_step { live.owns && !live.held && live.to != 0 && (!live.waits || BREAK == 1) -> CLAIM(8, at == 0); at = live.to; live.owns = 0; live.to = 0; live.waits = 0 }
   :: d_step { COPY(backup, live) }
-  :: d_step { restarts < 2 -> RESTART }
-  :: d_step { restarts < 2 -> late = live.pending; COPY(spare, live); COPY(live, backup); COPY(backup, spare); CLEAR(spare); RESTART }
-  :: d_step { live.held && (live.answered | LOST) == 30 -> live.held = 0; live.doubted = 0; live.bound = 0 }
+  :: d_step { restarts < RESTARTS -> RESTART }
+  :: d_step { restarts < RESTARTS -> late = live.pending; COPY(spare, live); COPY(live, backup); COPY(backup, spare); CLEAR(spare); RESTART }
+  /* N2: they agree on which sites there are */
+  :: d_step { live.held && CHANGED == changed && (live.answered | LOST) == 30 -> live.held = 0; live.doubted = 0; live.bound = 0 }
   :: d_step { live.held && !live.doubted && VOUCHED && (live.bound == 0 || live.answered & BIT(live.bound) || BREAK == 4) ->
        live.held = 0; live.bound = 0; CLAIM(8, !live.owns || at == 0) }
   od

@@ -28,6 +28,9 @@ func (s *server) DeclareLost(ctx context.Context, q *apiv1.DeclareLostRequest) (
 	if err != nil {
 		return nil, err
 	}
+	if node != "" && q.GetSwitchedOff() {
+		return nil, invalid("only a site is declared switched off, and %s is a node", node)
+	}
 	passedOn := len(callerOf(ctx).via) > 0
 	declare := func(confirm bool) (*apiv1.DeclareLostResponse, error) {
 		q := proto.CloneOf(q) // whole, since it is signed
@@ -113,7 +116,7 @@ func (s *server) loseNode(ctx context.Context, node cluster.Node, confirm bool, 
 // loseSite asks every other site. One that refuses makes the call fail, and one that is silent is listed.
 func (s *server) loseSite(ctx context.Context, lost cluster.Site, q *apiv1.DeclareLostRequest) (*apiv1.DeclareLostResponse, error) {
 	var answer *apiv1.DeclareLostResponse
-	s.Site.Do(func() { answer = declared(recovery.PlanSiteLoss(s.Site.Agent.State(), lost)) })
+	s.Site.Do(func() { answer = declared(recovery.PlanSiteLoss(s.Site.Agent.State(), lost, q.GetSwitchedOff())) })
 	others := slices.DeleteFunc(s.sites(), func(site cluster.Site) bool { return site == lost && site != s.self.Site() })
 	for i, r := range gather(ctx, others, 3*answerWithin, func(ctx context.Context, site cluster.Site) (*apiv1.DeclareLostResponse, error) {
 		if site == s.self.Site() {
@@ -160,7 +163,10 @@ func (s *server) loseSiteHere(ctx context.Context, lost cluster.Site, q *apiv1.D
 	default:
 		err = s.applyNow(ctx, ledger.LoseSilentSite{Site: lost, Look: look, Proof: proof}, string(lost))
 	}
-	if err == nil && q.GetConfirm() {
+	if err == nil && confirm && q.GetSwitchedOff() {
+		err = s.noteSwitchedOff(ctx, lost)
+	}
+	if err == nil && confirm {
 		err = s.giveUpCutovers(ctx, lost, p.Risks, q.GetAcceptedRisks())
 	}
 	return declared(p), err

@@ -88,6 +88,8 @@ func describeOrder(c ledger.Command) ledger.Event {
 		return event("node.lose", "")
 	case ledger.LoseSilentSite:
 		return event(ledger.ActionSiteLost, "")
+	case ledger.SwitchedOff:
+		return event("site.off", "said that the lost site is switched off")
 	case ledger.Dismiss:
 		return event("site.recover", "went on without its witnesses")
 	case ledger.Vouch:

@@ -215,6 +215,9 @@ func (s *server) decide(ctx context.Context, lost *apiv1.LostDesktop, discard bo
 		}
 	}
 	s.outwaitLease(ctx, s.leaseLeft())
+	if err := s.errIfUnfenced(); err != nil && s.Site.Record(name).Recovery != nil {
+		return nil, errorf(connect.CodeFailedPrecondition, "the order for desktop %s is recorded, but %v", name, err)
+	}
 	began := time.Now()
 	err := s.until(ctx, name, func() (bool, error) {
 		if d = s.Site.Record(name); d.Recovery != nil && time.Since(began) > settleWithin {

@@ -16,6 +16,9 @@ func reviewAlarms(state *ledger.State, dir *directory.Directory) (alarms []strin
 	if err, names := dir.ErrIfUnwitnessed(), state.Withheld(); err != nil && len(names) > 0 {
 		alarm("%v; until then, or until you run 'driftdesk site recover %s', no other site hears of the move, creation or erasure of %s", err, state.Site, enumerate(names))
 	}
+	if err := state.ErrIfUnfenced(); err != nil {
+		alarm("%v", err)
+	}
 	waiting := slices.DeleteFunc(state.Names(), func(name string) bool { return state.ErrIfMayBeStale(state.Desktop(name)) == nil })
 	if len(waiting) > 0 && (state.Directory.Review.Round == 0 || dir.SyncingNames() > recovery.StuckAfter) {
 		wayOut := fmt.Sprintf("if no backup was put back here, run 'driftdesk site recover %s --not-restored'", state.Site)

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -18,7 +19,7 @@ const leaseWithin = 20 * time.Second
 // leaseLeft returns the longest that recoveries may yet wait for a lost site's lease, if every other site answers (R11).
 func (s *server) leaseLeft() (longest time.Duration) {
 	s.Site.Do(func() {
-		if state := s.Site.Agent.State(); state.LostMayRun() {
+		if state := s.Site.Agent.State(); state.LostMayRun() && !state.SiteLeases.Unfenced {
 			longest = state.SiteLeases.Longest * 11 / 10
 		}
 	})
@@ -39,10 +40,25 @@ func (s *server) fence(ctx context.Context, lost cluster.Site, answer *apiv1.Dec
 	if len(answer.GetUnreachableSites()) == 0 {
 		s.outwaitLease(ctx, leaseWithin)
 	}
-	if left := s.leaseLeft(); left > 0 {
+	if err := s.errIfUnfenced(); err != nil {
+		answer.Consequences = append(answer.Consequences, err.Error())
+	} else if left := s.leaseLeft(); left > 0 {
 		answer.Consequences = append(answer.Consequences,
 			fmt.Sprintf("no desktop of %s runs elsewhere until its lease has run out, which takes up to %v from when it last reached any site", lost, left))
 	}
+}
+
+func (s *server) errIfUnfenced() (err error) {
+	s.Site.Do(func() { err = s.Site.Agent.State().ErrIfUnfenced() })
+	return err
+}
+
+// noteSwitchedOff records an operator's word on a lost site. A ledger of an earlier version takes every lost site to be off.
+func (s *server) noteSwitchedOff(ctx context.Context, lost cluster.Site) error {
+	if err := s.applyNow(ctx, ledger.SwitchedOff{Site: lost}, string(lost)); !errors.Is(err, ledger.ErrTooNew) {
+		return err
+	}
+	return nil
 }
 
 // waive lets the site go on without its lease, if a plan that says so has been accepted.

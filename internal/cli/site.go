@@ -91,15 +91,19 @@ func newDeclareLostCommand() *cobra.Command {
 
 This cannot be undone, and can lose desktops. Without --yes, it only says what would happen.
 For a site, it lists every desktop that another site knows to be there.
-A site that does not answer hears of it from the others, and desktops in doubt stay paused until then.`,
+A site that does not answer hears of it from the others, and desktops in doubt stay paused until then.
+
+A site that is only cut off pauses its desktops before they are recovered. That is not certain if half of
+the sites or more are lost at once, or one runs an earlier release. Recoveries then wait for --switched-off.`,
 		Example: `  driftdesk site declare-lost harbor/n3
   driftdesk site declare-lost harbor --yes`,
 		Args: takes("SITE or NODE"),
 	}
 	yes, output := yesFlag(cmd), jsonFlag(cmd)
+	off := cmd.Flags().Bool("switched-off", false, "give your word that the site is off, and stays so; if it is not, its desktops may run twice")
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
 		answer, err := heldToPlan(cmd, api, "site declare-lost "+args[0], *yes, func(confirm bool, accepted []string) (*apiv1.DeclareLostResponse, error) {
-			return api.DeclareLost(cmd.Context(), &apiv1.DeclareLostRequest{Target: args[0], Confirm: confirm, AcceptedRisks: accepted})
+			return api.DeclareLost(cmd.Context(), &apiv1.DeclareLostRequest{Target: args[0], Confirm: confirm, AcceptedRisks: accepted, SwitchedOff: *off})
 		})
 		if err != nil {
 			return err

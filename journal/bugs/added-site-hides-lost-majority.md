@@ -4,10 +4,12 @@
 
 **How it showed.** Two of three sites were cut off together, a fourth was added, and the two were declared lost. No plan said that they must be off, and a desktop ran twice.
 
-**Cause.** The plan counted a majority among the sites that the survivor knew, and the lost sites among those that they knew.
+**Cause.** A recovery waited for the lost sites' leases from the rest, and never asked whether they needed any.
 
-**Fix.** The plan of every loss after the first says that the lost sites must be off or apart. Every plan says so of a site that has had another added on its side of the cut. [No lease can stop them](../site-lease.md#what-no-lease-can-do), since they see only that one site of three is down.
+**Fix.** It also waits until they are outnumbered by sites that they are known to count (R12). Each ledger records which sites have granted it a lease, so a new one that the lost sites never met adds nothing. Otherwise there is an alarm, and only `site declare-lost --switched-off` goes on.
 
-**Cost.** The plan also says so where the lease would have been enough.
+**Tried.** A warning in the plan, which left the default unsafe.
 
-**Test.** `TestThePlanOfASecondLossSaysThatTheLostSitesMustBeOff`.
+**Cost.** Where half of the sites or more are lost at once, the runbook needs that flag.
+
+**Test.** `TestLostSitesThatCouldKeepEachOtherRunningAreFencedOnlyByAnOperator`, and `spec/sides.pml`.

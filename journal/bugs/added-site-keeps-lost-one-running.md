@@ -1,11 +1,15 @@
-# A site that is added during a cut keeps a lost one running
+# A site that was added during a cut kept a lost one running
 
-**Open.** A tester of the fixes for restored and lost sites found it.
+**Found by** a tester of the fixes for restored and lost sites.
 
-**How it shows.** Of two sites, west is cut off, and a third is added beside east. West declares east lost and recovers a desktop, and both acknowledge its writes.
+**How it showed.** Of two sites, west was cut off, and a third was added beside east. West declared east lost and recovered a desktop, and both acknowledged its writes.
 
-**Cause.** `Holder.ofMost` counts the new site at once, so east has a majority that west cannot know of. The plan of `site declare-lost` says to switch the site off in that case.
+**Cause.** East counted the new site at once, and so had a majority that west could not know of.
 
-**A fix to try.** Count a new site's lease only once most of the earlier sites are known to have it in their directories. That needs the ledger to record which sites count, and a model of the change. It has not been attempted.
+**Fix.** A lease names the sites that have yet to answer its grantor's first name sync, and does not count against a standby at one of those (R10). Such a grantor is left out of the vote, and not counted as silent, so adding a site while another is down pauses nothing that ran before.
 
-**Test.** `TestASiteThatIsAddedDuringACutKeepsNoLostOneRunning`.
+**Tried.** To believe that a site knows the new one once it has granted it a lease. `spec/sides.pml` broke that: west may learn of the new site after the recovery. A name sync also compares the losses.
+
+**Cost.** A third site ends no pause in a cluster of two whose other site is down, until that is back or declared lost.
+
+**Tests.** `TestASiteThatIsAddedDuringACutKeepsNoLostOneRunning` and `TestASiteThatIsAddedWhileAnotherIsDownPausesNothing`.

@@ -12,4 +12,4 @@
 
 **Test.** `TestASiteThatIsRestoredFromBeforeALossGrantsTheLostOneNoLease`, and the ninth removed rule of `spec/sitelease.pml`.
 
-**What is left.** Several lost sites that are left on can vouch for a restored one as its witnesses. The plan of every loss after the first says that they must be off.
+Lost sites that vouched for a restored one as its witnesses are in [restored-site-runs-stale-copy](restored-site-runs-stale-copy.md).

@@ -13,7 +13,17 @@
 **Cost.** After a power cut, boots wait for the other sites' answers, and 2 s more if one is silent. They wait for an operator's `--not-restored` if the site is cut off, or if any site is silent among up to three.
 After a restore that shows, they wait until every site has answered or is declared lost.
 
-**What is left.** A witness that has restarted is believed, or else a blackout of all sites would keep every desktop off until the last was back. So a site is misled if all the witnesses that answer it were restored too, and none has heard from it since.
-So is a site that is restored, with its roster, from when it was the only one.
+**Lost witnesses.** One that was declared lost counted as having confirmed every serial, yet answered a backup from before its loss. It now counts so only if it was declared `--switched-off`, and the witnesses change only with a serial that was issued after the sites did.
+So with four sites, of which one has just been lost and another is silent, moves wait for that one or an operator. The test is `TestALostWitnessThatIsLeftOnVouchesForNoRestoredSite`.
+
+**What is left, and why.** Take a site that starts from snapshots, and the sites that answer it. If none of those holds anything from after the snapshots, every disk and message is the same as after a power cut at that moment, with the rest silent.
+So a rule that boots after such a power cut boots the stale copy, and the only other rule is to wait for every site, which lets any silent one close a site that has lost power. Even that fails if the roster went back too, to when the site was the only one.
+A move first reaches f + 1 witnesses, and a boot hears all but f, so some witness that answers does know, unless:
+
+- it was restored too, and has not heard from the site since;
+- an operator dismissed the witnesses, or said that lost ones were off, or that the site was not restored;
+- all but f of the witnesses were declared lost together, and are still on, so that the site had to dismiss them.
+
+The orders cannot go: without them, a site whose witnesses have really gone could never move or boot a desktop.
 
 **Tests.** `TestARestoredSiteThatIsCutOffBootsNoDesktopThatHasLeft` and `witnesses_test.go` in the simulation, and `spec/witness.pml`.

@@ -12713,7 +12713,9 @@ type DeclareLostRequest struct {
 	// Those of the plan that was read. The order is refused if it would give up more.
 	AcceptedRisks []string `protobuf:"bytes,4,rep,name=accepted_risks,json=acceptedRisks,proto3" json:"accepted_risks,omitempty"`
 	// For a site, in a signed call: the admin's signature of the loss.
-	Proof         []byte `protobuf:"bytes,14,opt,name=proof,proto3" json:"proof,omitempty"`
+	Proof []byte `protobuf:"bytes,14,opt,name=proof,proto3" json:"proof,omitempty"`
+	// For a site: the caller's word that it is off, and stays so. Recoveries wait for that where no lease can stop the site.
+	SwitchedOff   bool `protobuf:"varint,5,opt,name=switched_off,json=switchedOff,proto3" json:"switched_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -12781,6 +12783,13 @@ func (x *DeclareLostRequest) GetProof() []byte {
 		return x.Proof
 	}
 	return nil
+}
+
+func (x *DeclareLostRequest) GetSwitchedOff() bool {
+	if x != nil {
+		return x.SwitchedOff
+	}
+	return false
 }
 
 type DeclareLostResponse struct {
@@ -15502,13 +15511,14 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\aGateway\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\fR\x03key\"\x97\x01\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\"\xba\x01\n" +
 	"\x12DeclareLostRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x18\n" +
 	"\aconfirm\x18\x02 \x01(\bR\aconfirm\x12\x12\n" +
 	"\x04seen\x18\x03 \x01(\tR\x04seen\x12%\n" +
 	"\x0eaccepted_risks\x18\x04 \x03(\tR\racceptedRisks\x12\x14\n" +
-	"\x05proof\x18\x0e \x01(\fR\x05proof\"\xb3\x01\n" +
+	"\x05proof\x18\x0e \x01(\fR\x05proof\x12!\n" +
+	"\fswitched_off\x18\x05 \x01(\bR\vswitchedOff\"\xb3\x01\n" +
 	"\x13DeclareLostResponse\x12\"\n" +
 	"\fconsequences\x18\x01 \x03(\tR\fconsequences\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x125\n" +

@@ -59,8 +59,12 @@ type (
 		For   cluster.Node  `cbor:",omitempty"`
 		Lease time.Duration `cbor:",omitempty"`
 
-		// Ended, if it is set too, asks for no lease, and is answered only once those granted to that lost site have run out (R11).
-		Ended cluster.Site `cbor:",omitempty"`
+		// Strangers are the sites that may not know of the one that answers, so that its lease does not count against them.
+		Strangers []cluster.Site `cbor:",omitempty"`
+
+		// Ended, if it is set too, asks for no lease, and is answered only once those granted to these lost sites have run out (R11).
+		// The answer says which of them are known to have Stopped, and which are Heedless: they may not count the site that answers (R12).
+		Ended, Stopped, Heedless []cluster.Site `cbor:",omitempty"`
 	}
 
 	// NotLost answers.

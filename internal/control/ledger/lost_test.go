@@ -24,7 +24,7 @@ func TestHearsayOfALossEndsNoDoubtAboutACutover(t *testing.T) {
 	doubt.View = f.Directory.View
 	f.do(GiveUpCutover{"ann", doubt.Epoch})
 	require.ErrorIs(t, f.try(doubt), ErrStale, "the lost site may still hold its lease")
-	f.do(EndSiteLease{"b"})
+	f.do(EndSiteLease{Site: "b"})
 	f.do(doubt)
 	require.True(t, f.Desktop("ann").Discontinued(&Seen{Revision: 1000}), "its disk may have been open at the lost site")
 	require.Nil(t, f.Desktop("ann").Attempt)

@@ -12,8 +12,15 @@ type SiteLeases struct {
 	// Longest bounds every lease that the site has granted and that may still run.
 	Longest time.Duration `cbor:",omitempty"`
 
-	// Running are the lost sites that may still hold one, from this site or any other. The slice is replaced, never changed.
+	// Running are the lost sites that may still hold one, from this site or any other. The slices are replaced, never changed.
 	Running []cluster.Site `cbor:",omitempty"`
+
+	// Unfenced means that only an operator can tell whether those have stopped, and Off are the lost sites of which one has said so.
+	Unfenced bool           `cbor:",omitempty"`
+	Off      []cluster.Site `cbor:",omitempty"`
+
+	// Heeding are the sites that have shown that they obey R10, and count this one.
+	Heeding []cluster.Site `cbor:",omitempty"`
 
 	// Waived is an operator's word that this site has not been declared lost. It lasts until the site has heard from the others.
 	Waived bool `cbor:",omitempty"`
@@ -24,7 +31,22 @@ func (s *State) Rivals(standbys []cluster.Site) []cluster.Site {
 	if s.Version < Version5 || s.SiteLeases.Waived {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(standbys), func(site cluster.Site) bool { return site == s.Site || s.LostSites[site] })
+	contenders := s.Contenders()
+	if len(s.Directory.Sites)+len(contenders) <= 2 {
+		contenders = nil
+	}
+	return slices.DeleteFunc(slices.Clone(standbys), func(site cluster.Site) bool {
+		return site == s.Site || s.LostSites[site] && !slices.Contains(contenders, site)
+	})
+}
+
+// Strangers returns the sites that may not know of this one. Those that have answered its first name sync do, and so do all that are added later.
+func (s *State) Strangers() []cluster.Site {
+	unaware := Except(s.Contenders(), s.SiteLeases.Heeding...)
+	if !s.Directory.Founded {
+		unaware = append(unaware, s.Directory.Awaited...)
+	}
+	return unaware
 }
 
 // PossibleStandbys is a desktop's Standbys, or what that becomes if its cutover to this site passes ownership.
@@ -48,29 +70,6 @@ func (s *State) MayHaveLost(site cluster.Site) bool {
 	}
 	silent := len(dir.Awaited) - len(s.awaited([]cluster.Site{site}))
 	return silent > 0 && len(dir.Sites)-1-silent <= len(dir.Sites)/2
-}
-
-// awaitLease comes before a site is recorded as lost.
-func (t *txn) awaitLease(lost cluster.Site) {
-	if t.Version >= Version5 && !t.LostSites[lost] {
-		t.SiteLeases.Running = append(slices.Clip(t.SiteLeases.Running), lost)
-	}
-}
-
-// LostMayRun reports whether a lost site may still run desktops that others could boot.
-func (s *State) LostMayRun() bool { return len(s.SiteLeases.Running) > 0 }
-
-// EndSiteLease is the leader's word that every lease which any site has granted to a lost one has run out.
-type EndSiteLease struct{ Site cluster.Site }
-
-func (EndSiteLease) needs() int { return Version5 }
-
-func (c EndSiteLease) apply(t *txn) error {
-	l := &t.SiteLeases
-	if l.Running = slices.DeleteFunc(slices.Clone(l.Running), func(site cluster.Site) bool { return site == c.Site }); len(l.Running) == 0 {
-		l.Running = nil
-	}
-	return nil
 }
 
 // BoundSiteLeases sets Longest. To lower it is the leader's word that no longer lease still runs.

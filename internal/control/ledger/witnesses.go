@@ -25,6 +25,7 @@ type Witnessing struct {
 	Due                bool           `cbor:",omitempty"` // another must follow those
 	Highest            uint64         `cbor:",omitempty"` // the highest Count that this ledger or any copy is known to have issued
 	Lost               int            `cbor:",omitempty"` // how many sites had been when Confirmed was
+	View               uint64         `cbor:",omitempty"` // of the directory, when the latest was issued
 
 	Kept map[cluster.Site]Serial `cbor:",omitempty"`
 }
@@ -52,7 +53,8 @@ func (s *State) Jury() (sites []cluster.Site, needed int) {
 		return sites, min(2*spared(sites)+1, len(sites))
 	}
 	sites = slices.DeleteFunc(slices.Clone(witnesses), func(site cluster.Site) bool { return s.LostSites[site] })
-	return sites, max(spared(witnesses)+1-(len(witnesses)-len(sites)), 0) // a lost one answers no review, and so counts as one that has confirmed
+	off := len(witnesses) - len(Except(witnesses, s.SiteLeases.Off...))
+	return sites, max(spared(witnesses)+1-off, 0) // one that is off answers no review, but one that is only lost answers a backup from before that
 }
 
 // appoint follows a change of the directory's sites or the ledger's version. The old witnesses hand over by confirming a serial.
@@ -65,7 +67,7 @@ func (t *txn) appoint() {
 // issueSerial ends each entry. A ledger that may be old issues none, so that the witnesses' answers are about the one that it started from.
 func (t *txn) issueSerial() {
 	if w := &t.Witnessing; w.Due && w.Pending.Count == 0 && !t.Unconfirmed() {
-		w.Highest++
+		w.Highest, w.View = w.Highest+1, t.Directory.View
 		w.Pending, w.Due = Serial{w.Highest, scramble(t.daemon+t.Index) | 1}, false
 	}
 }
@@ -154,6 +156,10 @@ func (c Witnessed) apply(t *txn) error {
 		return ErrStale
 	}
 	old := w.Witnesses
+	if len(old) > 0 && w.View != c.View { // a backup may know this serial and not the change, and would ask the old witnesses
+		w.Confirmed, w.Pending, w.Due = c.Serial, Serial{}, true
+		return nil
+	}
 	w.Witnesses, w.Confirmed, w.Pending, w.Lost = t.rightfulWitnesses(), c.Serial, Serial{}, len(t.LostSites)
 	if len(old) > 0 && len(w.Witnesses) > 0 && !slices.Equal(old, w.Witnesses) {
 		w.Due = true // a later backup would ask only the new ones

@@ -33,3 +33,15 @@ func TestASiteThatWasAddedAndLostAgainMayHaveBeenAWitness(t *testing.T) {
 		require.True(t, s.Corroborated())
 	}
 }
+
+func TestASerialFromBeforeTheSitesChangedHandsNothingOver(t *testing.T) {
+	s, old := NewState("a"), []cluster.Site{"b", "c", "d"}
+	s.Version, s.Witnessing = Version5, Witnessing{Witnesses: old, Pending: Serial{1, 1}, Highest: 1}
+	entry := &txn{State: s}
+	entry.setSites([]cluster.Site{"a", "b", "c", "d", "new"})
+	for _, witnesses := range [][]cluster.Site{old, s.rightfulWitnesses()} {
+		require.NoError(t, Witnessed{s.Witnessing.Pending, s.Directory.View}.apply(entry))
+		entry.issueSerial()
+		require.Equal(t, witnesses, s.Witnessing.Witnesses)
+	}
+}

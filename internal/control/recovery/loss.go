@@ -103,15 +103,21 @@ func LoseNode(state *ledger.State, node cluster.Node, look ledger.Look) (ledger.
 	return ledger.LoseSilentNode{Node: node, Look: look}, state.ErrIfBack(node, look.Index)
 }
 
-// PlanSiteLoss says what it does in any cluster to declare a site lost. Each of the others adds its PlanStranded.
-func PlanSiteLoss(state *ledger.State, lost cluster.Site) Plan {
+// PlanSiteLoss says what it does in any cluster to declare a site lost, and perhaps off. Each of the others adds its PlanStranded.
+func PlanSiteLoss(state *ledger.State, lost cluster.Site, off bool) Plan {
 	p := newPlan()
 	p.Risks.Add("site")
-	p.Say("no other site hears from %s again; if it is only cut off, it pauses the desktops that have standbys before any can boot elsewhere, "+
-		"but switch it off first if any site still runs an earlier release, or one has been added on its side of the cut", lost)
-	// The lost sites count a majority among those that they know of, which need not be those that this one does.
-	if earlier := slices.DeleteFunc(state.Lost(), func(site cluster.Site) bool { return site == lost }); len(earlier) > 0 {
-		p.Say("several sites are then lost, and may keep each other running, so make sure that %s is off or cannot reach %s", lost, prose.Enumerate(earlier))
+	p.Say("no other site hears from %s again", lost)
+	on, left := append(ledger.Except(state.Contenders(), lost), lost), ledger.Except(state.Directory.Sites, lost)
+	switch {
+	case off || slices.Contains(state.SiteLeases.Off, lost) || state.Version < ledger.Version5:
+		p.Say("%s must be switched off, and stay so, or its desktops may run twice", lost)
+	case len(on) > 1 && len(on) >= len(left):
+		p.Say("%s could keep each other running, so nothing is recovered until you have switched them off, and said so with --switched-off", prose.Enumerate(on))
+	case len(left) == 1:
+		p.Say("if it is only cut off, none of its desktops boots here until it has paused them, unless somebody there declares %s lost", state.Site)
+	default:
+		p.Say("if it is only cut off, none of its desktops boots elsewhere until it has paused them")
 	}
 	p.Say("every desktop at %s loses its memory; 'driftdesk desktop recover' can then boot those that have a checkpoint, as their disks were at that time", lost)
 	p.Say("a desktop that has a standby keeps its name until it is recovered or discarded, and any other is lost for good")

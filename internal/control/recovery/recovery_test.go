@@ -87,9 +87,10 @@ func noneRemoved(cluster.Node) bool { return false }
 // Sites a and b are a majority if they have not heard of d.
 func TestThePlanOfASecondLossSaysThatTheLostSitesMustBeOff(t *testing.T) {
 	state := ledger.NewState("c")
-	state.Directory.Sites = []cluster.Site{"b", "c", "d"}
-	said := func() string { return strings.Join(PlanSiteLoss(state, "b").Consequences, "\n") }
-	require.NotContains(t, said(), "keep each other running")
-	state.LostSites["a"] = true
-	require.Contains(t, said(), "keep each other running, so make sure that b is off or cannot reach a")
+	state.Version, state.Directory.Sites = ledger.Version5, []cluster.Site{"b", "c", "d"}
+	said := func(off bool) string { return strings.Join(PlanSiteLoss(state, "b", off).Consequences, "\n") }
+	require.NotContains(t, said(false), "switched")
+	state.LostSites["a"], state.SiteLeases.Running = true, []cluster.Site{"a"}
+	require.Contains(t, said(false), "keep each other running, so nothing is recovered until you have switched them off")
+	require.Contains(t, said(true), "b must be switched off")
 }

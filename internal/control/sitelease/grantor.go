@@ -28,14 +28,6 @@ type Grantor struct {
 	poll    poll
 }
 
-// A poll is the question to the other sites whether their leases to a lost one have run out.
-type poll struct {
-	about      cluster.Site
-	nonce      uint64
-	began, due clock.Time
-	answered   map[cluster.Site]bool
-}
-
 // NewGrantor returns a grantor of leases of the given length.
 func NewGrantor(node *port.Node, p Port, length time.Duration) *Grantor {
 	return &Grantor{node: node, port: p, length: length, granted: map[cluster.Site]clock.Time{}, lost: map[cluster.Site]clock.Time{}}
@@ -47,16 +39,16 @@ func (g *Grantor) Asked(from cluster.Node, q directory.AmILost) {
 	switch {
 	case !g.node.Current() || !local && q.For != from:
 	case g.node.State().Version < ledger.Version5 && !local:
-		g.node.Send(from, directory.NotLost{Nonce: q.Nonce})
-	case g.leads() && q.Ended != "":
+		g.node.Send(from, directory.NotLost{Nonce: q.Nonce, Strangers: g.node.State().Strangers()})
+	case g.leads() && len(q.Ended) > 0:
 		if g.ended(q.Ended) {
-			g.node.Send(from, directory.NotLost(q))
+			g.node.Send(from, testimony(g.node.State(), q))
 		}
 	case g.leads():
 		g.port.Refresh(func(fresh bool) {
-			if state := g.node.State(); fresh && g.leads() && !state.LockedOut(q.For) && !state.MayHaveLost(q.For.Site()) {
+			if state := g.node.State(); fresh && g.leads() && slices.Contains(state.Directory.Sites, q.For.Site()) && !state.MayHaveLost(q.For.Site()) {
 				g.granted[q.For.Site()] = g.node.Now()
-				g.node.Send(from, directory.NotLost{Nonce: q.Nonce, For: q.For, Lease: min(g.length, state.SiteLeases.Longest)})
+				g.node.Send(from, directory.NotLost{Nonce: q.Nonce, For: q.For, Lease: min(g.length, state.SiteLeases.Longest), Strangers: state.Strangers()})
 			}
 		})
 	case !local && leader != "":
@@ -68,8 +60,8 @@ func (g *Grantor) Asked(from cluster.Node, q directory.AmILost) {
 func (g *Grantor) Answered(from cluster.Node, answer directory.NotLost) {
 	if from.Site() == g.node.Site() && answer.For != "" && answer.For.Site() != g.node.Site() {
 		g.node.Send(answer.For, answer)
-	} else if answer.Nonce == g.poll.nonce && g.poll.about != "" {
-		g.poll.answered[from.Site()] = true
+	} else if answer.Nonce == g.poll.nonce && len(g.poll.about) > 0 {
+		g.polled(from.Site(), answer)
 	}
 }
 
@@ -89,14 +81,16 @@ func (g *Grantor) over(asked clock.Time) bool {
 	return g.node.Now().Sub(asked) > longest+drift(longest)
 }
 
-// ended reports, at the leader, whether a site is lost and holds no lease from this one.
-func (g *Grantor) ended(site cluster.Site) bool {
+// ended reports, at the leader, whether the sites are lost and hold no lease from this one.
+func (g *Grantor) ended(sites []cluster.Site) bool {
 	state := g.node.State()
-	if !slices.Contains(state.SiteLeases.Running, site) {
-		return state.LostSites[site]
-	}
-	lost, seen := g.lost[site]
-	return seen && g.over(min(lost, max(g.since, g.granted[site])))
+	return !slices.ContainsFunc(sites, func(site cluster.Site) bool {
+		if !slices.Contains(state.SiteLeases.Running, site) {
+			return !state.LostSites[site]
+		}
+		lost, seen := g.lost[site]
+		return !seen || !g.over(min(lost, max(g.since, g.granted[site])))
+	})
 }
 
 // Follow is called several times a second while the node is current. It tells the ledger of the leases that have run out, and of a change in their length.
@@ -108,29 +102,10 @@ func (g *Grantor) Follow() {
 	if !g.leads() {
 		return
 	}
-	if len(leases.Running) > 0 && g.ended(leases.Running[0]) {
-		g.canvass(leases.Running[0])
+	if len(leases.Running) > 0 && g.ended(leases.Running) {
+		g.canvass(leases.Running)
 	}
 	if g.length > leases.Longest || g.length < leases.Longest && g.over(g.since) {
 		port.ProposeOnce(g.node, ledger.BoundSiteLeases{Longest: g.length, Look: ledger.Look{Term: g.term}}, nil)
-	}
-}
-
-// canvass asks the sites that have yet to say that the lost one holds no lease of theirs, and tells the ledger once all have.
-func (g *Grantor) canvass(lost cluster.Site) {
-	p, now := &g.poll, g.node.Now()
-	if p.about != lost {
-		*p = poll{about: lost, nonce: g.node.Rand.Uint64() | 1, began: now, answered: map[cluster.Site]bool{g.node.Site(): true}}
-	}
-	silent := slices.DeleteFunc(slices.Clone(g.node.State().Directory.Sites), func(site cluster.Site) bool { return p.answered[site] })
-	if len(silent) == 0 {
-		port.ProposeOnce(g.node, ledger.EndSiteLease{Site: lost}, nil)
-	}
-	if now < p.due {
-		return
-	}
-	p.due = now.Add(port.BackOff(now.Sub(p.began)))
-	for _, site := range silent {
-		g.node.SendSite(site, g.node.Rand.IntN(1<<16), directory.AmILost{Nonce: p.nonce, For: g.node.Self.Node, Ended: lost})
 	}
 }

@@ -1,6 +1,7 @@
 package sitelease
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -46,11 +47,15 @@ type Holder struct {
 	started clock.Time
 	turn    int
 	inTouch int // the rounds in a row in which this node held most sites' leases
+
+	strangers map[cluster.Site][]cluster.Site // of each grantor; a site that has come to know another does not forget it
+	heeding   []cluster.Site                  // found since the last round, for the ledger
+	noting    bool
 }
 
 // NewHolder returns a holder that has no lease, and takes none for longer than length.
 func NewHolder(node *port.Node, p Port, length time.Duration) *Holder {
-	return &Holder{node: node, port: p, length: length, ends: map[cluster.Site]clock.Time{}}
+	return &Holder{node: node, port: p, length: length, ends: map[cluster.Site]clock.Time{}, strangers: map[cluster.Site][]cluster.Site{}}
 }
 
 // Start begins to ask. The daemon need not have joined its site, so it has the leases by the time that it adopts its desktops.
@@ -72,7 +77,7 @@ func (h *Holder) ask() {
 		if site == h.node.Site() || h.node.State().LostSites[site] {
 			continue
 		}
-		if others++; !h.fresh(h.ends[site], part) {
+		if others++; !h.fresh(h.ends[site], part) || h.unnoted(site) {
 			h.node.SendSite(site, h.turn, directory.AmILost{Nonce: r.nonce, For: self})
 		}
 		lacking = lacking || !h.fresh(h.ends[site], othersPart)
@@ -83,7 +88,21 @@ func (h *Holder) ask() {
 		}
 	}
 	h.endWaiver()
+	h.noteHeeding()
 	h.node.Loop.After(min(port.BackOff(r.at.Sub(h.started)), askEvery), h.ask)
+}
+
+// unnoted reports whether this node leads a ledger that has yet to record that a site heeds this one.
+func (h *Holder) unnoted(site cluster.Site) bool {
+	state := h.node.State()
+	return h.node.Leading() && state.Version >= ledger.Version5 && !slices.Contains(state.SiteLeases.Heeding, site)
+}
+
+func (h *Holder) noteHeeding() {
+	if len(h.heeding) > 0 && !h.noting && h.node.Current() {
+		h.noting = true
+		h.node.Propose(ledger.NoteHeeding{Sites: h.heeding}, func(error) { h.noting, h.heeding = false, nil })
+	}
 }
 
 // fresh reports whether less than a part of a lease has gone.
@@ -93,7 +112,7 @@ func (h *Holder) fresh(end clock.Time, part time.Duration) bool {
 
 // endWaiver takes leases of any length for contact, since a waiver is offered only once most sites' have run out.
 func (h *Holder) endWaiver() {
-	if h.inTouch++; h.ofMost() <= h.node.Now() {
+	if h.inTouch++; h.against(h.others()) <= h.node.Now() {
 		h.inTouch = 0
 	}
 	if h.inTouch > waiverRounds && h.node.State().SiteLeases.Waived && h.node.Current() && h.node.Leading() {
@@ -107,20 +126,23 @@ func (h *Holder) Receive(from cluster.Node, msg any) {
 	switch msg := msg.(type) {
 	case directory.NotLost:
 		if !local && msg.For == "" { // from a site that records no leases yet
-			h.take(msg.Nonce, from.Site(), h.length)
+			h.take(msg.Nonce, from.Site(), h.length, msg.Strangers)
 		} else if !local {
-			h.take(msg.Nonce, from.Site(), msg.Lease)
+			h.take(msg.Nonce, from.Site(), msg.Lease, msg.Strangers)
+			if len(msg.Ended) == 0 && h.unnoted(from.Site()) {
+				h.heeding = append(ledger.Except(h.heeding, from.Site()), from.Site())
+			}
 		}
 	case Held:
 		for site, left := range msg.Left {
 			if local {
-				h.take(msg.Nonce, site, left-drift(left))
+				h.take(msg.Nonce, site, left-drift(left), nil)
 			}
 		}
 	case Ask:
 		held := Held{msg.Nonce, map[cluster.Site]time.Duration{}}
 		for site, end := range h.ends {
-			if left := end.Sub(h.node.Now()); left > 0 {
+			if left := end.Sub(h.node.Now()); left > 0 && len(h.strangers[site]) == 0 {
 				held.Left[site] = left
 			}
 		}
@@ -130,32 +152,59 @@ func (h *Holder) Receive(from cluster.Node, msg any) {
 	}
 }
 
-func (h *Holder) take(nonce uint64, from cluster.Site, length time.Duration) {
-	if i := slices.IndexFunc(h.rounds, func(r round) bool { return r.nonce == nonce }); i >= 0 {
-		h.ends[from] = max(h.ends[from], h.rounds[i].at.Add(min(length, h.length)))
+func (h *Holder) take(nonce uint64, from cluster.Site, length time.Duration, strangers []cluster.Site) {
+	i := slices.IndexFunc(h.rounds, func(r round) bool { return r.nonce == nonce })
+	if i < 0 {
+		return
 	}
+	if earlier, held := h.strangers[from]; held {
+		strangers = ledger.Except(strangers, ledger.Except(strangers, earlier...)...)
+	}
+	h.ends[from], h.strangers[from] = max(h.ends[from], h.rounds[i].at.Add(min(length, h.length))), strangers
 }
 
-// End returns until when a desktop that has the given standbys may run: while most sites' leases last, or those of all that could boot it.
+// End returns until when a desktop that has the given standbys may run.
 func (h *Holder) End(standbys []cluster.Site) clock.Time {
-	end := forever
-	for _, site := range h.node.State().Rivals(standbys) {
-		end = min(end, h.ends[site])
-	}
-	if h.fresh(end, othersPart) { // which spares nearly every disk request the sorting
-		return end
-	}
-	return max(end, h.ofMost())
+	return h.against(h.node.State().Rivals(standbys))
 }
 
-// ofMost returns until when this site and those whose leases it holds are more than half of all.
-func (h *Holder) ofMost() clock.Time {
-	ends := []clock.Time{forever}
-	for _, site := range h.node.State().Directory.Sites {
-		if site != h.node.Site() {
-			ends = append(ends, h.ends[site])
+// against returns until when this site has, for each of the rivals, its lease or those of most sites.
+func (h *Holder) against(rivals []cluster.Site) clock.Time {
+	end := forever
+	for _, site := range rivals {
+		if h.fresh(h.ends[site], othersPart) { // which spares nearly every disk request the sorting
+			end = min(end, h.ends[site])
+		} else {
+			end = min(end, max(h.ends[site], h.ofMost(site)))
 		}
 	}
-	slices.Sort(ends)
-	return ends[(len(ends)-1)/2]
+	return end
+}
+
+// others returns the sites that this one counts.
+func (h *Holder) others() []cluster.Site {
+	state := h.node.State()
+	return append(ledger.Except(state.Directory.Sites, state.Site), state.Contenders()...)
+}
+
+// ofMost returns until when this site and those whose leases it holds outnumber the rest.
+// One that the rival may not know of counts only while it is silent, since the rival would not wait for it.
+func (h *Holder) ofMost(rival cluster.Site) clock.Time {
+	weight := func(strangers []cluster.Site) int {
+		if slices.Contains(strangers, rival) {
+			return 0
+		}
+		return 1
+	}
+	others, lead := h.others(), weight(h.node.State().Strangers())
+	for _, site := range others {
+		lead += weight(h.strangers[site])
+	}
+	slices.SortFunc(others, func(a, b cluster.Site) int { return cmp.Compare(h.ends[a], h.ends[b]) })
+	for _, site := range others {
+		if lead -= 1 + weight(h.strangers[site]); lead <= 0 {
+			return h.ends[site]
+		}
+	}
+	return forever
 }

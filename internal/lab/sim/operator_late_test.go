@@ -256,6 +256,9 @@ func TestADesktopInDoubtResumesOnceTheSilentSiteIsLostToo(t *testing.T) {
 		s.giveUpCutover()
 		s.staysStopped(time.Minute)
 		s.command("a", ledger.LoseSite{Site: "c"})
+		s.staysStopped(soon) // they could be running it together
+		s.command("a", ledger.SwitchedOff{Site: "b"})
+		s.command("a", ledger.SwitchedOff{Site: "c"})
 		s.runsOn("a/1", soon)
 		s.neverRebooted()
 	})

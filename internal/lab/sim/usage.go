@@ -46,7 +46,7 @@ func (n *node) meterSend(to *node, msg any) {
 func renewsLease(msg any) bool {
 	switch msg := msg.(type) {
 	case directory.AmILost:
-		return msg.For != "" && msg.Ended == ""
+		return msg.For != "" && len(msg.Ended) == 0
 	case directory.NotLost, sitelease.Ask, sitelease.Held:
 		return true
 	}

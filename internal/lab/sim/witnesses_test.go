@@ -184,3 +184,23 @@ func TestAWitnessIsLostWhileASiteIsOff(t *testing.T) {
 		s.runsOn(string(witnesses[2]), 2*soon)
 	})
 }
+
+func TestALostWitnessThatIsLeftOnVouchesForNoRestoredSite(t *testing.T) {
+	playOn(t, fourSites, *plays, func(s stage) {
+		s.stormy = true
+		s.splits("c", "d") // which would both vouch for a backup from before now
+		s.maroon("d")
+		s.loss.site = "d"
+		s.command("a", ledger.LoseSite{Site: "d"})
+		s.asks("b")
+		s.keepsWriting(2 * soon)
+		s.runsOn("a", 0)
+
+		s.command("a", ledger.SwitchedOff{Site: "d"})
+		s.runsOn("b", 2*soon)
+		s.net.cuts = nil
+		s.maroon("d")
+		s.command("b", ledger.LoseSite{Site: "d"})
+		s.command("c", ledger.LoseSite{Site: "d"})
+	})
+}

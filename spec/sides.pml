@@ -1,0 +1,56 @@
+/*
+ * The two sides of a cut, once the leases across it have run out (R10 and R12 of docs/ownership.md). sitelease_test.go lists the searches.
+ *
+ * Up to six sites are added in turn, each on either side. Side 0 runs a desktop whose standby is on side 1.
+ * Each side may declare the other's sites lost, and none is switched off.
+ *
+ * Flags
+ *   PAIR   1 lets both sites of a cluster of two declare the other lost
+ *   BREAK  removes one rule; sitelease_test.go names each
+ *
+ * Abstractions
+ *   Side    Its sites act as one, since a recovery waits until they agree on which sites there are.
+ *   Roster  A new site's lists all the earlier ones, and its side learns of them from it.
+ */
+#ifndef PAIR
+#define PAIR 0
+#endif
+#ifndef BREAK
+#define BREAK 0
+#endif
+
+byte size[2] = 1;            /* the sites on each side */
+byte known[2] = 1;           /* those of them that the other side knows of */
+byte met[2] = 1;             /* and has been in touch with */
+byte lost[2];                /* those that it has declared lost */
+byte fenced[2];              /* and no longer counts */
+bit old;                     /* side 0 runs a release that has no leases */
+bit recovered;
+
+#define SILENT(s)   (known[s] - (BREAK == 4 -> lost[s] : fenced[s]))
+#define RUNS        (old || SILENT(1) == 0 || (BREAK == 1 -> size[0] : met[0]) > SILENT(1))
+#define HEEDED(s)   (s == 1 && old && BREAK != 5 -> 0 : (BREAK == 3 -> size[s] : met[s]))
+#define OUTNUMBERS(s, n) (HEEDED(s) > (n) || HEEDED(s) == (n) && ((n) == 1 || BREAK == 6) || BREAK == 2)
+#define CLAIM(c, p) assert(c && (p))
+#define STEP(guard, action) :: d_step { (guard) -> action; CLAIM(1, !(recovered && RUNS)) }
+
+#define SIDE(s, other) \
+  STEP(size[0] + size[1] < 6, size[s]++; known[other] = size[other]) \
+  /* N2, before the cut */ \
+  STEP(lost[0] + lost[1] == 0, known[s] = size[s]; met[s] = size[s]) \
+  /* X5 */  STEP((PAIR || met[0] + met[1] > 2 || lost[s] == 0) && lost[other] < known[other], lost[other]++) \
+  /* R12 */ STEP(lost[other] == known[other] && OUTNUMBERS(s, lost[other] - fenced[other]), fenced[other] = lost[other])
+
+active proctype world() {
+  if
+  :: old = 1
+  :: skip
+  fi;
+end:
+  do
+  SIDE(0, 1)
+  SIDE(1, 0)
+  /* R3 */
+  STEP(fenced[0] == known[0], recovered = 1)
+  od
+}
