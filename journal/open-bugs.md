@@ -19,7 +19,7 @@ Each bug's own file has the details.
 | [two-processors-run-stale-code](bugs/two-processors-run-stale-code.md) | On few cores, most moves of a busy emulated guest now [add over 500 ms](costs-of-version-5.md#a-busy-virtual-machine) to its user's round trip |
 | [slow-guest-loses-keys](bugs/slow-guest-loses-keys.md) | A tablet's clicks can be lost if only the guest's processors stall |
 | [ejected-card-stays-gone](bugs/ejected-card-stays-gone.md) | A guest that ejects its disk, restarts and is paused, all within a second, does not boot |
-| [restored-roster-trusts-expelled](bugs/restored-roster-trusts-expelled.md) | Most nodes of a site that was expelled whole are believed |
+| [restored-roster-trusts-expelled](bugs/restored-roster-trusts-expelled.md) | Sites that were expelled whole are believed if they are half of the others. Nobody has checked the proof |
 | [erasure-misses-set-aside](bugs/erasure-misses-set-aside.md) | The copy stays if its name has a new desktop before it comes back |
 | [pre-upgrade-backup-revives-tokens](bugs/pre-upgrade-backup-revives-tokens.md) | An only site's tokens come back if one of its nodes starts late after such a restore |
 | [node-invents-token](bugs/node-invents-token.md) | In an upgraded cluster, a stolen node can invent tokens for another 367 days |
@@ -30,7 +30,7 @@ Each bug's own file has the details.
 | [emptied-run-dir-reboots](bugs/emptied-run-dir-reboots.md) | A guest that has no lease from then until the next daemon starts is still lost |
 | [busy-cores-long-freeze](bugs/busy-cores-long-freeze.md) | [Full cores](bugs/cutover-tests-starved.md) still stretch a pause that meets a fault, and the rolling restart on crowded cores has not been shown to keep 500 ms |
 | [kvm-unguarded](bugs/kvm-unguarded.md) | KVM is allowed, and has never been run |
-| [silent-site-blocks-orders](bugs/silent-site-blocks-orders.md) | The collection of layers and a recovery still wait for every site |
+| [silent-site-blocks-orders](bugs/silent-site-blocks-orders.md) | A recovery still waits for every site. Nobody has checked the proof that it must |
 
 ## Not attempted
 

@@ -13,8 +13,6 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
-	"github.com/driftdesk/driftdesk/internal/base/cluster"
-	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/roster"
 )
@@ -128,25 +126,4 @@ func (s *server) untilEnded(ctx context.Context, c caller, body io.Closer) (_ co
 		cancel(nil)
 		watcher.Wait()
 	}
-}
-
-// compareWithin is how long a call waits for another site's roster.
-const compareWithin = 2 * time.Second
-
-// ConfirmRoster fails if the node's roster may have been restored with its whole site, and so list credentials that have been revoked,
-// and no other site can tell it. An operator's 'site recover' ends that doubt, so the calls that lead up to one do not ask.
-func ConfirmRoster(ctx context.Context, handle *site.Handle, members *roster.Keeper) error {
-	var others []cluster.Site
-	handle.Do(func() {
-		state := handle.Agent.State()
-		if handle.Agent.Joined() == 0 || state.Unconfirmed() && !state.Directory.Review.Old && !state.Directory.Review.Excused {
-			others = slices.DeleteFunc(slices.Clone(members.Roster().Sites()), func(s cluster.Site) bool { return s == state.Site || state.LostSites[s] })
-		}
-	})
-	ctx, cancel := context.WithTimeout(ctx, compareWithin)
-	defer cancel()
-	if err := members.Compare(ctx, others); err != nil {
-		return unavailable("%s cannot rule out that a restore has brought back revoked credentials, since %v: see 'driftdesk status'", handle.Agent.Self().Node, err)
-	}
-	return nil
 }

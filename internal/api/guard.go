@@ -48,7 +48,7 @@ type right struct {
 	// uploads means that the request is a stream, of any length.
 	uploads bool
 
-	// opens means that an operator gets into desktops or the cluster by it, or lets others in. See ConfirmRoster.
+	// opens means that an operator gets into desktops or the cluster by it, or lets others in. See RosterCheck.
 	opens bool
 }
 
@@ -143,8 +143,8 @@ func (s *server) guard(next http.Handler) http.Handler {
 				}
 			}
 		}
-		if err == nil && !c.isUser() && rights[r.URL.Path].opens {
-			if err = ConfirmRoster(r.Context(), s.Site, s.Members); err != nil {
+		if err == nil && !c.isUser() {
+			if err = (RosterCheck{s.Site, s.Members, s.RunDir}).confirm(r.Context(), c.id, rights[r.URL.Path]); err != nil {
 				w.Header().Set(client.TryAnotherHeader, "1")
 			}
 			err = cmp.Or(s.unrevoked(c), err)

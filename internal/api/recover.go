@@ -87,7 +87,7 @@ func (s *server) vouch(ctx context.Context, accepted *acceptance, read []string)
 	var refusal error
 	err := s.read(func(state *ledger.State) {
 		p, waits, refusal = recovery.PlanVouch(state)
-		p.Waive(state, s.Site.Agent.CutOff)
+		p.Waive(state, s.Site.Agent.CutOff, s.Site.Agent.ShutsOut)
 	})
 	switch err = cmp.Or(err, refusal); {
 	case err != nil:
@@ -183,7 +183,7 @@ func (s *server) planRepairs() (p *recovery.Repairs, review uint64, err error) {
 		if s.Site.Agent.Directory().ErrIfUnwitnessed() != nil {
 			p.Dismiss(state)
 		}
-		p.Waive(state, s.Site.Agent.CutOff)
+		p.Waive(state, s.Site.Agent.CutOff, s.Site.Agent.ShutsOut)
 	})
 	return p, review, err
 }

@@ -59,6 +59,9 @@ type Config struct {
 	// Notes is a folder for the events that the ledger has yet to record.
 	Notes string
 
+	// RunDir is as in RosterCheck.
+	RunDir string
+
 	// KeepDeleted is how long a deleted desktop can be restored, unless the call says.
 	KeepDeleted time.Duration
 

@@ -105,6 +105,9 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 			troubles.Add("users are kept out of these until other sites have answered, since a restore may have brought ended tokens back "+
 				"(a new token from 'driftdesk token issue' opens one that runs)", d.Name)
 		}
+		if !state.MayBeStale(d) && agent.ShutsOut(d) {
+			troubles.Add("users are kept out of these until other sites answer, since those may have revoked their tokens (to go on without, see 'driftdesk site recover')", d.Name)
+		}
 		if d.Halted != "" && d.InUse() {
 			troubles.Add("these are stopped since a restore may have put their disks back: see why with 'driftdesk desktop show', and go on from those disks with 'driftdesk desktop start'", d.Name)
 		}

@@ -34,7 +34,13 @@ func (s *server) AssignDesktop(ctx context.Context, q *apiv1.AssignDesktopReques
 		if err = cmp.Or(err, s.errIfOccupied(ctx, q, c)); err != nil {
 			return nil, err
 		}
+		if err := s.errIfNoneWouldHear(ctx, c); err != nil {
+			return nil, err
+		}
 		if err := s.change(ctx, q, c); err != nil {
+			return nil, err
+		}
+		if err := s.awaitHandover(ctx, q.GetName()); err != nil {
 			return nil, err
 		}
 		v, err := s.anyView(q.GetName())

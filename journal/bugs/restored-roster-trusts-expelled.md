@@ -6,10 +6,10 @@
 
 **Cause.** One node's roster counted as a comparison.
 
-**Fix.** It takes most nodes of one other site, by the roster as it is after their answers.
+**Fix.** It takes most nodes of half of the other sites, among up to six, by the roster as it is after their answers. Once the restore shows, it takes more than half.
 
-**Cost.** An operator waits if no other site has most of its nodes in reach.
+**Cost.** An operator waits if fewer are in reach, or [answers for a credential at the machine](restored-site-obeys-revoked-admin.md).
 
-**What is left.** Most nodes of a site that has been expelled whole are still believed.
+**What is left.** So many sites that have been expelled whole, and left on, are still believed. They and the restored site hold only what they held before the expulsion, so nothing tells that from a restore with no expulsion. In a cluster of two, there is nobody else to wait for.
 
 **Test.** `TestOneNodeThatMayHaveBeenExpelledConfirmsNoRoster`.

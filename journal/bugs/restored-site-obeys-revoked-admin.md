@@ -2,12 +2,17 @@
 
 **Found by** a reading of the manual's limits at 044f7a6.
 
-**Status** open, and not yet attempted.
+**Status** fixed where the restore shows, and open for snapshots of whole disks.
 
 **How it shows.** A site is restored with its roster, and reaches no other. An admin who was revoked since can give most orders there, and after `site recover` or `site declare-lost` gets into desktops too.
 
 **Cause.** Only the calls that open a desktop or let someone in wait for the roster to be compared, so that an operator can still end that wait.
 
-**The fix to try.** Have every order wait, and take those two commands meanwhile only with proof that their sender can read a node's own key.
+**Fix.** Once replicas are found to be copies, or an answer contradicts the ledger, every call above a viewer's waits, those two included. So does every order in a review's first 3 s, in which the replicas are read.
+The way out is a file in the node's `run_dir`, named for one credential, which only somebody at the machine can create.
 
-**Test.** `TestASiteThatIsRestoredWithItsKeysOpensNothingToThoseWhoWereRevoked`.
+**Cost.** An admin of a restored site that is cut off must log in to its nodes. After a power cut, orders wait for a round trip, or for 3 s with no WAN.
+
+**What is left.** A snapshot looks like a power cut. The same rule would make every `site recover` at a site that is cut off need a login, where 044f7a6 documents it as a plain command.
+
+**Tests.** `TestASiteThatIsRestoredWithItsKeysOpensNothingToThoseWhoWereRevoked`. `TestASiteThatHearsNoOtherObeysNoRevokedAdmin` shows what is open.

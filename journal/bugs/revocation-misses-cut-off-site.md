@@ -2,14 +2,16 @@
 
 **Found by** a review of 044f7a6, from what the manual admitted.
 
-**Status** open for desktops with no standby, and for credentials and nodes.
+**Status** fixed for users' tokens, and open for operators' credentials and nodes.
 
-**How it shows.** `token revoke` ends with code 4, and the token opens its desktop until that site hears, or the token expires.
+**How it showed.** `token revoke` ended with code 4, and the token opened its desktop until that site heard, or the token expired.
 
-**Cause.** A site lets users in by its own ledger alone.
+**Cause.** A site let users in by its own ledger alone.
 
-**What bounds it.** A desktop that has a standby pauses within a minute of the cut, by [the lease between sites](../site-lease.md), and then serves nobody.
+**Fix.** It lets them in only under [the lease between sites](../site-lease.md) (R13). Every site that records a revocation tells those that were silent, so one that hears from most sites is told of any that most have. Desktops with no standby run on, and connections wait.
 
-**Why the rest is left.** A site that hears nothing behaves alike whether or not a token has been revoked. So it can refuse that token only by refusing every token, which would shut all its users out of the desktops that run on. An operator who can reach the site can revoke the token there.
+**Cost.** A site that hears nothing behaves alike whether or not a token has been revoked, so it can refuse one only by refusing all. After 51 to 60 s of a cut, or of the other site's outage in a cluster of two, every user waits, under an alarm, until an admin runs `site recover`.
 
-**Test.** `TestARevokedTokenStopsWorkingAtASiteThatIsCutOff`, which passes for a desktop with a standby.
+**What is left.** Operators are still obeyed, since one of them must be able to end that wait. A revocation that only a minority has recorded does not bind the majority, and sites of 044f7a6 are not waited for.
+
+**Tests.** `TestARevokedTokenStopsWorkingAtASiteThatIsCutOff` and `TestASiteThatIsAddedAndHasYetToAnswerShutsNoUserOut`. `TestASiteThatHearsNoOtherObeysNoRevokedAdmin` shows what is open.

@@ -12,6 +12,9 @@
 
 **Cost.** A token that is issued meanwhile misses a desktop at the silent site, which the command says.
 
-**What is left.** The collection of an image's layers still waits, since the silent site may have yet to fetch them. So does a recovery, since the desktop may run there.
+**Open.** Collection still waits, since the silent site may have yet to fetch a layer. The erasure's rule would free some, but a ledger remembers only its latest replaced images, so it could delete a last copy. It has not been built. `TestALayerThatNoImageHasUsedIsCollectedWhileASiteIsSilent` shows it.
+
+**Why a recovery must wait.** A cutover needs only its two sites, and a witness learns neither the desktop nor its destination. So the sites that answer hold the same bytes whether the desktop ended with the lost site, or had moved to the silent one and runs there.
+A recovery would then run it twice, or give up writes that a healthy site has. To tell the cases apart, every move would have to wait for a third site to record it, so that one silent site of three blocked moves instead.
 
 **Tests.** `TestNoSilentSiteHoldsUpAnother` and `TestANewSiteGrantsNamesWhileAnotherIsSilent`.

@@ -21,6 +21,9 @@ type Port interface {
 
 	// Date returns what tokens expire by.
 	Date() time.Time
+
+	// ShutsOut reports whether a token that the desktop lists may have been revoked at sites that this one no longer hears.
+	ShutsOut(*ledger.Desktop, pki.TokenID) bool
 }
 
 // Config says what else a Guard works with.

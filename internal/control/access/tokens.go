@@ -46,7 +46,7 @@ type finding struct{ since, latest clock.Time }
 func (g *Guard) CheckToken(name string, id pki.TokenID, asker uint64) error {
 	key, strangers := visit{asker, name, id}, g.strangers
 	err := g.node.State().CheckToken(g.node.Self.Node, name, id, g.port.Date())
-	if err == nil && name != "" && g.node.Now() < g.suspended[id] {
+	if err == nil && name != "" && (g.node.Now() < g.suspended[id] || g.port.ShutsOut(g.node.State().Desktop(name), id)) {
 		return ledger.ErrUndecided
 	}
 	if !errors.Is(err, ledger.ErrStranger) {

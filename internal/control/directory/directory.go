@@ -10,12 +10,16 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/access"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/port"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
 // A Port is what a Directory needs besides its node.
 type Port interface {
 	// Refresh calls done once this node's ledger is as new as any node's is now, or with false once the node has no lease.
 	Refresh(done func(fresh bool))
+
+	// ShutsOut is as in access.Port.
+	ShutsOut(*ledger.Desktop, pki.TokenID) bool
 }
 
 // Revocations are those that a name sync carries beside the names. They are an access.Guard's.

@@ -84,7 +84,7 @@ func (d *Directory) locate(q Locate) Located {
 		l.Final = !l.Exists && d.node.State().Grants(q.Name)
 		return l
 	}
-	if rec.Undecided(q.Token) || d.node.State().Suspends(rec, q.Token) { // so the search goes on, until a verdict or a registrar's answer has come
+	if rec.Undecided(q.Token) || d.node.State().Suspends(rec, q.Token) || d.port.ShutsOut(rec, q.Token) { // so the search goes on, until a verdict or other sites' word has come
 		return l
 	}
 	l.Standing, l.Hostless = rec.Standing(q.Token), !d.node.State().Live(rec.Host) || rec.Revoked || !rec.Started

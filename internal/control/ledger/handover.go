@@ -48,6 +48,22 @@ func (t *txn) tellHandover(d *Desktop) {
 	t.owe(d.HandedOver, slices.Concat(d.Standbys, t.Registrars(d.Name)))
 }
 
+// HandoverSites returns the sites of which one must record a desktop's change of user, if any could recover the desktop.
+func (s *State) HandoverSites(d *Desktop) []cluster.Site {
+	absent := append(s.Lost(), s.Site)
+	if !s.Guarded() || s.SiteLeases.Waived || len(Except(d.Standbys, absent...)) == 0 {
+		return nil
+	}
+	return Except(append(Except(d.Standbys, s.Registrars(d.Name)...), s.Registrars(d.Name)...), absent...)
+}
+
+// HandoverHeard reports whether one of those has.
+func (s *State) HandoverHeard(name string) bool {
+	d := s.Desktop(name)
+	sites := s.HandoverSites(d)
+	return len(sites) == 0 || slices.ContainsFunc(sites, func(site cluster.Site) bool { return !slices.ContainsFunc(s.Revoked.Owed[site], d.HandedOver.equal) })
+}
+
 // hear keeps another site's word, which may come ahead of the news of the desktop's creation, or of the verdict on its leaving. It reports whether it did.
 func (t *txn) hear(d *Desktop, r Revocation) bool {
 	h := r.Handover

@@ -14,6 +14,11 @@ func (s *State) Suspends(d *Desktop, id pki.TokenID) bool {
 	return s.MayBeStale(d) && d.Standing(id) == Welcome && !s.reissued(id)
 }
 
+// NeedsSiteLease reports whether a token opens a resident only under the lease between sites, since others may have revoked it (R13).
+func (s *State) NeedsSiteLease(d *Desktop, id pki.TokenID) bool {
+	return d.Presence == Resident && !id.IsOperator() && d.Standing(id) == Welcome && (s.Directory.Review.Round == 0 || !s.reissued(id))
+}
+
 func (s *State) reissued(id pki.TokenID) bool { return s.Reissued[id] > s.Directory.Review.Round }
 
 // noteReissue lets an operator give one user a way in during a review.

@@ -124,7 +124,7 @@ func Open(cfg Config) (*Agent, error) {
 	if a.standing, err = directory.OpenStanding(a.node, standingPort{a}, cfg.LedgerFS, cfg.Dir); err != nil {
 		return nil, err
 	}
-	a.directory = directory.New(a.node, directoryPort{a}, a.standing, a.guard)
+	a.directory = directory.New(a.node, directoryPort{guardPort{a}}, a.standing, a.guard)
 	a.folders, err = copies.Open(a.node, foldersPort{a}, copies.Config{
 		Outbox: a.outbox, FS: cfg.FS, Dir: cfg.Dir, SpillFS: cfg.SpillFS, SpillDir: cfg.SpillDir, MarkDir: cfg.MarkDir, Intact: cfg.Intact, Erase: cfg.Erase, HasLayers: cfg.HasLayers,
 	})

@@ -9,6 +9,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
 	"github.com/driftdesk/driftdesk/internal/guest"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
 // The agent's parts see it only through port.Node and these.
@@ -17,7 +18,9 @@ type guardPort struct{ a *Agent }
 
 func (p guardPort) Lease() clock.Time { return p.a.lease }
 
-type directoryPort struct{ a *Agent }
+func (p guardPort) ShutsOut(d *ledger.Desktop, id pki.TokenID) bool { return p.a.shutsOut(d, id) }
+
+type directoryPort struct{ guardPort }
 
 func (p directoryPort) Refresh(done func(bool)) { p.a.refresh(done) }
 

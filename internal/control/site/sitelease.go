@@ -8,7 +8,9 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/recovery"
 	"github.com/driftdesk/driftdesk/internal/guest"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
 // A desktop that another site could boot runs, and its disk answers, only under the lease between sites (R10).
@@ -19,6 +21,16 @@ func (a *Agent) CutOff(d *ledger.Desktop) bool {
 }
 
 func (d *desktop) cutOff() bool { return d.agent.CutOff(d.record) }
+
+// ShutsOut reports whether a desktop's user waits for that lease (R13), and not just because the daemon is starting.
+func (a *Agent) ShutsOut(d *ledger.Desktop) bool {
+	settled := a.Current() && a.siteLeases.Asking() > recovery.StuckAfter
+	return settled && d.InUse() && slices.ContainsFunc(d.Unrevoked(), func(id pki.TokenID) bool { return a.shutsOut(d, id) })
+}
+
+func (a *Agent) shutsOut(d *ledger.Desktop, id pki.TokenID) bool {
+	return !a.siteLeases.Informed() && a.ledger.NeedsSiteLease(d, id)
+}
 
 // wordAwaited names what such a desktop waits for.
 func (a *Agent) wordAwaited() string {

@@ -51,6 +51,8 @@ type Holder struct {
 	strangers map[cluster.Site][]cluster.Site // of each grantor; a site that has come to know another does not forget it
 	heeding   []cluster.Site                  // found since the last round, for the ledger
 	noting    bool
+
+	informed clock.Time // what Informed has found since the last round, since it is asked for each of a user's packets
 }
 
 // NewHolder returns a holder that has no lease, and takes none for longer than length.
@@ -67,7 +69,7 @@ func (h *Holder) Start() {
 func (h *Holder) ask() {
 	r, self := round{h.node.Rand.Uint64() | 1, h.node.Now()}, h.node.Self.Node
 	h.rounds = append(h.rounds[max(len(h.rounds)+1-keptRounds, 0):], r)
-	h.turn++
+	h.turn, h.informed = h.turn+1, 0
 	part, leader := time.Duration(othersPart), h.port.Leader()
 	if leader == self {
 		part = leaderPart
@@ -167,6 +169,17 @@ func (h *Holder) take(nonce uint64, from cluster.Site, length time.Duration, str
 func (h *Holder) End(standbys []cluster.Site) clock.Time {
 	return h.against(h.node.State().Rivals(standbys))
 }
+
+// Informed reports whether the site has lately heard from enough of the others to have been told of any revocation that most of them have.
+func (h *Holder) Informed() bool {
+	if state := h.node.State(); h.informed <= h.node.Now() {
+		h.informed = h.End(state.SiteLeases.Heeding) // and not all sites, since one that is being added has yet to run
+	}
+	return h.informed > h.node.Now()
+}
+
+// Asking returns for how long the daemon has been asking for leases.
+func (h *Holder) Asking() time.Duration { return h.node.Now().Sub(h.started) }
 
 // against returns until when this site has, for each of the rivals, its lease or those of most sites.
 func (h *Holder) against(rivals []cluster.Site) clock.Time {

@@ -7,8 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 func TestALayerIsCollectedOnlyAfterAWholeSpellOfDisuse(t *testing.T) {
@@ -127,4 +129,13 @@ func TestAnUpgradeErasesNoLayer(t *testing.T) {
 		return true
 	}}).eraseRestored(t.Context())
 	require.True(t, shelves[0].Has(layers[0]))
+}
+
+func TestALayerThatNoImageHasUsedIsCollectedWhileASiteIsSilent(t *testing.T) {
+	shelves, layers, _ := newSite(t)
+	var err error
+	shelves[0].roster, err = cluster.NewRoster(append(contactsOf("a"), contactsOf("b")...))
+	require.NoError(t, err)
+	NewMaintainer(shelves[0].Depot, Care{Log: quiet, Read: reading(nil)}).sweep(t.Context(), nil, time.Now().Add(time.Hour))
+	openbug.Shows(t, "silent-site-blocks-orders", func(t openbug.T) { require.False(t, shelves[0].Has(layers[0])) })
 }

@@ -28,3 +28,19 @@ func TestADeletionThatNoOtherSiteHasConfirmedSaysSo(t *testing.T) {
 	revive()
 	w.eventually(func(c *assert.CollectT) { assert.NotRegexp(c, alarm, here.run("status", "--site", "north").stdout) })
 }
+
+func TestAChangeOfUserIsMadeOnlyIfItWouldOutliveItsSite(t *testing.T) {
+	w := onLoopback(t)
+	alice := w.idle("alice").open(baseImage(baseKey))
+	w.idle("bob")
+	w.must("desktop", "assign", "alice", "--user", "lee")
+	w.must("prepare", "alice", string(west))
+	alice.checkpointed(west, time.Time{})
+	revive := w.hit(w.KillDaemon, slices.Concat(w.Nodes(south), w.Nodes(west))...)
+	here, toMax := w.on("north/1"), []string{"desktop", "assign", "alice", "--user", "max", "--keep-memory"}
+	here.must("desktop", "assign", "bob", "--user", "bob") // which has no standby
+	require.Contains(t, here.fails(refused, toMax...), "keeps its user")
+	require.Regexp(t, "alice", here.run("desktop", "list", "--site", "north", "--user", "lee").stdout)
+	revive()
+	w.eventually(func(c *assert.CollectT) { assert.Zero(c, here.run(toMax...).code) })
+}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -92,13 +93,17 @@ func TestASiteThatIsRestoredWithItsKeysOpensNothingToThoseWhoWereRevoked(t *test
 	for _, call := range [][]string{
 		{"token", "issue", "alice", "--out", out}, {"operator", "issue", "eve", "--role", "admin", "--out", out}, {"invite", "north/9"},
 		{"desktop", "assign", "alice", "--user", "ana"}, {"desktop", "export", "alice", out},
+		{"desktop", "pin", "alice"}, {"desktop", "delete", "alice"}, {"site", "declare-lost", "south", "--yes"}, {"site", "recover", "north/1", "--yes"},
 	} {
 		require.Contains(t, f.as(ana, append(call, "--retry-for", "0s")...).stderr, "cannot rule out that a restore", call)
 	}
-	pinned := f.as(ana, "desktop", "pin", "alice", "--retry-for", "0s")
-	openbug.Shows(t, "restored-site-obeys-revoked-admin", func(t openbug.T) { require.NotZero(t, pinned.code) })
 	require.ErrorIs(t, enter(), gateway.ErrNoGateway)
 	require.Contains(t, f.as(f.admin, f.joining("north/4", invitation)...).stderr, "cannot rule out that a restore")
+
+	refusal := f.as(f.admin, "site", "declare-lost", "south", "--retry-for", "0s").stderr
+	require.NoError(t, os.WriteFile(regexp.MustCompile(`/\S+/trust-\S+`).FindString(refusal), nil, 0o600), refusal)
+	f.expect(0, "site", "declare-lost", "south")
+	require.Contains(t, f.as(ana, "site", "declare-lost", "south", "--retry-for", "0s").stderr, "cannot rule out that a restore")
 
 	for _, node := range others {
 		f.start(node)
@@ -108,4 +113,30 @@ func TestASiteThatIsRestoredWithItsKeysOpensNothingToThoseWhoWereRevoked(t *test
 		assert.Contains(c, f.as(alice, "desktop", "show", "alice").stderr, "revoked")
 	})
 	f.expect(0, "token", "issue", "alice", "--out", out)
+}
+
+func TestASiteThatHearsNoOtherObeysNoRevokedAdmin(t *testing.T) {
+	f := newFleet(t)
+	rest, alone := []cluster.Node{"north/1", "north/2", "north/3"}, []cluster.Node{"south/1", "south/2", "south/3"}
+	f.add(rest[1:]...)
+	f.add(alone...)
+	f.settled("south/1", 6)
+	ana := filepath.Join(f.dir, "ana.toml")
+	f.expect(0, "operator", "issue", "ana", "--role", "admin", "--out", ana)
+	ana, f.admin = f.through("south/1", ana), f.through("north/1", f.admin)
+	f.eventually(func(c *assert.CollectT) { assert.Zero(c, f.as(ana, "image", "list").code) })
+	f.stop(alone...)
+	f.expect(unreachable, "operator", "revoke", "ana")
+	f.stop(rest...)
+	for _, bug := range []string{"revocation-misses-cut-off-site", "restored-site-obeys-revoked-admin"} {
+		for _, node := range alone {
+			f.start(node)
+		}
+		imported := f.as(ana, "image", "import", f.write("base.raw", baseImage(baseKey)), "--name", bug, "--site", "south", "--retry-for", patience.String())
+		openbug.Shows(t, bug, func(t openbug.T) { require.NotZero(t, imported.code) })
+		f.stop(alone...)
+		for _, node := range alone { // it is then just as if it had started from snapshots
+			require.NoError(t, os.RemoveAll(f.machine(node).path("run")))
+		}
+	}
 }

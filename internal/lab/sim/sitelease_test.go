@@ -11,6 +11,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
 const shortSiteLease = 20 * time.Second
@@ -277,6 +278,61 @@ func TestAWaiverEndsThoughTheOtherSiteGrantsShorterLeases(t *testing.T) {
 		s.runsOn("b", time.Second)
 		cut.heal()
 		s.until("the contact ends the waiver", 4*soon, func() bool { return !s.state("b").SiteLeases.Waived })
+		s.dropsStandbys()
+	})
+}
+
+func TestARevokedTokenStopsWorkingAtASiteThatIsCutOff(t *testing.T) {
+	for _, sites := range []int{2, 3} {
+		playOn(t, leasing(sites), *plays, func(s stage) {
+			revoked, other := s.issueAtA(), s.issueAtA()
+			check := func(token pki.TokenID) error {
+				return s.d.last.node.daemon.agent.Access().CheckToken(s.d.name, token, 1)
+			}
+			s.run(soon)
+			cut := s.cut("a", "", bothWays)
+			s.command("b", ledger.Revoke{Revocations: []ledger.Revocation{{Token: revoked}}})
+			s.keepsWriting(shortSiteLease / 2)
+			require.NoError(s, check(other))
+			s.keepsWriting(shortSiteLease / 2)
+			require.ErrorIs(s, check(revoked), ledger.ErrUndecided)
+
+			s.command("a", ledger.WaiveSiteLease{})
+			s.until("an operator's word lets users in", soon, func() bool { return check(other) == nil })
+			s.cut("c", "", bothWays)
+			cut.heal()
+			s.until("the contact ends that word", 4*soon, func() bool { return !s.state("a").SiteLeases.Waived })
+			s.run(soon)
+			require.NoError(s, check(other))
+		})
+	}
+}
+
+func TestASiteThatIsAddedAndHasYetToAnswerShutsNoUserOut(t *testing.T) {
+	playGrowing(t, 4, []cluster.Site{"a", "b"}, func(s stage) {
+		token := s.issueAtA()
+		s.splits("a", "b")
+		s.giveRoster("a", nil, soon)
+		s.run(2 * shortSiteLease)
+		require.NoError(s, s.d.last.node.daemon.agent.Access().CheckToken(s.d.name, token, 1))
+	})
+}
+
+func TestAChangeOfUserCountsOnceARecoveryWouldKeepIt(t *testing.T) {
+	playOn(t, leasing(2), *plays, func(s stage) {
+		s.issueAtA()
+		s.tour("b", "a")
+		s.run(soon)
+		cut := s.cut("a", "", bothWays)
+		s.command("a", ledger.SetUser{Name: s.d.name, User: "max"})
+		s.run(soon)
+		require.False(s, s.state("a").HandoverHeard(s.d.name))
+		cut.heal()
+		s.until("another site has it", soon, func() bool { return s.state("a").HandoverHeard(s.d.name) })
+		s.cut("a", "", bothWays)
+		s.run(time.Second)
+		checkpoint, _ := s.node("b/1").daemon.agent.Copies().Checkpoint(s.d.name, s.d.id)
+		require.Equal(s, "max", s.record("b/1").RecoveredAccess(checkpoint).User)
 		s.dropsStandbys()
 	})
 }

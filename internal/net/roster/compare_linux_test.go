@@ -12,7 +12,7 @@ import (
 )
 
 func TestOneNodeThatMayHaveBeenExpelledConfirmsNoRoster(t *testing.T) {
-	r := newRig(t, "a/1", "b/1", "b/2", "b/3")
+	r := newRig(t, "a/1", "b/1", "b/2", "b/3", "c/1", "c/2", "c/3", "d/1", "d/2", "d/3")
 	k := newKeeper(Config{Book: r.book(r.first), Identity: r.identities["a/1"], Log: slog.New(slog.DiscardHandler), Send: func(cluster.Node, []byte) {}})
 	answering := []cluster.Node{"b/1"}
 	k.ask = func(_ context.Context, to cluster.Node, question any) (any, error) {
@@ -21,7 +21,14 @@ func TestOneNodeThatMayHaveBeenExpelledConfirmsNoRoster(t *testing.T) {
 		}
 		return k.answer("a/1", question), nil // from a book that is as old
 	}
-	require.ErrorIs(t, k.Compare(t.Context(), []cluster.Site{"b"}), ErrUncompared)
+	require.ErrorIs(t, k.Compare(t.Context(), []cluster.Site{"b"}, false), ErrUncompared)
 	answering = append(answering, "b/3")
-	require.NoError(t, k.Compare(t.Context(), []cluster.Site{"b"}))
+	require.NoError(t, k.Compare(t.Context(), []cluster.Site{"b"}, false))
+
+	// The whole of b may have been expelled too.
+	require.NoError(t, k.Compare(t.Context(), []cluster.Site{"b", "c"}, false))
+	require.ErrorIs(t, k.Compare(t.Context(), []cluster.Site{"b", "c"}, true), ErrUncompared)
+	require.ErrorIs(t, k.Compare(t.Context(), []cluster.Site{"b", "c", "d"}, false), ErrUncompared)
+	answering = append(answering, "d/1", "d/2")
+	require.NoError(t, k.Compare(t.Context(), []cluster.Site{"b", "c", "d"}, true))
 }

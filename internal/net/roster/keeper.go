@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -55,7 +54,7 @@ type Keeper struct {
 	signing sync.Mutex // see Signer.turn
 	matched sync.Map   // by node, its latest digest that was also this book's
 
-	compared atomic.Bool // see Compare
+	compared sync.Map // the sites with which Compare has succeeded
 }
 
 // NewKeeper returns a Keeper that answers other nodes as soon as the transport runs.
