@@ -246,6 +246,7 @@ func TestAPauseBeginsAsTheWritesInFlightEnd(t *testing.T) {
 				for _, name := range []cluster.Node{"a/1", "a/2", "a/3"} {
 					s.node(name).slowDisk(commit)
 				}
+				s.slowSyncs = 0 // one more of 50 ms is past the 250 ms, wherever the pause begins
 				s.keepsWriting(time.Second + phase)
 				prepared := see[handoff.Prepared](s)
 				s.d.move("b")
