@@ -1,0 +1,21 @@
+package qemu
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/guest"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
+)
+
+// These are QEMU's models of x86-64-v3 and later, and the flag that adds its chief feature to any other.
+func TestANewGuestsProcessorHasAVX2(t *testing.T) {
+	arguments := spec{Config: guest.Config{MemoryBytes: 256 * mib}}.arguments(1)
+	at := slices.Index(arguments, "-cpu")
+	require.Positive(t, at)
+	openbug.Shows(t, "guest-lacks-avx2", func(t openbug.T) {
+		require.Regexp(t, `^(Haswell|Broadwell|Skylake|Cascadelake|Icelake|EPYC)|,(\+avx2|avx2=on)`, arguments[at+1])
+	})
+}
