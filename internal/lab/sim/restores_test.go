@@ -29,7 +29,6 @@ type roots map[page.Hash]bool
 
 type siteBackup struct {
 	restore, restoreUnseen func()
-	traced                 bool // it has a lineage, without which only a true word of the operator keeps checkpoints
 	disks                  map[*node]*memfs.FS
 	past                   roots
 }
@@ -79,7 +78,7 @@ func (g *saga) elsewhere() cluster.Site {
 }
 
 func (g *saga) backUp() {
-	g.backups = append(g.backups, siteBackup{g.backsUp(), g.backsUpUnseen(), len(g.d.record.Lineage) > 0, g.world.backups(), maps.Clone(g.past)})
+	g.backups = append(g.backups, siteBackup{g.backsUp(), g.backsUpUnseen(), g.world.backups(), maps.Clone(g.past)})
 }
 
 func (g *saga) refresh() {
@@ -103,7 +102,8 @@ func (g *saga) restore() {
 		maps.DeleteFunc(g.undone[n], func(root page.Hash, _ bool) bool { return g.past[root] })
 	}
 	clear(g.listings)
-	if g.chance(0.5) && b.traced { // so that it boots before the review has shown anything
+	upgraded := g.site(g.d.record.Site)[0].speaks == 0 // daemons of protocol version 3 keep checkpoints only if the operator's word is true
+	if g.chance(0.5) && upgraded {                     // so that it boots before the review has shown anything
 		b.restoreUnseen()
 	} else {
 		b.restore()
