@@ -10,4 +10,8 @@
 
 **Cost.** 8 KiB at the end of the reserve, which the previous release leaves as zeros. A guest with a firewall that arrives from a supervisor of that release is still not told. A map is updated for each outward segment.
 
-**Test.** `TestAMoveResetsASilentConnectionThroughAFirewall`.
+**Since then** a move [keeps these connections](move-resets-outward-connections.md), and the probe is for one whose holder is lost.
+The case that first showed the bug wants a reset after a plain move, while the server and the holder are well. That would now break a promise, so the case fails and must.
+
+**Tests.** `TestAGuestWithAFirewallIsResetOnlyOnceItsConnectionIsLost` takes its place, with the same guest and firewall. The connection must outlive two moves, and be reset once its holder's node has crashed. It fails with the bare SYN.
+`TestAMoveResetsASilentConnectionThroughAFirewall` checks the probe alone.

@@ -14,6 +14,4 @@ But most moves are commutes, after which the old node stays up. A drain can coun
 
 **Cost.** A process for each guest and node with flows. Flows from before a move cross the WAN twice, and a guest that has live ones reported 50 to 60 ms more freeze.
 
-**Not tested.** That the reset for a lost holder passes a guest's firewall.
-
-**Tests.** `TestAnOutwardConnectionOutlivesAMove` and `TestAGuestReachesOnlyWhatItMayAndOnlyWhileItIsTheOwner`.
+**Tests.** `TestAnOutwardConnectionOutlivesAMove`, `TestAGuestWithAFirewallIsResetOnlyOnceItsConnectionIsLost` and `TestAGuestReachesOnlyWhatItMayAndOnlyWhileItIsTheOwner`.

@@ -32,9 +32,9 @@ func (w *world) bootLinux(options testbed.Options) *linux {
 	return w.createLinux()
 }
 
-func (w *world) createLinux() *linux {
+func (w *world) createLinux(programs ...string) *linux {
 	image := filepath.Join(w.t.TempDir(), "small.raw")
-	require.NoError(w.t, smallguest.Build(w.t.Context(), image))
+	require.NoError(w.t, smallguest.Build(w.t.Context(), image, programs...))
 	w.on("north/1").must("image", "import", image, "--name", "small", "--site", string(north))
 	w.must("desktop", "create", "anns", "--user", "ann", "--guest", "qemu", "--image", "small", "--memory", "192MiB", "--site", string(north))
 	g := &linux{desktop: w.desktop("anns")}
