@@ -56,10 +56,10 @@ type desktop struct {
 	index   uint64          // of record, in that site's log
 	deleted bool
 
-	yielded bool // a plan has said that it has moved, and that its disks at the site which it left are set aside
-	exposed bool // the nodes that are gone may have had writes that no other has
-	atRisk  bool // an operator has accepted that it may lose writes
-	givenUp bool // or has discarded it
+	yielded map[cluster.Site][]cluster.Epoch // in which a site's ledger had it, when a plan said that it has left and that its disks there are set aside
+	exposed bool                             // the nodes that are gone may have had writes that no other has
+	atRisk  bool                             // an operator has accepted that it may lose writes
+	givenUp bool                             // or has discarded it
 }
 
 func (w *world) desktop(name, id string) *desktop {

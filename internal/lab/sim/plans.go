@@ -51,7 +51,7 @@ func (w *world) recoverWithout(missing ...*node) {
 				known := w.sightings(append(survey.State.Lost(), n.site), survey.State.Names()...)
 				w.accept(plans.PlanRestart(survey, known, func(cluster.Node) bool { return false }))
 				for _, d := range w.desktops {
-					d.yielded = d.yielded || slices.ContainsFunc(survey.Elsewhere, func(seen ledger.Sighting) bool { return seen.ID == d.id && !survey.State.HandedTo(seen) })
+					d.noteYield(survey)
 				}
 				agent.Recover(survey)
 			}
@@ -67,6 +67,19 @@ func (w *world) recoverWithout(missing ...*node) {
 			}
 		})
 	})
+}
+
+// noteYield lets each node of the surveyed site set one more copy aside, if the plan has said so. A plan that is repeated counts once.
+func (d *desktop) noteYield(survey *plans.Survey) {
+	at, epoch := survey.State.Site, survey.State.Desktop(d.name).Epoch
+	named := slices.ContainsFunc(survey.Elsewhere, func(seen ledger.Sighting) bool { return seen.ID == d.id && !survey.State.HandedTo(seen) })
+	if !named || slices.Contains(d.yielded[at], epoch) {
+		return
+	}
+	if d.yielded == nil {
+		d.yielded = map[cluster.Site][]cluster.Epoch{}
+	}
+	d.yielded[at] = append(d.yielded[at], epoch)
 }
 
 // accept lets a desktop lose writes that were only on nodes which are gone, if the plan has said that it may.

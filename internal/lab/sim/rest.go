@@ -204,7 +204,7 @@ func (w *world) litter() error {
 		}
 		var want []string
 		for _, d := range w.desktops {
-			if aside := n.aside(d); len(aside) > 0 && !w.doubtful && !d.yielded {
+			if aside := n.aside(d); len(aside) > len(d.yielded[n.site]) && !w.doubtful {
 				return fmt.Errorf("%s has set %v aside", n, aside)
 			}
 			if d.exists() && slices.Contains(d.record.Copies(), n.name) {
