@@ -89,7 +89,7 @@ func (c *checker) accesses() []access {
 	var failed []*request
 	for _, r := range c.requests {
 		fence, acked := c.fence(r.epoch), r.Write && r.succeeded()
-		if r.Err != "" && r.answered < fence && !c.rebooting(r.answered) {
+		if r.Err != "" && r.answered < fence && !c.cutShort(r) {
 			if _, ok := c.faultOn(r.by.node, r.sent, r.answered); !ok {
 				failed = append(failed, r)
 			}

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -115,16 +116,27 @@ func (h *History) Add(from probe.Process, e probe.Event) {
 // An ordered reboot is one that the lab asked for.
 type ordered struct{ from, to clock.Time }
 
+// orderedWithin is the most of a reboot that an order excuses.
+const orderedWithin = 5 * time.Minute
+
 // Rebooting notes that the desktop is being stopped and started on purpose, until ended is called.
 func (h *History) Rebooting(at clock.Time) (ended func(clock.Time)) {
-	reboot := &ordered{at, never}
+	reboot := &ordered{at, at.Add(orderedWithin)}
 	h.reboots = append(h.reboots, reboot)
-	return func(at clock.Time) { reboot.to = at }
+	return func(at clock.Time) { reboot.to = min(reboot.to, at) }
 }
 
 // rebooting reports whether an ordered reboot was under way at an instant.
 func (h *History) rebooting(at clock.Time) bool {
 	return slices.ContainsFunc(h.reboots, func(r *ordered) bool { return r.from <= at && at <= r.to })
+}
+
+// cutShort reports whether a request ended in an ordered reboot, and was of the process that this stops.
+func (h *History) cutShort(r *request) bool {
+	return slices.ContainsFunc(h.reboots, func(o *ordered) bool {
+		booted := r.by.first != nil && r.by.first.start.Booted && r.by.first.start.At > o.from
+		return o.from <= r.answered && r.answered <= o.to && !booted
+	})
 }
 
 // A Run is an interval in which the desktop surely ran on a node.
