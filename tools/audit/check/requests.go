@@ -255,7 +255,7 @@ func (t *trial) cutover(r *request, s history.Stop) {
 	if t.Role == history.Linux { // its freeze lasts until the guest has got going, which the control page does not show
 		most = max(most, freezeLimit)
 		for _, earlier := range t.Stops { // and a fault may have lengthened a stop to save its devices
-			if earlier.From >= r.span().From && earlier.From < s.From {
+			if !earlier.NewProcess && earlier.From >= r.span().From && earlier.From < s.From {
 				most = max(most, earlier.AtMost.Length()+transit)
 			}
 		}
