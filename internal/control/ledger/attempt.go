@@ -190,13 +190,22 @@ func (c Close) apply(t *txn) error {
 		if c.Report != nil && c.Report.Checked {
 			d.changeUnverified(c.Epoch, (*Move).verify)
 		}
-		if m := d.Move(""); c.Report != nil && d.Epoch == c.Epoch && m != nil && m.Outcome == Arrived {
-			m.Report = t.kept(*c.Report)
-		} else if c.Report != nil && d.Epoch == c.Epoch && t.Guarded() {
-			t.measureOvertaken(d, *c.Report)
+		if c.Report != nil && d.Epoch == c.Epoch {
+			t.measureArrival(d, *c.Report)
 		}
 		return nil
 	})
+}
+
+// measureArrival records a report. One that has only the checksums, since its guest has yet to get going, replaces no other.
+func (t *txn) measureArrival(d *Desktop, r Report) {
+	m, early := d.Move(""), t.Version >= Version5 && !r.measured()
+	switch latest := m != nil && m.Outcome == Arrived; {
+	case latest && (!early || !m.Report.measured()):
+		m.Report = t.kept(r)
+	case !latest && !early && t.Guarded():
+		t.measureOvertaken(d, r)
+	}
 }
 
 // measureOvertaken gives its figures to the last arrival, which another request has followed.

@@ -289,6 +289,9 @@ func (v *arrival) report(frozeAt, resumed clock.Time) {
 		measure()
 		return
 	}
+	if d.agent.ledger.Version >= ledger.Version5 {
+		closing.Report = &ledger.Report{Source: report.Source, Destination: report.Destination}
+	}
 	d.agent.Propose(closing, nil)
 	d.agent.cfg.Loop.Go(func() { warmed = v.image.Warmed() }, measure)
 }

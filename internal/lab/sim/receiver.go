@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -109,6 +110,9 @@ func (r *receiver) verify(m round, local bool) {
 	}
 	image := &site.Image{Report: ledger.Report{Source: checksums(m.memory, m.root), Destination: checksums(m.memory, disk.Tree().Root())}}
 	image.Report.Checked, image.Report.Freeze = !r.w.unchecked, r.w.longestSave
+	if r.w.warmsUp {
+		image.Warmed = func() clock.Time { return 0 }
+	}
 	if m.memory != 0 {
 		if r.spare == nil || r.spare.exited || r.spare.desktop.id != rec.Spec.ID {
 			r.replaceSpare(rec)

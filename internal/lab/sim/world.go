@@ -40,6 +40,7 @@ type config struct {
 type world struct {
 	remaining   func(name string) (int64, bool) // what each move says that it has yet to send; may be nil
 	unchecked   bool                            // no pause has room to read all of the memory
+	warmsUp     bool                            // a guest that arrives has to get going
 	longestSave time.Duration                   // for which a move has stopped its guest before the pause
 
 	config
