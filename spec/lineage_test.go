@@ -31,11 +31,16 @@ func TestALedgerThatARestoreUndidIsPassedOver(t *testing.T) { holds(t, stray, ""
 
 func TestAReplicaThatARestoreUndidIsPassedOver(t *testing.T) { holds(t, stray, "DISK=1") }
 
+func TestAnOldLedgerPassesOverNoTrueReplica(t *testing.T) { holds(t, stray, "DISK=2") }
+
 func TestEachRuleAboutStraysIsNeeded(t *testing.T) {
 	eachRuleIsNeeded(t, stray, []counterexample{
 		{"a start of the whole site begins no branch", "", "3"},
 		{"branches are counted", "", "3"},
 		{"the later branch does not win a tie", "", "3"},
 		{"a failover goes by positions alone", "DISK=1", "3"},
+		{"a stray counts as empty whatever the others are", "DISK=2", "3"},
+		{"a restored replica counts against a stray", "DISK=2", "3"},
+		{"an empty replica counts against a stray", "DISK=2", "3"},
 	})
 }
