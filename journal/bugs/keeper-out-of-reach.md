@@ -10,4 +10,4 @@
 
 **Cost.** The new keeper may need the memory again.
 
-**Test.** `TestARouteNamesAKeeperThatIsOutOfReachAndCanAskForAnother` in move/session. The 15 s were checked only on a running cluster.
+**Test.** `TestARouteNamesAKeeperThatIsOutOfReachAndCanAskForAnother` in move/session, and `TestAMoveAsksForAnotherKeeperOnceItsOwnHasBeenOutOfReachFor15Seconds`.

@@ -10,4 +10,4 @@
 
 **Cost.** A waiting move scans its desktop now and then, less often the longer it waits.
 
-**Test.** `TestRoundsThatWaitedForTheLinkAreNotHopeless`. The growing need has no test in the project: it was checked with the tester's script of six moves.
+**Test.** `TestRoundsThatWaitedForTheLinkAreNotHopeless` and `TestTheNeedOfARoundThatWaitsGrowsOnceByWhatTheDesktopChanges`.

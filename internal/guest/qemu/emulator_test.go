@@ -25,6 +25,7 @@ func TestASaveThatFailsLeavesNothingForTheNext(t *testing.T) {
 	defer ours.Close()
 	theirs, err := net.FileConn(file)
 	require.NoError(t, errors.Join(err, file.Close()))
+	require.NoError(t, theirs.SetDeadline(time.Now().Add(time.Minute))) // which ends a save that hangs
 	e := new(emulator)
 	saves := []struct{ stream, status string }{{"", "failed"}, {"half", "failed"}, {"whole", "completed"}}
 	go func() {

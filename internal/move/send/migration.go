@@ -184,7 +184,7 @@ func (m *migration) round() error {
 	t, ctx := m.transfer, m.transfer.session.Context()
 	t.sender.source.Hurry(t.loading)
 	m.want()
-	defer t.keepNeedTrue()()
+	defer t.keepNeedTrue(t.session.Context(), t.sender.mirror.Scanned(), t.sender.source.Scan)()
 	t.sender.tracker.round(t.plan.lacking)
 	if err := t.sendRound(ctx, policy.Round{Short: m.policy.Short()}); err != nil {
 		return err

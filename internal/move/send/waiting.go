@@ -14,9 +14,9 @@ import (
 // keepNeedTrue adds what the desktop changes to the flow's need while a round waits for the link, until stop is called.
 // The shortest move goes first. One that showed only the rest of its round would take the link from one that is nearer its end,
 // and then lose it again with its next round, so that neither converged.
-func (t *transfer) keepNeedTrue() (stop func()) {
-	planned, prices := t.sender.mirror.Scanned(), t.plan.perPage
-	ctx, cancel := context.WithCancel(t.session.Context())
+func (t *transfer) keepNeedTrue(ctx context.Context, planned protocol.Trees, scan func(bool) (protocol.Trees, error)) (stop func()) {
+	prices := t.plan.perPage
+	ctx, cancel := context.WithCancel(ctx)
 	var looking sync.WaitGroup
 	looking.Go(func() {
 		var added int64
@@ -25,7 +25,7 @@ func (t *transfer) keepNeedTrue() (stop func()) {
 				began = time.Now()
 				continue
 			}
-			now, err := t.sender.source.Scan(true)
+			now, err := scan(true)
 			if err != nil { // which the round meets too
 				return
 			}

@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,7 +14,9 @@ import (
 func TestAFlowDoesNotWaitForEverForAScheduler(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
-		_, err := (&Flow{link: New(Config{Self: "a/1"})}).Await(t.Context())
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		_, err := (&Flow{link: New(Config{Self: "a/1"})}).Await(ctx)
 		require.ErrorIs(t, err, ErrNoScheduler)
 		require.Greater(t, time.Since(began), policy.UnscheduledFor)
 	})
