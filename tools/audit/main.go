@@ -46,13 +46,14 @@ func runCommand() *cobra.Command {
 	flags.DurationVar(&p.single, "single", 4*time.Minute, "how long faults come one at a time")
 	flags.DurationVar(&p.overlapping, "overlapping", 5*time.Minute, "how long they come two or three at a time")
 	flags.BoolVar(&p.loseSite, "lose-site", true, "in the end, lose a site and recover its desktops")
-	flags.StringSliceVar(&only, "only", nil, "the `KINDS` of fault (default all)")
+	flags.StringSliceVar(&only, "only", nil, "the `KINDS` of fault (default all but "+fmt.Sprint(rig.ExtraKinds)+")")
 	flags.StringSliceVar(&p.survivors, "survivors", nil, "`NODES` whose daemons are never ended, so that a leak has time to show")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		p.binary, p.dir = args[0], args[1]
+		known := slices.Concat(rig.Kinds, rig.ExtraKinds)
 		for _, kind := range only {
-			if p.kinds = append(p.kinds, history.Kind(kind)); !slices.Contains(rig.Kinds, history.Kind(kind)) {
-				return fmt.Errorf("--only %s: the kinds are %v", kind, rig.Kinds)
+			if p.kinds = append(p.kinds, history.Kind(kind)); !slices.Contains(known, history.Kind(kind)) {
+				return fmt.Errorf("--only %s: the kinds are %v", kind, known)
 			}
 		}
 		for _, path := range []*string{&p.binary, &p.dir, &p.old, &p.linux} {

@@ -118,6 +118,13 @@ func TestEachBreachIsFoundAndEachExceptionAllowed(t *testing.T) {
 		{"a reboot for a short pause", func(r R) { r.fault(Pause, "b/1", 20_000, 22_000); r.reboot(23_000) }, []Rule{Memory}},
 		{"a reboot for a long pause", func(r R) { r.fault(Pause, "b/1", 20_000, 26_000); r.reboot(26_000) }, nil},
 		{"a reboot for a sick host", func(r R) { r.fault(LossyPort, "b/1", 20_000, 30_000); r.reboot(26_000) }, []Rule{Freeze, Memory}},
+		{"a reboot for a hung disk", func(r R) { r.fault(HungDisk, "b/1", 20_000, 30_000); r.reboot(26_000) }, []Rule{Freeze, Memory, Wait}},
+		{"a reboot of a host that is off the WAN", func(r R) { r.fault(OffWAN, "b/1", 20_000, 30_000); r.reboot(26_000) }, []Rule{Memory}},
+		{"a reboot of a host that has lost a neighbour", func(r R) {
+			r.fault(CutNeighbours, "b/2", 20_000, 30_000)
+			r.Faults[0].Other = "b/1"
+			r.reboot(26_000)
+		}, []Rule{Memory}},
 		{"a reboot is not told", func(r R) { r.crash(); r.Notices = r.Notices[:1] }, []Rule{Connection}},
 		{"a reboot is made up", func(r R) { r.Notices = append(r.Notices, Notice{Desktop: "d", Service: KV, Text: "it has rebooted"}) }, []Rule{Connection}},
 		{"a connection ends with no reboot", func(r R) { r.Exchanges[200].Err, r.Exchanges[201].Number = "reset", 1; r.Exchanges = r.Exchanges[:202] }, []Rule{Connection}},

@@ -75,7 +75,7 @@ func (t *trial) diskWaits() {
 		}
 		t.tally("long wait for a disk", a.Length())
 		due, faults := a.From, t.faultsIn(a.Span)
-		for _, f := range filter(faults, func(f history.Fault) bool { return f.Kind != history.SlowDisk }) {
+		for _, f := range filter(faults, func(f history.Fault) bool { return !f.Kind.StallsSyncs() }) {
 			if due = max(due, t.recovered(f)); f.Strikes(a.Via) { // the client's own machine
 				due = max(due, f.To+bootLimit)
 			}

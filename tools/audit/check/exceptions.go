@@ -95,7 +95,7 @@ func (t *trial) strikesOwner(f history.Fault, s history.Stop) bool {
 
 // explainsReboot reports whether a fault killed the desktop's process, or silenced its host for about failover_after.
 func (t *trial) explainsReboot(f history.Fault, s history.Stop) bool {
-	silences := !f.Kind.Sickens() && f.Length() >= t.failoverAfter-retryLimit
+	silences := !f.Kind.Sickens() && !f.Kind.Detoured() && f.Length() >= t.failoverAfter-retryLimit
 	return (f.Kind.Fatal() || silences) && s.Meets(history.Span{From: f.From - grain, To: f.To + retryLimit}) && t.strikesOwner(f, s)
 }
 
@@ -139,13 +139,14 @@ func (t *trial) mayRefuse(reason string, span history.Span) bool {
 // drainsIn returns the faults of a span for which a node may be drained.
 func (t *trial) drainsIn(span history.Span) []history.Fault {
 	return filter(t.everyFault, func(f history.Fault) bool {
-		return (f.Kind == history.Drain || f.Kind == history.DiskFull || f.Kind == history.SlowDisk) && f.Felt().Widen(grain).Meets(span)
+		return (f.Kind == history.Drain || f.Kind == history.DiskFull || f.Kind.StallsSyncs()) && f.Felt().Widen(grain).Meets(span)
 	})
 }
 
 // symptoms are the words in which a refusal may blame a node for each kind of fault. A lack of CPU only makes a move wait.
 var symptoms = map[history.Kind][]string{
 	history.SlowDisk:  {"has a slow disk"},
+	history.HungDisk:  {"has a slow disk"},
 	history.DiskFull:  {"has a nearly full disk"},
 	history.LossyPort: {"loses packets", "has a slow port"},
 }

@@ -60,7 +60,7 @@ func (t *trial) excusedIn(wait history.Span) (spans []history.Span) {
 		whole := history.Span{From: f.From, To: min(t.recovered(f), f.Felt().To) + resuming}
 		atGateway, atHome := slices.ContainsFunc(entries, f.Touches), slices.ContainsFunc(homes, f.Touches)
 		switch {
-		case f.Kind == history.SlowDisk:
+		case f.Kind.StallsSyncs():
 		case slices.ContainsFunc(hosts, f.Strikes):
 			spans = append(spans, whole)
 		case f.Kind == history.Cut || f.Kind == history.CutOneWay:

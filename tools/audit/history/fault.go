@@ -11,22 +11,25 @@ type Kind string
 
 // The kinds of fault that strike a node. Those that a scenario has too have the same names there.
 const (
-	Kill         Kind = "kill"
-	PowerLoss    Kind = "power-loss"
-	Wipe         Kind = "wipe"
-	Rollback     Kind = "rollback"
-	Snapshot     Kind = "snapshot" // the short pause in which a node's disk is copied for a Rollback
-	Pause        Kind = "pause"
-	KillDaemon   Kind = "kill-daemon"
-	StopDaemon   Kind = "stop-daemon" // with SIGTERM
-	Upgrade      Kind = "upgrade"     // StopDaemon, and a start on the new binary
-	PauseDaemon  Kind = "pause-daemon"
-	KillDesktops Kind = "kill-desktops"
-	DiskFull     Kind = "disk-full"
-	IsolateNode  Kind = "isolate-node"
-	Starve       Kind = "starve" // the daemon gets the processor a quarter of the time
-	SlowDisk     Kind = "slow-disk"
-	LossyPort    Kind = "lossy-port"
+	Kill          Kind = "kill"
+	PowerLoss     Kind = "power-loss"
+	Wipe          Kind = "wipe"
+	Rollback      Kind = "rollback"
+	Snapshot      Kind = "snapshot" // the short pause in which a node's disk is copied for a Rollback
+	Pause         Kind = "pause"
+	KillDaemon    Kind = "kill-daemon"
+	StopDaemon    Kind = "stop-daemon" // with SIGTERM
+	Upgrade       Kind = "upgrade"     // StopDaemon, and a start on the new binary
+	PauseDaemon   Kind = "pause-daemon"
+	KillDesktops  Kind = "kill-desktops"
+	DiskFull      Kind = "disk-full"
+	IsolateNode   Kind = "isolate-node"
+	Starve        Kind = "starve" // the daemon gets the processor a quarter of the time
+	SlowDisk      Kind = "slow-disk"
+	LossyPort     Kind = "lossy-port"
+	HungDisk      Kind = "hung-disk"      // no sync returns
+	OffWAN        Kind = "off-wan"        // the node reaches only its own site
+	CutNeighbours Kind = "cut-neighbours" // two nodes of a site reach all but each other
 )
 
 // The kinds of fault that strike a site.
@@ -57,7 +60,13 @@ func (k Kind) Fatal() bool {
 func (k Kind) LosesDisk() bool { return k == Wipe || k == Rollback }
 
 // Sickens reports whether the node goes on answering, though badly.
-func (k Kind) Sickens() bool { return k == Starve || k == SlowDisk || k == LossyPort }
+func (k Kind) Sickens() bool { return k == Starve || k.StallsSyncs() || k == LossyPort }
+
+// StallsSyncs reports whether only the node's syncs are late, for which no user may have to wait.
+func (k Kind) StallsSyncs() bool { return k == SlowDisk || k == HungDisk }
+
+// Detoured reports whether the fault cuts a node's paths, and leaves it a way round.
+func (k Kind) Detoured() bool { return k == OffWAN || k == CutNeighbours }
 
 // OnUplink reports whether the fault leaves every node and LAN as it is.
 func (k Kind) OnUplink() bool { return k == IsolateSite || k == Cut || k == CutOneWay || k == SlowLink }
@@ -72,12 +81,12 @@ type Fault struct {
 	Noticed  Instant `json:",omitempty"` // when an alarm was seen to name a sick node, if the audit looked
 	Kind     Kind
 	Target   string // a node or a site
-	Other    string `json:",omitempty"` // the second site of a cut
+	Other    string `json:",omitempty"` // the second site or node of a cut
 }
 
 // Strikes reports whether the fault stops a node, harms it, or takes it from its site.
 func (f Fault) Strikes(node string) bool {
-	return f.Target == node || f.Kind == SitePowerLoss && f.Target == Site(node)
+	return f.Target == node || f.Kind == CutNeighbours && f.Other == node || f.Kind == SitePowerLoss && f.Target == Site(node)
 }
 
 // Touches reports whether the fault is at a site, or on its uplink.

@@ -3,6 +3,7 @@ package rig
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,6 +21,9 @@ var Kinds = []history.Kind{
 	history.SitePowerLoss, history.IsolateSite, history.Cut, history.CutOneWay, history.SlowLink,
 	history.RottenLayer, history.Drain, history.PauseMoves,
 }
+
+// ExtraKinds are drawn only on request.
+var ExtraKinds = []history.Kind{history.HungDisk, history.OffWAN, history.CutNeighbours}
 
 const (
 	slowSync = 300 * time.Millisecond
@@ -55,6 +59,12 @@ func (c *Cluster) begin(ctx context.Context, f history.Fault) (testbed.Undo, err
 		return c.upkeep(ctx, f, "moves pause --site "+f.Target, "moves resume --site "+f.Target), nil
 	case history.SlowDisk:
 		return c.bed.SlowDisk(node, slowSync)
+	case history.HungDisk:
+		return c.bed.SlowDisk(node, time.Hour)
+	case history.OffWAN:
+		return c.cutNode(node, without(c.Sites(), history.Site(f.Target))...)
+	case history.CutNeighbours:
+		return c.cutNode(node, f.Other)
 	case history.SitePowerLoss:
 		return c.onAll(f.Target, c.bed.PowerLoss)
 	case history.IsolateSite:
@@ -76,6 +86,26 @@ func (c *Cluster) begin(ctx context.Context, f history.Fault) (testbed.Undo, err
 type nodeFault func(cluster.Node) (testbed.Undo, error)
 
 func nothing() error { return nil }
+
+// cutNode parts a node from some sites or nodes, both ways.
+func (c *Cluster) cutNode(node cluster.Node, from ...string) (testbed.Undo, error) {
+	all := nothing
+	for _, place := range from {
+		for _, in := range []bool{false, true} {
+			undo, err := c.links.CutNode(node, place, in)
+			if err != nil {
+				return nil, errors.Join(err, all())
+			}
+			earlier := all
+			all = func() error { return errors.Join(undo(), earlier()) }
+		}
+	}
+	return all, nil
+}
+
+func without(places []string, place string) []string {
+	return slices.DeleteFunc(slices.Clone(places), func(p string) bool { return p == place })
+}
 
 // flicker keeps beginning and ending a fault, until it is undone.
 func flicker(node cluster.Node, begin nodeFault, on, off time.Duration) testbed.Undo {

@@ -112,8 +112,11 @@ func (in *Injector) plan(kind history.Kind, desktop string, second bool) blow {
 	if kind.OnSite() {
 		b.Target = history.Site(b.Target)
 	}
-	if kind == history.Cut || kind == history.CutOneWay {
-		b.Other = Pick(in.Draw, slices.DeleteFunc(in.Sites(), func(site string) bool { return site == b.Target }))
+	switch kind {
+	case history.Cut, history.CutOneWay:
+		b.Other = Pick(in.Draw, without(in.Sites(), b.Target))
+	case history.CutNeighbours:
+		b.Other = Pick(in.Draw, without(in.Nodes(history.Site(b.Target)), b.Target))
 	}
 	switch {
 	case kind == history.KillDesktops || kind == history.RottenLayer:
