@@ -26,8 +26,6 @@ Each bug's own file has the details.
 | [input-after-revocation](bugs/input-after-revocation.md) | What QEMU has already taken still reaches the guest |
 | [chown-makes-power-cut-a-restore](bugs/chown-makes-power-cut-a-restore.md) | A `chown` while the daemons are stopped still passes for a restore |
 | [late-orders-by-clock](bugs/late-orders-by-clock.md) | Dates still rank two moves if the host is down or its clock is set back, and two pauses of which no site saw both |
-| [stuck-read-blocks-rescue](bugs/stuck-read-blocks-rescue.md) | A desktop that no drain can move reboots |
-| [emptied-run-dir-reboots](bugs/emptied-run-dir-reboots.md) | A guest that has no lease from then until the next daemon starts is still lost |
 | [busy-cores-long-freeze](bugs/busy-cores-long-freeze.md) | [Full cores](bugs/cutover-tests-starved.md) still stretch a pause that meets a fault, and the rolling restart on crowded cores has not been shown to keep 500 ms |
 | [kvm-unguarded](bugs/kvm-unguarded.md) | KVM is allowed, and has never been run |
 | [silent-site-blocks-orders](bugs/silent-site-blocks-orders.md) | A recovery still waits for every site. Nobody has checked the proof that it must |

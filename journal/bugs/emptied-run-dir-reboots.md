@@ -15,3 +15,4 @@ The holder of a guest's outward connections makes its folder again as soon as it
 **Not covered.** A guest that 044f7a6 started, or that has no lease meanwhile, is still lost.
 
 **Test.** `TestAProcessWithNoLeaseListensAgainOnceItsFolderHasGone`, `TestTheNextDaemonFindsAGuestWhoseFolderWasRemoved`, `TestNoDesktopRebootsWithItsDaemonAfterARunFolderWasEmptied` and `TestAPinnedSocketAnswersOnceItsFolderHasGone`.
+`TestAGuestWithNoLeaseMakesItsFolderAgain` shows what is open.

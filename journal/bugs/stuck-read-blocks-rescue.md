@@ -14,3 +14,4 @@ The stuck one still counts as a hung disk, so the host is drained as before.
 **Not covered.** Writes still wait for the drain once 32 MiB have been spilled, and a desktop that no drain can move still reboots after `failover_after`. To run on without its own replica, a host would have to stop counting as one, which changes D2 and D3.
 
 **Test.** `TestAReadThatIsStuckOnTheHostsDiskIsAnsweredByItsPeers`.
+`TestADesktopThatNoDrainCanMoveOutlivesItsHostsDisk` shows what is open.

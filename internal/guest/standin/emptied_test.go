@@ -11,6 +11,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/guest/process"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 func TestTheNextDaemonFindsAGuestWhoseFolderWasRemoved(t *testing.T) {
@@ -35,4 +36,15 @@ func TestTheNextDaemonFindsAGuestWhoseFolderWasRemoved(t *testing.T) {
 		}, 30*time.Second, 10*time.Millisecond)
 		require.True(t, found())
 	}
+}
+
+func TestAGuestWithNoLeaseMakesItsFolderAgain(t *testing.T) {
+	r := newRig(t, process.TrackAuto, mib, "")
+	r.create("g").SetEpoch(1)
+	require.NoError(t, os.Rename(r.options.Dir, filepath.Join(t.TempDir(), "gone")))
+	openbug.Shows(t, "emptied-run-dir-reboots", func(t openbug.T) {
+		require.EventuallyWithT(t, func(c *assert.CollectT) {
+			assert.FileExists(c, filepath.Join(r.options.Dir, "g", process.SocketName))
+		}, 2*time.Second, 10*time.Millisecond)
+	})
 }

@@ -96,3 +96,16 @@ func TestAPeerThatOtherFilesHaveFilledTakesTrims(t *testing.T) {
 	})(0, nil))
 	openbug.Shows(t, "full-peer-never-recovers", func(t openbug.T) { require.Equal(t, host, peer) })
 }
+
+func TestADesktopThatNoDrainCanMoveOutlivesItsHostsDisk(t *testing.T) {
+	var boots int
+	require.NoError(t, staged(smallSpills, func(s stage) {
+		unmoved := lose[round](s)
+		defer s.node("a/1").afflict()()
+		s.hangs()
+		s.run(4 * s.failoverAfter)
+		boots = s.d.boots
+		unmoved.stop()
+	})(0, nil))
+	openbug.Shows(t, "stuck-read-blocks-rescue", func(t openbug.T) { require.Equal(t, 1, boots) })
+}

@@ -44,3 +44,16 @@ func TestANodeThatSendsNothingFindsThatItHasLostOnlyItsWayOut(t *testing.T) {
 		}, quietWAN+2*time.Second, 200*time.Millisecond)
 	})
 }
+
+func TestTwoNodesThatHaveBothLostTheirWANReachEachOther(t *testing.T) {
+	t.Parallel()
+	bed := newTestbed(t, "a", "b")
+	repeat(bed.start("a/2", bed.cutFrom("b/1")), bed.start("b/2", bed.cutFrom("a/1")), Datagram, "their neighbours do")
+	from, to := bed.start("a/1", bed.cutFrom("b/1"), bed.cutFrom("b/2")), bed.start("b/1", bed.cutFrom("a/1"), bed.cutFrom("a/2"))
+	openbug.Shows(t, "both-leaders-off-wan", func(t openbug.T) {
+		require.Eventually(t, func() bool {
+			from.Send("b/1", Datagram, []byte("hello"))
+			return len(to.inbox) > 0
+		}, 5*time.Second, 100*time.Millisecond)
+	})
+}
