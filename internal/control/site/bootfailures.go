@@ -23,6 +23,7 @@ const (
 // bootFailures are those of a desktop in a row, at this node.
 type bootFailures struct {
 	count int
+	ended bool // one of them was a process that had begun
 	since clock.Time
 	began clock.Time // when the last boot did, until its process has ended
 }
@@ -40,7 +41,7 @@ func (d *desktop) noteExit() {
 	case now.Sub(f.began) >= bootedAfter:
 		*f = bootFailures{}
 	default:
-		f.began = 0
+		f.began, f.ended = 0, true
 		if f.add(now); d.bootsFail() {
 			d.createAt = now.Add(2 * heldAfter) // so that the alarm shows
 		}
@@ -62,7 +63,7 @@ func (d *desktop) crashLoop() string {
 		return ""
 	case d.machine != nil && (f.began == 0 || d.agent.now().Sub(f.began) >= bootedAfter):
 		return ""
-	case d.bootsFail() && d.trouble == nil && d.machine == nil && d.blank == nil:
+	case d.bootsFail() && f.ended && d.machine == nil && d.blank == nil:
 		return d.failingBoots()
 	}
 	return d.record.CrashLoop()
