@@ -18,3 +18,19 @@ func TestEachRuleAboutTwoOldDisksIsNeeded(t *testing.T) {
 		t.Run(c.name, c.in(putBack))
 	}
 }
+
+const forgotten = "forgotten.pml"
+
+func TestASourceOutwaitsOnlyACutoverThatWasForgotten(t *testing.T) { holds(t, forgotten, "") }
+
+func TestEachRuleAboutAForgottenCutoverIsNeeded(t *testing.T) {
+	for _, c := range []counterexample{
+		{"the source pauses before its ledger knows that the attempt was accepted", "BREAK=1", "3"},
+		{"the destination keeps no record of STAYED", "BREAK=2", "5"},
+		{"it answers STAYED about an attempt that it does not know", "BREAK=3", "3"},
+		{"the source takes any unknown attempt for a forgotten one", "BREAK=4", "5"},
+		{"it resumes on an operator's leave alone", "BREAK=5", "1"},
+	} {
+		t.Run(c.name, c.in(forgotten))
+	}
+}

@@ -276,6 +276,12 @@ func stuckOn(state *ledger.State, d *ledger.Desktop, silent silence) string {
 			return fmt.Sprintf("a cutover waits for the word of %s (%s)", enumerate(away), silent.advice(away, "to lock it out, run 'driftdesk site declare-lost NODE'"))
 		}
 		return "a cutover waits for the word of its replicas"
+	case state.AwaitsLeave(d) && !state.LeavingForLost(d):
+		return fmt.Sprintf("a cutover stays paused because site %s has lost its record of it, and the desktop may have run there "+
+			"(put that site's newer disks back, or to give up what it did there, run 'driftdesk site recover %s')", a.To.Site(), state.Site)
+	case state.Stranded(d) && !state.LeavingForLost(d):
+		return fmt.Sprintf("a cutover that site %s has forgotten stays paused until every site has said whether it has the desktop "+
+			"(bring back those that are silent, or if they are gone for good, run 'driftdesk site declare-lost SITE')", a.To.Site())
 	case state.AwaitsLeave(d):
 		return fmt.Sprintf("a cutover to site %s, which is lost, stays paused, since the desktop may have run there "+
 			"(to give up what it did there, run 'driftdesk site declare-lost %[1]s' again)", a.To.Site())

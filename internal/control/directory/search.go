@@ -66,6 +66,9 @@ type (
 		View      uint64 `cbor:",omitempty"`
 		Unsettled bool   `cbor:",omitempty"`
 
+		// Arriving means that it may yet come to the site from anywhere, by a cutover or a recovery (S5).
+		Arriving bool `cbor:",omitempty"`
+
 		// Grants means that the site has the last word on the name.
 		Grants bool `cbor:",omitempty"`
 
@@ -78,7 +81,7 @@ type (
 func (d *Directory) locate(q Locate) Located {
 	rec := d.node.State().Desktop(q.Name)
 	l := Located{Search: q.Search, Sighting: rec.Sighting(), Exists: d.node.State().Exists(rec), View: d.node.State().Directory.View, Unsettled: d.node.State().ComingFromLost(rec)}
-	l.Grants = d.node.State().Grants(q.Name)
+	l.Grants, l.Arriving = d.node.State().Grants(q.Name), rec.Attempt.Inbound() || rec.Recovery != nil
 	if rec.Presence != ledger.Resident {
 		l.Registrar = d.node.State().Directory.Founded && slices.Contains(d.node.State().Registrars(q.Name), d.node.Site())
 		l.Final = !l.Exists && d.node.State().Grants(q.Name)

@@ -75,7 +75,7 @@ type Destination struct {
 // NewDestination takes up an attempt that this daemon accepted.
 func NewDestination(now clock.Time, port DestinationPort, id ID, source cluster.Node, replicas []cluster.Member, paired bool) *Destination {
 	d := &Destination{port: port, id: id, source: source, replicas: replicas, paired: paired, accepted: now}
-	port.Send(source, Prepared{id, replicas, paired})
+	port.Send(source, Prepared{ID: id, Replicas: replicas, Paired: paired})
 	return d
 }
 
@@ -107,7 +107,7 @@ func (d *Destination) Receive(now clock.Time, from cluster.Member, msg Message) 
 		if d.phase == declined {
 			d.port.Send(d.source, Decline{ID: d.id, Reason: d.reason})
 		} else {
-			d.port.Send(d.source, Prepared{d.id, d.replicas, d.paired})
+			d.port.Send(d.source, Prepared{ID: d.id, Replicas: d.replicas, Paired: d.paired})
 		}
 	case Sealed:
 		if d.phase == sealing && slices.Contains(d.unsealed, from) && (len(d.unsealed) == len(d.replicas)-1 || !d.port.Spared(from)) {

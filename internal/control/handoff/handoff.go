@@ -84,6 +84,7 @@ type (
 		ID
 		Replicas []cluster.Member
 		Paired   bool `cbor:",omitempty"`
+		Records  bool `cbor:",omitempty"` // the destination's ledger keeps STAYED too (S3)
 	}
 
 	// Decline says that READY will not come.
@@ -166,6 +167,9 @@ type (
 		ID
 		Moved   bool
 		Highest cluster.Epoch
+
+		// Unknown means that the ledger has neither (S5), and GivenUp that an operator has accepted that there.
+		Unknown, GivenUp bool `cbor:",omitempty"`
 	}
 
 	// Closed lets the destination forget a verdict.

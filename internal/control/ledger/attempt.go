@@ -173,6 +173,9 @@ type Close struct {
 
 	// Report comes from a destination's host once it has resumed the desktop.
 	Report *Report
+
+	// Unsure means that the NOs are from disks which have gone back, so that the source gets no verdict.
+	Unsure bool `cbor:",omitempty"`
 }
 
 func (c Close) apply(t *txn) error {
@@ -181,6 +184,9 @@ func (c Close) apply(t *txn) error {
 			d.Attempt, d.Highest = nil, max(d.Highest, c.Highest)
 			switch {
 			case !c.Moved:
+				if t.Version >= Version5 && a.From.Node.Site() != t.Site && !c.Unsure {
+					d.Stayed = a.Epoch
+				}
 			case a.Inbound():
 				t.arrive(d, a)
 			default:

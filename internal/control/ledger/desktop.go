@@ -94,6 +94,9 @@ type Attempt struct {
 
 	Ceded bool `cbor:",omitempty"` // the source will not withdraw (P3)
 
+	// Accepted means that the destination's ledger has had the attempt, and Forgotten that it has since answered with no verdict (S5).
+	Accepted, Forgotten bool `cbor:",omitempty"`
+
 	GivenUp bool `cbor:",omitempty"` // an operator has accepted the loss of what the desktop did at the destination (R6)
 
 	// The fields below are set only in the destination's ledger.

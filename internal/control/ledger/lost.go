@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
@@ -52,8 +53,13 @@ func (s *State) WaitsFor(site cluster.Site) bool {
 	return len(s.matching(func(d *Desktop) bool { return d.LeavingFor(site) })) > 0
 }
 
-// Stranded reports whether the desktop's attempt waits for the verdict of a site that has been lost (R6).
+// Stranded reports whether the desktop's attempt waits for the verdict of a site that has been lost (R6), or has forgotten it (S5).
 func (s *State) Stranded(d *Desktop) bool {
+	return s.LeavingForLost(d) || d.Attempt != nil && d.Attempt.Forgotten
+}
+
+// LeavingForLost reports whether the desktop's attempt is towards a site that has been lost.
+func (s *State) LeavingForLost(d *Desktop) bool {
 	return d.Attempt != nil && s.LostSites[d.Attempt.To.Site()]
 }
 
@@ -64,7 +70,14 @@ func (s *State) ComingFromLost(d *Desktop) bool {
 
 // MovedOn reports whether a sighting shows that the desktop's attempt passed ownership, and that the desktop then left the lost site or was deleted.
 func (s *State) MovedOn(d *Desktop, lost cluster.Site, seen Sighting) bool {
-	return d.LeavingFor(lost) && seen.Epoch > d.Attempt.Epoch && (seen.Deleted || seen.Trashed > d.Attempt.Epoch || seen.Site != s.Site && seen.Site != lost && !s.LostSites[seen.Site])
+	if !d.LeavingFor(lost) || seen.Epoch <= d.Attempt.Epoch {
+		return false
+	}
+	vanished := seen.Site == lost || s.LostSites[seen.Site]
+	if d.Attempt.Forgotten { // that site goes on, and may have given the name to another
+		vanished = s.Vanished(seen.Site) || seen.Site == lost && seen.ID == d.Spec.ID
+	}
+	return seen.Deleted || seen.Trashed > d.Attempt.Epoch || seen.Site != s.Site && !vanished
 }
 
 // LoseSite locks another site out for good (X5). In a guarded ledger, the attempts towards it stay open until EndDoubt.
@@ -120,7 +133,7 @@ func (t *txn) resume(d *Desktop) {
 	if t.Version >= Version5 {
 		d.Rebound = EpochChange{d.Epoch, d.Highest}
 		d.Epoch, d.Term = d.Highest, store.Term{Epoch: d.Highest, Index: t.Index}
-		t.note(Event{Action: "desktop.resumed", Subject: d.Name, Detail: "from the pause of its cutover to a lost site, without whatever it did there"})
+		t.note(Event{Action: "desktop.resumed", Subject: d.Name, Detail: "from the pause of its cutover, without whatever it did at the destination"})
 	}
 	t.announce(d)
 }
@@ -128,7 +141,7 @@ func (t *txn) resume(d *Desktop) {
 // An EpochChange binds the process of one epoch to another.
 type EpochChange struct{ From, To cluster.Epoch }
 
-// GiveUpCutover is an operator's leave for a Stranded desktop to resume from its pause, without what it may have done at the lost site.
+// GiveUpCutover is an operator's leave for a Stranded desktop to resume from its pause, without what it may have done at the destination.
 type GiveUpCutover struct {
 	Name  string
 	Epoch cluster.Epoch // of the attempt
@@ -152,11 +165,11 @@ func (s *State) AwaitsLeave(d *Desktop) bool {
 
 func (t *txn) failMove(d *Desktop, lost cluster.Site) {
 	if m := d.Pending(); m != nil && m.To == lost {
-		d.end(t.now, Failed, fmt.Sprintf("site %s was %v", lost, ErrLost))
+		d.end(t.now, Failed, fmt.Sprintf("site %s %s", lost, prose.Either(t.LostSites[lost], "was "+ErrLost.Error(), "has lost its record of the cutover")))
 	}
 }
 
-// EndDoubt closes an attempt towards a lost site (R6). Unless the sighting shows that the desktop has moved on,
+// EndDoubt closes the attempt of a Stranded desktop (R6). Unless the sighting shows that the desktop has moved on,
 // it is its proposer's word that no other site has a later one, and that each answered with the given View.
 type EndDoubt struct {
 	Name  string
@@ -181,11 +194,14 @@ func (c EndDoubt) apply(t *txn) error {
 		case c.View != t.Directory.View || t.LostMayRun() || t.AwaitsLeave(d):
 			return ErrStale
 		}
+		if a.Forgotten { // the destination may yet announce it as lost, by as much above the last that was heard of it
+			d.Highest = max(d.Highest, c.Seen.Epoch) + epochLead
+		}
 		t.resume(d)
 		if c.Seen.Epoch > a.Epoch { // it ran on from there, and may have left checkpoints
 			t.rewind(d)
 		}
-		d.discontinue(ActionSiteLost)
+		d.discontinue(prose.Either(t.LostSites[lost], ActionSiteLost, "site.recover"))
 		t.failMove(d, lost)
 		return nil
 	})

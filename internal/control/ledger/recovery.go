@@ -211,5 +211,5 @@ func (t *txn) recover(d *Desktop, epoch cluster.Epoch) error {
 
 // Settling reports whether a cutover from or to a lost site is open here, so that the site cannot yet say where that desktop is (R3).
 func (s *State) Settling() bool {
-	return len(s.LostSites) > 0 && len(s.matching(func(d *Desktop) bool { return s.Stranded(d) || s.ComingFromLost(d) })) > 0
+	return len(s.LostSites) > 0 && len(s.matching(func(d *Desktop) bool { return s.LeavingForLost(d) || s.ComingFromLost(d) })) > 0
 }

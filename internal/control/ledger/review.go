@@ -320,7 +320,7 @@ func (t *txn) weigh(by cluster.Site, seen Sighting) bool {
 	d := t.Desktop(seen.Name)
 	same, here := seen.ID == d.Spec.ID, seen.Site == t.Site && !seen.Deleted
 	switch {
-	case d.Attempt != nil && t.LostSites[d.Attempt.To.Site()]: // whose doubt has a question of its own
+	case t.Stranded(d): // whose doubt has a question of its own
 	case d.Attempt != nil && (seen.Epoch > d.Attempt.Epoch || d.Unproven != 0 && seen.Epoch > d.Unproven && !here):
 		return false
 	case d.Attempt != nil && d.Presence == Away && same && here && seen.Epoch == d.Attempt.Epoch: // it did arrive, whatever restored replicas may say

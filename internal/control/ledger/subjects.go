@@ -151,6 +151,9 @@ type Debts struct {
 	// Owed are the MOVED verdicts that their sources have not confirmed.
 	Owed []Owed
 
+	// Stayed is the last attempt from another site that is sure to have passed no ownership.
+	Stayed cluster.Epoch `cbor:",omitempty"`
+
 	// Tell are the sites that have yet to confirm hearing of Site, Epoch and Presence.
 	Tell []cluster.Site
 

@@ -33,6 +33,7 @@ type repair struct {
 	without   []cluster.Node
 	diskless  bool
 	arriving  bool
+	forgotten bool
 }
 
 // PlanRepairs finds the desktops that are stuck, in a state at the moment of the look. It is told for how long each one's failover has lasted.
@@ -61,6 +62,11 @@ func PlanRepairs(state *ledger.State, look ledger.Look, unsettled func(name stri
 			r.statement = "these cutovers are settled by the disks that are left, so the desktops may go on from the moment of the pause, without what they did here"
 			r.risks.Add(RiskWrites, d.Spec.ID)
 			r.arriving = true
+		case state.AwaitsLeave(d) && !state.LeavingForLost(d):
+			r.statement = fmt.Sprintf("site %s has lost its record of these cutovers, so unless another site has the desktops, they resume here from the moment of the pause, "+
+				"and lose whatever they did there", d.Attempt.To.Site())
+			r.risks.Add(RiskWrites, d.Spec.ID)
+			r.forgotten = true
 		case d.Rotten() && !d.Recovering():
 			r.statement = fmt.Sprintf("block %d of these takes the newest version on another node that answers, or else the image's, and may lose acknowledged writes", d.Rot.Number)
 			r.risks.Add("block", d.Rot.Number, d.Spec.ID)
@@ -124,6 +130,8 @@ func (p *Repairs) Steps(accepted Risks) (steps []Step, consequences []string) {
 			continue
 		case r.diskless:
 			steps = append(steps, Step{d, ledger.Disown{Name: d.Name, Epoch: d.Epoch}})
+		case r.forgotten:
+			steps = append(steps, Step{d, ledger.GiveUpCutover{Name: d.Name, Epoch: d.Attempt.Epoch}})
 		case r.arriving:
 			permit.Leaves[d.Name] = ledger.Leave{Epoch: d.Attempt.Epoch}
 		case d.Recovering():

@@ -42,6 +42,7 @@ type Departure struct {
 	source *handoff.Source // once the ledger has opened the attempt
 
 	unproposed *ledger.Open // while the move waits for its witnesses
+	noting     bool         // that the destination has accepted
 
 	frozen   bool
 	pausedAt clock.Time
@@ -106,6 +107,22 @@ func (p *Departure) propose() {
 			d.reconcile()
 		}
 	})
+}
+
+// receive takes a message of the attempt. PREPARED from another site counts once this one's ledger has it (M3).
+func (p *Departure) receive(from cluster.Member, msg handoff.Message) {
+	a := p.d.agent
+	if prepared, _ := msg.(handoff.Prepared); !prepared.Records || from.Node.Site() == a.site() || a.ledger.Version < ledger.Version5 {
+		p.source.Receive(a.now(), from, msg)
+	} else if came := a.now(); !p.noting {
+		p.noting = true
+		a.Propose(ledger.NoteAccepted{Name: p.d.name, Epoch: p.epoch}, func(err error) {
+			if p.noting = err == nil; p.noting && p.d.departure == p {
+				p.source.Receive(came, from, msg)
+				p.d.reconcile()
+			}
+		})
+	}
 }
 
 // inStep returns this node and then the live replicas that its writer keeps up to date.

@@ -230,7 +230,7 @@ func (a *Agent) attempted(from cluster.Member, msg handoff.Message) {
 		return
 	}
 	if p := d.departure; p != nil && p.source != nil && p.epoch == id.Epoch {
-		p.source.Receive(a.now(), from, msg)
+		p.receive(from, msg)
 	}
 	if v := d.arrival; v != nil && v.epoch == id.Epoch && v.party != nil {
 		v.receive(from, msg)

@@ -28,8 +28,12 @@ func (s sourcePort) Withdraw(reason string) {
 	port.ProposeOnce(s.p.d.agent.node, ledger.Withdraw{Name: s.p.d.name, Epoch: s.p.epoch}, nil)
 }
 
-// testify adds to a replica's vote what its disk shows of the new host.
+// testify adds to a replica's vote what its disk shows of the new host, and to PREPARED what the ledger will keep.
 func (v *arrival) testify(msg any) any {
+	if prepared, ok := msg.(handoff.Prepared); ok {
+		prepared.Records = v.d.agent.ledger.Version >= ledger.Version5
+		return prepared
+	}
 	vote, ok := msg.(handoff.Vote)
 	if a := v.d.record.Attempt; ok && a.Inbound() && a.Paired && v.d.held.Replica() != nil {
 		vote.Ran = v.ran || v.d.held.Replica().Stamp().Position.Term.Epoch == a.Epoch && v.d.record.Term.Epoch < a.Epoch // and so no keeper's

@@ -44,7 +44,7 @@ func (e *task) settle(leading bool) {
 			e.agent.Send(r.Node, handoff.Poll{ID: id})
 		}
 		e.tally() // no vote will come if every replica is lost
-	case e.agent.ledger.Stranded(e.record):
+	case e.agent.ledger.Stranded(e.record): // a ledger that is put back again repeats MOVED unasked
 		e.questions.Canvass(e.turn)
 	default:
 		e.agent.node.SendSite(a.To.Site(), e.turn, handoff.Inquiry{ID: id})
@@ -104,7 +104,7 @@ func (a *Agent) voted(from cluster.Member, v handoff.Vote) {
 // tally closes an inbound attempt as STAYED if a quorum has said NO (S2).
 func (e *task) tally() {
 	if a := e.record.Attempt; handoff.Quorum(a.Replicas, e.withLost(e.settlement.noes, a.Replicas)) && e.believesNoes() {
-		e.propose(ledger.Close{Name: e.name, Epoch: a.Epoch})
+		e.propose(ledger.Close{Name: e.name, Epoch: a.Epoch, Unsure: e.record.Leave.Epoch == a.Epoch || count(a.Replicas, e.restored) >= 2})
 	}
 }
 
@@ -131,7 +131,8 @@ func (a *Agent) inquired(from cluster.Node, q handoff.Inquiry) {
 		a.hurry(q.Desktop)
 	case from.Site() == a.site():
 	case settled:
-		a.Send(from, handoff.Verdict{ID: q.ID, Moved: moved, Highest: rec.Highest})
+		unknown := !moved && rec.Stayed != q.Epoch
+		a.Send(from, handoff.Verdict{ID: q.ID, Moved: moved, Highest: rec.Highest, Unknown: unknown, GivenUp: unknown && rec.Leave.Epoch == q.Epoch})
 	default:
 		port.ProposeOnce(a.node, ledger.Bar{Name: q.Desktop, Epoch: q.Epoch}, nil)
 	}
@@ -144,10 +145,15 @@ func (a *Agent) judged(from cluster.Node, v handoff.Verdict) {
 			a.Send(from, handoff.Closed{ID: v.ID})
 		}
 	}
-	if attempt := a.ledger.Desktop(v.Desktop).Attempt; attempt != nil && attempt.Epoch == v.Epoch && attempt.To.Site() == from.Site() {
-		port.ProposeOnce(a.node, ledger.Close{Name: v.Desktop, Epoch: v.Epoch, Moved: v.Moved, Highest: v.Highest}, confirm)
-	} else {
+	rec := a.ledger.Desktop(v.Desktop)
+	unknown := ledger.NoteUnknown{Name: v.Desktop, Epoch: v.Epoch, Highest: v.Highest, GivenUp: v.GivenUp}
+	switch {
+	case !rec.LeavingFor(from.Site()) || rec.Attempt.Epoch != v.Epoch:
 		confirm(nil)
+	case !v.Unknown || a.ledger.Version < ledger.Version5:
+		port.ProposeOnce(a.node, ledger.Close{Name: v.Desktop, Epoch: v.Epoch, Moved: v.Moved, Highest: v.Highest}, confirm)
+	case unknown.IsNews(rec):
+		port.ProposeOnce(a.node, unknown, nil)
 	}
 }
 

@@ -16,6 +16,8 @@ import (
 
 // A loss is the end of a site, and what the world needs to judge the desktops that go back because of it.
 type loss struct {
+	forgetful cluster.Site // goes on, but what a desktop did there has been given up
+
 	site    cluster.Site
 	moments map[page.Hash][]store.Block // the disks that desktops have had at a checkpoint or a pause
 	pauses  map[string]round            // the latest last delta of each desktop towards each site, by both names
@@ -185,7 +187,8 @@ func (d *desktop) discard() bool {
 // goesBack lets a desktop that was at the lost site go on from exactly its checkpoint, or from the pause in which it left for there.
 func (d *desktop) goesBack(at *daemon) {
 	l, rec := &d.w.loss, at.agent.State().Desktop(d.name)
-	if l.site == "" || rec.Spec.ID != d.id || rec.Presence != ledger.Resident || rec.Site == l.site || !d.exists() || d.record.Site != l.site && (d.last == nil || d.last.node.site != l.site) {
+	lost := cmp.Or(l.site, l.forgetful)
+	if lost == "" || rec.Spec.ID != d.id || rec.Presence != ledger.Resident || rec.Site == lost || !d.exists() || d.record.Site != lost && (d.last == nil || d.last.node.site != lost) {
 		return
 	}
 	switch latest := max(d.epoch, d.record.Epoch); {
@@ -197,7 +200,7 @@ func (d *desktop) goesBack(at *daemon) {
 	default:
 		return
 	}
-	if p := d.running(); p != nil && p.node.site == l.site {
+	if p := d.running(); p != nil && p.node.site == lost {
 		d.w.failf("C1: %s goes on at site %s, and %v still runs", d.name, rec.Site, p)
 	}
 	d.w.logf("world", "%s goes back", d.name)

@@ -172,26 +172,6 @@ func TestASourceStaysPausedWhenTwoDisksHaveLostItsCutover(t *testing.T) {
 	})
 }
 
-// The third node is off throughout, so that no ledger at b knows of the cutover.
-func TestASourceStaysPausedWhenTwoLedgersHaveLostItsCutover(t *testing.T) {
-	err := staged(config{sites: []int{3, 3, 3}, failoverAfter: shortFailover}, func(s stage) {
-		s.stormy = true
-		verdicts, old := lose[handoff.Verdict](s), s.backups()
-		s.pairAt(handoff.Ready{})
-		s.runsOn("b", soon)
-		s.keepsWriting(time.Second)
-		s.powerCut("b", func(n *node) {
-			if n.name != "b/3" {
-				fromCopy(n, old[n])
-			}
-		})
-		verdicts.stop()
-		s.run(4 * soon)
-	})(0, nil)
-	breaksOnly(t, err, "C2")
-	openbug.Shows(t, "forgotten-cutover-resumes-source", func(t openbug.T) { require.NoError(t, err) })
-}
-
 func TestAPowerCutThatOneNodeOutlastsRaisesNoAlarm(t *testing.T) {
 	play(t, func(s stage) {
 		s.stormy = true

@@ -1,0 +1,75 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
+	"github.com/driftdesk/driftdesk/internal/control/handoff"
+)
+
+// isForgottenAtB has the desktop run at b, whose third node is off, and whose verdict never leaves. The other two then go back to before the move.
+func (s stage) isForgottenAtB(restore func(*node, *memfs.FS), meanwhile func()) {
+	s.stormy = true
+	s.net.listen(s.noteMoment)
+	verdicts, old := lose[handoff.Verdict](s, to("a")), s.diskImages()
+	s.pairAt(handoff.Ready{})
+	s.runsOn("b", soon)
+	s.keepsWriting(time.Second)
+	meanwhile()
+	s.powerCut("b", func(n *node) {
+		if n.name != "b/3" {
+			restore(n, old[n])
+		}
+	})
+	verdicts.stop()
+}
+
+func TestASourceStaysPausedWhenTwoLedgersHaveLostItsCutover(t *testing.T) {
+	for name, c := range map[string]struct {
+		restore func(*node, *memfs.FS)
+		source  func(stage)
+	}{
+		"copies":                     {fromCopy, func(stage) {}},
+		"snapshots":                  {fromSnapshot, func(stage) {}},
+		"the source's daemon is new": {fromCopy, func(s stage) { s.node("a/1").crashDaemon().heal() }},
+		"the source has a power cut": {fromCopy, func(s stage) { s.powerCut("a", func(*node) {}) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s stage) {
+				s.isForgottenAtB(c.restore, func() {})
+				c.source(s)
+				s.staysStopped(4 * soon)
+				s.loss.forgetful = "b"
+				s.acceptsLoss("a")
+				s.runsOn("a", 2*soon)
+			})
+		})
+	}
+}
+
+func TestASourceGivesUpADesktopThatWentOnFromASiteWhichHasForgottenIt(t *testing.T) {
+	play(t, func(s stage) {
+		s.isForgottenAtB(fromCopy, func() {
+			s.d.move("c")
+			s.runsOn("c", 2*soon)
+		})
+		s.keepsWriting(4 * soon)
+		require.Nil(s, s.record("a/1").Attempt)
+		s.neverRebooted()
+	})
+}
+
+func TestAnAttemptThatItsDestinationNeverHadNeedsNoOperator(t *testing.T) {
+	play(t, func(s stage) {
+		s.stormy = true
+		requests := lose[handoff.Prepare](s)
+		s.d.move("b/1")
+		s.first(requests)
+		s.node("a/1").crash()
+		s.powerCut("b", func(*node) {})
+		s.failsOver("a")
+	})
+}
