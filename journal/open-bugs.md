@@ -33,7 +33,6 @@ Each bug's own file has the details.
 ## Not attempted
 
 - **A stolen node.** A node can write to its own site's ledger, and so reach that site's desktops.
-- **Answers.** A source in doubt says `held`.
 - **Availability.** An export ignores the uplink's schedule.
 
 ## Seen once, and not explained

@@ -45,6 +45,8 @@ func (v view) state() apiv1.DesktopState {
 		return apiv1.DesktopState_DESKTOP_STATE_DELETED
 	case v.Stopped:
 		return apiv1.DesktopState_DESKTOP_STATE_STOPPED
+	case v.inDoubt:
+		return apiv1.DesktopState_DESKTOP_STATE_UNKNOWN
 	case v.Recovering() || v.Revoked:
 		return apiv1.DesktopState_DESKTOP_STATE_RECOVERING
 	case !v.Started:

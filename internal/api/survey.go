@@ -293,6 +293,9 @@ func stuckOn(state *ledger.State, d *ledger.Desktop, silent silence) string {
 			"only if the site is gone for good, run 'driftdesk site declare-lost %[1]s')", a.To.Site())
 	case !d.Recovering():
 		return ""
+	case len(d.AwaitedListeners()) > 0:
+		return fmt.Sprintf("a failover is stuck because only %s can tell whether its replicas' disks have gone back "+
+			"(bring those back, or to go on without their word, run 'driftdesk site recover %s')", enumerate(d.AwaitedListeners()), state.Site)
 	case state.Diskless(d):
 		return fmt.Sprintf("every replica of the disk was on a node that has been declared lost (to boot from a checkpoint, %srun 'driftdesk site recover %s', and then 'driftdesk desktop recover')",
 			beforeDisowning(state), state.Site)

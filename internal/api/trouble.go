@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
-	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
@@ -26,6 +25,8 @@ func (v view) trouble() string {
 		return "its host has failed or given it up, and it boots again from its disk"
 	case state == apiv1.DesktopState_DESKTOP_STATE_STOPPED:
 		return v.Halted
+	case state == apiv1.DesktopState_DESKTOP_STATE_UNKNOWN && v.inDoubt:
+		return "its site has not heard how its cutover to " + string(v.Attempt.To) + " has ended"
 	case state == apiv1.DesktopState_DESKTOP_STATE_UNKNOWN:
 		return "its site's ledger records nothing just now, so only its host knows whether it runs"
 	case state != apiv1.DesktopState_DESKTOP_STATE_HELD:
@@ -37,7 +38,7 @@ func (v view) trouble() string {
 	case v.GuestTrouble() != "":
 		return v.GuestTrouble()
 	case v.Attempt != nil: // every move holds its desktop for a moment
-		return prose.Either(v.inDoubt, "its site has not heard how its cutover to "+string(v.Attempt.To)+" has ended", "")
+		return ""
 	case v.hosting.Machine == nil:
 		return "it has no process just now"
 	case v.hosting.Machine.Paused():

@@ -14,7 +14,12 @@
 
 **A wrong guess** was that a replica which another has never heard from has outlasted it. That is also so in a node's first second, and four scripts of plain power cuts and restores then waited.
 
-**What is left.** A listener's answer after 2 s still counts for nothing if the site has no other to wait for, as with the fourth node of an only site, or if the disks show no sign of having outlasted the third. That is a snapshot from within 2.5 s of the third's stop, or of an incarnation that it never heard from.
-Waiting for every listener would let one dead node stop a site's recovery. An alarm on a late answer would cost nothing, but needs the ledger to keep the incarnations that a failover trusted. It has not been tried.
+**Second fix.** Each replica says which listeners are silent. The failover waits for them, at any site and for any time, if no listener and no listed replica has answered, or if two disks ran on after all that have. `status` names them.
+A held desktop whose disks show no such sign still gets a host, so that it can take orders. It boots once they have answered, and its failover is run again if they show two old disks.
+Running it again in every case was tried, and ended the requests that waited for its disk.
 
-**Tests.** `TestTwoSnapshotsWaitForAnOperatorThoughTheirListenersAnswerLate` and `TestSoundDisksThatWaitForListenersBootWithNoAlarm`. `TestAListenerThatAnswersAfterTheFailoverStillShowsTwoSnapshots` shows what is left.
+**Its cost.** After a power cut, an only site of four waits for its fourth node, or for `site recover`. So does a site of three whose witnesses have answered, while both sites that listen to it are silent.
+
+**What is left.** A listener that stopped along with the third replica, just as the snapshots were taken, answers for one that heard more and is late. Those that answer then hold what a plain power cut leaves, so the only fix is to wait for every listener. One dead node would then hold all of a large site's desktops after each power cut.
+
+**Tests.** `internal/lab/sim/listeners_test.go`. `TestALateListenerOutweighsOneThatStoppedWithTheThirdReplica` shows what is left.

@@ -27,11 +27,12 @@ type Census struct {
 
 // Standing is a node's whole log. Nodes answer even while they wait to be admitted themselves.
 type Standing struct {
-	Nonce  uint64
-	Leader cluster.Node
-	Log    [][]byte
-	Leased bool `cbor:",omitempty"`
-	Newest int  `cbor:",omitempty"` // of the machine's versions
+	Nonce   uint64
+	Leader  cluster.Node
+	Log     [][]byte
+	Leased  bool `cbor:",omitempty"`
+	Running bool `cbor:",omitempty"` // its sender has been admitted, and acts on the log
+	Newest  int  `cbor:",omitempty"` // of the machine's versions
 
 	Ancestry lineage.Log `cbor:",omitzero"`
 	Brief    *entryName  `cbor:",omitempty"` // it has only this and the Ancestry
@@ -81,7 +82,7 @@ func (m *Member) answer(to cluster.Node, q Census) {
 	log := m.log.export()
 	m.answering[to] = now.Add(time.Duration(len(log.snapshot.GetData())) * time.Second / answerRate)
 	_, newest := m.cfg.Machine.Versions()
-	m.cfg.Send(to, Standing{Nonce: q.Nonce, Leader: m.Leader(), Log: log.records(), Leased: now < m.leased, Newest: newest, Ancestry: m.ancestry(), Note: m.noteFor(to, q.Nonce)})
+	m.cfg.Send(to, Standing{Nonce: q.Nonce, Leader: m.Leader(), Log: log.records(), Leased: now < m.leased, Running: m.raft != nil, Newest: newest, Ancestry: m.ancestry(), Note: m.noteFor(to, q.Nonce)})
 }
 
 func (m *Member) count(from cluster.Node, s *Standing) {

@@ -45,7 +45,8 @@ func (s *Standing) partedLongAgo(other *Standing) bool {
 }
 
 // strays returns the nodes of the census, this one included, whose logs diverge from that of a voter which more voters bear out.
-// Between equals the later branch wins. Forced logs diverge too, but have rules of their own.
+// Between equals the later branch wins. A voter that has stayed on outweighs both, since Raft never replaces what it has committed.
+// Forced logs diverge too, but have rules of their own.
 func (m *Member) strays() map[cluster.Node]bool {
 	all := map[cluster.Node]*Standing{m.cfg.Self: {Ancestry: m.ancestry(), log: m.log.export()}}
 	for _, node := range m.cfg.Nodes {
@@ -57,18 +58,25 @@ func (m *Member) strays() map[cluster.Node]bool {
 		return forkOf(a.log.hard.GetTerm()) == forkOf(b.log.hard.GetTerm()) && (a.Ancestry.Diverges(b.Ancestry.Copy) || a.partedLongAgo(b) || b.partedLongAgo(a))
 	}
 	var voters []*Standing
+	ids := map[*Standing]uint64{}
 	for node, s := range all {
-		if slices.Contains(s.log.voters(), raftID(node)) {
+		if ids[s] = raftID(node); slices.Contains(s.log.voters(), raftID(node)) {
 			voters = append(voters, s)
 		}
 	}
 	dissent := func(s *Standing) int {
 		return len(slices.DeleteFunc(slices.Clone(voters), func(v *Standing) bool { return !diverge(s, v) }))
 	}
+	binds := func(s, other *Standing) int {
+		if s.Running && slices.Contains(s.log.voters(), ids[s]) && slices.Contains(other.log.voters(), ids[s]) {
+			return 1
+		}
+		return 0
+	}
 	strays := map[cluster.Node]bool{}
 	for node, s := range all {
 		strays[node] = slices.ContainsFunc(voters, func(v *Standing) bool {
-			return diverge(s, v) && cmp.Or(cmp.Compare(dissent(s), dissent(v)), v.Ancestry.Branched.Compare(s.Ancestry.Branched)) > 0
+			return diverge(s, v) && cmp.Or(binds(v, s)-binds(s, v), cmp.Compare(dissent(s), dissent(v)), v.Ancestry.Branched.Compare(s.Ancestry.Branched)) > 0
 		})
 	}
 	return strays

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -79,7 +80,9 @@ func (t *txn) noteResumed(d *Desktop, from store.Position) {
 	switch {
 	case t.Version < Version5 || d.Resumed.Position != store.Position{}:
 	case d.Salvage || d.Leave.Epoch == d.Epoch:
-		d.Later = Checkpointed{}
+		if d.Later = (Checkpointed{}); d.Held { // nor does a checkpoint count that the review has yet to find
+			d.Resumed.Position = startOf(math.MaxInt64)
+		}
 	case d.Held || d.Later.ID != "":
 		d.Resumed.Position = d.Reached(from)
 	}

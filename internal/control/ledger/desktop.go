@@ -199,7 +199,7 @@ func (d *Desktop) renew(index uint64) {
 // vacate gives up the replicas.
 func (d *Desktop) vacate() {
 	d.Host, d.Revoked, d.Replicas, d.Joining, d.Leaving = cluster.Member{}, false, nil, "", ""
-	d.Shunned, d.Crowded, d.Unbootable = nil, false, nil
+	d.Shunned, d.Crowded, d.Unbootable, d.Provisional = nil, false, nil, nil
 }
 
 func (d *Desktop) tell(site cluster.Site) {

@@ -1,6 +1,11 @@
 package ledger
 
-import "time"
+import (
+	"errors"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+)
 
 // Certainty says how sure a failover is to have found every acknowledged write.
 type Certainty uint8
@@ -34,4 +39,61 @@ func (t *txn) noteCertainty(d *Desktop, c Certainty) {
 // DoubtedSince reports whether the desktop has booted from a disk that may lack writes since it was seen. A date that has yet to come counts for nothing.
 func (d *Desktop) DoubtedSince(seen *Seen, now time.Time) bool {
 	return seen != nil && !seen.At.IsZero() && d.Doubted.After(seen.At) && d.Doubted.Before(now.Add(dateSlack))
+}
+
+// AwaitListeners tells operators that the failover of Epoch lacks only the word of some nodes on its replicas' disks (D11).
+type AwaitListeners struct {
+	Name  string
+	Epoch cluster.Epoch
+	Nodes []cluster.Node
+}
+
+func (AwaitListeners) needs() int { return Version5 }
+
+func (c AwaitListeners) apply(t *txn) error {
+	return t.edit(c.Name, func(d *Desktop) error {
+		if d.Listeners = c; len(c.Nodes) == 0 {
+			d.Listeners = AwaitListeners{}
+		}
+		return nil
+	})
+}
+
+// AwaitedListeners returns those nodes.
+func (d *Desktop) AwaitedListeners() []cluster.Node {
+	if !d.Recovering() || d.Listeners.Epoch != d.Epoch {
+		return nil
+	}
+	return d.Listeners.Nodes
+}
+
+var errProvisional = errors.New("its site has restarted, and is asking other nodes whether the desktop's disks have gone back")
+
+// Reconsider makes a Provisional failover final, or has it run Again on the replicas as it found them.
+type Reconsider struct {
+	Name  string
+	Epoch cluster.Epoch
+	Again bool
+}
+
+func (Reconsider) needs() int { return Version5 }
+
+func (c Reconsider) apply(t *txn) error {
+	return t.editSettled(c.Name, func(d *Desktop) error {
+		found := d.Provisional
+		if found == nil || d.Epoch != c.Epoch {
+			return ErrStale
+		}
+		if d.Provisional = nil; !c.Again {
+			return nil
+		}
+		for _, m := range found {
+			if i := indexOf(d.Replicas, m.Node); i >= 0 {
+				d.Replicas[i] = m
+			}
+		}
+		d.Host, d.Revoked, d.Joining, d.Leaving, d.Shunned, d.Crowded = cluster.Member{}, false, "", "", nil, false
+		d.renew(t.Index)
+		return nil
+	})
 }

@@ -207,6 +207,8 @@ type Assign struct {
 	// Copied means that two of those are copies.
 	Copied bool `cbor:",omitempty"`
 
+	Provisional bool `cbor:",omitempty"` // as in a Desktop
+
 	From store.Position `cbor:",omitzero"` // of Host's disk
 }
 
@@ -218,6 +220,9 @@ func (c Assign) apply(t *txn) error {
 		i := indexOf(d.Replicas, c.Host.Node)
 		if !d.Recovering() || d.Epoch != c.Epoch || d.Unlistings != c.Unlistings || i < 0 || !t.Live(c.Host) {
 			return ErrStale
+		}
+		if c.Provisional && d.Provisional == nil {
+			d.Provisional = slices.Clone(d.Replicas)
 		}
 		if t.noteResumption(d, c); c.Unsure {
 			t.rewind(d)

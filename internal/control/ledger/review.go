@@ -76,6 +76,8 @@ func (s *State) ErrIfMayBeStale(d *Desktop) error {
 	case d.Presence != Resident || d.Started || d.Stopped:
 	case s.MayBeStale(d):
 		return s.ErrIfHeld(d)
+	case d.Provisional != nil:
+		return errProvisional
 	case d.Unmatched && len(d.Twins) > 0:
 		return fmt.Errorf("site %s may have the desktop too, and has yet to show which of the two is stale", d.Twins[0].Site)
 	case !s.Guarded() && s.speaks >= Version5 && len(s.Directory.Sites) > 1:
@@ -88,6 +90,8 @@ func (s *State) ErrIfMayBeStale(d *Desktop) error {
 func (s *State) ErrIfDiskMayBeStale(d *Desktop) error {
 	if d.Stopped && s.MayBeStale(d) {
 		return s.ErrIfHeld(d)
+	} else if d.Stopped && d.Provisional != nil {
+		return errProvisional
 	}
 	return s.ErrIfMayBeStale(d)
 }

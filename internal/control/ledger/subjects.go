@@ -64,6 +64,12 @@ type Integrity struct {
 	// Leave does the same for one failover, and says which disks that may do without. It is replaced, never changed.
 	Leave Leave `cbor:",omitzero"`
 
+	// Listeners is what a failover last said that it waited for. It is replaced, never changed.
+	Listeners AwaitListeners `cbor:",omitzero"`
+
+	// Provisional are the Replicas as a failover found them that heard no listener, while the desktop could not boot (N5). The slice is replaced, never changed.
+	Provisional []cluster.Member `cbor:",omitempty"`
+
 	// Salvaged is the latest epoch that such a failover began. A damaged copy from before may hold writes that no other has.
 	Salvaged cluster.Epoch `cbor:",omitempty"`
 

@@ -224,7 +224,7 @@ func (b *Book) Receive(from cluster.Member, msg Message) {
 
 // Recall asks the listeners that have yet to say what they know of this node, and reports whether an Account need wait for them no longer.
 func (b *Book) Recall() (done bool) {
-	awaited := slices.DeleteFunc(slices.Concat(b.near(), b.far()), func(n cluster.Node) bool { _, ok := b.recalled[n]; return ok })
+	awaited := slices.DeleteFunc(slices.Concat(b.near(), b.far()), b.answered)
 	if b.began == 0 || len(awaited) == 0 {
 		return true
 	}
@@ -258,6 +258,10 @@ type Account struct {
 	// Recalled is the last entry of its own that a listener which is no replica has heard of.
 	Recalled clock.Time `cbor:",omitempty"`
 	WentBack bool       `cbor:",omitempty"` // as its listeners have it
+
+	// Silent are the listeners, other than replicas, that have yet to answer. Most of another site's speak for the rest.
+	Silent   []cluster.Node `cbor:",omitempty"`
+	Answered bool           `cbor:",omitempty"` // some other has
 }
 
 // Account returns this node's, for the listed replicas.
@@ -271,5 +275,27 @@ func (b *Book) Account(replicas []cluster.Member) Account {
 			a.WentBack = a.WentBack || entries.Of(replicas[i]).WentBack
 		}
 	}
+	for _, listener := range slices.Concat(b.near(), b.far()) {
+		switch {
+		case slices.Contains(nodes, listener) || b.began == 0:
+		case b.spokenFor(listener):
+			a.Answered = true
+		default:
+			a.Silent = append(a.Silent, listener)
+		}
+	}
 	return a
+}
+
+func (b *Book) answered(listener cluster.Node) bool {
+	_, ok := b.recalled[listener]
+	return ok
+}
+
+func (b *Book) spokenFor(listener cluster.Node) bool {
+	group := []cluster.Node{listener}
+	if listener.Site() != b.node.Site() {
+		group = slices.DeleteFunc(b.far(), func(n cluster.Node) bool { return n.Site() != listener.Site() })
+	}
+	return len(group) > 2*len(slices.DeleteFunc(slices.Clone(group), b.answered))
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/logbook"
+	"github.com/driftdesk/driftdesk/internal/control/port"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
@@ -57,16 +58,53 @@ func (e *task) wentBack(m cluster.Member) bool {
 // unheard reports whether a replica ran on after another had last heard from it, and nothing shows yet whether it has gone back since.
 func (e *task) unheard(m cluster.Member) bool {
 	_, returned := e.returned(m)
-	return returned && !e.restored(m) && slices.ContainsFunc(e.record.Replicas, func(other cluster.Member) bool {
+	return returned && !e.restored(m) && slices.ContainsFunc(replicasRead(e.record), func(other cluster.Member) bool {
 		own, heard := e.entered(m, func(o cluster.Member) bool { return o == other })
 		return other != m && heard != 0 && own.Sub(heard) > logbook.InTouchWithin
 	})
 }
 
-// needsListeners reports whether a listener that has yet to answer could show that a second disk has gone back.
-func (e *task) needsListeners() bool {
-	unheard, restored := count(e.record.Replicas, e.unheard), count(e.record.Replicas, e.restored)
-	return restored < 2 && unheard+restored >= 2
+// awaitedListeners returns the silent nodes that could show two disks to have gone back, unless the others' word is enough (D11).
+func (e *task) awaitedListeners() (silent []cluster.Node) {
+	rec, state, replicas := e.record, e.agent.ledger.State, replicasRead(e.record)
+	listed, restored := count(replicas, e.readListed), count(replicas, e.restored)
+	if listed >= len(replicas)-1 || restored >= 2 || !e.written() || state.Directory.Review.Excused && !state.MayBeStale(rec) {
+		return nil
+	}
+	open := 0
+	for _, m := range replicas {
+		account := e.failover.provenances[m.Node].Logbook
+		if _, returned := e.returned(m); !returned || e.restored(m) || len(account.Silent) == 0 {
+			continue
+		}
+		if listed == 0 && !account.Answered || e.unheard(m) && !e.attested(m) {
+			open, silent = open+1, append(silent, account.Silent...)
+		}
+	}
+	if open+restored < 2 {
+		return nil
+	}
+	slices.Sort(silent)
+	return slices.Compact(silent)
+}
+
+// reconsider goes on reading the replicas of a provisional failover, until their listeners have answered or the desktop waits for nothing else.
+func (e *task) reconsider() {
+	rec, f, state := e.record, &e.failover, e.agent.ledger.State
+	f.listeners = e.awaitedListeners()
+	e.readReplicas()
+	if state.MayBeStale(rec) {
+		f.began = e.agent.now()
+	}
+	unread := slices.ContainsFunc(rec.Provisional, func(m cluster.Member) bool {
+		_, read := f.positions[state.Member(m.Node)]
+		return !read && !state.LockedOut(m.Node)
+	})
+	excused := state.Directory.Review.Excused && !state.MayBeStale(rec)
+	if sure := excused || !unread && len(f.listeners) == 0; sure || e.agent.now().Sub(f.began) > 2*logbook.RecallWithin {
+		e.propose(ledger.Reconsider{Name: e.name, Epoch: rec.Epoch, Again: !sure || e.needsLeave() || count(rec.Provisional, e.restored) >= 2})
+	}
+	e.alarm.In(port.Repeat)
 }
 
 // emptied reports whether a replica has been begun again. One that is empty may also have had no write yet.

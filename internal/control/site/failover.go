@@ -10,7 +10,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/control/logbook"
 	"github.com/driftdesk/driftdesk/internal/control/port"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
@@ -46,7 +45,7 @@ type failover struct {
 	// A reading counts only if its clock has passed what each reader had heard as it first answered. One that is repeated has, unless its node has been put back.
 	heard, readAt chimes
 
-	deferred clock.Time // when it last waited for other sites' logbooks; zero if it never has
+	listeners []cluster.Node // for which it waits, and so reads the replicas again
 }
 
 // readOf returns what a failover asks, or an inbound attempt whose quorum of NOs is of unlisted replicas.
@@ -61,12 +60,14 @@ func readOf(rec *ledger.Desktop) Read {
 func replicasRead(rec *ledger.Desktop) []cluster.Member {
 	if rec.Attempt.Inbound() {
 		return rec.Attempt.Replicas
+	} else if rec.Provisional != nil && !rec.Recovering() {
+		return rec.Provisional
 	}
 	return rec.Replicas
 }
 
 func (r Read) current(rec *ledger.Desktop) bool {
-	return (rec.Recovering() || rec.Attempt.Inbound()) && readOf(rec) == r
+	return (rec.Recovering() || rec.Attempt.Inbound() || rec.Provisional != nil) && readOf(rec) == r
 }
 
 func (a *Agent) read(from cluster.Node, r Read) {
@@ -86,11 +87,6 @@ func (e *task) poll() {
 	e.alarm.In(port.Repeat)
 }
 
-// recalling reports whether listeners that were out of reach may yet add to the replicas' accounts.
-func (f *failover) recalling(now clock.Time) bool {
-	return f.deferred != 0 && now.Sub(f.deferred) < logbook.RecallWithin
-}
-
 // readReplicas asks those that have yet to answer, or may have more to say.
 func (e *task) readReplicas() {
 	f := &e.failover
@@ -99,7 +95,7 @@ func (e *task) readReplicas() {
 	}
 	for _, r := range replicasRead(e.record) {
 		m := e.agent.ledger.Member(r.Node)
-		if _, answered := f.positions[m]; (!answered || f.recalling(e.agent.now())) && e.agent.ledger.Live(m) {
+		if _, answered := f.positions[m]; (!answered || len(f.listeners) > 0) && e.agent.ledger.Live(m) {
 			e.agent.Send(r.Node, f.read)
 		}
 	}
@@ -166,17 +162,23 @@ func (e *task) assign() {
 		return cmp.Or(f.positions[a].Compare(f.positions[b]), cmp.Compare(salvage(a), salvage(b)), cmp.Compare(room(a), room(b)))
 	})
 	whole := handoff.Quorum(rec.Replicas, e.withLost(answered, rec.Replicas)) && f.positions[best].Compare(rec.Floor) >= 0 && !e.needsLeave()
-	if whole && e.agent.ledger.MayBeStale(rec) && e.needsListeners() { // it could not boot before other sites answer anyway (N5)
-		f.deferred = e.agent.now()
+	if f.listeners = nil; whole {
+		f.listeners = e.awaitedListeners()
 	}
-	if whole && !f.recalling(e.agent.now()) || e.agent.ledger.MaySalvage(rec, heard) {
+	provisional := len(f.listeners) > 0 && e.agent.ledger.MayBeStale(rec) && count(rec.Replicas, e.unheard)+count(rec.Replicas, e.restored) < 2
+	if provisional { // so that the desktop has a host to take orders
+		f.listeners = nil
+	}
+	if await := (ledger.AwaitListeners{Name: e.name, Epoch: rec.Epoch, Nodes: f.listeners}); !slices.Equal(await.Nodes, rec.AwaitedListeners()) {
+		e.propose(await)
+	} else if whole && len(f.listeners) == 0 || e.agent.ledger.MaySalvage(rec, heard) {
 		if term := f.positions[best].Term; f.strays[best.Node] && term.Epoch >= rec.Epoch && rec.Attempt == nil { // lost entries have used this epoch
 			e.propose(ledger.Outdated{Name: e.name, ID: rec.Spec.ID, Term: term})
 			return
 		}
 		unsure := len(heard) < len(rec.Replicas)-1 || f.positions[best].Compare(rec.Floor) < 0
 		e.propose(ledger.Assign{Name: e.name, Epoch: rec.Epoch, Host: best, Unlistings: rec.Unlistings, Unsure: unsure, Certainty: e.certainty(),
-			Spoiled: slices.ContainsFunc(rec.Replicas, e.readSpoiled), Copied: e.copies() > 1, From: f.positions[best]})
+			Spoiled: slices.ContainsFunc(rec.Replicas, e.readSpoiled), Copied: e.copies() > 1, From: f.positions[best], Provisional: provisional})
 	}
 }
 

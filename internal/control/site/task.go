@@ -32,7 +32,7 @@ type task struct {
 
 func (a *Agent) runTask(name string) {
 	rec, e := a.ledger.Desktop(name), a.tasks[name]
-	if rec.Attempt == nil && !rec.Recovering() && !a.directory.MustAsk(name) {
+	if rec.Attempt == nil && !rec.Recovering() && rec.Provisional == nil && !a.directory.MustAsk(name) {
 		if e != nil {
 			e.questions.End()
 		}
@@ -66,6 +66,8 @@ func (e *task) run() {
 	rec := e.record
 	if rec.Recovering() {
 		e.poll()
+	} else if rec.Provisional != nil {
+		e.reconsider()
 	}
 	e.questions.Ask(e.turn)
 	e.alarm.In(port.BackOff(e.agent.now().Sub(e.since)))

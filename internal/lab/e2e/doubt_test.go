@@ -40,6 +40,7 @@ func TestASourceThatMissedAnArrivalSaysThatItIsInDoubt(t *testing.T) {
 		require.True(t, again.GetMove().GetInDoubt(), "%v", again)
 	}
 	require.Contains(t, w.on("north/1").must("desktop", "show", d.name), "may already run at south")
+	require.Contains(t, w.on("north/1").must("desktop", "show", d.name, "--json"), "DESKTOP_STATE_UNKNOWN")
 
 	wakeSouth()
 	w.eventually(func(c *assert.CollectT) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
 	"github.com/driftdesk/driftdesk/internal/control/logbook"
 	"github.com/driftdesk/driftdesk/internal/lab/openbug"
@@ -22,7 +23,7 @@ func (s stage) losesTwoDisksAndTheWAN(lag time.Duration, restore func(*node, *me
 }
 
 func TestTwoSnapshotsWaitForAnOperatorThoughTheirListenersAnswerLate(t *testing.T) {
-	for _, lag := range []time.Duration{5 * time.Second, 30 * time.Second} {
+	for _, lag := range []time.Duration{0, 5 * time.Second, 30 * time.Second} {
 		t.Run(lag.String(), func(t *testing.T) {
 			playOn(t, withListeners, *plays, func(s stage) {
 				s.losesTwoDisksAndTheWAN(lag, fromSnapshot)()
@@ -52,30 +53,41 @@ func TestSoundDisksThatWaitForListenersBootWithNoAlarm(t *testing.T) {
 }
 
 func TestAListenerThatAnswersAfterTheFailoverStillShowsTwoSnapshots(t *testing.T) {
-	for name, err := range map[string]error{
-		"snapshots from when the third stopped": staged(withListeners, func(s stage) {
-			s.losesTwoDisksAndTheWAN(0, fromSnapshot)()
-			s.run(6 * soon)
-			s.acceptsLoss("a")
-		})(0, nil),
-		"the fourth node of an only site": staged(config{sites: []int{4}, failoverAfter: time.Minute}, func(s stage) {
-			answers := lose[logbook.Recalled](s)
-			s.losesTwoDisks(5*time.Second, func(n *node, old *memfs.FS) {
-				if n.name != "a/4" {
-					fromSnapshot(n, old)
-				}
+	for _, lag := range []time.Duration{0, 5 * time.Second} {
+		t.Run(lag.String(), func(t *testing.T) {
+			playOn(t, config{sites: []int{4}, failoverAfter: time.Minute}, *plays, func(s stage) {
+				answers := lose[logbook.Recalled](s)
+				s.losesTwoDisks(lag, func(n *node, old *memfs.FS) {
+					if n.name != "a/4" {
+						fromSnapshot(n, old)
+					}
+				})
+				s.staysStopped(3 * soon)
+				require.Equal(s, []cluster.Node{"a/4"}, s.record("a/1").AwaitedListeners())
+				answers.stop()
+				s.staysStopped(3 * soon)
+				s.acceptsLoss("a")
 			})
-			s.run(3 * soon)
-			answers.stop()
-			s.run(3 * soon)
-			s.acceptsLoss("a")
-		})(0, nil),
-	} {
-		t.Run(name, func(t *testing.T) {
-			breaksOnly(t, err, "C3")
-			openbug.Shows(t, "late-listener-boots-old-disks", func(t openbug.T) { require.NoError(t, err) })
 		})
 	}
+}
+
+func TestALateListenerOutweighsOneThatStoppedWithTheThirdReplica(t *testing.T) {
+	err := staged(config{sites: []int{5}, failoverAfter: time.Minute}, func(s stage) {
+		answers := lose[logbook.Recalled](s, from("a/5"))
+		s.after(soon, func() { s.node("a/4").crash() })
+		s.losesTwoDisks(0, func(n *node, old *memfs.FS) {
+			if n.name < "a/3" {
+				fromSnapshot(n, old)
+			}
+		})
+		s.run(3 * soon)
+		answers.stop()
+		s.run(soon)
+		s.acceptsLoss("a")
+	})(0, nil)
+	breaksOnly(t, err, "C3")
+	openbug.Shows(t, "late-listener-boots-old-disks", func(t openbug.T) { require.NoError(t, err) })
 }
 
 // The machines stay up, so each new daemon goes on in the same incarnation.
@@ -124,5 +136,16 @@ func TestANewerDiskThatIsPutBackBesideARestoredOneKeepsItsWrites(t *testing.T) {
 		n.crashOnto(s.restoresTwoAfterAFailover()[n])
 		s.heal()
 		s.failsOver("a") // the world fails a boot that lacks any write
+	})
+}
+
+func TestTwoNewerDisksArePutBackWhileTheThirdNodeStaysOn(t *testing.T) {
+	playOn(t, config{sites: []int{3}, failoverAfter: shortFailover}, *plays, func(s stage) {
+		newer := s.restoresTwoAfterAFailover()
+		for _, n := range s.site("a")[1:] {
+			n.crashOnto(newer[n])
+		}
+		s.heal()
+		s.failsOver("a")
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
@@ -19,5 +20,38 @@ func TestARestoreEndsAnOpenDiskAndAPowerCutDoesNot(t *testing.T) {
 		s.keepsWriting(time.Second)
 		s.reboots(func(n *node) { n.fs, s.d.disk = backups[n], disk })
 		require.True(s, s.d.record.DoubtedSince(opened, wall(s.now)))
+	})
+}
+
+func TestACheckpointThatAnOperatorHasGivenUpStopsNoLaterBoot(t *testing.T) {
+	playOn(t, withStandbys, *plays, func(s stage) {
+		s.stormy, s.doubtful = true, true
+		old, record := s.diskImages(), s.d.record
+		s.node("a/3").crash()
+		for range 2 { // so that the checkpoint is of a later epoch than the boot after the restore
+			s.d.last.crash()
+			s.failsOver("a")
+			s.keepsWriting(soon)
+		}
+		s.checkpoints()
+		answers := lose[directory.NameList](s)
+		s.powerCut("a", func(n *node) {
+			if n.name != "a/3" {
+				fromSnapshot(n, old[n])
+			}
+		})
+		s.d.record, s.d.epoch, s.d.index = record, 0, 0
+		s.heal()
+		s.staysStopped(3 * soon)
+		s.acceptsLoss("a")
+		s.saysNotRestored("a")
+		host := s.failsOver("a")
+		s.keepsWriting(time.Second)
+		answers.stop()
+		s.rest()
+		s.stormy = true
+		host.crash()
+		s.failsOver("a")
+		s.d.remove()
 	})
 }

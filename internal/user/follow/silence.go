@@ -75,7 +75,8 @@ func (h *driver) inquire(ctx context.Context) {
 	switch {
 	case found.GetDesktop().GetPoweredOff():
 		why = "it has powered off, and a new connection will start it"
-	case found.GetDesktop().GetState() == apiv1.DesktopState_DESKTOP_STATE_HELD && found.GetDesktop().GetTrouble() != "":
+	case found.GetDesktop().GetState() == apiv1.DesktopState_DESKTOP_STATE_HELD && found.GetDesktop().GetTrouble() != "",
+		found.GetDesktop().GetState() == apiv1.DesktopState_DESKTOP_STATE_UNKNOWN:
 		why = found.GetDesktop().GetTrouble()
 	case err == nil:
 		why = excuses[found.GetDesktop().GetState()]

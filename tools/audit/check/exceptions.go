@@ -125,7 +125,7 @@ func (t *trial) inDoubtAt(site string, span history.Span) bool {
 
 // shownInDoubt reports whether an answer is from such a site, and says so.
 func (t *trial) shownInDoubt(s history.Sighting) bool {
-	return s.State == history.Held && s.InDoubt && t.inDoubtAt(s.Site, s.Span)
+	return (s.State == history.Unsure || s.State == history.Held) && s.InDoubt && t.inDoubtAt(s.Site, s.Span) // the last release says held
 }
 
 // mayRefuse reports whether a refusal blames the disk of a node that the audit had filled, or a drain that it had caused.

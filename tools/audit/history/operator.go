@@ -65,6 +65,7 @@ const (
 	Running = "DESKTOP_STATE_RUNNING"
 	Stopped = "DESKTOP_STATE_STOPPED"
 	Held    = "DESKTOP_STATE_HELD"
+	Unsure  = "DESKTOP_STATE_UNKNOWN"
 )
 
 // A Move is part of what `driftdesk move --json` prints.
