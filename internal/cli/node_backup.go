@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/driftdesk/driftdesk/internal/base/show"
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/net/config"
 	"github.com/driftdesk/driftdesk/internal/node"
 )
@@ -20,7 +21,7 @@ func newNodeBackupCommand() *cobra.Command {
 		Long: `Save a node's ledger, disks and layers to a new tar file. Run it on the node's machine.
 
 Each disk is saved as a power cut would have left it when the command began, and no desktop waits.
-The node's keys are left out. To restore the file, stop the daemon and unpack it into the emptied data folder.`,
+The node's keys are left out. To restore the file, stop the daemon and unpack it into the data folder, emptied of all but any keys.`,
 		Example: "  driftdesk node backup /mnt/backups/downtown-1.tar",
 		Args:    takes("FILE"),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -28,9 +29,7 @@ The node's keys are left out. To restore the file, stop the daemon and unpack it
 			if err != nil {
 				return err
 			}
-			data, _ := filepath.Abs(cfg.DataDir)
-			file, _ := filepath.Abs(args[0])
-			if within, err := filepath.Rel(data, file); err == nil && filepath.IsLocal(within) {
+			if vfs.Within(filepath.Dir(args[0]), cfg.DataDir) {
 				return fmt.Errorf("%s is inside the data folder, which a restore empties: name a file on another volume", args[0])
 			}
 			if err := createWhole(args[0], func(f *os.File) error { return node.Backup(cmd.Context(), cfg, f) }); err != nil {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/net/config"
 	"github.com/driftdesk/driftdesk/internal/storage/backup"
@@ -26,8 +27,12 @@ func Backup(ctx context.Context, cfg config.Node, w io.Writer) error {
 	if _, err := os.Stat(site.LedgerPath(root)); err != nil {
 		return fmt.Errorf("%s is no node's data folder, or its volume is not mounted: %w", root, err)
 	}
-	omitted := []string{filepath.Join(root, memoriesDir), filepath.Join(root, "lost+found"), filepath.Clean(cfg.RunDir), filepath.Clean(cfg.Identity), filepath.Clean(cfg.Authority)}
+	omitted := []string{filepath.Join(root, memoriesDir), filepath.Join(root, "lost+found"), cfg.RunDir}
+	for _, keys := range []string{cfg.Identity, cfg.Authority} {
+		omitted = append(omitted, keys, filepath.Dir(filepath.Clean(keys))) // the node's file and a client file lie beside them
+	}
 	return backup.Folder{Root: root, Log: site.LedgerPath(root), Omit: func(path string) bool {
-		return slices.Contains(omitted, path) || strings.HasPrefix(path, filepath.Join(root, reserveFile))
+		return slices.ContainsFunc(omitted, func(dir string) bool { return vfs.Same(path, dir) }) ||
+			strings.HasPrefix(path, filepath.Join(root, reserveFile)) || filepath.Dir(path) == root && filepath.Ext(path) == ".key"
 	}}.Archive(ctx, w)
 }

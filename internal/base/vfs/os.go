@@ -89,3 +89,19 @@ func (f osFile) At(path string) (bool, error) {
 	own, err := f.Stat()
 	return err == nil && os.SameFile(own, named), err
 }
+
+// Same reports whether two paths lead to one file or folder, through any links and mounts.
+func Same(a, b string) bool {
+	one, err := os.Stat(a)
+	other, missing := os.Stat(b)
+	return err == nil && missing == nil && os.SameFile(one, other)
+}
+
+// Within reports whether a path leads to a folder, or to something beneath it.
+func Within(path, dir string) bool {
+	path, err := filepath.Abs(path)
+	if err == nil {
+		path, err = filepath.EvalSymlinks(path)
+	}
+	return err == nil && (Same(path, dir) || path != filepath.Dir(path) && Within(filepath.Dir(path), dir))
+}

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/net/config"
 	"github.com/driftdesk/driftdesk/internal/storage/image"
 )
@@ -128,10 +129,8 @@ func layers(ctx context.Context, node config.Node) (findings []Finding) {
 
 // keysApart warns if emptying or restoring the data folder would take the node's keys, or the cluster's, with it.
 func keysApart(_ context.Context, node config.Node) []Finding {
-	data, _ := filepath.EvalSymlinks(node.DataDir)
 	for _, dir := range []string{node.Identity, node.Authority} {
-		keys, _ := filepath.EvalSymlinks(dir)
-		if rel, err := filepath.Rel(data, keys); data != "" && keys != "" && err == nil && filepath.IsLocal(rel) {
+		if keys, err := filepath.EvalSymlinks(dir); dir != "" && err == nil && vfs.Within(keys, node.DataDir) {
 			return []Finding{{"keys", Warn, keys + " is inside data_dir, and would go if that were emptied, moved aside or restored", "leave it out whenever you do so"}}
 		}
 	}
