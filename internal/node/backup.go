@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,7 +21,7 @@ const (
 )
 
 // Backup writes a node's data folder to w as a tar file, whether or not its daemon runs. It leaves out the keys, and standbys' memory.
-func Backup(ctx context.Context, cfg config.Node, w io.Writer) error {
+func Backup(ctx context.Context, cfg config.Node, w backup.Tape) error {
 	root := filepath.Clean(cfg.DataDir)
 	if _, err := os.Stat(site.LedgerPath(root)); err != nil {
 		return fmt.Errorf("%s is no node's data folder, or its volume is not mounted: %w", root, err)

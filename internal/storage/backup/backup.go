@@ -3,6 +3,8 @@
 // A store replaces its files as it compacts, so a copy that takes them one by one has gaps. But a file is only ever appended to,
 // replaced or removed, and one that is open can still be read. So all are opened first, each folder's again until its names have stayed
 // the same meanwhile, and a log that still grows is cut at its last sync. That is each store as a power cut would have left it.
+//
+// Only an erasure empties a file. Such a file is left out, unless it has been copied by then.
 package backup
 
 import (
@@ -51,41 +53,76 @@ func release(items []item) {
 	}
 }
 
+// A Tape is an empty file.
+type Tape interface {
+	io.WriteSeeker
+	Truncate(size int64) error
+}
+
 // Archive writes the folder to w as a tar file. It changes nothing in the folder.
-func (f Folder) Archive(ctx context.Context, w io.Writer) error {
+func (f Folder) Archive(ctx context.Context, w Tape) error {
 	items, err := f.openAll(f.Root)
 	if err != nil {
 		return err
 	}
 	defer release(items)
-	archive, linked := tar.NewWriter(w), map[[3]uint64]string{}
+	linked := map[identity]string{}
 	for _, it := range items {
-		header, err := tar.FileInfoHeader(it.info, "")
+		start, err := w.Seek(0, io.SeekCurrent)
 		if err == nil {
-			header.Name, err = filepath.Rel(f.Root, it.path)
+			err = f.add(ctx, w, it, linked)
 		}
-		if err != nil {
-			return err
-		}
-		header.Size = it.size
-		if stat, ok := it.info.Sys().(*syscall.Stat_t); ok && it.file != nil { // a checkpoint shares its standby's files
-			key := [3]uint64{stat.Dev, stat.Ino, uint64(it.size)}
-			if first, seen := linked[key]; seen {
-				header.Typeflag, header.Linkname, header.Size = tar.TypeLink, first, 0
-			} else {
-				linked[key] = header.Name
-			}
-		}
-		err = archive.WriteHeader(header)
-		for left := header.Size; left > 0 && err == nil; left -= copyStep {
-			_, err = io.CopyN(archive, it.content, min(left, copyStep))
-			err = errors.Join(err, ctx.Err())
+		if errors.Is(err, io.EOF) && it.erased() {
+			_, err = w.Seek(start, io.SeekStart)
+			err = errors.Join(err, w.Truncate(start))
 		}
 		if err != nil {
 			return fmt.Errorf("back up %s: %w", it.path, err)
 		}
 	}
-	return archive.Close()
+	return tar.NewWriter(w).Close()
+}
+
+// An identity is the same for the names of one file.
+type identity struct {
+	device, inode uint64
+	size          int64
+}
+
+// add writes one entry. linked has the first name of each file that has been written whole.
+func (f Folder) add(ctx context.Context, w io.Writer, it item, linked map[identity]string) error {
+	header, err := tar.FileInfoHeader(it.info, "")
+	if err == nil {
+		header.Name, err = filepath.Rel(f.Root, it.path)
+	}
+	if err != nil {
+		return err
+	}
+	header.Size = it.size
+	stat := it.info.Sys().(*syscall.Stat_t)
+	key := identity{stat.Dev, stat.Ino, it.size}
+	if first, seen := linked[key]; seen { // a checkpoint shares its standby's files
+		header.Typeflag, header.Linkname, header.Size = tar.TypeLink, first, 0
+	}
+	archive := tar.NewWriter(w)
+	err = archive.WriteHeader(header)
+	for left := header.Size; left > 0 && err == nil; left -= copyStep {
+		_, err = io.CopyN(archive, it.content, min(left, copyStep))
+		err = errors.Join(err, ctx.Err())
+	}
+	if err != nil {
+		return err
+	}
+	if header.Typeflag == tar.TypeReg {
+		linked[key] = header.Name
+	}
+	return archive.Flush()
+}
+
+// erased reports whether the file has been emptied.
+func (it *item) erased() bool {
+	now, err := it.file.Stat()
+	return err == nil && now.Size() == 0
 }
 
 // openAll opens all that is beneath a folder, in the order of the names.

@@ -90,11 +90,18 @@ type slowTape struct {
 }
 
 func (s *slowTape) Write(p []byte) (int, error) {
-	if s.content.Len() >= s.next {
+	if s.meanwhile != nil && s.content.Len() >= s.next {
 		s.next += 1 << 20
 		s.meanwhile()
 	}
 	return s.content.Write(p)
+}
+
+func (s *slowTape) Seek(int64, int) (int64, error) { return int64(s.content.Len()), nil }
+
+func (s *slowTape) Truncate(size int64) error {
+	s.content.Truncate(int(size))
+	return nil
 }
 
 func TestABackupOfAStoreInUseHasWhatWasWrittenBeforeIt(t *testing.T) {
@@ -117,9 +124,9 @@ func TestABackupIsWholeWheneverItBegins(t *testing.T) {
 	defer writer.Wait()
 	defer enough.Store(true)
 	for range 8 {
-		var archive bytes.Buffer
+		var archive slowTape
 		require.NoError(t, b.Archive(t.Context(), &archive))
-		b.restore(t, &archive)
+		b.restore(t, &archive.content)
 	}
 }
 
@@ -127,11 +134,23 @@ func TestABackupHoldsACheckpointsFilesOnce(t *testing.T) {
 	b := newBusy(t)
 	mark, checkpoint := b.Mark(), filepath.Join(b.Root, "checkpoint")
 	require.NoError(t, errors.Join(os.Mkdir(checkpoint, 0o700), mark.Link(checkpoint), os.WriteFile(filepath.Join(b.Root, "omitted"), make([]byte, 1<<20), 0o600)))
-	var archive bytes.Buffer
+	var archive slowTape
 	require.NoError(t, b.Archive(t.Context(), &archive))
-	require.InDelta(t, b.Bytes(), archive.Len(), 1<<16)
-	fs, _ := b.restore(t, &archive)
+	require.InDelta(t, b.Bytes(), archive.content.Len(), 1<<16)
+	fs, _ := b.restore(t, &archive.content)
 	saved, err := store.OpenSnapshot(fs, "data/checkpoint", pages, mark.End)
 	require.NoError(t, err)
 	require.Equal(t, b.Tree().Root(), saved.Tree().Root())
+}
+
+func TestABackupGoesOnWithoutALayerThatIsErased(t *testing.T) {
+	b, tape := newBusy(t), &slowTape{next: 1 << 20}
+	layer := filepath.Join(b.Root, "a.layer")
+	require.NoError(t, os.WriteFile(layer, make([]byte, 2<<20), 0o600))
+	tape.meanwhile = sync.OnceFunc(func() { require.NoError(t, errors.Join(os.Truncate(layer, 0), os.Remove(layer))) })
+	require.NoError(t, b.Archive(t.Context(), tape))
+	fs, _ := b.restore(t, &tape.content)
+	names, err := fs.List("data")
+	require.NoError(t, err)
+	require.NotContains(t, names, "a.layer")
 }
