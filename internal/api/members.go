@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -182,7 +183,32 @@ func (s *server) ExpelNode(ctx context.Context, q *apiv1.ExpelNodeRequest) (*api
 func (s *server) spreadRoster(ctx context.Context) []string {
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
-	return texts(s.Members.Spread(ctx, s.sites()))
+	var lost sync.Map
+	isLost := func(node cluster.Node) bool {
+		_, is := lost.Load(string(node))
+		return is
+	}
+	soon, stop := context.WithTimeout(ctx, hedgeAfter)
+	defer stop()
+	slow := s.Members.Spread(soon, s.sites(), isLost)
+	if len(slow) == 0 {
+		return nil
+	}
+	var asking sync.WaitGroup
+	for _, site := range slow { // only its own ledger knows which of its nodes are lost
+		asking.Go(func() {
+			status, _ := s.statusOf(ctx, site)
+			for _, node := range status.GetNodes() {
+				if node.GetLost() && cluster.Node(node.GetName()).Site() == site {
+					lost.Store(node.GetName(), true)
+				}
+			}
+		})
+	}
+	unheard := s.Members.Spread(ctx, slow, isLost)
+	cancel()
+	asking.Wait()
+	return texts(unheard)
 }
 
 // errIfNotEmptied refuses the last step of a removal that is not done, or has been taken back.

@@ -34,14 +34,14 @@ func (s *server) retire(ctx context.Context, ids []pki.CredentialID) error {
 	if err != nil {
 		return err
 	}
-	if unheard := s.spreadRoster(ctx); len(unheard) > 0 {
-		return fmt.Errorf("%s may not have heard", enumerate(unheard))
-	}
 	token, err := signer.Viewer()
 	if err != nil {
 		return err
 	}
 	ctx = context.WithValue(ctx, callerKey{}, caller{token: token})
+	if unheard := s.spreadRoster(ctx); len(unheard) > 0 {
+		return fmt.Errorf("%s may not have heard", enumerate(unheard))
+	}
 	lost := s.lostSites()
 	sites := without(s.Roster.Sites(), texts(lost))
 	for i, r := range gather(ctx, sites, answerWithin, s.statusOf) {

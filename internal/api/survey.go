@@ -61,7 +61,7 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 		n, load := state.Nodes[node], state.Load(node)
 		status.Nodes = append(status.Nodes, &apiv1.Node{
 			Name: string(node), Up: n.Health == ledger.Up && (agent.Current() || node == s.self), Voter: agent.Votes(node), Release: n.Release,
-			Draining: state.Draining(node), Desktops: uint32(load.Desktops), MemoryBytes: uint64(n.Memory), MemoryUsedBytes: uint64(load.Memory),
+			Draining: state.Draining(node), Lost: n.Health == ledger.Lost, Desktops: uint32(load.Desktops), MemoryBytes: uint64(n.Memory), MemoryUsedBytes: uint64(load.Memory),
 		})
 		if n.Health != ledger.Up && agent.Current() {
 			alarm("%s %s", node, ailments[n.Health])

@@ -642,8 +642,10 @@ type Node struct {
 	MemoryBytes     uint64 `protobuf:"varint,5,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	MemoryUsedBytes uint64 `protobuf:"varint,6,opt,name=memory_used_bytes,json=memoryUsedBytes,proto3" json:"memory_used_bytes,omitempty"`
 	// Of the daemon that last started there.
-	Release       string `protobuf:"bytes,7,opt,name=release,proto3" json:"release,omitempty"`
-	Draining      bool   `protobuf:"varint,20,opt,name=draining,proto3" json:"draining,omitempty"`
+	Release  string `protobuf:"bytes,7,opt,name=release,proto3" json:"release,omitempty"`
+	Draining bool   `protobuf:"varint,20,opt,name=draining,proto3" json:"draining,omitempty"`
+	// Its site has declared it lost.
+	Lost          bool `protobuf:"varint,21,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -730,6 +732,13 @@ func (x *Node) GetRelease() string {
 func (x *Node) GetDraining() bool {
 	if x != nil {
 		return x.Draining
+	}
+	return false
+}
+
+func (x *Node) GetLost() bool {
+	if x != nil {
+		return x.Lost
 	}
 	return false
 }
@@ -14503,7 +14512,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x14unreachable_desktops\x18, \x01(\rR\x13unreachableDesktops\x12\x1a\n" +
 	"\bprotocol\x18< \x01(\rR\bprotocol\x12\x1d\n" +
 	"\n" +
-	"lost_sites\x18E \x03(\tR\tlostSites\"\xe1\x01\n" +
+	"lost_sites\x18E \x03(\tR\tlostSites\"\xf5\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02up\x18\x02 \x01(\bR\x02up\x12\x14\n" +
@@ -14512,7 +14521,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\fmemory_bytes\x18\x05 \x01(\x04R\vmemoryBytes\x12*\n" +
 	"\x11memory_used_bytes\x18\x06 \x01(\x04R\x0fmemoryUsedBytes\x12\x18\n" +
 	"\arelease\x18\a \x01(\tR\arelease\x12\x1a\n" +
-	"\bdraining\x18\x14 \x01(\bR\bdraining\"\x9f\x02\n" +
+	"\bdraining\x18\x14 \x01(\bR\bdraining\x12\x12\n" +
+	"\x04lost\x18\x15 \x01(\bR\x04lost\"\x9f\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x10\n" +

@@ -48,3 +48,19 @@ func TestAGatewayRefusesNoAdminWhoseCredentialItHasYetToHearOf(t *testing.T) {
 	require.Error(t, err)
 	require.NotErrorIs(t, err, gateway.ErrRevoked)
 }
+
+func TestAnExpulsionDoesNotWaitForLostNodes(t *testing.T) {
+	w := onLoopback(t)
+	for _, node := range w.Nodes(south)[1:] {
+		_, err := w.Kill(node) // for good
+		require.NoError(t, err)
+	}
+	w.eventually(func(c *assert.CollectT) {
+		w.on("south/1").run("site", "recover", "south/1", "--yes")
+		assert.Regexp(c, "(?s)south/2 was declared lost.*south/3 was declared lost", w.on("south/1").run("status").stdout)
+	})
+	w.eventually(func(c *assert.CollectT) {
+		o := w.on("north/1").run("roster", "expel", "south/3", "--yes")
+		assert.Zero(c, o.code, o.stderr)
+	})
+}

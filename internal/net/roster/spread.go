@@ -15,13 +15,13 @@ import (
 const askEvery = 150 * time.Millisecond
 
 // Spread returns once most nodes of each site have shown that they have all that the book has now.
-// If ctx ends first, it returns the sites that have not.
-func (k *Keeper) Spread(ctx context.Context, sites []cluster.Site) (unheard []cluster.Site) {
+// If ctx ends first, it returns the sites that have not. Lost nodes do not count.
+func (k *Keeper) Spread(ctx context.Context, sites []cluster.Site, lost func(cluster.Node) bool) (unheard []cluster.Site) {
 	v := k.View()
 	heard := func(site cluster.Site) bool {
-		nodes := v.Nodes(site)
+		nodes := slices.DeleteFunc(v.Nodes(site), lost)
 		all := len(nodes)
-		return all == 0 || 2*len(slices.DeleteFunc(nodes, func(n cluster.Node) bool { return k.hasShown(n, v) })) < all
+		return len(v.Nodes(site)) == 0 || 2*len(slices.DeleteFunc(nodes, func(n cluster.Node) bool { return k.hasShown(n, v) })) < all
 	}
 	for unheard = slices.Clone(sites); ; {
 		err := clock.Sleep(ctx, askEvery)
