@@ -75,7 +75,7 @@ func (v view) describe(p send.Progress) *apiv1.Desktop {
 		User: v.User, HomeSite: string(v.Commute.Home), WorkSite: string(v.Commute.Work),
 		LeavesHome: describeTimeOfDay(v.Commute.LeavesHome), LeavesWork: describeTimeOfDay(v.Commute.LeavesWork), Deletion: describeDeletion(v.Deletion),
 		PoweredOff: v.PoweredOff, DiskWaitsFor: v.HeldUp(), Trouble: v.trouble(),
-		Revision: describedRevision(v.Desktop), UserGeneration: v.Generation, UserLapsed: v.Lapsed, IntendedUser: v.Intended,
+		Revision: describedRevision(v.Desktop), UserGeneration: v.Generation, EarlierUserGeneration: v.Earlier, UserLapsed: v.Lapsed, IntendedUser: v.Intended,
 	}
 	d.GuestAtFault = d.GetTrouble() != "" && d.GetTrouble() == v.GuestTrouble()
 	if !v.failover.IsZero() && d.GetTrouble() != "" {

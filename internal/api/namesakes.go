@@ -101,6 +101,12 @@ func (n namesakes) assign(d *ledger.Desktop, same bool) (ledger.SetUser, error) 
 			c.Same = true
 			return n.give(c, last, c.Earlier)
 		}
+	case !same && len(tokensOf(n.keepers())) == 0: // a wrong guess can be mended at any of their desktops
+		for _, keeper := range n.keepers() {
+			if keeper.GetUserGeneration() == last {
+				c.Earlier = min(c.Earlier, keeper.GetEarlierUserGeneration())
+			}
+		}
 	}
 	return n.give(c, n.ownRecords(c.Generation)...)
 }

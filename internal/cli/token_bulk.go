@@ -58,9 +58,10 @@ A user whose client file is in the folder already, and still works, is left alon
 			return fmt.Errorf("cannot check %s: %w", path, err)
 		}
 		if err := incomplete(found.silent); err != nil {
-			show.Line(cmd.ErrOrStderr(), "%s: %v, so no new token opens a desktop that is there", path, err)
+			show.Line(cmd.ErrOrStderr(), "%s: %v, so new tokens open the desktops there only once it is back", path, err)
 		}
-		grants, err := found.planTokens(rows, *folder, func(row sheet.Row) {
+		ask := func(user string) error { return api.CheckNewToken(cmd.Context(), user, *life) }
+		grants, err := found.planTokens(rows, *folder, ask, func(row sheet.Row) {
 			show.Line(cmd.ErrOrStderr(), "%s: %v", path, row.Errorf("there is no user, so no token"))
 		})
 		if err != nil {
@@ -119,7 +120,8 @@ func (g grant) effect() string {
 }
 
 // planTokens returns a grant for each user, or else an error that joins one for each who cannot have theirs.
-func (v *inventory) planTokens(rows []sheet.Row, folder string, nobody func(sheet.Row)) (grants []grant, err error) {
+// It calls ask for those of whom only the sites can tell.
+func (v *inventory) planTokens(rows []sheet.Row, folder string, ask func(user string) error, nobody func(sheet.Row)) (grants []grant, err error) {
 	owned, planned := map[string][]*apiv1.Desktop{}, map[string]bool{}
 	for _, name := range slices.Sorted(maps.Keys(v.desktops)) {
 		if d := v.desktops[name]; d.GetDeletion() == nil {
@@ -137,6 +139,12 @@ func (v *inventory) planTokens(rows []sheet.Row, folder string, nobody func(shee
 				g.waits = incomplete(v.silent)
 			} else if err := g.check(owned[row.User]); err != nil {
 				faults = append(faults, row.Errorf("%w", err))
+			} else if g.unsure && !g.kept {
+				if err := ask(g.User); client.Refused(err) {
+					faults = append(faults, row.Errorf("%s", client.Message(err)))
+				} else {
+					g.waits = err
+				}
 			}
 			grants = append(grants, g)
 		}

@@ -1965,6 +1965,8 @@ type Desktop struct {
 	IntendedUser string `protobuf:"bytes,242,opt,name=intended_user,json=intendedUser,proto3" json:"intended_user,omitempty"`
 	// It has been deleted, or its user removed, and it has not been given to them since. So it does not keep their name for them.
 	UserLapsed bool `protobuf:"varint,244,opt,name=user_lapsed,json=userLapsed,proto3" json:"user_lapsed,omitempty"`
+	// If its user was taken for a newcomer, the generation that their name had before. Otherwise user_generation.
+	EarlierUserGeneration uint64 `protobuf:"varint,247,opt,name=earlier_user_generation,json=earlierUserGeneration,proto3" json:"earlier_user_generation,omitempty"`
 	// Its trouble is its guest's own, which a reboot would end.
 	GuestAtFault bool `protobuf:"varint,245,opt,name=guest_at_fault,json=guestAtFault,proto3" json:"guest_at_fault,omitempty"`
 	// The guest's outward flows that other nodes hold. Only GetDesktop gives them.
@@ -2232,6 +2234,13 @@ func (x *Desktop) GetUserLapsed() bool {
 		return x.UserLapsed
 	}
 	return false
+}
+
+func (x *Desktop) GetEarlierUserGeneration() uint64 {
+	if x != nil {
+		return x.EarlierUserGeneration
+	}
+	return 0
 }
 
 func (x *Desktop) GetGuestAtFault() bool {
@@ -14605,7 +14614,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x06layers\x18\x03 \x03(\tR\x06layers\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x16\n" +
-	"\x06pushed\x18\x05 \x01(\bR\x06pushed\"\xe6\t\n" +
+	"\x06pushed\x18\x05 \x01(\bR\x06pushed\"\x9f\n" +
+	"\n" +
 	"\aDesktop\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.driftdesk.v1.DesktopStateR\x05state\x12\x12\n" +
@@ -14646,7 +14656,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x0fuser_generation\x18\xf1\x01 \x01(\x04R\x0euserGeneration\x12$\n" +
 	"\rintended_user\x18\xf2\x01 \x01(\tR\fintendedUser\x12 \n" +
 	"\vuser_lapsed\x18\xf4\x01 \x01(\bR\n" +
-	"userLapsed\x12%\n" +
+	"userLapsed\x127\n" +
+	"\x17earlier_user_generation\x18\xf7\x01 \x01(\x04R\x15earlierUserGeneration\x12%\n" +
 	"\x0eguest_at_fault\x18\xf5\x01 \x01(\bR\fguestAtFault\x126\n" +
 	"\n" +
 	"held_flows\x18\x98\x02 \x03(\v2\x16.driftdesk.v1.HeldFlowR\theldFlows\"i\n" +

@@ -24,18 +24,14 @@ func (c *Client) NewUserToken(ctx context.Context, user string, life time.Durati
 // NewTokenFor is NewUserToken for a caller that knows the user's desktops, each with its revision, so that every site need not be asked for them.
 // Its knowledge is partial if a site did not answer.
 func (c *Client) NewTokenFor(ctx context.Context, user string, life time.Duration, revisions map[string]string, partial bool) (config.Client, *apiv1.IssueTokenResponse, error) {
-	keys, err := c.issuesKeys(ctx)
+	token, id, err := c.makeToken(ctx, life)
 	if err != nil {
 		return config.Client{}, nil, err
-	}
-	token, id := pki.NewUserToken(time.Now().Add(life))
-	if !keys {
-		token, id = pki.NewBearerToken(id.Expires())
 	}
 	var plan, answer *apiv1.IssueTokenResponse
 	desktops := slices.Sorted(maps.Keys(revisions))
 	if len(desktops) == 0 { // an order that named no desktop could not be bound to any
-		if plan, err = c.IssueToken(ctx, &apiv1.IssueTokenRequest{User: user, TokenId: id.String(), Plan: true}); err != nil {
+		if plan, err = c.planToken(ctx, user, id); err != nil {
 			return config.Client{}, nil, err
 		}
 		desktops, revisions = plan.GetToken().GetDesktops(), plan.GetRevisions()
@@ -55,6 +51,29 @@ func (c *Client) NewTokenFor(ctx context.Context, user string, life time.Duratio
 		answer.Token.Desktops, answer.UnreachableSites = slices.Concat(desktops, more), plan.GetUnreachableSites()
 	}
 	return config.Client{API: answer.GetAddresses(), Authority: c.route.transport.authority, Token: token, Via: c.via}, answer, nil
+}
+
+func (c *Client) planToken(ctx context.Context, user string, id pki.TokenID) (*apiv1.IssueTokenResponse, error) {
+	return c.IssueToken(ctx, &apiv1.IssueTokenRequest{User: user, TokenId: id.String(), Plan: true})
+}
+
+// CheckNewToken says why a user would be refused a token. It issues none.
+func (c *Client) CheckNewToken(ctx context.Context, user string, life time.Duration) error {
+	_, id, err := c.makeToken(ctx, life)
+	if err == nil {
+		_, err = c.planToken(ctx, user, id)
+	}
+	return err
+}
+
+// makeToken makes a user's token of the kind that the cluster takes.
+func (c *Client) makeToken(ctx context.Context, life time.Duration) (string, pki.TokenID, error) {
+	keys, err := c.issuesKeys(ctx)
+	token, id := pki.NewUserToken(time.Now().Add(life))
+	if !keys {
+		token, id = pki.NewBearerToken(id.Expires())
+	}
+	return token, id, err
 }
 
 // ExtendTokens has new tokens open the desktops that their users were given as they were issued, and names those. An empty user means any.

@@ -31,7 +31,7 @@ func (t Tenant) Is(user string, generation uint64) bool {
 type Tenancy struct {
 	Generation uint64 `cbor:",omitempty"` // of User
 
-	// Earlier is the generation that the name had until the desktop was given to it.
+	// Earlier is the generation that the name had until its user was taken for a newcomer, or else until the desktop was given to it.
 	Earlier uint64 `cbor:",omitempty"`
 
 	// Lapsed means that the desktop has been deleted, or its user removed, and that it has not been given to them since.

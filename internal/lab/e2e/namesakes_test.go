@@ -107,3 +107,35 @@ func TestALateRemovalSaysThatItIsNotDone(t *testing.T) {
 	}
 	require.Contains(t, w.fails(refused, "desktop", "assign", "desk", "--user", "sam"), "--keep-memory")
 }
+
+func TestTheAnswersAboutANameThatHasBeenReused(t *testing.T) {
+	w := onLoopback(t)
+	w.each("a wrong guess is mended at either desktop, for both", func(w *world) {
+		for mended := range 2 {
+			name, old, fresh := newName(), newName(), []string{newName(), newName()}
+			w.give(name, old, north)
+			user, _ := w.issue(name, desk)
+			w.must("desktop", "delete", old)
+			w.give(name, fresh[0], north)
+			w.give(name, fresh[1], south)
+			w.must("desktop", "assign", fresh[mended], "--user", name, "--same-user")
+			for _, desktop := range fresh {
+				user.must("desktop", "show", desktop)
+			}
+		}
+	})
+	w.each("a sheet is refused for a user whose only desktop is a leaver's", func(w *world) {
+		w.give("zoe", "zoes", north)
+		w.give("sam", "leavers", north)
+		w.must("desktop", "delete", "leavers")
+		w.must("desktop", "restore", "leavers")
+		w.give("sam", "newcomers", north)
+		w.must("desktop", "delete", "newcomers")
+		for _, dry := range []string{"--dry-run", "--dry-run=false"} {
+			o := w.on(desk).run("token", "bulk-issue", w.write("users.csv", []byte("user\nzoe\nsam\n")), "--out", w.dir+"/tokens", dry)
+			require.NotZero(w.t, o.code)
+			require.Contains(w.t, o.stderr, "user sam has no desktop")
+			require.NoDirExists(w.t, w.dir+"/tokens")
+		}
+	})
+}
