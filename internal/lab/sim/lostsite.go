@@ -115,7 +115,7 @@ func (w *world) maroon(sites ...cluster.Site) {
 func (w *world) outwaitLeases() {
 	w.await(cmp.Or(w.siteLease, defaultSiteLease)*6/5, func() error {
 		for _, n := range w.present() {
-			if n.serving() && len(n.daemon.agent.State().SiteLeases.Running) > 0 {
+			if !n.serving() || n.daemon.agent.State().LostMayRun() {
 				return fmt.Errorf("%s still waits for a lost site's lease", n)
 			}
 		}
