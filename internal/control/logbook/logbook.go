@@ -43,6 +43,9 @@ type Entry struct {
 
 	// WentBack, in another node's entry, means that a daemon of that incarnation began on a disk which lacked an entry. Its own entries then hide that.
 	WentBack bool `cbor:",omitempty"`
+
+	// After, in another node's entry, is where that node's logbook ended as the incarnation began.
+	After End `cbor:",omitzero"`
 }
 
 // Entries have the last of each incarnation, in the order in which those were first heard of.
@@ -72,7 +75,7 @@ func (es Entries) ofNode(node cluster.Node) Entries {
 func (es *Entries) add(e Entry, kept int) {
 	if i := es.index(e.Member); i >= 0 {
 		was := (*es)[i]
-		(*es)[i] = Entry{e.Member, max(was.At, e.At), max(was.Filled, e.Filled), was.WentBack || e.WentBack}
+		(*es)[i] = Entry{e.Member, max(was.At, e.At), max(was.Filled, e.Filled), was.WentBack || e.WentBack, was.After}
 		return
 	}
 	if known := es.ofNode(e.Member.Node); len(known) >= kept {
@@ -92,6 +95,8 @@ type (
 
 		// The sender's daemon found no entry of its incarnation after Found, and made none before Began.
 		Found, Began clock.Time `cbor:",omitempty"`
+
+		After End `cbor:",omitzero"` // as in an Entry
 	}
 
 	// Recall asks a listener what it has heard from the sender's node.
@@ -188,16 +193,16 @@ func (b *Book) enter() {
 
 // tell follows a sync. One node that keeps up is too few, since its disk may go back along with this one's.
 func (b *Book) tell(synced Entries) {
-	at, keepingUp := synced.Of(b.node.Self).At, 0
+	at, after, keepingUp := synced.Of(b.node.Self).At, synced.before(b.node.Self), 0
 	for _, node := range b.near() {
-		b.node.Send(node, Entered{at, synced.Of(b.node.State().Member(node)), b.found, b.began})
+		b.node.Send(node, Entered{at, synced.Of(b.node.State().Member(node)), b.found, b.began, after})
 		if at.Sub(max(b.copied[node], b.began)) < InTouchWithin {
 			keepingUp++
 		}
 	}
 	if keepingUp < 2 {
 		for _, node := range b.far() {
-			b.node.Send(node, Entered{At: at, Found: b.found, Began: b.began})
+			b.node.Send(node, Entered{At: at, Found: b.found, Began: b.began, After: after})
 		}
 	}
 }
@@ -210,7 +215,7 @@ func (b *Book) Receive(from cluster.Member, msg Message) {
 		if heard.Sub(msg.At) > enterEvery { // it has been put back with its memory, or the message was overtaken
 			b.Receive(from, Recall{})
 		}
-		if b.entries.add(Entry{Member: from, At: msg.At, WentBack: msg.Found < heard && heard < msg.Began}, keptOthers); msg.Copied.Member == b.node.Self {
+		if b.entries.add(Entry{Member: from, At: msg.At, WentBack: msg.Found < heard && heard < msg.Began, After: msg.After}, keptOthers); msg.Copied.Member == b.node.Self {
 			b.copied[from.Node] = msg.Copied.At
 		}
 	case Recall:
@@ -262,6 +267,8 @@ type Account struct {
 	// Silent are the listeners, other than replicas, that have yet to answer. Most of another site's speak for the rest.
 	Silent   []cluster.Node `cbor:",omitempty"`
 	Answered bool           `cbor:",omitempty"` // some other has
+
+	Skipped bool `cbor:",omitempty"` // a listener knows a later incarnation, which the disk lacks altogether
 }
 
 // Account returns this node's, for the listed replicas.
@@ -270,7 +277,9 @@ func (b *Book) Account(replicas []cluster.Member) Account {
 	a.WentBack = slices.Contains(replicas, b.node.Self) && b.WentBack()
 	nodes := ledger.NodesOf(replicas)
 	for listener, entries := range b.recalled {
-		if i := slices.Index(nodes, b.node.Self.Node); i >= 0 && !slices.Contains(nodes, listener) {
+		i := slices.Index(nodes, b.node.Self.Node)
+		a.Skipped = a.Skipped || i >= 0 && b.entries.skip(entries, replicas[i], b.node.Self)
+		if i >= 0 && !slices.Contains(nodes, listener) {
 			a.Recalled = max(a.Recalled, entries.Of(replicas[i]).At)
 			a.WentBack = a.WentBack || entries.Of(replicas[i]).WentBack
 		}

@@ -44,7 +44,8 @@ func (e *task) entered(m cluster.Member, pass func(cluster.Member) bool) (own, h
 func (e *task) restored(m cluster.Member) bool {
 	_, returned := e.returned(m)
 	own, heard := e.entered(m, func(cluster.Member) bool { return true })
-	return returned && (e.failover.provenances[m.Node].Copied || own < heard || e.wentBack(m))
+	p := e.failover.provenances[m.Node]
+	return returned && (p.Copied || p.Logbook.Skipped || own < heard || e.wentBack(m))
 }
 
 // wentBack reports whether a replica has had itself unlisted in an incarnation in which its node lost entries.
