@@ -144,17 +144,23 @@ func (c Undelete) apply(t *txn) error {
 	})
 }
 
-// noteKept tells the registrars of an order that has changed a deletion, so that a review finds out if the ledger loses it.
+// noteKept tells the registrars and the witnesses of an order that has changed a deletion, so that a review finds out if the ledger loses it.
 func (t *txn) noteKept(d *Desktop) {
 	if t.Version >= Version5 {
 		t.announce(d)
+		t.Witnessing.Due = t.Witnessing.Due || len(t.Witnessing.Witnesses) > 0
 	}
+}
+
+// mayBeKept reports whether a review has yet to hear from those who would know of such an order. It waits for no serial, so the witnesses' word is not enough.
+func (s *State) mayBeKept(d *Desktop) bool {
+	return d.Held || d.Unproven != 0 && len(s.awaited(s.Registrars(d.Name))) > 0
 }
 
 // Unattested returns the deleted desktops that wait for a node's word on the time, given what its clock shows.
 func (s *State) Unattested(node cluster.Node, now time.Time) (names []string) {
 	for name := range s.deleted {
-		if d := s.Desktops[name]; !d.Held && d.Deletion.awaits(node, now) {
+		if d := s.Desktops[name]; !s.mayBeKept(d) && d.Deletion.awaits(node, now) {
 			names = append(names, name)
 		}
 	}
@@ -166,13 +172,13 @@ func (s *State) Unattested(node cluster.Node, now time.Time) (names []string) {
 func (s *State) Restorable() int { return len(s.deleted) }
 
 // Attest is a node's word on the time. It takes two nodes' to begin a deleted desktop's time,
-// and two to end it, so that one clock that is wrong either way loses no disk. None counts while the desktop is held.
+// and two to end it, so that one clock that is wrong either way loses no disk. None counts while a lost order may have kept the desktop.
 type Attest struct{ Name string }
 
 func (c Attest) apply(t *txn) error {
 	return t.editSettled(c.Name, func(d *Desktop) error {
 		node := t.by.Node
-		if d.Deletion == nil || !d.Deletion.awaits(node, t.now) || d.Held && t.Version >= Version5 {
+		if d.Deletion == nil || !d.Deletion.awaits(node, t.now) || t.mayBeKept(d) && t.Version >= Version5 {
 			return ErrStale
 		}
 		d.Deletion = new(*d.Deletion)

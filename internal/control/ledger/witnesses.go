@@ -198,6 +198,7 @@ func (t *txn) compareSerial(kept Serial) {
 		return
 	}
 	t.Directory.Review.Contradicted = true
+	t.editAll(func(d *Desktop) bool { return d.Unproven != 0 && d.Deletion != nil }, t.reprieve)
 	w.Highest, w.Pending, w.Due = max(w.Highest, kept.Count), Serial{}, true
 }
 
