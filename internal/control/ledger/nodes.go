@@ -85,10 +85,13 @@ func (t *txn) join(b batch) {
 	old := t.Nodes[t.by.Node]
 	t.Nodes[t.by.Node] = Node{Incarnation: t.by.Incarnation, Joined: t.Index, Daemon: b.Daemon, Release: b.Release, Version: b.Version, Memory: b.Memory, Space: old.Space, Unable: old.Unable, Health: Up}
 	since, slack := t.now, time.Duration(0)
-	if old.Health > Up {
+	switch {
+	case old.Health > Up:
 		since, slack = old.Heard, old.Slack
-	} else if t.Guarded() && !b.Stopped.IsZero() && b.Stopped.Before(since) { // nobody could mark it down, as in a power cut
+	case t.Guarded() && !b.Stopped.IsZero() && b.Stopped.Before(since): // nobody could mark it down, as in a power cut
 		since, slack = b.Stopped, t.slack()
+	case t.Version >= Version5: // its disk has no date, and a longer silence would have had it marked down
+		slack = t.slack()
 	}
 	t.relieve(t.by.Node)
 	t.touch(t.by.Node, func(d *Desktop) {

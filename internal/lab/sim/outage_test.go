@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
 )
 
 // The power goes at any phase of the nodes' probes of their disks. The host comes back with the others, or once they have given it up.
@@ -32,6 +34,15 @@ func TestARebootAfterAQuickRestartIsListedWithBoundsThatHold(t *testing.T) {
 		for _, n := range s.site("a") {
 			s.after(500*time.Millisecond, n.crash().heal)
 		}
+		s.run(time.Second)
+		s.listsItsRebootTruly()
+	})
+}
+
+func TestARebootAfterAQuickWipeIsListedWithBoundsThatHold(t *testing.T) {
+	play(t, func(s stage) {
+		s.stormy = true
+		s.after(600*time.Millisecond, s.node("a/1").crashOnto(memfs.New()).heal)
 		s.run(time.Second)
 		s.listsItsRebootTruly()
 	})
