@@ -44,6 +44,7 @@ type Holder struct {
 
 	ends    map[cluster.Site]clock.Time // none is later than the grantor reckons
 	rounds  []round                     // oldest first
+	renewed map[cluster.Site]clock.Time // about when each lease was last extended
 	started clock.Time
 	turn    int
 	inTouch int // the rounds in a row in which this node held most sites' leases
@@ -57,7 +58,7 @@ type Holder struct {
 
 // NewHolder returns a holder that has no lease, and takes none for longer than length.
 func NewHolder(node *port.Node, p Port, length time.Duration) *Holder {
-	return &Holder{node: node, port: p, length: length, ends: map[cluster.Site]clock.Time{}, strangers: map[cluster.Site][]cluster.Site{}}
+	return &Holder{node: node, port: p, length: length, ends: map[cluster.Site]clock.Time{}, renewed: map[cluster.Site]clock.Time{}, strangers: map[cluster.Site][]cluster.Site{}}
 }
 
 // Start begins to ask. The daemon need not have joined its site, so it has the leases by the time that it adopts its desktops.
@@ -162,7 +163,9 @@ func (h *Holder) take(nonce uint64, from cluster.Site, length time.Duration, str
 	if earlier, held := h.strangers[from]; held {
 		strangers = ledger.Except(strangers, ledger.Except(strangers, earlier...)...)
 	}
-	h.ends[from], h.strangers[from] = max(h.ends[from], h.rounds[i].at.Add(min(length, h.length))), strangers
+	end := h.rounds[i].at.Add(min(length, h.length))
+	h.noteRenewal(from, end)
+	h.ends[from], h.strangers[from] = max(h.ends[from], end), strangers
 }
 
 // End returns until when a desktop that has the given standbys may run.

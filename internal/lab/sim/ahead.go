@@ -30,7 +30,7 @@ func (d *desktop) copyAhead(to cluster.Site) {
 		case !host.agent.Current() || host.agent.Hosting(d.name).Epoch != rec.Epoch || rec.Spec.ID != d.id || r == nil || !r.Usable():
 		case rec.Held || !rec.Started || rec.Pending() != nil || rec.Deletion != nil:
 		case !slices.Contains(rec.Standbys, to):
-			host.agent.Propose(ledger.Spread{Name: d.name, Site: to}, nil)
+			host.agent.Spread(d.name, to, func(error) {})
 		default:
 			disk, err := read(r)
 			tree := r.Store().Tree() // which lacks the writes that are only staged

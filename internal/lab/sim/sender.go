@@ -107,7 +107,7 @@ func (s *sender) offer(rec *ledger.Desktop, move *ledger.Move) {
 	if move.To == s.site || slices.Contains(rec.Standbys, move.To) {
 		send(nil)
 	} else {
-		s.agent.Propose(ledger.Spread{Name: s.name, Site: move.To}, send)
+		s.agent.Spread(s.name, move.To, send)
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
-	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/move/protocol"
 	"github.com/driftdesk/driftdesk/internal/move/session"
 	"github.com/driftdesk/driftdesk/internal/net/uplink"
@@ -172,7 +171,7 @@ func (t *transfer) announce(ctx context.Context) error {
 	if site == cfg.Self.Site() || slices.Contains(cfg.Site.Record(name).Standbys, site) {
 		return nil
 	}
-	return cfg.Site.Apply(ctx, ledger.Spread{Name: name, Site: site})
+	return cfg.Site.Wait(ctx, func(done func(error)) { cfg.Site.Agent.Spread(name, site, done) })
 }
 
 // want tells the schedulers what the transfer needs, besides what is already encoded.
