@@ -12,6 +12,14 @@ func TestAReviewAfterARestartIsSafe(t *testing.T) { holds(t, review, "") }
 
 func TestAReviewOfAForcedLedgerIsSafe(t *testing.T) { holds(t, review, "FORCED=1") }
 
+func TestAReviewBeginsWheneverAnEntryMayBeLost(t *testing.T) {
+	holds(t, "voters.pml", "")
+}
+
+func TestAReviewIsNeededWhenOnlyTwoVotersRestart(t *testing.T) {
+	counterexample{"only a whole site's restart begins one", "REVIEW_AT=3", "1"}.in("voters.pml")(t)
+}
+
 func TestEachRuleOfAReviewIsNeeded(t *testing.T) {
 	eachRuleIsNeeded(t, review, []counterexample{
 		{"a desktop is not held", "", "8"},

@@ -53,7 +53,7 @@ func newTown(t *testing.T) *town {
 				Submit: func(entry []byte) { require.NoError(t, l.Apply(l.Index+1, 1, entry)) },
 			})
 			l.State, w.ledgers[site] = state, l
-			l.Join()
+			l.Join(0)
 		}
 	}
 	return w

@@ -39,6 +39,9 @@ type Standing struct {
 
 	Note *reach `cbor:",omitempty"` // that the asker left as it stopped
 
+	Starting bool   `cbor:",omitempty"` // it waits to be admitted, and its own log may be old
+	Unbacked uint64 `cbor:",omitempty"` // as its Member has it, until that has a lease
+
 	log *logImage
 }
 
@@ -82,7 +85,11 @@ func (m *Member) answer(to cluster.Node, q Census) {
 	log := m.log.export()
 	m.answering[to] = now.Add(time.Duration(len(log.snapshot.GetData())) * time.Second / answerRate)
 	_, newest := m.cfg.Machine.Versions()
-	m.cfg.Send(to, Standing{Nonce: q.Nonce, Leader: m.Leader(), Log: log.records(), Leased: now < m.leased, Running: m.raft != nil, Newest: newest, Ancestry: m.ancestry(), Note: m.noteFor(to, q.Nonce)})
+	s := Standing{Nonce: q.Nonce, Leader: m.Leader(), Log: log.records(), Leased: now < m.leased, Running: m.raft != nil, Newest: newest, Ancestry: m.ancestry(), Note: m.noteFor(to, q.Nonce), Starting: m.starting()}
+	if m.leased == 0 {
+		s.Unbacked = m.unbacked
+	}
+	m.cfg.Send(to, s)
 }
 
 func (m *Member) count(from cluster.Node, s *Standing) {
@@ -111,7 +118,9 @@ func (m *Member) count(from cluster.Node, s *Standing) {
 			s := m.census.answers[node]
 			return node != m.cfg.Self && (s == nil || s.Newest != newest)
 		})
-		m.admit(m.toFollow())
+		log := m.toFollow()
+		m.noteBacking(log)
+		m.admit(log)
 	}
 }
 

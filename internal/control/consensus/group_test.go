@@ -66,7 +66,7 @@ func (g *group) start(name cluster.Node, fs *memfs.FS) *testNode {
 	n.Member, err = Open(Config{
 		Self: name, Site: g.site, Loop: n, Rand: rand.New(rand.NewPCG(raftID(name), uint64(g.now))), Log: slog.New(slog.DiscardHandler),
 		Send: func(to cluster.Node, msg any) { g.send(name, to, msg) },
-		FS:   fs, Path: "ledger", MarkFS: memfs.New(), MarkPath: "mark", Machine: n, Scratch: func() Machine { return new(testNode) }, Intact: true,
+		FS:   fs, Path: "ledger", MarkFS: fs, MarkPath: "mark", Machine: n, Scratch: func() Machine { return new(testNode) }, Intact: true,
 		Admitted: func() {}, Elected: func() {},
 		Leased: func(clock.Time) { n.leases = append(n.leases, slices.Clone(n.entries)) },
 		Failed: func(err error) { require.NoError(g.t, err) },

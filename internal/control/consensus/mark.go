@@ -28,7 +28,7 @@ func (s *storage) reach() reach {
 func (s *storage) wentBack() bool {
 	now, words := s.reach(), []uint64(nil)
 	s.mark, words = mark.Open(s.cfg.MarkFS, s.cfg.MarkPath, len(now))
-	if slices.Compare(now[:], words) >= 0 && !s.mark.Copied() {
+	if slices.Compare(now[:], words) >= 0 && !s.mark.Copied() && (words != nil || !s.cfg.Intact) {
 		return false
 	}
 	s.cfg.Log.Error("the ledger's file or its mark has gone back, so this node catches up before it votes")

@@ -131,7 +131,8 @@ type Member struct {
 	ticker *loop.Alarm
 	alike  bool // see Alike
 
-	forcing bool // its log is one that it has forced, and has yet to store
+	unbacked uint64 // see Unbacked
+	forcing  bool   // its log is one that it has forced, and has yet to store
 
 	answering map[cluster.Node]clock.Time // until when the last answer to each node's census may be on its way
 	behind    map[cluster.Node]bool       // voters that have lacked a committed entry since the last lease

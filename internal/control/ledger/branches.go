@@ -43,7 +43,7 @@ func (t *txn) beginLineages() {
 	})
 }
 
-// restarted follows the join of a node that has met no other in the incarnation which the ledger has.
+// restarted follows a join that is Cold or Partial.
 func (t *txn) restarted() {
 	t.branch()
 	for node, n := range t.Nodes {

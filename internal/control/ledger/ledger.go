@@ -10,6 +10,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/base/wire"
+	"github.com/driftdesk/driftdesk/internal/control/lineage"
 )
 
 const (
@@ -50,6 +51,9 @@ type batch struct {
 
 	// Also in batch 0: its node has restarted, and so has every other that it has heard from (N4).
 	Cold bool `cbor:",omitempty"`
+
+	// Also in batch 0: it is not Cold, but most voters have restarted together (N4).
+	Partial bool `cbor:",omitempty"`
 
 	// Also in batch 0: about when the node stopped running desktops in its last incarnation, if it knows.
 	Stopped time.Time `cbor:",omitzero"`
@@ -110,11 +114,12 @@ func (l *Ledger) Joined() uint64 {
 }
 
 // Join makes this daemon its node's, if it is not yet. The state should be current.
-// It is given the other nodes that it has heard from, each in its present incarnation.
-func (l *Ledger) Join(met ...cluster.Member) {
+// It is given the other nodes that it has heard from, each in its present incarnation, and the index after which entries may have been lost, or zero.
+func (l *Ledger) Join(unbacked uint64, met ...cluster.Member) {
 	if l.Joined() == 0 {
 		cold := !slices.ContainsFunc(append(met, l.cfg.Self), func(m cluster.Member) bool { return l.Member(m.Node) == m })
-		l.submit(batch{After: l.Nodes[l.cfg.Self.Node].Joined, Release: l.cfg.Release, Version: l.speaks, Memory: l.cfg.Memory, Sites: l.cfg.Sites, Cold: cold && !l.founding(), Stopped: l.cfg.Stopped})
+		partial := !cold && unbacked != 0 && l.Version >= Version5 && l.Lineage.BranchAt(lineage.Index(unbacked)) == l.Lineage.Tip() // or another join has begun the review
+		l.submit(batch{After: l.Nodes[l.cfg.Self.Node].Joined, Release: l.cfg.Release, Version: l.speaks, Memory: l.cfg.Memory, Sites: l.cfg.Sites, Cold: cold && !l.founding(), Partial: partial, Stopped: l.cfg.Stopped})
 	}
 }
 
@@ -195,14 +200,14 @@ func (s *State) apply(index, term uint64, entry []byte) (changed []string, resul
 	switch n := s.Nodes[b.By.Node]; {
 	case n.Health == Lost:
 	case b.Number == 0 && b.After == n.Joined && b.Daemon != n.Daemon:
-		if unasked := t.addSites(b.Sites); b.Cold && t.Version >= GuardedSince {
-			t.reviewRestarted()
+		if unasked := t.addSites(b.Sites); b.Partial || b.Cold && t.Version >= GuardedSince {
+			t.reviewRestarted(b.Partial)
 		} else {
 			t.reviewWith(unasked)
 		}
 		t.join(b)
 		t.note(Event{Action: "node.started", Subject: string(b.By.Node), Detail: b.Release})
-		if t.raise(founding); b.Cold {
+		if t.raise(founding); b.Cold || b.Partial {
 			t.restarted()
 		}
 	case b.Daemon == n.Daemon && b.Number == n.Batch+1:

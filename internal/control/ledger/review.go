@@ -15,10 +15,13 @@ import (
 const Nowhere cluster.Site = "(forgotten)"
 
 // A Review is a name sync in which a ledger that may be old compares all its records with those of every other site (N4).
-// That is one that was forced, or whose nodes have all restarted, and so may all have been restored.
+// That is one that was forced, or most of whose voters have restarted together, and so may have been restored.
 type Review struct {
 	Round uint64 // tells its answers from those to an earlier one; zero while there is none
 	Old   bool   `cbor:",omitempty"` // the ledger is known to have lost entries, and its epochs have been lifted
+
+	// Partial means that some nodes ran on through the restart, so that a desktop which has its process may be stale too.
+	Partial bool `cbor:",omitempty"`
 
 	// Wary means that some site has yet to answer any review in protocol version 3, so that any resident may have a twin (N6).
 	Wary bool `cbor:",omitempty"`
@@ -70,10 +73,15 @@ func (s *State) MayBeStale(d *Desktop) bool {
 	return d.Held && (!cleared || r.Discredited() || s.Version < Version5)
 }
 
-// ErrIfMayBeStale says why a desktop that is due to boot must wait for other sites, if it must.
+// Stilled reports whether a desktop that has started must stand still, with its memory, since it MayBeStale.
+func (s *State) Stilled(d *Desktop) bool {
+	return s.Directory.Review.Partial && d.Started && !d.Stopped && s.MayBeStale(d)
+}
+
+// ErrIfMayBeStale says why a desktop that is due to run must wait for other sites, if it must.
 func (s *State) ErrIfMayBeStale(d *Desktop) error {
 	switch {
-	case d.Presence != Resident || d.Started || d.Stopped:
+	case d.Presence != Resident || d.Started && !s.Stilled(d) || d.Stopped:
 	case s.MayBeStale(d):
 		return s.ErrIfHeld(d)
 	case d.Provisional != nil:
@@ -181,8 +189,9 @@ func (r *Review) miss(seen Sighting) {
 	}
 }
 
-// reviewRestarted follows a restart of all the site's nodes. A desktop that is held is compared with an epoch from before its failover already.
-func (t *txn) reviewRestarted() {
+// reviewRestarted follows a restart of most of the site's voters. A desktop that is held is compared with an epoch from before its failover already.
+func (t *txn) reviewRestarted(partial bool) {
+	t.Directory.Review.Partial = t.Directory.Review.Partial || partial
 	failingOver := t.matching(func(d *Desktop) bool { return d.Recovering() && !d.Held })
 	t.suspect()
 	t.editAll(func(d *Desktop) bool { return slices.Contains(failingOver, d.Name) }, t.repeatFailover)

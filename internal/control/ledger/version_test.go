@@ -84,7 +84,7 @@ func (s *mixedSite) start(node cluster.Node, version int) error {
 		return err
 	}
 	s.daemons[node] = l
-	l.Join()
+	l.Join(0)
 	s.commit()
 	return nil
 }

@@ -71,7 +71,9 @@ type Agent struct {
 	directory        *directory.Directory
 	orderRunner      *orderRunner
 	met              map[cluster.Node]cluster.Member // the site's nodes that spoke before this one had joined
-	inherits         bool                            // it is joining after a daemon of this incarnation that kept marks
+	newcomers        map[cluster.Node]newcomer
+	outvoted         bool // most voters were newcomers at the last renewal of the lease
+	inherits         bool // it is joining after a daemon of this incarnation that kept marks
 	vitals           *vitals
 	chimes           chimes
 	space            ledger.Space // as last measured
@@ -93,7 +95,7 @@ type Agent struct {
 func Open(cfg Config) (*Agent, error) {
 	a := &Agent{
 		cfg: cfg, desktops: map[string]*desktop{}, failing: map[string]error{},
-		met: map[cluster.Node]cluster.Member{}, tasks: map[string]*task{},
+		newcomers: map[cluster.Node]newcomer{}, met: map[cluster.Node]cluster.Member{}, tasks: map[string]*task{},
 	}
 	a.node = &port.Node{Membership: a, Self: cfg.Self, Roster: cfg.Roster, Loop: cfg.Loop, Rand: cfg.Rand, Log: cfg.Log}
 	a.outbox = outbox.New(a.node)

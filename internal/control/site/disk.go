@@ -36,7 +36,7 @@ func (a *Agent) Write(name string, epoch cluster.Epoch, blocks []store.Block, mo
 				d.disk.stalled = a.now()
 				d.stalled(a.now().Sub(start), writeWaited)
 			}
-			if err == nil && d.cutOff() { // it has outlasted the lease
+			if err == nil && (d.cutOff() || d.stilled()) { // it has outlasted the lease
 				a.Readable(name, epoch, false, func(_ *replica.Replica, err error) { done(err) })
 			} else {
 				done(err)
@@ -81,7 +81,7 @@ func (d *desktop) syncDisk() {
 		switch {
 		case r.epoch != d.owned() && !d.mayHold(r.epoch):
 			w = nil
-		case r.epoch != d.owned() || w == nil || w.Term() != d.opened || d.writesBlocked() || !d.agent.Current() || d.cutOff():
+		case r.epoch != d.owned() || w == nil || w.Term() != d.opened || d.writesBlocked() || !d.agent.Current() || d.cutOff() || d.stilled():
 			return
 		case d.agent.ledger.ErrIfDiskMayBeStale(d.record) != nil: // N5
 			return

@@ -21,6 +21,7 @@ type host struct {
 	pausedBy clock.Time // about when an earlier daemon paused machine, if one did
 	resumed  clock.Time // when this daemon last resumed it
 	adopted  bool       // an earlier daemon left it a process
+	lapsed   bool       // its node's lease did, and it has been stilled ever since
 }
 
 // adopt takes over the processes that an earlier daemon left and that the ledger has not revoked (X2).
@@ -96,6 +97,8 @@ func (d *desktop) enlist() {
 // renew follows a renewal of the node's lease. For a desktop that just runs it is one store to memory, which wakes nothing.
 // The desktop has a machine only while mayHold is true of it, since syncMachine follows every change of its record.
 func (d *desktop) renew(lapsed bool) {
+	lapsed = lapsed || d.lapsed
+	d.lapsed = lapsed && d.stilled()
 	switch m := d.machine; {
 	case m == nil:
 	case lapsed && d.leaseOf(m) > d.agent.now():

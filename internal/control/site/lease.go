@@ -14,10 +14,10 @@ func (a *Agent) leased(until clock.Time) {
 	if !a.standing.Allows(until) {
 		return
 	}
-	a.lease = until
+	a.lease, a.outvoted = until, a.member.Outvote(a.isNewcomer)
 	if a.joined == 0 {
 		a.inherits = a.cfg.Intact && a.ledger.Guarded()
-		a.ledger.Join(slices.Collect(maps.Values(a.met))...)
+		a.ledger.Join(a.member.Unbacked(), slices.Collect(maps.Values(a.met))...)
 		return
 	}
 	if until <= a.now() { // it has come too late to let anything run

@@ -56,9 +56,7 @@ func (a *Agent) Receive(from cluster.Member, msg any) {
 	case consensus.Raft, consensus.Census, consensus.Standing, consensus.Reset, consensus.Leaving, consensus.Ticket:
 		if local {
 			a.survey.heard(from)
-			if a.joined == 0 {
-				a.met[from.Node] = from
-			}
+			a.meet(from)
 			a.member.Receive(from.Node, msg)
 		}
 	default:

@@ -39,6 +39,9 @@ func (a *Agent) wordAwaited() string {
 
 // leaseOf returns until when the desktop's process may run. It keeps what an earlier daemon gave it, whose site leases this one has yet to learn.
 func (d *desktop) leaseOf(m guest.Control) clock.Time {
+	if d.stilled() {
+		return min(d.agent.lease, m.LeaseEnd())
+	}
 	return min(d.agent.lease, max(d.agent.siteLeases.End(d.agent.ledger.PossibleStandbys(d.record)), m.LeaseEnd()))
 }
 

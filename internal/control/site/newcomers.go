@@ -1,0 +1,33 @@
+package site
+
+import (
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/consensus"
+)
+
+// Voters that have restarted together grant a lease a moment before their join begins a review (N4). No desktop may go on in between.
+
+// A newcomer has spoken in an incarnation that the ledger lacked.
+type newcomer struct {
+	member cluster.Member
+	heard  clock.Time
+}
+
+func (a *Agent) meet(m cluster.Member) {
+	if a.joined == 0 {
+		a.met[m.Node] = m
+	}
+	if a.ledger.Member(m.Node) != m {
+		a.newcomers[m.Node] = newcomer{m, a.now()}
+	}
+}
+
+// isNewcomer soon forgets one that is silent, since a late message may be of an earlier incarnation.
+func (a *Agent) isNewcomer(node cluster.Node) bool {
+	n, ok := a.newcomers[node]
+	return ok && a.ledger.Member(node) != n.member && a.now().Sub(n.heard) < consensus.Lease
+}
+
+// stilled reports whether the desktop's process waits for a review (N5).
+func (d *desktop) stilled() bool { return d.agent.outvoted || d.agent.ledger.Stilled(d.record) }

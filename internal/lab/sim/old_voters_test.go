@@ -1,0 +1,75 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+func TestTwoVotersThatForgetADepartureRunNoStaleCopy(t *testing.T) {
+	reboot := func(n *node) { n.crash() }
+	for name, c := range map[string]struct {
+		third cluster.Node
+		stop  func(*node)
+	}{
+		"the third is a peer":       {"a/3", reboot},
+		"the third has its process": {"a/1", reboot},
+		"their machines stay up": {"a/3", func(n *node) {
+			n.crashDaemon()
+			n.w.must(n.ram.RemoveAll("marks"))
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, config{sites: []int{3, 3}, failoverAfter: shortFailover}, *plays, func(s stage) {
+				s.stormy = true
+				s.cut(string(c.third), "", bothWays)
+				s.run(soon)
+				old := s.snapshots()
+				s.run(s.failoverAfter + failoverWithin)
+				s.node("a/2").daemon.agent.Propose(ledger.RequestMove{Name: s.d.name, ID: "away", To: "b"}, nil)
+				s.runsOn("b", 2*soon)
+				s.keepsWriting(soon)
+				for _, n := range s.site("a") {
+					if n.name != c.third {
+						c.stop(n)
+						n.fs = old[n]
+					}
+				}
+				s.run(soon) // which the restore takes
+				s.heal()
+				heal := s.silence("b")
+				s.run(2 * soon) // the world fails if it runs twice
+				heal()
+				s.until("the stale copy is given up", restWithin, func() bool { return s.record(c.third).Presence == ledger.Away })
+				s.doubtful = true // it stays aside
+			})
+		})
+	}
+}
+
+func TestADesktopKeepsItsMemoryWhileTheOtherVotersRebootTogether(t *testing.T) {
+	for name, release := range map[string]func(s stage, heal func()){
+		"the other site answers": func(_ stage, heal func()) { heal() },
+		"an operator's word":     func(s stage, _ func()) { s.saysNotRestored("a") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, withListeners, *plays, func(s stage) {
+				s.stormy = true
+				s.node("a/2").crash()
+				s.node("a/3").crash()
+				s.heal()
+				heal := s.silence("b")
+				defer heal()
+				s.run(2 * soon)
+				require.ErrorContains(s, s.state("a").ErrIfMayBeStale(s.record("a/1")), "waits for b")
+				release(s, heal)
+				s.runsOn("a/1", restWithin)
+				s.keepsWriting(soon)
+				s.neverRebooted()
+			})
+		})
+	}
+}
