@@ -333,7 +333,7 @@ func (c RecordStall) apply(t *txn) error {
 		c.Ended = t.now
 	}
 	return t.edit(c.Name, func(d *Desktop) error {
-		t.stall(&d.History, Stall{Ended: c.Ended, Length: c.Length, Cause: c.Cause})
+		t.stall(&d.History, t.joinWait(&d.History, Stall{Ended: c.Ended, Length: c.Length, Cause: c.Cause}))
 		return nil
 	})
 }

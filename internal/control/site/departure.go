@@ -63,6 +63,9 @@ func (a *Agent) Depart(name, moveID string, to cluster.Node, events DepartureEve
 	if err := d.steady(); err != nil {
 		return nil, err
 	}
+	if len(d.disk.held) > 0 && d.machine != nil && (d.cutOff() || d.stilled()) {
+		return nil, fmt.Errorf("a disk request of desktop %s waits for word from other sites: see 'driftdesk status'", name)
+	}
 	open := ledger.Open{Name: name, Epoch: d.record.Epoch, MoveID: moveID, To: to}
 	if to.Site() == a.site() { // X1
 		open.Replicas = slices.DeleteFunc(d.inStep(), func(m cluster.Member) bool { return !slices.Contains(d.record.Replicas, m) })
@@ -99,7 +102,11 @@ func (p *Departure) propose() {
 		return
 	}
 	p.unproposed = nil
-	d.noteLapse()
+	if d.cutOff() || d.stilled() {
+		d.noteWaitSoFar()
+	} else {
+		d.noteLapse()
+	}
 	a.recordStalls(d.name) // the history leaves as it is when the attempt opens
 	a.Propose(open, func(err error) {
 		if d.departure == p && p.source == nil {

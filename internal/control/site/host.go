@@ -8,6 +8,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/consensus"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/guest"
 )
 
@@ -105,7 +106,7 @@ func (d *desktop) renew(lapsed bool) {
 		d.noteLapse()
 		m.Lease(d.leaseOf(m))
 	default:
-		d.extendLease("its site was cut off from the others")
+		d.extendLease(ledger.CauseCutOff)
 	}
 	if d.waiting() {
 		d.reconcile()

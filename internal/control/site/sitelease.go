@@ -37,12 +37,15 @@ func (a *Agent) wordAwaited() string {
 	return fmt.Sprintf("word from other sites, which could boot a standby if they have declared this one lost (to go on without, see 'driftdesk site recover %s')", a.site())
 }
 
+// diskOutlasts is how long the disk answers after the process has stopped. One that waits for a request could not be moved.
+const diskOutlasts = handoff.MaxFreeze
+
 // leaseOf returns until when the desktop's process may run. It keeps what an earlier daemon gave it, whose site leases this one has yet to learn.
 func (d *desktop) leaseOf(m guest.Control) clock.Time {
 	if d.stilled() {
 		return min(d.agent.lease, m.LeaseEnd())
 	}
-	return min(d.agent.lease, max(d.agent.siteLeases.End(d.agent.ledger.PossibleStandbys(d.record)), m.LeaseEnd()))
+	return min(d.agent.lease, max(d.agent.siteLeases.End(d.agent.ledger.PossibleStandbys(d.record)).Add(-diskOutlasts), m.LeaseEnd()))
 }
 
 // errIfCutOff refuses a desktop that would stand still as soon as it had arrived.

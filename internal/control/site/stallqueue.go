@@ -79,6 +79,13 @@ func (d *desktop) stalled(length time.Duration, cause string) {
 	}
 }
 
+// noteWaitSoFar records a wait for other sites that has yet to end, since the desktop is about to leave. The ledger joins the rest to it.
+func (d *desktop) noteWaitSoFar() {
+	if m := d.machine; m != nil && d.agent.now().Sub(m.LeaseEnd()) > handoff.MaxFreeze {
+		d.agent.stalls.add(ledger.RecordStall{Name: d.name, Length: d.agent.now().Sub(m.LeaseEnd()), Cause: ledger.CauseCutOff, Ended: d.agent.cfg.Loop.Wall()})
+	}
+}
+
 // RecordStop records a stop of one desktop that the agent could not see, if it broke the limit.
 func (a *Agent) RecordStop(name string, length time.Duration, cause string) {
 	if d := a.desktops[name]; d != nil && d.owned() != 0 {

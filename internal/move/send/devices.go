@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/move/protocol"
 	"github.com/driftdesk/driftdesk/internal/policy"
@@ -56,6 +57,20 @@ func (m *migration) checkpoint(ctx context.Context) error {
 		m.stopped(waited+took, "a move had its devices saved")
 	}
 	return nil
+}
+
+// errIfFenced holds the move of a guest whose emulator is stopped for want of a site lease, and so cannot save its devices.
+func (m *migration) errIfFenced() (err error) {
+	s := m.transfer.sender
+	if machine := s.source.Guest(); machine == nil || machine.Emulator() == nil {
+		return nil
+	}
+	s.mover.cfg.Site.Read(func(state *ledger.State) {
+		if d := state.Desktop(s.source.Record.Name); s.mover.cfg.Site.Agent.CutOff(d) || state.Stilled(d) {
+			err = protocol.Refusal{Held: true, Reason: "a virtual machine cannot save its devices while it waits for word from other sites: see 'driftdesk status'"}
+		}
+	})
+	return err
 }
 
 // putOff notes why the guest cannot be stopped just now.

@@ -35,6 +35,9 @@ func (m *migration) run(ctx, turn context.Context) error {
 	if t.session != nil && t.goal.choosy && !t.choosy {
 		return context.Canceled // a copy ahead has become a drain's move, which its receiver learns only from a new hello
 	}
+	if err := m.errIfFenced(); err != nil {
+		return err
+	}
 	if s.tracker.follow(t.flow); t.session == nil {
 		s.mover.sizing.Wait(ctx)
 	}
