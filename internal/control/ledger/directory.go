@@ -19,6 +19,7 @@ type Sighting struct {
 	Deleted  bool
 	Sole     bool `cbor:",omitempty"` // as in a Desktop
 	Standby  bool `cbor:",omitempty"` // in an answer to a review: the site that answers has had a copy
+	Claimed  bool `cbor:",omitempty"` // likewise: that site owns it, and no cutover or review of its own is left to show otherwise
 	Setbacks
 
 	HandedOver Revocation `cbor:",omitzero"` // in a roll or a notice

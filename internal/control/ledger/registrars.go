@@ -180,6 +180,7 @@ func (s *State) Roll(site cluster.Site, after string, limit int, all bool) []Sig
 	}) {
 		d := s.Desktops[name]
 		seen := d.News()
+		seen.Claimed = all && d.Presence == Resident && d.Attempt == nil && (d.Unproven == 0 || !slices.Contains(s.Directory.Awaited, site))
 		if seen.Standby = all && d.Presence == Away && len(d.Replicas)+len(d.Former)+len(s.KeepingAside(name, d.Spec.ID)) > 0; d.Held {
 			seen.Epoch, seen.Deleted, seen.Sole = d.Unproven, false, false
 		}

@@ -52,10 +52,20 @@ func (s *State) MayBeTwin(seen Sighting) bool {
 // rivals reports whether a sighting in a site's answer to a review is such a one, and cannot be from the resident's own past.
 func (s *State) rivals(by cluster.Site, seen Sighting) bool {
 	d := s.Desktop(seen.Name)
-	if !s.MayBeTwin(seen) || s.LostSites[seen.Site] && seen.Epoch <= d.Outranks {
+	if s.forked(by, seen) {
+		return true
+	} else if !s.MayBeTwin(seen) || s.LostSites[seen.Site] && seen.Epoch <= d.Outranks {
 		return false
 	}
 	return d.Unproven != 0 && seen.Epoch > d.Unproven || s.Directory.Review.Wary && (seen.Epoch >= d.Sighting().Epoch || seen.Site == by && !seen.Deleted)
+}
+
+// forked reports whether the site that answers has a resident too, in an epoch that will make neither give way.
+// Their ledgers are then from two histories, as when a restore brings back a move that an earlier one undid.
+func (s *State) forked(by cluster.Site, seen Sighting) bool {
+	d := s.Desktop(seen.Name)
+	both := d.Presence == Resident && seen.ID == d.Spec.ID && seen.Site == by && !seen.Deleted
+	return s.Version >= Version5 && both && (seen.Claimed && seen.Epoch < d.Unproven || d.Unproven != 0 && seen.Epoch == d.Unproven)
 }
 
 // undead reports whether a wary review has found that a resident which has run since was erased: here, in entries that were lost, or by the site that answers, which had ruled a twin out.

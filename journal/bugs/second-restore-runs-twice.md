@@ -1,0 +1,13 @@
+# A second restore made a desktop run at two sites
+
+**Found by** a developer, from a lead of a tester of the operator's tools.
+
+**How it showed.** Two sites were restored to before a move, and then its destination to after it. Both ran the desktop, and no alarm said so.
+
+**Cause.** A review looked only for later epochs. The source had ended its own, and its epoch was no higher.
+
+**Fix.** An answer to a review says which desktops its site owns beyond question. Such a one, or one in the same epoch, is a twin (N6), so the restored copy does not boot until the moves have shown which is stale. That one is set aside. A twin in an earlier epoch is still missed if it is in a cutover just as its site answers, or that site runs protocol version 4. The model has only one restore, and was not extended.
+
+**Cost.** One flag in a review's answer.
+
+**Test.** `TestARestoreThatRedoesAMoveLeavesOneOwner`.
