@@ -40,6 +40,10 @@ func TestAWitnessMayBeLost(t *testing.T) { holds(t, witness, "CHANGE=2 SERIALS=2
 
 func TestAWitnessMayBeLostAndLeftOn(t *testing.T) { holds(t, witness, "CHANGE=3 RESTARTS=1") }
 
+func TestALostWitnessCountsOnceAllKnow(t *testing.T) {
+	holds(t, witness, "CHANGE=3 RESTARTS=1 AGREED=1")
+}
+
 func TestEachRuleOfWitnessesIsNeeded(t *testing.T) {
 	eachRuleIsNeeded(t, witness, []counterexample{
 		{"a move does not wait for its serial", "", "8"},

@@ -7,6 +7,7 @@
  * Flags
  *   CHANGE  site 4 takes the place of witness 1 at some time: 1 because it outranks it, 2 because that is lost and off,
  *           3 because it is lost and left on, so that it answers a backup from before the loss
+ *   AGREED  every survivor records the loss of CHANGE 3 at once, and tells a ledger of it before it answers
  *   SERIALS how many are issued, and RESTARTS how many there are
  *   BREAK   removes one rule; review_test.go names each
  *
@@ -23,6 +24,9 @@
 #endif
 #ifndef RESTARTS
 #define RESTARTS 2
+#endif
+#ifndef AGREED
+#define AGREED 0
 #endif
 #ifndef CHANGE
 #define CHANGE 0
@@ -53,8 +57,9 @@ bit changed;
 #define OF_3(bits)  (((bits) >> 1 & 1) + ((bits) >> 2 & 1) + ((bits) >> 3 & 1))
 #define JURY(bits)  OF_3((bits) >> live.set)
 #define CHANGED     (CHANGE == 3 -> live.knows : changed)
+#define ALL_KNOW    (AGREED && changed)
 #define LOST        (CHANGE >= 2 && CHANGED -> BIT(1) : 0)
-#define OFF         (CHANGE == 2 || BREAK == 11 -> LOST : 0)
+#define OFF         (CHANGE == 2 || ALL_KNOW || BREAK == 11 -> LOST : 0)
 #define NEXT_SET    (CHANGE == 3 && BREAK != 12 -> live.fresh : CHANGED)
 #define UP(i)       !(LOST & BIT(i))
 #define OF_4(bits)  (OF_3(bits) + ((bits) >> 4 & 1))
@@ -79,7 +84,7 @@ bit changed;
 
 #define SITE(i, serial) \
   :: d_step { MAY_ISSUE && live.owns && i >= 3 -> live.to = i; ISSUE; live.waits = live.highest } \
-  :: d_step { UP(i) && restarts > 0 && !(live.answered & BIT(i)) -> live.answered = live.answered | BIT(i); live.owns = live.owns && at != i; \
+  :: d_step { UP(i) && (i == 1 || !ALL_KNOW || live.knows) && restarts > 0 && !(live.answered & BIT(i)) -> live.answered = live.answered | BIT(i); live.owns = live.owns && at != i; \
        if \
        :: !KNOWS(serial) -> live.doubted = 1; live.pending = 0; live.highest = (COUNT(serial) > live.highest -> COUNT(serial) : live.highest) \
        :: else \

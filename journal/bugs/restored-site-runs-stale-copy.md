@@ -14,7 +14,8 @@
 After a restore that shows, they wait until every site has answered or is declared lost.
 
 **Lost witnesses.** One that was declared lost counted as having confirmed every serial, yet answered a backup from before its loss. It now counts so only if it was declared `--switched-off`, and the witnesses change only with a serial that was issued after the sites did.
-So with four sites, of which one has just been lost and another is silent, moves wait for that one or an operator. The test is `TestALostWitnessThatIsLeftOnVouchesForNoRestoredSite`.
+That alone held up moves among four sites whenever one was lost and one path was cut. So it also counts once a witness says that every site has recorded the loss, since any survivor then tells a backup of it.
+Moves still wait for a site that has been silent to all since the loss, or for an operator. The tests are `TestALostWitnessThatIsLeftOnVouchesForNoRestoredSite` and `TestALossThatAllHaveRecordedHoldsUpNoMoveBehindACut`.
 
 **What is left, and why.** Take a site that starts from snapshots, and the sites that answer it. If none of those holds anything from after the snapshots, every disk and message is the same as after a power cut at that moment, with the rest silent.
 So a rule that boots after such a power cut boots the stale copy, and the only other rule is to wait for every site, which lets any silent one close a site that has lost power. Even that fails if the roster went back too, to when the site was the only one.

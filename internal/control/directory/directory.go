@@ -114,7 +114,7 @@ func (d *Directory) Receive(from cluster.Node, msg any) {
 	case Declared:
 		delete(d.leftovers.pending, Declare(msg))
 	case Lodge:
-		d.lodging.asked(from, msg)
+		d.lodging.asked(from, msg, d.nameSync.agreed())
 	case Lodged:
 		d.lodging.answered(from.Site(), msg)
 	case NameList:

@@ -64,6 +64,7 @@ type rollCall struct {
 	after     string        // all up to this name is in the ledger
 	recall    access.Recall // likewise for revocations
 	proposing bool
+	aware     bool // the site has lost all that this one has
 	again     bool // the roll has been read to its end before
 	partial   bool // the site was not granting when it read some part
 	busy      bool // a desktop in an earlier part was in a cutover, so the roll must be read again
@@ -138,12 +139,26 @@ func (m *nameSync) answered(from cluster.Node, msg NameList) {
 	}
 	site := from.Site()
 	call := m.parts[site]
+	if call != nil && len(ledger.Except(m.node.State().Lost(), msg.Lost...)) == 0 {
+		call.aware = true
+	}
 	if call == nil || call.proposing || msg.View != m.view || msg.Review != m.round || msg.After != call.after || len(msg.Roll) > maxRoll {
 		return
 	}
 	if !msg.Recall.Asks || msg.Recall.Is(call.recall) {
 		m.enrol(site, call, msg)
 	}
+}
+
+// agreed returns the View if every site of it has recorded this one's losses, and otherwise zero.
+func (m *nameSync) agreed() uint64 {
+	dir := m.node.State().Directory
+	if slices.ContainsFunc(dir.Awaited, func(site cluster.Site) bool {
+		return m.view != dir.View || m.parts[site] == nil || !m.parts[site].aware
+	}) {
+		return 0
+	}
+	return dir.View
 }
 
 // enrol records a part of a site's roll and revocations, and asks for the next.

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -27,7 +28,10 @@ type (
 	Lodge struct{ ledger.Serial }
 
 	// Lodged confirms that its ledger does.
-	Lodged Lodge
+	Lodged struct {
+		ledger.Serial
+		Agreed uint64 `cbor:",omitempty"` // its View, if every site of that is known to have recorded its losses
+	}
 )
 
 // A lodging takes the ledger's pending serial to the witnesses. Every node keeps the alarm, and the leader asks.
@@ -38,6 +42,7 @@ type lodging struct {
 	began  clock.Time
 
 	confirmed []cluster.Site // which have that serial
+	agreed    uint64         // the last View that one of them has called so
 }
 
 func (l *lodging) follow() {
@@ -57,9 +62,10 @@ func (l *lodging) repeat() {
 		return
 	}
 	if l.node.Joined() != 0 && l.node.Leading() && !l.settle() {
-		jury, _ := l.node.State().Jury()
+		jury, needed := l.jury()
+		_, least := l.node.State().Jury(true)
 		for _, site := range jury {
-			if !slices.Contains(l.confirmed, site) {
+			if !slices.Contains(l.confirmed, site) || needed > least {
 				l.node.SendSite(site, l.node.Rand.IntN(1<<16), Lodge{l.serial})
 			}
 		}
@@ -71,10 +77,14 @@ func (l *lodging) repeat() {
 	l.alarm.In(wait)
 }
 
-func (l *lodging) asked(from cluster.Node, q Lodge) {
+func (l *lodging) jury() (sites []cluster.Site, needed int) {
+	return l.node.State().Jury(l.agreed == l.node.State().Directory.View)
+}
+
+func (l *lodging) asked(from cluster.Node, q Lodge, agreed uint64) {
 	confirm := func(err error) {
 		if err == nil {
-			l.node.Send(from, Lodged(q))
+			l.node.Send(from, Lodged{q.Serial, agreed})
 		}
 	}
 	if state := l.node.State(); state.Witnessing.Kept[from.Site()] == q.Serial {
@@ -85,6 +95,7 @@ func (l *lodging) asked(from cluster.Node, q Lodge) {
 }
 
 func (l *lodging) answered(by cluster.Site, a Lodged) {
+	l.agreed = cmp.Or(a.Agreed, l.agreed)
 	if a.Serial == l.serial && a.Count != 0 && !slices.Contains(l.confirmed, by) {
 		l.confirmed = append(l.confirmed, by)
 		l.settle()
@@ -93,7 +104,7 @@ func (l *lodging) answered(by cluster.Site, a Lodged) {
 
 // settle tells the ledger once enough have confirmed, and reports whether they have.
 func (l *lodging) settle() bool {
-	jury, needed := l.node.State().Jury()
+	jury, needed := l.jury()
 	if len(slices.DeleteFunc(jury, func(site cluster.Site) bool { return !slices.Contains(l.confirmed, site) })) < needed {
 		return false
 	}
@@ -107,7 +118,7 @@ func (d *Directory) ErrIfUnwitnessed() error {
 	if l.serial.Count == 0 || len(state.Witnessing.Witnesses) == 0 || d.node.Now().Sub(l.began) < witnessedWithin {
 		return nil
 	}
-	jury, needed := state.Jury()
+	jury, needed := l.jury()
 	slices.Sort(jury)
 	return fmt.Errorf("site %s waits for %d of its witnesses to answer, which are %s", state.Site, needed, prose.Enumerate(jury))
 }

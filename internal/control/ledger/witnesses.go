@@ -46,15 +46,21 @@ func (s *State) rightfulWitnesses() []cluster.Site {
 }
 
 // Jury returns the sites that may be sent the pending serial, and how many of them must confirm it.
-func (s *State) Jury() (sites []cluster.Site, needed int) {
+// Agreed means that every other site has recorded the losses that this one has.
+func (s *State) Jury(agreed bool) (sites []cluster.Site, needed int) {
 	witnesses := s.Witnessing.Witnesses
 	if len(witnesses) == 0 {
 		sites = s.rightfulWitnesses()
 		return sites, min(2*spared(sites)+1, len(sites))
 	}
 	sites = slices.DeleteFunc(slices.Clone(witnesses), func(site cluster.Site) bool { return s.LostSites[site] })
-	off := len(witnesses) - len(Except(witnesses, s.SiteLeases.Off...))
-	return sites, max(spared(witnesses)+1-off, 0) // one that is off answers no review, but one that is only lost answers a backup from before that
+	// A witness that can vouch for no backup counts as having confirmed. One that is off answers none. One that is only lost
+	// answers a backup from before that, which must then hear from a survivor, and so of the loss.
+	void := len(witnesses) - len(Except(witnesses, s.SiteLeases.Off...))
+	if agreed && len(sites) > spared(witnesses) {
+		void = len(witnesses) - len(sites)
+	}
+	return sites, max(spared(witnesses)+1-void, 0)
 }
 
 // appoint follows a change of the directory's sites or the ledger's version. The old witnesses hand over by confirming a serial.

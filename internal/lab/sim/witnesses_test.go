@@ -204,3 +204,19 @@ func TestALostWitnessThatIsLeftOnVouchesForNoRestoredSite(t *testing.T) {
 		s.command("c", ledger.LoseSite{Site: "d"})
 	})
 }
+
+func TestALossThatAllHaveRecordedHoldsUpNoMoveBehindACut(t *testing.T) {
+	playOn(t, fourSites, *plays, func(s stage) {
+		s.stormy = true
+		s.net.sever(func(from, to *node) bool { return from.site+to.site == "ac" || from.site+to.site == "ca" })
+		s.maroon("d")
+		s.loss.site = "d"
+		for _, site := range []cluster.Site{"a", "b", "c"} {
+			s.command(site, ledger.LoseSite{Site: "d"})
+		}
+		s.asks("b")
+		s.runsOn("b", 2*soon)
+		s.net.cuts = nil
+		s.maroon("d")
+	})
+}
