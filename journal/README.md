@@ -604,7 +604,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [recovery-drops-unseen-checkpoint](bugs/recovery-drops-unseen-checkpoint.md) | A recovery deleted a later checkpoint that the operator was not shown |
 | [recovery-forgets-first-user](bugs/recovery-forgets-first-user.md) | A recovered desktop had no user, or an earlier one |
 | [recovery-undoes-user-remove](bugs/recovery-undoes-user-remove.md) | A recovery gave a removed user's desktop back to their name |
-| [redirected-port-never-answers](bugs/redirected-port-never-answers.md) | A loopback port that is reached through NAT never answers (open) |
+| [redirected-port-never-answers](bugs/redirected-port-never-answers.md) | A loopback port that is reached through NAT never answered |
 | [redo-doubles-notes](bugs/redo-doubles-notes.md) | Undo and redo garbled the notes after another tab's edit |
 | [refusals-blamed-on-link](bugs/refusals-blamed-on-link.md) | The report blamed an idle link for refusals |
 | [refused-create-in-history](bugs/refused-create-in-history.md) | The history showed a creation that had been refused |

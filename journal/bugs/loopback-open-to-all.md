@@ -15,6 +15,6 @@
 | Have a socket filter drop each SYN until its owner is known | Linux 7.3 refuses an ordinary user a filter on a TCP socket |
 | Have `IP_MINTTL` drop each SYN, find the waiting sockets with `sock_diag`, and connect to them | Chosen. It is a plain socket option that needs no privilege, and a waiting client always has an owner |
 
-**Cost.** A new connection waits up to 10 ms, and an idle listener makes 100 system calls a second. With 20 clients at once it took 1,000 to 1,600 connections a second, and one connection carried 2 GB/s. A client that comes [through NAT](redirected-port-never-answers.md) is never answered. A proxy or a container that runs as another user is refused.
+**Cost.** A new connection waits up to 10 ms, and an idle listener makes 100 system calls a second. With 20 clients at once it took 1,000 to 1,600 connections a second, and one connection carried 2 GB/s. A client that came [through NAT](redirected-port-never-answers.md) was at first never answered. A proxy or a container that runs as another user is refused.
 
 **Tests.** `TestALoopbackPortTakesNothingFromAnotherUser` and `TestALoopbackPortTakesAllThatItsUsersScriptsWrite`.

@@ -11,6 +11,7 @@ import (
 // A caller is a TCP socket of this machine whose SYN has had no answer.
 type caller struct {
 	address netip.AddrPort
+	called  netip.AddrPort // before any NAT
 	user    uint32
 }
 
@@ -34,12 +35,13 @@ type (
 	}
 )
 
-// callersOf returns those that are connecting to an address.
-func callersOf(called netip.AddrPort) (callers []caller, _ error) {
-	called = netip.AddrPortFrom(called.Addr().Unmap(), called.Port())
+func allCallers() ([]caller, error) { return socketsIn(unix.BPF_TCP_SYN_SENT) }
+
+// socketsIn returns this machine's TCP sockets that are in a state.
+func socketsIn(state int) (sockets []caller, _ error) {
 	for _, family := range []uint8{unix.AF_INET, unix.AF_INET6} { // the latter can call an IPv4 address too
 		request := nl.NewNetlinkRequest(unix.SOCK_DIAG_BY_FAMILY, unix.NLM_F_DUMP)
-		request.RawData, _ = binary.Append(nil, binary.NativeEndian, diagRequest{Family: family, Protocol: unix.IPPROTO_TCP, States: 1 << unix.BPF_TCP_SYN_SENT}) // its size is fixed
+		request.RawData, _ = binary.Append(nil, binary.NativeEndian, diagRequest{Family: family, Protocol: unix.IPPROTO_TCP, States: 1 << state}) // its size is fixed
 		answers, err := request.Execute(unix.NETLINK_SOCK_DIAG, unix.SOCK_DIAG_BY_FAMILY)
 		if err != nil {
 			return nil, err
@@ -49,12 +51,12 @@ func callersOf(called netip.AddrPort) (callers []caller, _ error) {
 			if _, err := binary.Decode(answer, binary.NativeEndian, &a); err != nil {
 				return nil, err
 			}
-			if a.Inode != 0 && a.address(a.ID.Destination, a.ID.DestinationPort) == called { // one that is being closed may pass for root's
-				callers = append(callers, caller{a.address(a.ID.Source, a.ID.SourcePort), a.User})
+			if a.Inode != 0 { // one that is being closed may pass for root's
+				sockets = append(sockets, caller{a.address(a.ID.Source, a.ID.SourcePort), a.address(a.ID.Destination, a.ID.DestinationPort), a.User})
 			}
 		}
 	}
-	return callers, nil
+	return sockets, nil
 }
 
 func (a diagAnswer) address(host [16]byte, port [2]byte) netip.AddrPort {

@@ -72,7 +72,7 @@ type outcome struct {
 }
 
 func listenOnLoopback(ctx context.Context, address string, refused func(error)) (net.Listener, error) {
-	if _, err := callersOf(netip.AddrPort{}); err != nil {
+	if _, err := allCallers(); err != nil {
 		return nil, fmt.Errorf("this kernel does not say who connects, so load its module tcp_diag, or listen on a unix socket: %w", err)
 	}
 	deaf := net.ListenConfig{Control: setHighest(unix.IP_MINTTL, unix.IPV6_MINHOPCOUNT)}
@@ -135,6 +135,7 @@ func (l *loopback) Accept() (net.Conn, error) {
 		}
 		switch delete(l.dialed, next.address); {
 		case errors.Is(next.err, syscall.ECONNREFUSED), errors.Is(next.err, syscall.ECONNRESET), os.IsTimeout(next.err): // it has given up
+		case errors.Is(next.err, errNotRedirected):
 		case next.err != nil:
 			l.waiting = nil // they call again, and by then their ports may be others'
 			return nil, next.err
@@ -181,6 +182,12 @@ func (l *loopback) dial(c caller) {
 	go func() {
 		dialer := net.Dialer{LocalAddr: l.Addr(), Control: h.control, Timeout: answerWithin}
 		conn, err := dialer.Dial("tcp", c.address.String())
+		if !l.isCalledBy(c) && (err != nil || !reaches(conn, c)) {
+			if err == nil {
+				reset(conn)
+			}
+			conn, err = nil, errNotRedirected
+		}
 		l.results <- outcome{c, conn, err}
 	}()
 }
@@ -193,7 +200,7 @@ func (l *loopback) findCallers() error {
 	if err != nil || ignored == l.ignored {
 		return err
 	}
-	if l.waiting, err = callersOf(l.Addr().(*net.TCPAddr).AddrPort()); err != nil {
+	if l.waiting, err = l.senders(ignored - l.ignored); err != nil {
 		return fmt.Errorf("ask the kernel who is connecting: %w", err)
 	}
 	l.waiting = slices.DeleteFunc(l.waiting, func(c caller) bool { return l.dialed[c.address] != nil })
@@ -203,13 +210,18 @@ func (l *loopback) findCallers() error {
 
 func (l *loopback) countIgnored() (uint32, error) {
 	var counts [unix.SK_MEMINFO_VARS]uint32
+	err := getOption(l.raw, unix.SOL_SOCKET, unix.SO_MEMINFO, &counts)
+	return counts[unix.SK_MEMINFO_DROPS], err
+}
+
+func getOption[T any](socket syscall.RawConn, level, name int, value *T) error {
 	var errno syscall.Errno
-	err := l.raw.Control(func(fd uintptr) {
-		size := uint32(unsafe.Sizeof(counts))
-		_, _, errno = unix.Syscall6(unix.SYS_GETSOCKOPT, fd, unix.SOL_SOCKET, unix.SO_MEMINFO, uintptr(unsafe.Pointer(&counts)), uintptr(unsafe.Pointer(&size)), 0)
+	err := socket.Control(func(fd uintptr) {
+		size := uint32(unsafe.Sizeof(*value))
+		_, _, errno = unix.Syscall6(unix.SYS_GETSOCKOPT, fd, uintptr(level), uintptr(name), uintptr(unsafe.Pointer(value)), uintptr(unsafe.Pointer(&size)), 0)
 	})
 	if errno != 0 {
 		err = os.NewSyscallError("getsockopt", errno)
 	}
-	return counts[unix.SK_MEMINFO_DROPS], err
+	return err
 }

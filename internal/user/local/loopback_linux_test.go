@@ -76,7 +76,7 @@ func TestALoopbackPortHearsAClientOfTheHighestTTL(t *testing.T) {
 
 func TestACallerThatHasGoneInSilenceHoldsUpNoOther(t *testing.T) {
 	listener, silent := listenBriefly(t), listenBriefly(t)
-	listener.waiting = []caller{{address: silent.Addr().(*net.TCPAddr).AddrPort()}}
+	listener.waiting = []caller{{address: silent.Addr().(*net.TCPAddr).AddrPort(), called: listener.Addr().(*net.TCPAddr).AddrPort()}}
 	var saying errgroup.Group
 	saying.Go(func() error { return say(listener.Addr(), "mine") })
 	require.Equal(t, "mine", hear(t, listener))
