@@ -17,4 +17,6 @@ A replay is a message that is late and repeated, which the network may cause by 
 This is from reading and from those tests. No recorded traffic was replayed at a real daemon.
 Binding datagrams to the receiver's run would cost a round trip after each restart, in which a restarted node hears nothing. It would hear nothing at all over a path that is cut one way, and an expelled node would not get its farewell.
 
+Two more ways were considered, and not built. Keeping each peer's highest number in `run_dir` would not outlast a reboot, and would put a write before each message, so a `run_dir` on a disk that hangs would stop all of a node's datagrams. Refusing those dated before the daemon's start would make it deaf to a peer whose clock is behind.
+
 **Test.** `TestARestartedNodeTakesNoRecordedDatagram`.

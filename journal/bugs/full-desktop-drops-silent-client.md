@@ -13,3 +13,4 @@
 **Test.** `TestASilentClientKeepsItsConnectionsInAFullDesktop` and `TestASilentClientWithNoConnectionMakesWayUnnoticed`. `TestDeadClientsMakeWay`, `TestADeadClientsConnectionsMakeWay` and the step "of a dead client make way" on real nodes held the desktop to the old rule, and now have the farewell come from the next client.
 
 **What is left.** That refusal, which `TestTheClientsOfADeadMachineKeepNobodyOut` shows. Only the user knows that the other machine is dead and not asleep, and no command lets them say so.
+Evicting a client after a shorter silence would pass that test, but would bring back the first bug for a laptop that sleeps. So the fix is such a command, which has not been built.

@@ -17,4 +17,6 @@
 
 **Still open.** An idle node that loses only its way out goes on hearing gossip. Its alarm waits until it has something to send, or either end knocks for gossip. The two rules that were not kept would find that cut, but came too near the limit or passed it. A smaller knock might pay for them.
 
+So might gossip that asks for an answer, in place of a knock. Neither has been built: both change the datagrams, and must still work with the release before.
+
 **Tests.** `TestANodeThatSendsNothingFindsThatItHasLostItsWAN`, and for what is open, `TestANodeThatSendsNothingFindsThatItHasLostOnlyItsWayOut`.

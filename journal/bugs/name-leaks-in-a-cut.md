@@ -8,4 +8,6 @@
 
 **Fix.** None has been built. Refusing both would make the owner's `connect` exit in a cut. Saying "cannot be reached" for both would leave a mistyped name retrying whenever any site is silent. Telling registrars of each desktop's tokens is not enough: from outside the cut, a token that was issued inside it looks just like an invented one. So an unknown token must get one of those two answers for every name.
 
+**Why it was left.** Either answer harms plain use. To refuse only when no site is silent, each bad token would have to be put to every site, and one site that is down would leave every user with a wrong name or token waiting with no reason given.
+
 **Test.** `TestAStrangerCannotTellThatADesktopIsAtASilentSite`.

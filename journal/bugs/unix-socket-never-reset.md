@@ -20,6 +20,8 @@
 
 A client with a small buffer has the one byte that could be kept, but the whole of its last write stays charged to it while that is unread. Linux then never tells it that it may write, and nothing shows whether it wants to. So the choice is between a plain end after a failure and a hang with none. Never closing the socket would hang the client too.
 
+Giving up unix sockets for loopback TCP would end the case, but would break the programs that use them as the last release documents. So that was not done.
+
 **Cost.** A second system call and a copy for each read from a unix socket.
 
 **Test.** `TestOnlyAWholeAnswerEndsCleanly`, and for what is open `TestAUnixClientThatHasSentNothingIsReset`.
