@@ -9,7 +9,7 @@
 **Cause.** The other sites hold the same bytes whether or not the order was given, so a recovery must treat every desktop alike.
 
 **Fix.** `desktop assign` ended with code 0 all the same. If the desktop has a standby, it is now refused, and changes nothing, unless a registrar or a standby's site answers. It succeeds only once one has recorded the change.
-A cut between those two steps gives code 4. A site whose lease an operator has waived needs neither.
+A cut between those two steps gives code 4.
 
 **Cost.** Two round trips for such a desktop, and no change of user during a cut.
 

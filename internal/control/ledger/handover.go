@@ -51,7 +51,7 @@ func (t *txn) tellHandover(d *Desktop) {
 // HandoverSites returns the sites of which one must record a desktop's change of user, if any could recover the desktop.
 func (s *State) HandoverSites(d *Desktop) []cluster.Site {
 	absent := append(s.Lost(), s.Site)
-	if !s.Guarded() || s.SiteLeases.Waived || len(Except(d.Standbys, absent...)) == 0 {
+	if !s.Guarded() || len(Except(d.Standbys, absent...)) == 0 {
 		return nil
 	}
 	return Except(append(Except(d.Standbys, s.Registrars(d.Name)...), s.Registrars(d.Name)...), absent...)

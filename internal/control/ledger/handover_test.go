@@ -148,3 +148,12 @@ func TestDatesOrderAnAssignmentInAReviewAndALostOneButLeaveNoToken(t *testing.T)
 		require.Zero(t, d.Authenticity)
 	}
 }
+
+func TestAChangeOfUserNeedsAnotherSiteThoughTheLeaseIsWaived(t *testing.T) {
+	owner := ownerOfBob(t, "lee")
+	owner.SiteLeases.Waived = true
+	owner.do(SetUser{Name: "bob", User: "max"})
+	require.False(t, owner.HandoverHeard("bob"))
+	owner.do(Delivered{Site: "b", Revocations: []Revocation{owner.Desktop("bob").HandedOver}})
+	require.True(t, owner.HandoverHeard("bob"))
+}
