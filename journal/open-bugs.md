@@ -11,7 +11,7 @@ Each bug's own file has the details.
 | [restored-site-runs-stale-copy](bugs/restored-site-runs-stale-copy.md) | A stale copy still boots if the witnesses that answer were restored too or are all lost, if an operator had dismissed them, or on a wrong `--not-restored`. Nobody has checked the proof |
 | [two-old-ledgers-no-review](bugs/two-old-ledgers-no-review.md) | A stale process on the third node may run for a moment if the other two voters are restored without a reboot |
 | [paused-desktop-cannot-move](bugs/paused-desktop-cannot-move.md) | A virtual machine that waits for its site lease cannot be drained, nor can a desktop whose disk request does. The move says so |
-| [declared-lost-site-still-runs](bugs/declared-lost-site-still-runs.md) | A site that runs 044f7a6 still recovers a desktop without a fence, and its lease counts even if it was added during the cut. The rest takes an operator's override, and has a proof that nobody has checked |
+| [declared-lost-site-still-runs](bugs/declared-lost-site-still-runs.md) | A site that runs 044f7a6 still resumes a cutover, or recovers a desktop if it is asked directly, without a fence, and its lease counts even if it was added during the cut. The rest takes an operator's override, and has a proof that nobody has checked |
 | [site-restore-goes-back](bugs/site-restore-goes-back.md) | After a snapshot that nothing else shows, a checkpoint at a silent site stops no boot |
 | [only-site-restore-revives-tokens](bugs/only-site-restore-revives-tokens.md) | A snapshot of the only site's whole disks revives tokens, and any restore of it revives operators' credentials |
 | [disk-serve-outlives-restore](bugs/disk-serve-outlives-restore.md) | An open `disk serve` goes on after a restore in place |

@@ -119,7 +119,7 @@ func (s *server) recoverFromAny(ctx context.Context, q *apiv1.RecoverDesktopRequ
 		}
 		if node := cluster.Node(c.GetNode()); node == s.self {
 			answer, err = s.recoverHere(ctx, d, c, onlySound)
-		} else {
+		} else if err = s.fenceFor(ctx, node.Site()); err == nil {
 			one := proto.CloneOf(q)
 			one.Desktop.Checkpoints, one.OnlySound = []*apiv1.Checkpoint{c}, onlySound
 			answer, err = atNode(ctx, s, node, peer.RecoverDesktop, one)

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -46,6 +48,24 @@ func (s *server) fence(ctx context.Context, lost cluster.Site, answer *apiv1.Dec
 		answer.Consequences = append(answer.Consequences,
 			fmt.Sprintf("no desktop of %s runs elsewhere until its lease has run out, which takes up to %v from when it last reached any site", lost, left))
 	}
+}
+
+// fenceFor returns once a recovery may be passed on to a site.
+func (s *server) fenceFor(ctx context.Context, site cluster.Site) error {
+	held := func() (held bool) {
+		s.Site.Do(func() { held = s.Site.Agent.State().FencesFor(site) })
+		return held
+	}
+	if held() {
+		s.outwaitLease(ctx, s.leaseLeft())
+	}
+	if !held() {
+		return nil
+	}
+	if err := s.errIfUnfenced(); err != nil {
+		return connect.NewError(connect.CodeFailedPrecondition, err)
+	}
+	return passing(fmt.Errorf("nothing is recovered at %s until every site has heard of the loss, and waited out its lease: see 'driftdesk status'", site))
 }
 
 func (s *server) errIfUnfenced() (err error) {

@@ -38,6 +38,14 @@ func (s *State) LostMayRun() bool { return len(s.SiteLeases.Running) > 0 }
 // Contenders returns those of such sites that may be on, and so may have declared this one lost in turn.
 func (s *State) Contenders() []cluster.Site { return Except(s.SiteLeases.Running, s.SiteLeases.Off...) }
 
+// Heedless returns those of the sites that have not shown that they wait for a fence. They may run an earlier release.
+func (s *State) Heedless(sites ...cluster.Site) []cluster.Site {
+	return Except(Except(sites, s.Site), s.SiteLeases.Heeding...)
+}
+
+// FencesFor reports whether this site must hold back a recovery at another, which might boot the desktop at once.
+func (s *State) FencesFor(site cluster.Site) bool { return s.LostMayRun() && len(s.Heedless(site)) > 0 }
+
 // ErrIfUnfenced says why no wait will fence the lost sites, if none will.
 func (s *State) ErrIfUnfenced() error {
 	if !s.SiteLeases.Unfenced {

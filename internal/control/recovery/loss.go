@@ -112,6 +112,8 @@ func PlanSiteLoss(state *ledger.State, lost cluster.Site, off bool) Plan {
 	switch {
 	case off || slices.Contains(state.SiteLeases.Off, lost) || state.Version < ledger.Version5:
 		p.Say("%s must be switched off, and stay so, or its desktops may run twice", lost)
+	case len(state.Heedless(left...)) > 0:
+		p.Say("%s must be switched off, and stay so, or its desktops may run twice, since %s may run an earlier release; say that it is with --switched-off", lost, prose.Enumerate(state.Heedless(left...)))
 	case len(on) > 1 && len(on) >= len(left):
 		p.Say("%s could keep each other running, so nothing is recovered until you have switched them off, and said so with --switched-off", prose.Enumerate(on))
 	case len(left) == 1:
