@@ -214,7 +214,7 @@ func longUnverified(d *ledger.Desktop, now time.Time) bool {
 func owedAlarms(state *ledger.State) (alarms []string) {
 	var revoked, reassigned []cluster.Site
 	for _, site := range slices.Sorted(maps.Keys(state.Revoked.Owed)) {
-		if slices.ContainsFunc(state.Revoked.Owed[site], func(r ledger.Revocation) bool { return r.Handover.Name == "" }) {
+		if state.Revoked.Owes(site) {
 			revoked = append(revoked, site)
 		} else {
 			reassigned = append(reassigned, site)

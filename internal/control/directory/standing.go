@@ -59,6 +59,9 @@ type (
 		For   cluster.Node  `cbor:",omitempty"`
 		Lease time.Duration `cbor:",omitempty"`
 
+		// Owes means that the site that answers has revocations that the other has yet to record, so that its lease lets no user in (R13).
+		Owes bool `cbor:",omitempty"`
+
 		// Strangers are the sites that may not know of the one that answers, so that its lease does not count against them.
 		Strangers []cluster.Site `cbor:",omitempty"`
 

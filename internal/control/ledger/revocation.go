@@ -147,6 +147,11 @@ func (t *txn) owe(r Revocation, sites []cluster.Site) {
 	}
 }
 
+// Owes reports whether a site has yet to record a revocation, other than a handover.
+func (r Revocations) Owes(site cluster.Site) bool {
+	return slices.ContainsFunc(r.Owed[site], func(one Revocation) bool { return one.Handover.Name == "" })
+}
+
 func compareTokens(a, b pki.TokenID) int { return slices.Compare(a[:], b[:]) }
 
 // Compare orders the revocations of tokens, and after them those of users.

@@ -48,7 +48,7 @@ func (g *Grantor) Asked(from cluster.Node, q directory.AmILost) {
 		g.port.Refresh(func(fresh bool) {
 			if state := g.node.State(); fresh && g.leads() && slices.Contains(state.Directory.Sites, q.For.Site()) && !state.MayHaveLost(q.For.Site()) {
 				g.granted[q.For.Site()] = g.node.Now()
-				g.node.Send(from, directory.NotLost{Nonce: q.Nonce, For: q.For, Lease: min(g.length, state.SiteLeases.Longest), Strangers: state.Strangers()})
+				g.node.Send(from, directory.NotLost{Nonce: q.Nonce, For: q.For, Lease: min(g.length, state.SiteLeases.Longest), Owes: state.Revoked.Owes(q.For.Site()), Strangers: state.Strangers()})
 			}
 		})
 	case !local && leader != "":

@@ -43,6 +43,7 @@ type Holder struct {
 	length time.Duration
 
 	ends    map[cluster.Site]clock.Time // none is later than the grantor reckons
+	told    map[cluster.Site]clock.Time // the same for leases whose grantors owed this site no revocation
 	rounds  []round                     // oldest first
 	renewed map[cluster.Site]clock.Time // about when each lease was last extended
 	started clock.Time
@@ -58,7 +59,7 @@ type Holder struct {
 
 // NewHolder returns a holder that has no lease, and takes none for longer than length.
 func NewHolder(node *port.Node, p Port, length time.Duration) *Holder {
-	return &Holder{node: node, port: p, length: length, ends: map[cluster.Site]clock.Time{}, renewed: map[cluster.Site]clock.Time{}, strangers: map[cluster.Site][]cluster.Site{}}
+	return &Holder{node: node, port: p, length: length, ends: map[cluster.Site]clock.Time{}, told: map[cluster.Site]clock.Time{}, renewed: map[cluster.Site]clock.Time{}, strangers: map[cluster.Site][]cluster.Site{}}
 }
 
 // Start begins to ask. The daemon need not have joined its site, so it has the leases by the time that it adopts its desktops.
@@ -80,10 +81,10 @@ func (h *Holder) ask() {
 		if site == h.node.Site() || h.node.State().LostSites[site] {
 			continue
 		}
-		if others++; !h.fresh(h.ends[site], part) || h.unnoted(site) {
+		if others++; !h.fresh(h.told[site], part) || h.unnoted(site) {
 			h.node.SendSite(site, h.turn, directory.AmILost{Nonce: r.nonce, For: self})
 		}
-		lacking = lacking || !h.fresh(h.ends[site], othersPart)
+		lacking = lacking || !h.fresh(h.told[site], othersPart)
 	}
 	for _, n := range h.node.Roster.Nodes(h.node.Site()) {
 		if n != self && others > 0 && (lacking || n == leader) {
@@ -115,7 +116,7 @@ func (h *Holder) fresh(end clock.Time, part time.Duration) bool {
 
 // endWaiver takes leases of any length for contact, since a waiver is offered only once most sites' have run out.
 func (h *Holder) endWaiver() {
-	if h.inTouch++; h.against(h.others()) <= h.node.Now() {
+	if h.inTouch++; h.against(h.ends, h.others()) <= h.node.Now() {
 		h.inTouch = 0
 	}
 	if h.inTouch > waiverRounds && h.node.State().SiteLeases.Waived && h.node.Current() && h.node.Leading() {
@@ -129,9 +130,9 @@ func (h *Holder) Receive(from cluster.Node, msg any) {
 	switch msg := msg.(type) {
 	case directory.NotLost:
 		if !local && msg.For == "" { // from a site that records no leases yet
-			h.take(msg.Nonce, from.Site(), h.length, msg.Strangers)
+			h.take(msg.Nonce, from.Site(), h.length, msg.Strangers, true)
 		} else if !local {
-			h.take(msg.Nonce, from.Site(), msg.Lease, msg.Strangers)
+			h.take(msg.Nonce, from.Site(), msg.Lease, msg.Strangers, !msg.Owes)
 			if len(msg.Ended) == 0 && h.unnoted(from.Site()) {
 				h.heeding = append(ledger.Except(h.heeding, from.Site()), from.Site())
 			}
@@ -139,14 +140,17 @@ func (h *Holder) Receive(from cluster.Node, msg any) {
 	case Held:
 		for site, left := range msg.Left {
 			if local {
-				h.take(msg.Nonce, site, left-drift(left), nil)
+				h.take(msg.Nonce, site, left-drift(left), nil, false)
+			}
+			if told := msg.Told[site]; local && told > 0 {
+				h.take(msg.Nonce, site, told-drift(told), nil, true)
 			}
 		}
 	case Ask:
-		held := Held{msg.Nonce, map[cluster.Site]time.Duration{}}
+		held := Held{msg.Nonce, map[cluster.Site]time.Duration{}, map[cluster.Site]time.Duration{}}
 		for site, end := range h.ends {
 			if left := end.Sub(h.node.Now()); left > 0 && len(h.strangers[site]) == 0 {
-				held.Left[site] = left
+				held.Left[site], held.Told[site] = left, max(h.told[site].Sub(h.node.Now()), 0)
 			}
 		}
 		if local && len(held.Left) > 0 {
@@ -155,7 +159,7 @@ func (h *Holder) Receive(from cluster.Node, msg any) {
 	}
 }
 
-func (h *Holder) take(nonce uint64, from cluster.Site, length time.Duration, strangers []cluster.Site) {
+func (h *Holder) take(nonce uint64, from cluster.Site, length time.Duration, strangers []cluster.Site, told bool) {
 	i := slices.IndexFunc(h.rounds, func(r round) bool { return r.nonce == nonce })
 	if i < 0 {
 		return
@@ -166,17 +170,20 @@ func (h *Holder) take(nonce uint64, from cluster.Site, length time.Duration, str
 	end := h.rounds[i].at.Add(min(length, h.length))
 	h.noteRenewal(from, end)
 	h.ends[from], h.strangers[from] = max(h.ends[from], end), strangers
+	if told {
+		h.told[from] = max(h.told[from], end)
+	}
 }
 
 // End returns until when a desktop that has the given standbys may run.
 func (h *Holder) End(standbys []cluster.Site) clock.Time {
-	return h.against(h.node.State().Rivals(standbys))
+	return h.against(h.ends, h.node.State().Rivals(standbys))
 }
 
 // Informed reports whether the site has lately heard from enough of the others to have been told of any revocation that most of them have.
 func (h *Holder) Informed() bool {
 	if state := h.node.State(); h.informed <= h.node.Now() {
-		h.informed = h.End(state.SiteLeases.Heeding) // and not all sites, since one that is being added has yet to run
+		h.informed = h.against(h.told, state.Rivals(state.SiteLeases.Heeding)) // and not all sites, since one that is being added has yet to run
 	}
 	return h.informed > h.node.Now()
 }
@@ -185,13 +192,13 @@ func (h *Holder) Informed() bool {
 func (h *Holder) Asking() time.Duration { return h.node.Now().Sub(h.started) }
 
 // against returns until when this site has, for each of the rivals, its lease or those of most sites.
-func (h *Holder) against(rivals []cluster.Site) clock.Time {
+func (h *Holder) against(ends map[cluster.Site]clock.Time, rivals []cluster.Site) clock.Time {
 	end := forever
 	for _, site := range rivals {
-		if h.fresh(h.ends[site], othersPart) { // which spares nearly every disk request the sorting
-			end = min(end, h.ends[site])
+		if h.fresh(ends[site], othersPart) { // which spares nearly every disk request the sorting
+			end = min(end, ends[site])
 		} else {
-			end = min(end, max(h.ends[site], h.ofMost(site)))
+			end = min(end, max(ends[site], h.ofMost(ends, site)))
 		}
 	}
 	return end
@@ -205,7 +212,7 @@ func (h *Holder) others() []cluster.Site {
 
 // ofMost returns until when this site and those whose leases it holds outnumber the rest.
 // One that the rival may not know of counts only while it is silent, since the rival would not wait for it.
-func (h *Holder) ofMost(rival cluster.Site) clock.Time {
+func (h *Holder) ofMost(ends map[cluster.Site]clock.Time, rival cluster.Site) clock.Time {
 	weight := func(strangers []cluster.Site) int {
 		if slices.Contains(strangers, rival) {
 			return 0
@@ -216,10 +223,10 @@ func (h *Holder) ofMost(rival cluster.Site) clock.Time {
 	for _, site := range others {
 		lead += weight(h.strangers[site])
 	}
-	slices.SortFunc(others, func(a, b cluster.Site) int { return cmp.Compare(h.ends[a], h.ends[b]) })
+	slices.SortFunc(others, func(a, b cluster.Site) int { return cmp.Compare(ends[a], ends[b]) })
 	for _, site := range others {
 		if lead -= 1 + weight(h.strangers[site]); lead <= 0 {
-			return h.ends[site]
+			return ends[site]
 		}
 	}
 	return forever

@@ -25,6 +25,9 @@ type (
 	Held struct {
 		Nonce uint64
 		Left  map[cluster.Site]time.Duration
+
+		// Told is the same for the leases whose grantors owed the site no revocation.
+		Told map[cluster.Site]time.Duration `cbor:",omitempty"`
 	}
 )
 

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/access"
 	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
@@ -334,5 +335,30 @@ func TestAChangeOfUserCountsOnceARecoveryWouldKeepIt(t *testing.T) {
 		checkpoint, _ := s.node("b/1").daemon.agent.Copies().Checkpoint(s.d.name, s.d.id)
 		require.Equal(s, "max", s.record("b/1").RecoveredAccess(checkpoint).User)
 		s.dropsStandbys()
+	})
+}
+
+func TestARevokedTokenStaysOutAsACutEnds(t *testing.T) {
+	playOn(t, leasing(3), *plays, func(s stage) {
+		revoked, other := s.issueAtA(), s.issueAtA()
+		check := func(token pki.TokenID) error {
+			return s.d.last.node.daemon.agent.Access().CheckToken(s.d.name, token, 1)
+		}
+		s.run(soon)
+		cut := s.cut("a", "", bothWays)
+		revoke := ledger.Revoke{Revocations: []ledger.Revocation{{Token: revoked}}, Tell: []cluster.Site{"a"}}
+		s.command("b", revoke)
+		s.command("c", revoke)
+		s.run(2 * shortSiteLease)
+		deliver := s.net.listen(func(p packet) bool {
+			_, late := p.msg.(access.Revoked)
+			return late
+		})
+		cut.heal()
+		s.run(shortSiteLease)
+		require.ErrorIs(s, check(revoked), ledger.ErrUndecided)
+		deliver()
+		s.until("other users are let in", 4*soon, func() bool { return check(other) == nil })
+		require.Error(s, check(revoked))
 	})
 }
