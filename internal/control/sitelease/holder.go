@@ -48,7 +48,9 @@ type Holder struct {
 	renewed map[cluster.Site]clock.Time // about when each lease was last extended
 	started clock.Time
 	turn    int
-	inTouch int // the rounds in a row in which this node held most sites' leases
+	urged   bool // by a neighbour that is wanting
+	wanting bool // a copy has waited for a renewal since the last round
+	inTouch int  // the rounds in a row in which this node held most sites' leases
 
 	strangers map[cluster.Site][]cluster.Site // of each grantor; a site that has come to know another does not forget it
 	heeding   []cluster.Site                  // found since the last round, for the ledger
@@ -73,10 +75,11 @@ func (h *Holder) ask() {
 	h.rounds = append(h.rounds[max(len(h.rounds)+1-keptRounds, 0):], r)
 	h.turn, h.informed = h.turn+1, 0
 	part, leader := time.Duration(othersPart), h.port.Leader()
-	if leader == self {
+	if leader == self || h.wanting || h.urged {
 		part = leaderPart
 	}
-	others, lacking := 0, false
+	others, lacking, ask := 0, h.wanting, Ask{r.nonce, h.wanting}
+	h.wanting, h.urged = false, false
 	for _, site := range h.node.Roster.Sites() {
 		if site == h.node.Site() || h.node.State().LostSites[site] {
 			continue
@@ -88,7 +91,7 @@ func (h *Holder) ask() {
 	}
 	for _, n := range h.node.Roster.Nodes(h.node.Site()) {
 		if n != self && others > 0 && (lacking || n == leader) {
-			h.node.Send(n, Ask{r.nonce})
+			h.node.Send(n, ask)
 		}
 	}
 	h.endWaiver()
@@ -147,6 +150,7 @@ func (h *Holder) Receive(from cluster.Node, msg any) {
 			}
 		}
 	case Ask:
+		h.urged = h.urged || local && msg.Renew
 		held := Held{msg.Nonce, map[cluster.Site]time.Duration{}, map[cluster.Site]time.Duration{}}
 		for site, end := range h.ends {
 			if left := end.Sub(h.node.Now()); left > 0 && len(h.strangers[site]) == 0 {

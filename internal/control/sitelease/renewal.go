@@ -29,5 +29,7 @@ func (h *Holder) Sustains(standby cluster.Site) bool {
 			renewing++
 		}
 	}
-	return end == forever || end > now && (renews(standby) || 2*renewing > len(sites))
+	sustains := end == forever || end > now && (renews(standby) || 2*renewing > len(sites))
+	h.wanting = h.wanting || !sustains // the leader may be the only node that cannot reach them
+	return sustains
 }

@@ -19,7 +19,10 @@ func drift(length time.Duration) time.Duration { return length / 20 }
 // The messages by which the nodes of a site share its leases.
 type (
 	// Ask asks a neighbour for them.
-	Ask struct{ Nonce uint64 }
+	Ask struct {
+		Nonce uint64
+		Renew bool `cbor:",omitempty"` // a copy waits, so renew them as the leader would
+	}
 
 	// Held answers, with what is left of the lease from each site.
 	Held struct {
