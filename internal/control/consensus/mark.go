@@ -2,9 +2,11 @@ package consensus
 
 import (
 	"slices"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/storage/mark"
 )
 
@@ -46,6 +48,14 @@ func (s *storage) markWrite() (written func()) {
 	return func() {
 		s.marked = now
 		s.mark.Set(now[:]...)
+	}
+}
+
+// mendMark puts back a mark that has been removed, which the next daemon would take for a restore.
+func (s *storage) mendMark(now clock.Time) {
+	if now.Sub(s.mended) >= time.Second {
+		s.mended = now
+		s.mark.Mend()
 	}
 }
 

@@ -425,6 +425,7 @@ func (m *Member) tick() {
 	if m.raft == nil {
 		return
 	}
+	m.log.mendMark(now)
 	m.askLeader()
 	if overdue := m.leased.Sub(now) < Lease-2*Renewal; overdue || now.Sub(m.asked) >= Renewal {
 		m.Renew()

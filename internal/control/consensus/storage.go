@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/storage/mark"
 	"github.com/driftdesk/driftdesk/internal/storage/record"
 )
@@ -33,6 +34,7 @@ type storage struct {
 
 	mark     *mark.Mark
 	marked   reach
+	mended   clock.Time
 	receding bool // the next write replaces entries
 }
 

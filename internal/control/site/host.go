@@ -204,7 +204,7 @@ func (a *Agent) Hosting(name string) Hosting {
 	if d.heldSince != 0 && a.now().Sub(d.heldSince) >= heldAfter {
 		h.HeldUp = d.waitsFor()
 	}
-	h.Running = d.machine != nil && !d.machine.Paused() && a.Current() && !d.cutOff()
+	h.Running = d.machine != nil && !d.machine.Paused() && a.Current() && !d.cutOff() && !d.stilled()
 	if d.held.Replica() != nil && d.held.Replica().Err() != nil {
 		h.Trouble = d.held.Replica().Err()
 	} else if d.record.Rotten() {

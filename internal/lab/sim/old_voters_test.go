@@ -65,6 +65,7 @@ func TestADesktopKeepsItsMemoryWhileTheOtherVotersRebootTogether(t *testing.T) {
 				defer heal()
 				s.run(2 * soon)
 				require.ErrorContains(s, s.state("a").ErrIfMayBeStale(s.record("a/1")), "waits for b")
+				require.False(s, s.node("a/1").daemon.agent.Hosting(s.d.name).Running)
 				release(s, heal)
 				s.runsOn("a/1", restWithin)
 				s.keepsWriting(soon)
@@ -72,4 +73,17 @@ func TestADesktopKeepsItsMemoryWhileTheOtherVotersRebootTogether(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAVoterWhoseMarksWereRemovedEarlierRestartsBesideOneThatIsDown(t *testing.T) {
+	play(t, func(s stage) {
+		s.stormy = true
+		s.must(s.node("a/2").ram.RemoveAll("marks"))
+		s.keepsWriting(2 * soon)
+		s.node("a/3").crash()
+		s.node("a/2").crashDaemon().heal()
+		s.run(soon)
+		s.runsOn("a/1", soon)
+		s.keepsWriting(soon)
+	})
 }

@@ -1,0 +1,9 @@
+# An alarm blames the destination when the source was restored
+
+**Found by** a tester of the fixes.
+
+**Status** open, with no test yet.
+
+**How it shows.** A site is backed up during a cutover, the desktop leaves and comes back, and the site is restored. The alarm says to put back the newer disks of the destination, which nobody has touched.
+
+**Cause.** The destination has rightly dropped its verdict, which [passes for a forgotten one](forgotten-cutover-resumes-source.md). Its sighting of the desktop would show which site went back.
