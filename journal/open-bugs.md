@@ -2,18 +2,28 @@
 
 The [README](../README.md#known-issues) has those with a test. Most of these are also conditions in [the guarantees](../docs/guarantees.md#not-promised), which does not make them limits.
 
+## Not fixed
+
+| Bug | What happens |
+|---|---|
+| [two-site-restore-drops-moved-desktop](bugs/two-site-restore-drops-moved-desktop.md) | A restore of two sites sets aside the only disk of a desktop that had moved between them |
+| [restored-twin-kills-live-desktop](bugs/restored-twin-kills-live-desktop.md) | A second restore replaces a running desktop with its backup |
+| [cold-review-resumes-stale-process](bugs/cold-review-resumes-stale-process.md) | A node that is no voter resumes a stale desktop during a review |
+| [second-restore-hides-desktop](bugs/second-restore-hides-desktop.md) | After a second restore, two sites each place a desktop at the other |
+| [import-passed-to-failing-disk](bugs/import-passed-to-failing-disk.md) | An import is passed to a node whose disk refuses writes |
+| [restored-source-blames-destination](bugs/restored-source-blames-destination.md) | An alarm blames the destination when the source was restored |
+
 ## What a fix has left
 
 Each bug's own file has the details.
 
 | Bug | What is left |
 |---|---|
-| [restored-site-runs-stale-copy](bugs/restored-site-runs-stale-copy.md) | A stale copy still boots if the witnesses that answer were restored too or are all lost, if an operator had dismissed them, or on a wrong `--not-restored`. Nobody has checked the proof |
 | [two-old-ledgers-no-review](bugs/two-old-ledgers-no-review.md) | A stale process on the third node may run for a moment if the other two voters are restored without a reboot |
+| [second-restore-runs-twice](bugs/second-restore-runs-twice.md) | The twin is missed if it is in a cutover as its site answers, or that site runs 044f7a6 |
+| [loopback-reorders-clients](bugs/loopback-reorders-clients.md) | The input of a client that has closed can still follow a later client's: up to 84 times in 6,000 on a unix socket, and about once in 3,500 on loopback. The desktop probably serves connections in the order of their opening |
+| [qemu-reaches-other-desktops](bugs/qemu-reaches-other-desktops.md) | A QEMU that a script wraps can make sockets anywhere |
 | [paused-desktop-cannot-move](bugs/paused-desktop-cannot-move.md) | A virtual machine that waits for its site lease cannot be drained, nor can a desktop whose disk request does. The move says so |
-| [declared-lost-site-still-runs](bugs/declared-lost-site-still-runs.md) | A site that runs 044f7a6 still resumes a cutover, or recovers a desktop if it is asked directly, without a fence, and its lease counts even if it was added during the cut. The rest takes an operator's override, and has a proof that nobody has checked |
-| [site-restore-goes-back](bugs/site-restore-goes-back.md) | After a snapshot that nothing else shows, a checkpoint at a silent site stops no boot |
-| [only-site-restore-revives-tokens](bugs/only-site-restore-revives-tokens.md) | A snapshot of the only site's whole disks revives tokens, and any restore of it revives operators' credentials |
 | [disk-serve-outlives-restore](bugs/disk-serve-outlives-restore.md) | An open `disk serve` goes on after a restore in place |
 | [restart-erases-replaced-image](bugs/restart-erases-replaced-image.md) | An image that was replaced before the upgrade can still be erased early, if its file was once an erased desktop's |
 | [foreign-ledger-same-names](bugs/foreign-ledger-same-names.md), [old-backup-mixes-stores](bugs/old-backup-mixes-stores.md), [v3-delete-erases-later-checkpoint](bugs/v3-delete-erases-later-checkpoint.md) | Some files of earlier releases are still not told apart |
@@ -22,9 +32,6 @@ Each bug's own file has the details.
 | [slow-guest-loses-keys](bugs/slow-guest-loses-keys.md) | A tablet's clicks can be lost if only the guest's processors stall |
 | [ejected-card-stays-gone](bugs/ejected-card-stays-gone.md) | A guest that ejects its disk, restarts and is paused, all within a second, does not boot |
 | [restored-roster-trusts-expelled](bugs/restored-roster-trusts-expelled.md) | Sites that were expelled whole are believed if they are half of the others. Nobody has checked the proof |
-| [erasure-misses-set-aside](bugs/erasure-misses-set-aside.md) | The copy stays if its name has a new desktop before it comes back |
-| [pre-upgrade-backup-revives-tokens](bugs/pre-upgrade-backup-revives-tokens.md) | An only site's tokens come back if one of its nodes starts late after such a restore |
-| [node-invents-token](bugs/node-invents-token.md) | In an upgraded cluster, a stolen node can invent tokens for another 367 days |
 | [input-after-revocation](bugs/input-after-revocation.md) | What QEMU has already taken still reaches the guest |
 | [chown-makes-power-cut-a-restore](bugs/chown-makes-power-cut-a-restore.md) | A `chown` while the daemons are stopped still passes for a restore |
 | [late-orders-by-clock](bugs/late-orders-by-clock.md) | Dates still rank two moves if the host is down or its clock is set back, and two pauses of which no site saw both |
@@ -39,6 +46,8 @@ Each bug's own file has the details.
 
 ## Seen once, and not explained
 
+- Seed 29 of `TestTwoVotersThatForgetADepartureRunNoStaleCopy/their_machines_stay_up` fails the check C5, though both sites agree where the desktop is. The checker may be counting an epoch that never started.
+- Under random faults, two stops were listed 0.6 and 1.4 s too short, and on crowded cores one move arrived 66 s after the last fault.
 - On crowded cores, a rotten block that `site recover` had given up was still under its alarm a minute later.
 - On crowded cores, `TestWaitingStandbysCostTheirLinkLittle` twice counted about 4,000 bytes a second, where it usually counts 70.
 - A reboot of 9.1 s was listed as 7.5 s, and a slow reader of a guest's port stalled for 18 s and was reset. Both were at 044f7a6.

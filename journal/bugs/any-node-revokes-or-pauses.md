@@ -18,3 +18,5 @@ A token that a sweep finds is passed on with its [endorsement](node-invents-toke
 - A change of user is a site's own word. A forged one takes effect in a recovery or after a restore.
 
 **Test.** `TestOneNodesWordRevokesNothingAtAnotherSite`, `TestOneNodesWordPausesNothingAtAnotherSite` and `TestATokenThatASignedSweepFindsEndsAtEverySite`. `TestAnOldWarrantEndsNoLaterToken` is expected to fail.
+
+`TestOneNodesWordRevokesNothingInTheYearAfterAnUpgrade` shows a case that is left, and is expected to fail.

@@ -13,3 +13,5 @@
 **What is left.** If the name has a new desktop before the copy comes back, the copy stays, under its alarm.
 
 **Test.** `TestAnErasureReachesACopyThatIsSetAsideAtASiteWithNoStandby`.
+
+`TestAnErasureReachesACopyWhoseNameHasANewDesktop` shows a case that is left, and is expected to fail.

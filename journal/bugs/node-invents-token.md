@@ -12,3 +12,5 @@
 A token outlasts its admin, so a node that was once handed an admin's token can go on signing.
 
 **Test.** `TestADesktopIsGivenNoTokenThatANodeHasInvented` and `TestASiteThatAnswersLateCannotInventAToken`.
+
+`TestANodeInventsNoTokenInTheYearAfterAnUpgrade` shows a case that is left, and is expected to fail.

@@ -13,3 +13,5 @@
 **Cost.** After such a restore, or a move of all data folders at once, every user needs a new token. **Still open:** a snapshot of whole disks leaves the same bytes as a power cut, and so does not show. Nor does a restore of all of several sites, and operators' credentials are not covered.
 
 **Test.** `TestARestoreOfTheOnlySiteEndsItsTokens`.
+
+`TestASnapshotOfTheOnlySiteRevivesNoToken` shows a case that is left, and is expected to fail.

@@ -11,3 +11,5 @@
 **Cost.** As for any restore of an only site, every user needs a new token. So they do if all data folders are moved as part of the upgrade.
 
 **Test.** `TestARestoreFromBeforeAnUpgradeEndsTheOnlySitesTokens`.
+
+`TestALateNodeRevivesNoTokenFromBeforeAnUpgrade` shows a case that is left, and is expected to fail.

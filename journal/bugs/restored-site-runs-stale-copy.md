@@ -28,3 +28,5 @@ A move first reaches f + 1 witnesses, and a boot hears all but f, so some witnes
 The orders cannot go: without them, a site whose witnesses have really gone could never move or boot a desktop.
 
 **Tests.** `TestARestoredSiteThatIsCutOffBootsNoDesktopThatHasLeft` and `witnesses_test.go` in the simulation, and `spec/witness.pml`.
+
+`TestWitnessesThatAreRestoredTooLetNoStaleCopyBoot` shows a case that is left, and is expected to fail.

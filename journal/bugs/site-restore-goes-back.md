@@ -14,3 +14,5 @@ The disk's position is that of its first failover since the hold began: a later 
 **What is left.** If whole disks are put back, no serial was issued since, and the standby's site is silent or on the last release, nothing knows of the later checkpoint. The desktop boots, and the checkpoint is set aside later.
 
 **Tests.** `TestARestoredDiskThatIsBehindItsCheckpointWaitsForAnOperator` in the simulation, and `TestASiteThatIsRestoredWithinOneEpochReplacesNoLaterCheckpoint` on real nodes.
+
+`TestASnapshotThatIsBehindASilentSitesCheckpointDoesNotBoot` shows a case that is left, and is expected to fail.

@@ -11,7 +11,11 @@ import (
 // showsWhenTriggered plays a script that must pass without its bug's trigger, and that breaks only the claim with it.
 func showsWhenTriggered(t *testing.T, bug, claim string, script func(s stage, trigger bool)) {
 	t.Helper()
-	cfg := config{sites: []int{3, 3}, failoverAfter: shortFailover, keepStandbys: true}
+	showsOn(t, config{sites: []int{3, 3}, failoverAfter: shortFailover, keepStandbys: true}, bug, claim, script)
+}
+
+func showsOn(t *testing.T, cfg config, bug, claim string, script func(s stage, trigger bool)) {
+	t.Helper()
 	require.NoError(t, staged(cfg, func(s stage) { script(s, false) })(0, nil))
 	err := staged(cfg, func(s stage) { script(s, true) })(0, nil)
 	breaksOnly(t, err, claim)

@@ -29,33 +29,42 @@ func TestAnErasureReachesACopyThatIsSetAsideAtASiteWithNoStandby(t *testing.T) {
 	for name, before := range map[string]bool{"erased before it came back": true, "erased after": false} {
 		t.Run(name, func(t *testing.T) {
 			playOn(t, withStandbys, *plays, func(s stage) {
-				require.NotContains(s, s.state("a").Registrars(s.d.name), cluster.Site("c"))
-				monday, restore, since := s.backups(), s.backsUp(), wall(s.now)
-				s.await(restWithin, func() error {
-					s.d.copyAhead("c")
-					return s.d.errIfNoCheckpoint("c", since)
-				})
-				tuesday, n := s.backups(), s.node("c/1")
-				s.powerCut("c", func(n *node) { n.fs = monday[n] })
-				s.run(soon)
-				restore()
-				s.rest()
-				require.False(s, slices.Contains(s.record("a/1").Standbys, "c"))
+				bringBack := s.losesTrackOfACopy()
 				if before {
 					s.d.remove()
 					s.rest()
 				}
-				s.stormy = true
-				down := n.crash()
-				n.fs.SetHook(nil)
-				s.copyBack(n.fs, tuesday[n], desktopsDir)
-				down.heal()
-				s.until("the copy is set aside", 2*soon, func() bool { return len(n.aside(s.d)) > 0 })
+				n := bringBack()
 				if s.run(soon); !before {
 					s.d.remove()
 				}
 				s.until("the copy is erased", 3*soon, func() bool { return len(n.aside(s.d)) == 0 })
 			})
 		})
+	}
+}
+
+// losesTrackOfACopy leaves a backup with a checkpoint that no ledger lists. bringBack returns once its node has set it aside.
+func (s stage) losesTrackOfACopy() (bringBack func() *node) {
+	require.NotContains(s, s.state("a").Registrars(s.d.name), cluster.Site("c"))
+	monday, restore, since := s.backups(), s.backsUp(), wall(s.now)
+	s.await(restWithin, func() error {
+		s.d.copyAhead("c")
+		return s.d.errIfNoCheckpoint("c", since)
+	})
+	tuesday, n := s.backups(), s.node("c/1")
+	s.powerCut("c", func(n *node) { n.fs = monday[n] })
+	s.run(soon)
+	restore()
+	s.rest()
+	require.False(s, slices.Contains(s.record("a/1").Standbys, "c"))
+	return func() *node {
+		s.stormy = true
+		down := n.crash()
+		n.fs.SetHook(nil)
+		s.copyBack(n.fs, tuesday[n], desktopsDir)
+		down.heal()
+		s.until("the copy is set aside", 2*soon, func() bool { return len(n.aside(s.d)) > 0 })
+		return n
 	}
 }
