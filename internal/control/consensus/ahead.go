@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -15,7 +16,7 @@ import (
 // One that was cut off meanwhile has lost its lease, and takes no other before it has compared its history with its leader's.
 
 // ErrAhead ends a member whose node must begin again as after a reboot.
-var ErrAhead = errors.New("every voter of the site has gone back to a ledger that lacks changes which this node has acted on")
+var ErrAhead = errors.New("the site's voters have gone back to a ledger that lacks changes which this node has acted on")
 
 // askBack follows a census by another node.
 func (m *Member) askBack(from cluster.Node) {
@@ -50,6 +51,27 @@ func (m *Member) estranged() bool {
 func (m *Member) wouldMislead(msg *pb.Message) bool {
 	last := max(msg.GetIndex()+uint64(len(msg.Entries)), msg.GetSnapshot().GetMetadata().GetIndex())
 	return (msg.GetType() == pb.MsgApp || msg.GetType() == pb.MsgSnap) && m.estranged() && last < m.raft.BasicStatus().GetCommit()
+}
+
+// contradicts reports whether a leader's append shows that it lacks an entry which the log has committed. Only a restore can cause that.
+// It befalls a voter too, if entries that were sent before the restore reach it after it has answered the others' censuses.
+func contradicts(msg *pb.Message, log *raft.MemoryStorage) bool {
+	hard, _, _ := log.InitialState()
+	if msg.GetType() != pb.MsgApp || msg.GetTerm() < hard.GetTerm() || msg.GetIndex() > hard.GetCommit() {
+		return false
+	}
+	index, theirs := msg.GetIndex(), msg.GetLogTerm()
+	if n := min(hard.GetCommit()-index, uint64(len(msg.Entries))); n > 0 {
+		index, theirs = index+n, msg.Entries[n-1].GetTerm()
+	}
+	latest, err := log.Term(hard.GetCommit())
+	if err != nil || forkOf(msg.GetTerm()) != forkOf(latest) { // forced logs have rules of their own
+		return false
+	}
+	if own, err := log.Term(index); err == nil {
+		return theirs != own
+	}
+	return theirs > latest // which no compacted entry was
 }
 
 func (m *Member) askLeader() {

@@ -23,6 +23,7 @@ const (
 type Census struct {
 	Nonce   uint64
 	Applied uint64 `cbor:",omitempty"` // unless it is zero, asks for a Brief answer about that index
+	Term    uint64 `cbor:",omitempty"` // of the asker's log, if it waits to be admitted
 }
 
 // Standing is a node's whole log. Nodes answer even while they wait to be admitted themselves.
@@ -65,11 +66,40 @@ func (m *Member) takeCensus(now clock.Time) {
 	if refresh {
 		c.refreshed = now
 	}
+	q := Census{Nonce: m.nonce}
+	if m.raft == nil {
+		q.Term = m.Term()
+	}
 	for _, node := range m.cfg.Nodes {
 		if node != m.cfg.Self && (refresh || c.answers[node] == nil) {
-			m.cfg.Send(node, Census{Nonce: m.nonce})
+			m.cfg.Send(node, q)
 		}
 	}
+}
+
+// A retirement says that a node which waits to be admitted no longer leads in any term up to this one.
+// It runs out, since the census that it came from may itself have been late.
+type retirement struct {
+	nonce, term uint64
+	until       clock.Time
+}
+
+func (m *Member) retire(from cluster.Node, q Census) {
+	if q.Term == 0 {
+		return
+	}
+	r := m.retired[from]
+	if r.nonce != q.Nonce {
+		r = retirement{nonce: q.Nonce, term: max(q.Term, m.Term())}
+	}
+	r.until = m.cfg.Loop.Now().Add(Lease)
+	m.retired[from] = r
+}
+
+// overtaken reports whether entries were sent before their sender's census. They would make the answer to it untrue.
+func (m *Member) overtaken(from cluster.Node, msg *pb.Message) bool {
+	r := m.retired[from]
+	return (msg.GetType() == pb.MsgApp || msg.GetType() == pb.MsgSnap) && msg.GetTerm() <= r.term && m.cfg.Loop.Now() < r.until
 }
 
 // answer ignores repeats while a large log is still on its way, since copying it for each would fill the loop.

@@ -135,6 +135,7 @@ type Member struct {
 	forcing  bool   // its log is one that it has forced, and has yet to store
 
 	answering map[cluster.Node]clock.Time // until when the last answer to each node's census may be on its way
+	retired   map[cluster.Node]retirement // by each node's last census
 	behind    map[cluster.Node]bool       // voters that have lacked a committed entry since the last lease
 	akin      clock.Time                  // until when the leader's last word on its history holds
 
@@ -167,7 +168,7 @@ type Member struct {
 func Open(cfg Config) (*Member, error) {
 	cfg.SnapshotEvery = cmp.Or(cfg.SnapshotEvery, snapshotEvery)
 	m := &Member{cfg: cfg, id: raftID(cfg.Self), nonce: cfg.Rand.Uint64(), names: map[uint64]cluster.Node{}, answering: map[cluster.Node]clock.Time{}}
-	m.behind, m.notes = map[cluster.Node]bool{}, map[cluster.Node]note{}
+	m.behind, m.notes, m.retired = map[cluster.Node]bool{}, map[cluster.Node]note{}, map[cluster.Node]retirement{}
 	m.holder = m.readHolder()
 	m.learn(cfg.Site)
 	log, found, err := openStorage(cfg)
@@ -312,6 +313,7 @@ func (m *Member) Receive(from cluster.Node, msg any) {
 	case Raft:
 		m.step(from, msg)
 	case Census:
+		m.retire(from, msg)
 		m.answer(from, msg)
 		m.askBack(from)
 	case Standing:
@@ -335,7 +337,12 @@ func (m *Member) step(from cluster.Node, raw Raft) {
 	if m.raft == nil || proto.Unmarshal(raw.Data, msg) != nil || msg.GetFrom() != raftID(from) || m.shuns(from, msg.GetTerm()) {
 		return
 	}
-	if m.wouldMislead(msg) {
+	if m.wouldMislead(msg) || m.overtaken(from, msg) {
+		return
+	}
+	if contradicts(msg, m.log.memory) {
+		m.raft = nil
+		m.cfg.Failed(ErrAhead)
 		return
 	}
 	if m.forgot(msg) {
