@@ -250,12 +250,15 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [assign-hands-over-memory](bugs/assign-hands-over-memory.md) | `desktop assign` handed over the last user's memory |
 | [assign-misses-token](bugs/assign-misses-token.md) | `desktop assign` misses a token whose site is silent |
 | [audit-blames-new-host](bugs/audit-blames-new-host.md) | The audit failed on a fault that met a desktop's new host |
+| [audit-can-fail](bugs/audit-can-fail.md) | A virtual machine's move arrived with no checksums on record |
 | [audit-late-looks](bugs/audit-late-looks.md) | The audit took a standby for a second owner, and a late look for a freeze |
+| [backup-holds-cluster-key](bugs/backup-holds-cluster-key.md) | A node's backup held the cluster's key |
 | [backup-in-cutover-runs-twice](bugs/backup-in-cutover-runs-twice.md) | A site that was restored to the middle of an arrival ran the desktop twice |
 | [backup-in-review-keeps-user](bugs/backup-in-review-keeps-user.md) | A backup that was made during a review gave a desktop back to its former user |
 | [backup-mixes-two-stores](bugs/backup-mixes-two-stores.md) | A backup that was copied over a replica could mix two stores |
 | [backup-runbook-mixes-stores](bugs/backup-runbook-mixes-stores.md) | The runbook unpacked a backup over the old files |
 | [boot-crowd-stalls-disks](bugs/boot-crowd-stalls-disks.md) | Running desktops waited for their disks while many others booted |
+| [both-leaders-off-wan](bugs/both-leaders-off-wan.md) | Two nodes that have both lost their WAN do not reach each other |
 | [brief-eio-reboots-desktop](bugs/brief-eio-reboots-desktop.md) | Six seconds of I/O errors at the host rebooted its desktop |
 | [broken-move-retried-without-limit](bugs/broken-move-retried-without-limit.md) | A move that always broke was retried for ever |
 | [bulk-create-gives-desktop-away](bugs/bulk-create-gives-desktop-away.md) | `bulk-create` gave a leaver's desktop to a newcomer |
@@ -283,6 +286,8 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [closed-viewers-fill-desktop](bugs/closed-viewers-fill-desktop.md) | Clients that had left in good order filled a desktop |
 | [cold-guest-drops-keys](bugs/cold-guest-drops-keys.md) | A guest that had just moved dropped ten keys |
 | [cold-index-freezes-daemon](bugs/cold-index-freezes-daemon.md) | A hung disk stopped the whole daemon if a layer's index was not cached |
+| [cold-review-resumes-stale-process](bugs/cold-review-resumes-stale-process.md) | A node that is no voter resumes a stale desktop during a review |
+| [cold-snapshot-escapes-logbook](bugs/cold-snapshot-escapes-logbook.md) | A snapshot from a planned reboot did not count as restored |
 | [compaction-fills-full-disk](bugs/compaction-fills-full-disk.md) | Compaction filled a full disk, and the nodes flapped |
 | [compare-move-refused-late](bugs/compare-move-refused-late.md) | A move whose scans were too slow was refused late, for a wrong reason |
 | [compare-tracker-overcommits](bugs/compare-tracker-overcommits.md) | A node with the comparing tracker took 1.6 times its memory |
@@ -310,6 +315,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [cut-upload-looks-complete](bugs/cut-upload-looks-complete.md) | An upload that was cut off looked complete in the guest |
 | [cutover-in-doubt](bugs/cutover-in-doubt.md) | A cutover in doubt pauses its desktop without limit |
 | [cutover-tests-starved](bugs/cutover-tests-starved.md) | The tests of cutovers under faults ran out of cores |
+| [daemon-restart-stalls](bugs/daemon-restart-stalls.md) | A daemon's restart holds its desktops' disks and connections |
 | [damaged-last-copy-wiped](bugs/damaged-last-copy-wiped.md) | One bad byte had the last copy of a disk deleted |
 | [damaged-standby-folder-stays](bugs/damaged-standby-folder-stays.md) | A folder that nothing needed could stay on a node |
 | [datagram-replayed-after-restart](bugs/datagram-replayed-after-restart.md) | A recorded datagram is accepted once more after a restart |
@@ -356,8 +362,9 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [emptied-folder-takes-keys](bugs/emptied-folder-takes-keys.md) | Emptying a data folder could delete the node's keys |
 | [emptied-run-dir-hangs-disks](bugs/emptied-run-dir-hangs-disks.md) | Desktops hung on their disks after run_dir was emptied |
 | [emptied-run-dir-leaks-guests](bugs/emptied-run-dir-leaks-guests.md) | Guests kept their memory for ever after run_dir was emptied |
-| [emptied-run-dir-reboots-later](bugs/emptied-run-dir-reboots-later.md) | A run_dir that was once emptied cost later desktops their memory |
+| [emptied-run-dir-loses-ledger-mark](bugs/emptied-run-dir-loses-ledger-mark.md) | An emptied run folder made a later restart pass for a restore |
 | [emptied-run-dir-reboots](bugs/emptied-run-dir-reboots.md) | After run_dir was emptied, the daemon's next restart rebooted its desktops |
+| [emptied-run-dir-reboots-later](bugs/emptied-run-dir-reboots-later.md) | A run_dir that was once emptied cost later desktops their memory |
 | [emptied-store-spreads](bugs/emptied-store-spreads.md) | A copy that vanished under its daemon emptied the other two |
 | [empty-allow-list-leaks-by-dns](bugs/empty-allow-list-leaks-by-dns.md) | A guest that was allowed nothing could pass data out by DNS |
 | [empty-data-folders-wipe-site](bugs/empty-data-folders-wipe-site.md) | A site that once started on empty folders deleted its real ones |
@@ -369,9 +376,11 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [erase-takes-replaced-image](bugs/erase-takes-replaced-image.md) | Erasing a trial desktop erased a replaced image at once |
 | [erased-desktop-comes-back](bugs/erased-desktop-comes-back.md) | An order at a site that is cut off is lost with that site |
 | [erased-namesake-stays-aside](bugs/erased-namesake-stays-aside.md) | An erased desktop's disk stays aside at a site that is half upgraded |
+| [erasure-fails-backup](bugs/erasure-fails-backup.md) | An erasure made `node backup` fail |
 | [erasure-misses-set-aside](bugs/erasure-misses-set-aside.md) | An erasure missed a copy that was set aside |
 | [evenly-filled-host-reboots](bugs/evenly-filled-host-reboots.md) | A host that filled a little before its peers rebooted its desktops |
 | [eviction-trusts-hostless-site](bugs/eviction-trusts-hostless-site.md) | A standby was given up because its desktop's site answered |
+| [expel-counts-lost-nodes](bugs/expel-counts-lost-nodes.md) | `roster expel` waited for nodes that were lost |
 | [expel-ignores-set-aside-disk](bugs/expel-ignores-set-aside-disk.md) | The last step of a removal locked out a node that was not empty |
 | [expelled-node-gets-credentials](bugs/expelled-node-gets-credentials.md) | Nodes passed tokens to an expelled node's keys |
 | [expired-admin-keeps-disk](bugs/expired-admin-keeps-disk.md) | An expired admin went on using a disk |
@@ -384,6 +393,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [failing-boot-stays](bugs/failing-boot-stays.md) | A boot that kept failing stayed on its node, with no alarm |
 | [failover-to-node-without-layer](bugs/failover-to-node-without-layer.md) | A desktop was given to a node that had no room for its image |
 | [false-lost-writes-alarm](bugs/false-lost-writes-alarm.md) | Two sound machines that restarted together raised an alarm about lost writes |
+| [far-guests-starved](bugs/far-guests-starved.md) | Moves of distant emulated guests were refused in CI |
 | [firewall-drops-move-reset](bugs/firewall-drops-move-reset.md) | A guest with a firewall was not told that a move had ended its connections |
 | [first-ailment-hides-full-disk](bugs/first-ailment-hides-full-disk.md) | A lossy port hid a full disk |
 | [forbidden-tcp-gets-no-detour](bugs/forbidden-tcp-gets-no-detour.md) | A rule that forbids only TCP between two neighbours got no detour |
@@ -404,12 +414,14 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [full-porter-blocks-push](bugs/full-porter-blocks-push.md) | One node without room kept a pushed image from its whole site |
 | [full-site-says-not-ready](bugs/full-site-says-not-ready.md) | A move into a site whose disks were all full gave no cause |
 | [full-tmp-stops-vms](bugs/full-tmp-stops-vms.md) | A full temporary folder kept virtual machines down |
+| [given-up-checkpoint-halts-later](bugs/given-up-checkpoint-halts-later.md) | A checkpoint that an operator had given up stopped a later boot |
 | [grown-disk-at-older-site](bugs/grown-disk-at-older-site.md) | A disk that was grown while an older site was cut off gave I/O errors there |
 | [grown-disk-loses-checkpoint](bugs/grown-disk-loses-checkpoint.md) | Growing a disk voided its checkpoints |
 | [grown-disk-loses-notes](bugs/grown-disk-loses-notes.md) | Growing a stand-in's disk lost its notes |
 | [guest-broadcast-reaches-nodes](bugs/guest-broadcast-reaches-nodes.md) | A guest reached its node by broadcast |
 | [guest-dns-leak](bugs/guest-dns-leak.md) | A guest can look up the site's private names |
 | [guest-flows-never-freed](bugs/guest-flows-never-freed.md) | A hung server kept a guest's connections for ever |
+| [guest-lacks-avx2](bugs/guest-lacks-avx2.md) | Every guest has a processor without AVX2 |
 | [guest-network-gaps](bugs/guest-network-gaps.md) | Inward connections beyond 512 got no reset when their client went |
 | [half-close-cuts-upload](bugs/half-close-cuts-upload.md) | An upload was cut off ten seconds after the guest closed its own half |
 | [half-upgraded-restore-revives-token](bugs/half-upgraded-restore-revives-token.md) | A restore of a half-upgraded site revived a revoked token |
@@ -421,9 +433,11 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [held-key-repeats-in-outage](bugs/held-key-repeats-in-outage.md) | A key that was down as the network failed repeated until the user was back |
 | [held-move-forecasts-arrival](bugs/held-move-forecasts-arrival.md) | A move that could not send said that it should arrive in 0 ms |
 | [hiccup-holds-moves](bugs/hiccup-holds-moves.md) | A daemon with a short stop every few seconds held moves for good |
+| [history-inexact](bugs/history-inexact.md) | An event was recorded twice, and piled stalls were overstated |
 | [history-loses-events](bugs/history-loses-events.md) | The history could lose an expulsion, a new credential or an opened disk |
 | [home-never-expected](bugs/home-never-expected.md) | A desktop that had never left work was not expected home |
 | [host-believes-gateway](bugs/host-believes-gateway.md) | A host believed any gateway that named a token |
+| [host-disk-stalls](bugs/host-disk-stalls.md) | Writes wait for the host's disk, though two replicas are sound |
 | [host-fails-in-freeze](bugs/host-fails-in-freeze.md) | A fault at the old or the new host inside the freeze stretches it |
 | [host-without-peers-never-resigns](bugs/host-without-peers-never-resigns.md) | A host that reached neither peer held its writes for ever |
 | [hung-boot-waits-for-ever](bugs/hung-boot-waits-for-ever.md) | A process that hung as it booted left its desktop starting for ever |
@@ -442,6 +456,8 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [idle-wan-cut-no-alarm](bugs/idle-wan-cut-no-alarm.md) | An idle node's loss of its WAN raised no alarm for half a minute |
 | [image-read-blocks-rescue](bugs/image-read-blocks-rescue.md) | One failed read of the image kept a failing host from being drained |
 | [import-makes-user-a-newcomer](bugs/import-makes-user-a-newcomer.md) | `desktop import` took its user for a newcomer, and said nothing |
+| [import-passed-to-failing-disk](bugs/import-passed-to-failing-disk.md) | An import is passed to a node whose disk refuses writes |
+| [import-refused-by-one-full-node](bugs/import-refused-by-one-full-node.md) | An import was refused if the node that it reached lacked room |
 | [input-after-revocation](bugs/input-after-revocation.md) | A token went on working while a sweep asked its age |
 | [interrupted-import-outlives-erasure](bugs/interrupted-import-outlives-erasure.md) | An interrupted import left a user's disk on the nodes |
 | [invitation-outlives-revocation](bugs/invitation-outlives-revocation.md) | A revoked admin could still add a node |
@@ -456,6 +472,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [lagging-node-refuses-new-token](bugs/lagging-node-refuses-new-token.md) | A node that lagged refused a token that had just been issued |
 | [lapsed-token-returns-with-desktop](bugs/lapsed-token-returns-with-desktop.md) | A leaver's token opened a newcomer's desktop once that was given back |
 | [late-declare-lost-node](bugs/late-declare-lost-node.md) | A late `declare-lost` locked out a node that was up |
+| [late-entries-wedge-voter](bugs/late-entries-wedge-voter.md) | Late entries from before a restore wedge the voter that stayed on |
 | [late-guest-blames-wan](bugs/late-guest-blames-wan.md) | A guest that answered late was said to have been cut off |
 | [late-listener-boots-old-disks](bugs/late-listener-boots-old-disks.md) | Two snapshots booted if the nodes that had heard from them answered late |
 | [late-move-by-clock](bugs/late-move-by-clock.md) | A late move or stop undid a later move if clocks differed |
@@ -486,6 +503,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [loopback-needs-inet-diag](bugs/loopback-needs-inet-diag.md) | A loopback port answered nobody on a kernel without tcp_diag |
 | [loopback-open-to-all](bugs/loopback-open-to-all.md) | Any user of a machine could use another's loopback port |
 | [loopback-reorders-clients](bugs/loopback-reorders-clients.md) | A loopback port swapped clients that followed each other |
+| [loss-plan-promises-fence-in-upgrade](bugs/loss-plan-promises-fence-in-upgrade.md) | During an upgrade, the plan of a loss promises a fence that is not kept |
 | [lost-answer-import-refused](bugs/lost-answer-import-refused.md) | After one lost answer, `desktop import` reported as refused what it had done |
 | [lost-ledger-sweeps-replicas](bugs/lost-ledger-sweeps-replicas.md) | A site that lost only its ledgers deleted its replicas |
 | [lost-mark-fills-standby](bugs/lost-mark-fills-standby.md) | A standby set every checkpoint aside once its desktop had lost its mark |
@@ -505,6 +523,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [move-into-hung-process](bugs/move-into-hung-process.md) | A desktop was handed to a process that had hung |
 | [move-loses-mouse-clicks](bugs/move-loses-mouse-clicks.md) | A move lost mouse clicks |
 | [move-overtaken-within-epoch](bugs/move-overtaken-within-epoch.md) | A move waited on "overtaken by a later change" |
+| [move-request-pauses-desktop](bugs/move-request-pauses-desktop.md) | A request to move paused a healthy desktop |
 | [move-resets-outward-connections](bugs/move-resets-outward-connections.md) | A move reset a guest's outward connections |
 | [move-spins-without-witnesses](bugs/move-spins-without-witnesses.md) | A move ran endless rounds while it lacked witnesses |
 | [move-stops-guests-timers](bugs/move-stops-guests-timers.md) | A move stopped a guest's timers for 20 s |
@@ -563,9 +582,11 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [outlived-ledger-disowns-desktops](bugs/outlived-ledger-disowns-desktops.md) | A forced ledger that later gave way had disowned live desktops |
 | [outward-port-reuse-hangs](bugs/outward-port-reuse-hangs.md) | A guest's connections hung after about 1,200 short ones to one server |
 | [outward-reset-looks-complete](bugs/outward-reset-looks-complete.md) | A server's reset reached the guest as a clean end of data |
+| [pair-peer-fails](bugs/pair-peer-fails.md) | A desktop stands still if its only peer fails as it arrives |
 | [pair-slow-host-long-freeze](bugs/pair-slow-host-long-freeze.md) | A slow disk at the new host froze a cutover onto a pair |
 | [passphrase-file-keeps-bom](bugs/passphrase-file-keeps-bom.md) | A byte order mark became part of the key's passphrase |
 | [pause-returns-early](bugs/pause-returns-early.md) | The lab's pause returned before it had taken effect |
+| [paused-desktop-cannot-move](bugs/paused-desktop-cannot-move.md) | A desktop that waited for its site lease could not be drained |
 | [piled-stalls-recorded-as-one](bugs/piled-stalls-recorded-as-one.md) | Stalls that piled up were recorded as one |
 | [plain-delete-erases-kept-desktop](bugs/plain-delete-erases-kept-desktop.md) | A plain delete erased a desktop that was to be kept |
 | [pointer-never-lines-up](bugs/pointer-never-lines-up.md) | The guest's pointer was hundreds of pixels from the user's |
@@ -588,14 +609,17 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [put-back-before-first-start](bugs/put-back-before-first-start.md) | A host that was put back to before a desktop's first boot emptied its disk |
 | [put-back-with-memory](bugs/put-back-with-memory.md) | A node that is put back with its memory can cost acknowledged writes |
 | [qemu-outruns-its-lease](bugs/qemu-outruns-its-lease.md) | A stale QEMU computed beside the new owner |
+| [qemu-reaches-other-desktops](bugs/qemu-reaches-other-desktops.md) | QEMU could reach the node's other desktops |
 | [qemu-reads-keys](bugs/qemu-reads-keys.md) | QEMU could read the node's keys |
 | [queued-move-refused](bugs/queued-move-refused.md) | Moves that shared a link were refused as not converging |
 | [quick-restart-understates-reboot](bugs/quick-restart-understates-reboot.md) | A quick restart's reboot was listed too short, as if exact |
+| [quick-wipe-understates-reboot](bugs/quick-wipe-understates-reboot.md) | A reboot after a quick wipe was listed too short, as if exact |
 | [raw-export-imported-as-qcow2](bugs/raw-export-imported-as-qcow2.md) | A raw export that began with a qcow2 file was imported as that file's disk |
 | [read-only-host-strands-desktops](bugs/read-only-host-strands-desktops.md) | A host that could not write kept its idle and stopped desktops |
 | [read-stuck-on-failed-host](bugs/read-stuck-on-failed-host.md) | A read hung on a host whose disk had failed |
 | [ready-ignores-third-replica](bugs/ready-ignores-third-replica.md) | `desktop ready` and the dry run promised a move that would wait |
 | [reboot-awaits-absent-voter](bugs/reboot-awaits-absent-voter.md) | One voter reboots while another is down, and the site stops |
+| [reboot-crowd-stalls](bugs/reboot-crowd-stalls.md) | A crowd of reboots makes writes wait |
 | [reboot-length-is-rough](bugs/reboot-length-is-rough.md) | A reboot's length can be 2 s too short |
 | [reboot-length-too-short](bugs/reboot-length-too-short.md) | A reboot's length left out the time without a quorum |
 | [recover-overwrites-checkpoint](bugs/recover-overwrites-checkpoint.md) | An old disk booted, and overwrote a later checkpoint |
@@ -653,8 +677,11 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [restored-site-renews-lost-lease](bugs/restored-site-renews-lost-lease.md) | A restored site granted a lease to a lost one |
 | [restored-site-runs-stale-copy](bugs/restored-site-runs-stale-copy.md) | A restored site ran a desktop that had left |
 | [restored-site-runs-stale-desktops](bugs/restored-site-runs-stale-desktops.md) | A site that was restored from a backup ran desktops that had left |
+| [restored-source-blames-destination](bugs/restored-source-blames-destination.md) | An alarm blames the destination when the source was restored |
+| [restored-twin-kills-live-desktop](bugs/restored-twin-kills-live-desktop.md) | A second restore replaces a running desktop with its backup |
 | [returned-site-runbook-fails](bugs/returned-site-runbook-fails.md) | The runbook for a lost site that returns could not save a disk |
 | [reused-name-hides-erasure](bugs/reused-name-hides-erasure.md) | A restored site kept an erased disk if its name had been used again |
+| [reused-names-wrong-answers](bugs/reused-names-wrong-answers.md) | Wrong answers about names that had been reused |
 | [reused-socket-loses-lookup](bugs/reused-socket-loses-lookup.md) | A DNS query was lost if its socket was reused as its flow ended |
 | [review-trusts-older-sites](bugs/review-trusts-older-sites.md) | Sites of the last release answered a review in part |
 | [revocation-misses-cut-off-site](bugs/revocation-misses-cut-off-site.md) | A revoked token works on at a site that is cut off |
@@ -663,6 +690,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [revoked-admin-signs-loss](bugs/revoked-admin-signs-loss.md) | A revoked admin's key could still sign the loss of a site |
 | [revoked-console-paste-runs-on](bugs/revoked-console-paste-runs-on.md) | A revoked user's paste went on into the console |
 | [revoked-port-input-runs-later](bugs/revoked-port-input-runs-later.md) | A revoked user's input to a port ran long after the revocation |
+| [revoked-token-works-as-cut-ends](bugs/revoked-token-works-as-cut-ends.md) | A revoked token works again as a cut ends |
 | [revoked-user-types-on](bugs/revoked-user-types-on.md) | A revoked user's keys went on reaching the guest |
 | [rollback-hangs-outward-flows](bugs/rollback-hangs-outward-flows.md) | A daemon that went back to 044f7a6 left a guest's connections hanging |
 | [rolling-restart-freezes-move](bugs/rolling-restart-freezes-move.md) | Restarting daemons in turn froze a moving desktop for 2 s |
@@ -676,7 +704,10 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [seal-by-root-hash](bugs/seal-by-root-hash.md) | A replica could seal a disk that it was about to change |
 | [second-crash-shortens-reboot](bugs/second-crash-shortens-reboot.md) | A second crash before the boot hid the first part of a stop |
 | [second-fault-in-cutover](bugs/second-fault-in-cutover.md) | One fault beside an ailing replica stretches a freeze |
+| [second-restore-hides-desktop](bugs/second-restore-hides-desktop.md) | After a second restore, two sites each place a desktop at the other |
 | [second-restore-replaces-checkpoint](bugs/second-restore-replaces-checkpoint.md) | A second restore from one backup replaced a later checkpoint |
+| [second-restore-runs-twice](bugs/second-restore-runs-twice.md) | A second restore made a desktop run at two sites |
+| [second-sync-abandons-pauses](bugs/second-sync-abandons-pauses.md) | On slow disks, most pauses were abandoned |
 | [settings-misread](bugs/settings-misread.md) | A node's settings could mean something else than was written |
 | [shared-disk-slows-under-boots](bugs/shared-disk-slows-under-boots.md) | A write can wait over 500 ms when a shared disk turns slow under a crowd of boots |
 | [shared-eio-downs-site](bugs/shared-eio-downs-site.md) | I/O errors that passed set sound copies aside |
@@ -716,12 +747,15 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [slow-port-never-drained](bugs/slow-port-never-drained.md) | Desktops were never moved off a slow port |
 | [slow-reader-taken-for-outage](bugs/slow-reader-taken-for-outage.md) | A node that was slow to read lost the messages that waited for it |
 | [slow-receiver-does-not-answer](bugs/slow-receiver-does-not-answer.md) | On crowded cores, a virtual machine's move said that a node which was up "does not answer" |
+| [slow-removal-hands-over-memory](bugs/slow-removal-hands-over-memory.md) | A slow `user remove` let a newcomer have the leaver's memory |
 | [slow-supervisor-orphaned](bugs/slow-supervisor-orphaned.md) | A slow guest was rebooted, ran twice, and outlived its erasure |
 | [slow-warm-up-long-freeze](bugs/slow-warm-up-long-freeze.md) | An emulated guest that is slow to get going has a freeze of over 500 ms |
 | [sound-disk-doubted](bugs/sound-disk-doubted.md) | A disk of random bytes was taken for another type of file |
+| [source-in-doubt-shows-held](bugs/source-in-doubt-shows-held.md) | A source in doubt showed its desktop as held |
 | [spared-replica-counted-current](bugs/spared-replica-counted-current.md) | A replica that fell behind at its floor was counted as current |
 | [spent-reserve-reboots](bugs/spent-reserve-reboots.md) | A ledger that had spent its reserve rebooted its node's desktops |
 | [spill-exceeds-limit](bugs/spill-exceeds-limit.md) | Spills took twenty times what was counted |
+| [split-delete-keeps-leavers-token](bugs/split-delete-keeps-leavers-token.md) | A deletion behind a cut leaves a newcomer the leaver's tokens |
 | [stale-caps-lock-capitalises-accents](bugs/stale-caps-lock-capitalises-accents.md) | A stale Caps Lock made capitals of accented letters |
 | [stale-node-takes-site](bugs/stale-node-takes-site.md) | A recovery on a long-absent node replaced a healthy site's ledger |
 | [stale-qemu-computes](bugs/stale-qemu-computes.md) | A stale QEMU computed past its lease |
@@ -732,6 +766,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [start-refused-in-empty-site](bugs/start-refused-in-empty-site.md) | A start was refused as "full" while a node of the site was empty |
 | [starved-node-blamed-on-disk](bugs/starved-node-blamed-on-disk.md) | A node that lacked CPU was drained for a slow disk |
 | [status-sticks-to-cut-off-node](bugs/status-sticks-to-cut-off-node.md) | `status`, `events` and `move list` stayed with a node that had no quorum |
+| [stilled-desktop-shown-running](bugs/stilled-desktop-shown-running.md) | A desktop that waited for a review was listed as running |
 | [stop-cuts-power-in-upgrade](bugs/stop-cuts-power-in-upgrade.md) | desktop stop cut the power at a host of 5ede9da |
 | [stopped-connect-drops-input](bugs/stopped-connect-drops-input.md) | Stopping connect dropped a closed client's input, in silence |
 | [stopped-desktop-strands-without-layer](bugs/stopped-desktop-strands-without-layer.md) | A stopped desktop stayed on a node that could not store its layer |
@@ -763,8 +798,10 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [two-bad-disks-boot-anyway](bugs/two-bad-disks-boot-anyway.md) | A desktop booted by itself from two restored disks |
 | [two-hung-disks-shown-running](bugs/two-hung-disks-shown-running.md) | With two hung disks, a stuck desktop was shown as running |
 | [two-old-disks-boot-unnoticed](bugs/two-old-disks-boot-unnoticed.md) | A disk that lacked writes could boot unnoticed |
+| [two-old-ledgers-no-review](bugs/two-old-ledgers-no-review.md) | Two restored voters began no review while the third stayed on |
 | [two-processors-run-stale-code](bugs/two-processors-run-stale-code.md) | An emulated guest with two processors locked up |
 | [two-replica-freeze](bugs/two-replica-freeze.md) | One fault in a cutover onto two replicas froze a desktop without limit |
+| [two-site-restore-drops-moved-desktop](bugs/two-site-restore-drops-moved-desktop.md) | A restore of two sites sets aside the only disk of a desktop that had moved between them |
 | [typed-connection-reset-late](bugs/typed-connection-reset-late.md) | A connection with input waiting was reset late after the guest's restart |
 | [udp-blocked-node-shuts-site](bugs/udp-blocked-node-shuts-site.md) | One node that gets TCP and no UDP keeps moves out of its site |
 | [uefi-disk-shown-running](bugs/uefi-disk-shown-running.md) | A disk that only UEFI boots hung, and was listed as running |
@@ -793,14 +830,17 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [vmclock-save-reboots](bugs/vmclock-save-reboots.md) | A virtual node that is only saved and resumed reboots its desktops |
 | [waiting-move-blocks-rescue](bugs/waiting-move-blocks-rescue.md) | A move that waited kept its desktop on a failing host |
 | [waiting-move-said-not-to-converge](bugs/waiting-move-said-not-to-converge.md) | A move that only waited for its destination was refused as not converging |
+| [waived-site-confirms-lost-assign](bugs/waived-site-confirms-lost-assign.md) | A site whose lease is waived confirms a change of user that its loss undoes |
 | [waiver-never-ends](bugs/waiver-never-ends.md) | A waiver of the lease between sites never ended at the site with the longer lease |
 | [wake-asks-once](bugs/wake-asks-once.md) | A connection that came during a shutdown never started the guest |
 | [wiped-source-keeps-checkpoint](bugs/wiped-source-keeps-checkpoint.md) | A source whose replica was wiped offered an empty disk as a checkpoint |
 | [witnesses-change-while-off](bugs/witnesses-change-while-off.md) | A site whose witnesses changed while it was off waited for every site |
+| [witnesses-let-deletion-run-out](bugs/witnesses-let-deletion-run-out.md) | Witnesses let a deletion from a backup run out |
 | [wrong-clock-stops-signer-calls](bugs/wrong-clock-stops-signer-calls.md) | A wrong clock stopped the calls that need the cluster's key |
 | [wrong-memory-for-good](bugs/wrong-memory-for-good.md) | A source's silence passed for a match |
 | [wrong-memory-runs-on](bugs/wrong-memory-runs-on.md) | After a missed dirty page the desktop ran on, and a restart could lose the alarm |
 | [wrong-memory-until-audit](bugs/wrong-memory-until-audit.md) | Ownership passed with memory that the tracker had missed |
+| [wrong-mtu-reboots](bugs/wrong-mtu-reboots.md) | A port that dropped only large packets rebooted its desktops |
 | [wrong-reasons](bugs/wrong-reasons.md) | Two reasons named the wrong cause |
 | [yes-outruns-plan](bugs/yes-outruns-plan.md) | `--yes` could give up more than the plan that was read |
 | [yes-unbound-to-plan](bugs/yes-unbound-to-plan.md) | A plan that was read on another machine did not bind `--yes` |
