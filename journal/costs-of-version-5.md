@@ -66,6 +66,20 @@ That [was the cause](bugs/shared-layers-read-by-every-node.md). With it mended, 
 
 The whole scenario then ran in turn, with the same seed. 044f7a6 had 0, 1 and 0 violations, and 85580e50 had none in three runs.
 
+With seed 50301, the scenario and the write's benchmark later ran in turn again. Freezes are longer in every pair, and I have not traced how much of that is each fix's.
+
+| Runs 1, 2 and 3 | 044f7a6 | 18b3f837 |
+|---|---|---|
+| Violations | 0, 0, 0 | 0, 0, 0 |
+| On time, of 120 | 119, 119, 119 | 119, 119, 119 |
+| The median freeze, ms | 58, 68, 76 | 103, 99, 112 |
+| The longest freeze, ms | 147, 159, 144 | 199, 185, 200 |
+| The same with the set-up's moves | 168, 159, 144 | 241, 266, 322 |
+| The longest wait for a disk, ms | 414, 314, 206 | 489, 389, 352 |
+| The daemons' CPU, s | 1,856, 1,713, 1,796 | 1,739, 1,785, 1,822 |
+| A write of 4 KiB, µs | 192, 240, 257 | 355, 362, 401 |
+| A write of 1 MiB, µs | 2,528, 1,538, 1,458 | 1,541, 1,639, 1,480 |
+
 ## A busy virtual machine
 
 `TestAGuestsOwnServicesLastThroughTwentyMoves` ran once on each side, at the same time, each on three cores of a busy machine. Both sides pass 500 ms there, and the wait that a user sees has grown.

@@ -13,3 +13,5 @@ That left one swap in 3,000. A client that was still open when its turn came gav
 **Cost.** A new connection polls each open one. A caller that has gone in silence still holds up nobody.
 
 **Test.** `TestALoopbackPortKeepsTheOrderOfCallersThatFollowEachOther`, which failed three times in five without the fix, and `TestAClientThatClosesAfterItsTurnStillGoesBeforeTheNext`.
+
+**What is left.** A tester of the fixes still saw 16 to 84 swaps in 6,000 on a unix socket, and one in about 3,500 on loopback. From reading, the desktop queues a connection for service as it opens, and not as its data comes.
