@@ -18,7 +18,7 @@ That alone held up moves among four sites whenever one was lost and one path was
 Moves still wait for a site that has been silent to all since the loss, or for an operator. The tests are `TestALostWitnessThatIsLeftOnVouchesForNoRestoredSite` and `TestALossThatAllHaveRecordedHoldsUpNoMoveBehindACut`.
 
 **What is left, and why.** Take a site that starts from snapshots, and the sites that answer it. If none of those holds anything from after the snapshots, every disk and message is the same as after a power cut at that moment, with the rest silent.
-So a rule that boots after such a power cut boots the stale copy, and the only other rule is to wait for every site, which lets any silent one close a site that has lost power. Even that fails if the roster went back too, to when the site was the only one.
+So a rule that boots after such a power cut boots the stale copy, and waiting for every site lets any silent one close a site that has lost power. Even that fails if the roster went back too, to when the site was the only one.
 A move first reaches f + 1 witnesses, and a boot hears all but f, so some witness that answers does know, unless:
 
 - it was restored too, and has not heard from the site since;
@@ -26,6 +26,12 @@ A move first reaches f + 1 witnesses, and a boot hears all but f, so some witnes
 - all but f of the witnesses were declared lost together, and are still on, so that the site had to dismiss them.
 
 The orders cannot go: without them, a site whose witnesses have really gone could never move or boot a desktop.
+
+**A second reader** tried to refute this, by reading it and the code, and found that it holds only in part.
+
+- It holds that a site which hears no other must wait. It also holds for a roster from when the site was the only one, and for the operators' orders.
+- It does not hold for witnesses that were restored too. What looks the same is a power cut of the site *and of those witnesses*, and each of them knows that it has restarted. `Corroborated` counts its answer all the same.
+  A witness could count only if it has been sent the site's serial since its own last restart. A power cut of one site would then wait as it does now, and only one that also takes over f witnesses would wait for every site. That is a cost and no proof, so the case stays a bug. The rule has not been modelled or built.
 
 **Tests.** `TestARestoredSiteThatIsCutOffBootsNoDesktopThatHasLeft` and `witnesses_test.go` in the simulation, and `spec/witness.pml`.
 

@@ -17,4 +17,8 @@
 **Why a recovery must wait.** A cutover needs only its two sites, and a witness learns neither the desktop nor its destination. So the sites that answer hold the same bytes whether the desktop ended with the lost site, or had moved to the silent one and runs there.
 A recovery would then run it twice, or give up writes that a healthy site has. To tell the cases apart, every move would have to wait for a third site to record it, so that one silent site of three blocked moves instead.
 
+**A second reader** tried to refute this, by reading it and the rules. It holds for three sites, where a move must go on while the third is down.
+It does not hold for four or more. There every move already waits for f + 1 witnesses (W2), and that they learn neither the desktop nor its destination is a choice. If a serial carried both, all but f of the lost site's witnesses would name each site that a desktop may have gone to, and its recovery would need only those, its registrar and the fence (R12).
+Moves would wait no longer, and witnesses would keep a record for each desktop. A site that had no witnesses, or had dismissed them, would still need every answer. So for large clusters this stays a bug. The rule has not been modelled or built.
+
 **Tests.** `TestNoSilentSiteHoldsUpAnother` and `TestANewSiteGrantsNamesWhileAnotherIsSilent`.
