@@ -10,7 +10,6 @@ The [README](../README.md#known-issues) has those with a test. Most of these are
 | [restored-twin-kills-live-desktop](bugs/restored-twin-kills-live-desktop.md) | A second restore replaces a running desktop with its backup |
 | [cold-review-resumes-stale-process](bugs/cold-review-resumes-stale-process.md) | A node that is no voter resumes a stale desktop during a review |
 | [second-restore-hides-desktop](bugs/second-restore-hides-desktop.md) | After a second restore, two sites each place a desktop at the other |
-| [import-passed-to-failing-disk](bugs/import-passed-to-failing-disk.md) | An import is passed to a node whose disk refuses writes |
 | [restored-source-blames-destination](bugs/restored-source-blames-destination.md) | An alarm blames the destination when the source was restored |
 
 ## What a fix has left

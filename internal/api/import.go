@@ -40,7 +40,7 @@ func (s *server) ImportImage(ctx context.Context, stream *upload) (*apiv1.Import
 	if err := s.checkNewImage(ctx, name); err != nil {
 		return nil, err
 	}
-	if node := s.relief(int64(size)); node != "" {
+	if node := s.taker(ctx, stream.Msg()); node != "" {
 		return s.passUpload(ctx, node, stream)
 	}
 	stack := ledger.Image{Size: int64(page.Count(int64(size))) * page.Size}

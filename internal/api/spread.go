@@ -39,11 +39,42 @@ func (s *server) quick(nodes ...cluster.Node) []cluster.Node {
 	return nodes
 }
 
-// relief returns the node that should take an upload in this one's place, if any.
-func (s *server) relief(bytes int64) (node cluster.Node) {
-	neighbours := s.neighbours()
+// relief returns the neighbour that should take an upload in this node's place, if any.
+func (s *server) relief(neighbours []cluster.Node, bytes int64) (node cluster.Node) {
 	s.Site.Read(func(state *ledger.State) { node = state.Relief(s.self, neighbours, bytes) })
 	return node
+}
+
+// taker is relief among the neighbours that can begin the import. The ledger may not know that a disk refuses new files.
+func (s *server) taker(ctx context.Context, header *apiv1.ImportImageRequest) cluster.Node {
+	for left := s.neighbours(); ; {
+		node := s.relief(left, int64(header.GetHeader().GetSizeBytes()))
+		if node == "" {
+			return ""
+		}
+		err := s.tryUpload(ctx, node, header)
+		if err == nil {
+			return node
+		}
+		s.Log.Warn("a node could not begin an import", "image", header.GetHeader().GetName(), "node", node, "error", err)
+		left = slices.DeleteFunc(left, func(n cluster.Node) bool { return n == node })
+	}
+}
+
+// tryUpload sends a node an import's header alone, since the data can be read only once.
+// One that has begun the layer then finds fault with the caller, and keeps nothing.
+func (s *server) tryUpload(ctx context.Context, node cluster.Node, header *apiv1.ImportImageRequest) error {
+	return s.pass(ctx, node, func(ctx context.Context, p peer) error {
+		onward, err := p.ImportImage(ctx)
+		if err != nil {
+			return err
+		}
+		_ = onward.Send(header) // the answer says why it failed
+		if _, err = onward.CloseAndReceive(); connect.CodeOf(err) == connect.CodeInvalidArgument {
+			return nil
+		}
+		return err
+	})
 }
 
 // passUpload has another node take an import.

@@ -5,6 +5,7 @@ package e2e
 import (
 	"context"
 	"crypto/rand"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -59,6 +60,27 @@ func TestAnImportIsPassedOnByANodeThatLacksRoom(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, north, image.GetSite())
 	require.Contains(t, w.must("image", "list"), "large")
+}
+
+// A sparseDisk has a long hole after its content.
+type sparseDisk struct{ stalledDisk }
+
+func (sparseDisk) Size() int64 { return 1024 * mib }
+
+func TestAnImportIsNotPassedToADiskThatRefusesIt(t *testing.T) {
+	w := onOwnDisks(t)
+	w.hit(func(node cluster.Node) (testbed.Undo, error) { return w.CrowdDisk(node, 512*mib) }, "north/1", "north/2")
+	w.hit(func(node cluster.Node) (testbed.Undo, error) { return w.SealFolder(node, "layers") }, "north/3")
+	disk := sparseDisk{stalledDisk{noise(2 * mib), func() {}}}
+	var refusal error
+	w.eventually(func(c *assert.CollectT) { // the ledger has the nodes' room
+		if _, refusal = w.at("north/1").Import(w.soon(), newName(), "", disk); refusal == nil {
+			log, err := os.ReadFile(w.LogPath("north/1"))
+			require.NoError(c, err)
+			assert.Regexp(c, "could not begin an import.*north/3", string(log))
+		}
+	})
+	require.NoError(t, refusal)
 }
 
 func TestADesktopWhoseWritesWaitForRoomCanBeMoved(t *testing.T) {

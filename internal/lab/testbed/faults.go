@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -110,6 +112,19 @@ func (c *Cluster) CrowdDisk(name cluster.Node, spare int64) (Undo, error) {
 		}
 		return fill(n.inside(n.disk.ballast()), spare)
 	}, func(n *node) error { return os.Remove(n.inside(n.disk.ballast())) })
+}
+
+// SealFolder has a folder in a node's data_dir refuse new files, while those that are open still work. It needs Options.OwnDisks.
+func (c *Cluster) SealFolder(name cluster.Node, folder string) (Undo, error) {
+	chattr := func(change string) func(*node) error {
+		return func(n *node) error {
+			if n.disk.image == "" {
+				return errNoOwnDisk
+			}
+			return exec.Command("chattr", change, n.inside(filepath.Join(n.disk.data(), folder))).Run()
+		}
+	}
+	return c.fault(name, chattr("+i"), chattr("-i"))
 }
 
 // SlowDisk makes each of a node's syncs take longer by the delay, or until Undo. It needs Options.SlowDisks.
