@@ -20,7 +20,6 @@ Each bug's own file has the details.
 |---|---|
 | [two-old-ledgers-no-review](bugs/two-old-ledgers-no-review.md) | A stale process on the third node may run for a moment if the other two voters are restored without a reboot |
 | [second-restore-runs-twice](bugs/second-restore-runs-twice.md) | The twin is missed if it is in a cutover as its site answers, or that site runs 044f7a6 |
-| [loopback-reorders-clients](bugs/loopback-reorders-clients.md) | The input of a client that has closed can still follow a later client's: up to 84 times in 6,000 on a unix socket, and about once in 3,500 on loopback. The desktop probably serves connections in the order of their opening |
 | [qemu-reaches-other-desktops](bugs/qemu-reaches-other-desktops.md) | A QEMU that a script wraps can make sockets anywhere |
 | [paused-desktop-cannot-move](bugs/paused-desktop-cannot-move.md) | A virtual machine that waits for its site lease cannot be drained, nor can a desktop whose disk request does. The move says so |
 | [disk-serve-outlives-restore](bugs/disk-serve-outlives-restore.md) | An open `disk serve` goes on after a restore in place |

@@ -14,4 +14,22 @@ That left one swap in 3,000. A client that was still open when its turn came gav
 
 **Test.** `TestALoopbackPortKeepsTheOrderOfCallersThatFollowEachOther`, which failed three times in five without the fix, and `TestAClientThatClosesAfterItsTurnStillGoesBeforeTheNext`.
 
-**What is left.** A tester of the fixes still saw 16 to 84 swaps in 6,000 on a unix socket, and one in about 3,500 on loopback. From reading, the desktop queues a connection for service as it opens, and not as its data comes.
+## The session swapped them too
+
+A tester of the fixes still saw 7 to 84 swaps in 6,000 on a unix socket. The session let a later connection overtake in four ways.
+
+| Cause | Fix |
+|---|---|
+| At the desktop, a connection that had just been opened or given credit was queued already, and its input took that place | Input to an empty buffer goes to the back |
+| At the client, likewise | The same for output |
+| A connection that is closed is served at once | Those before it are served first |
+| The turn passed while input still waited for credit | It passes once the rest fits the connection's next turn |
+
+The tester's case then had no swap in 18,000.
+
+**Cost.** A closed client with more input than one turn takes, about 16 KB, holds the next up for a round trip or more, and for 2 s if its service does not read.
+
+**Test.** `TestInputThatIsInLineGoesBeforeALaterConnections` and `TestATurnPassesOnceItsInputIsInLine`.
+
+**What no socket promises.** Input is offered to a service in order. One that cannot take it all at once, as when its answers wait for the path, may take a later connection's first.
+A direct socket does the same: `close` returns while the data is still in the kernel's buffer, and a server may read its two ready sockets in either order. A client that needs more waits for its answer.

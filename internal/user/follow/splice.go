@@ -98,6 +98,9 @@ func deliver(ctx context.Context, remote net.Conn, local armed, queued func()) e
 	if err == nil {
 		closeWrite(remote)
 	}
+	if shared, ok := remote.(interface{ LineUp() }); ok && (err == nil || errors.Is(err, errDrained)) {
+		shared.LineUp()
+	}
 	switch queued(); {
 	case errors.Is(err, errDrained):
 		err = nil

@@ -77,6 +77,24 @@ func TestATurnPassesWithoutWaitingForTheDesktop(t *testing.T) {
 	require.True(t, passed)
 }
 
+type liningUp struct {
+	net.Conn
+	lineUp func()
+}
+
+func (l liningUp) LineUp() { l.lineUp() }
+
+func TestATurnPassesOnceItsInputIsInLine(t *testing.T) {
+	listener, client := listenAndDial(t)
+	require.NoError(t, client.Close())
+	local, err := listener.Accept()
+	require.NoError(t, err)
+	defer local.Close()
+	var inLine bool
+	pipe, _ := net.Pipe()
+	require.NoError(t, deliver(t.Context(), liningUp{pipe, func() { inLine = true }}, arm(local), func() { require.True(t, inLine) }))
+}
+
 func TestConnectionsThatWaitForTheirTurnDoNotFillTheDesktop(t *testing.T) {
 	const clients = 3 * maxWaiting
 	listener, _ := listenAndDial(t)

@@ -13,7 +13,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/net/users/session"
 )
 
-// Dial connects to a service. The connection also has CloseWrite() error and Flush() error. After a reboot, Dial reaches the new boot.
+// Dial connects to a service. The connection also has CloseWrite() error, LineUp() and Flush() error. After a reboot, Dial reaches the new boot.
 func (c *Client) Dial(ctx context.Context, service string) (net.Conn, error) {
 	k, err := c.askFor(ctx, service)
 	if errors.Is(err, ErrFull) {
@@ -124,6 +124,11 @@ func (k *conn) Write(p []byte) (n int, err error) {
 		return n == len(p), err
 	})
 	return n, err
+}
+
+// LineUp waits until no later write to another connection can overtake what was written, or the connection has ended.
+func (k *conn) LineUp() {
+	_ = k.await(&k.writing, func() (bool, error) { return k.pipe.InLine(), nil }) // the next call meets a deadline too
 }
 
 // Flush waits until the desktop has all that was written, or the connection has ended.

@@ -116,10 +116,14 @@ func (c *Conn) enqueue() {
 	}
 }
 
-func (c *Conn) free() {
+func (c *Conn) dequeue() {
 	if c.queued {
-		c.peer.ready = slices.DeleteFunc(c.peer.ready, func(other *Conn) bool { return other == c })
+		c.queued, c.peer.ready = false, slices.DeleteFunc(c.peer.ready, func(other *Conn) bool { return other == c })
 	}
+}
+
+func (c *Conn) free() {
+	c.dequeue()
 	if wide := c.state.wide; wide != 0 {
 		c.server.table.wide[wide-1] = false
 	}
@@ -135,6 +139,9 @@ func (c *Conn) take(f frame) bool {
 	case s.left:
 		return true
 	case f.kind == dataFrame && !s.ended && len(c.Input())+int(s.owed)+len(f.data) <= len(buffer):
+		if len(c.Input()) == 0 { // a place that it has for another reason would put this input before earlier input
+			c.dequeue()
+		}
 		// Input moves to the front whenever that costs less than what was consumed, and so stays on a few pages.
 		if s.head >= s.tail-s.head || int(s.tail)+len(f.data) > len(buffer) {
 			s.head, s.tail = 0, uint32(copy(buffer, c.Input()))
@@ -145,6 +152,9 @@ func (c *Conn) take(f frame) bool {
 	case f.kind == finFrame:
 		s.ended = true
 	case f.kind == closeFrame:
+		for len(c.Input()) > 0 && c.queued && c.peer.ready[0] != c && c.peer.mayServe() { // or its input would overtake theirs
+			c.peer.serveNext()
+		}
 		c.abandon()
 		return true
 	default:

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"syscall"
 
 	"github.com/driftdesk/driftdesk/internal/net/users/stream"
@@ -79,10 +80,16 @@ func (p *Pipe) Write(b []byte) (int, error) {
 	case p.err != nil:
 		return 0, p.err
 	}
+	if p.queued && p.output.Len() == 0 && p.asked { // a place that it has for another reason would put this output before earlier output
+		p.queued, p.client.ready = false, slices.DeleteFunc(p.client.ready, func(other *Pipe) bool { return other == p })
+	}
 	p.enqueue()
 	p.short = len(b) > pipeOutput-p.output.Len()
 	return p.output.Write(b[:min(len(b), pipeOutput-p.output.Len())])
 }
+
+// InLine reports whether what another connection writes from now on cannot overtake this one's output, or nobody waits for that.
+func (p *Pipe) InLine() bool { return p.closing || p.output.Len() <= min(p.credit, turn) }
 
 // Flushed reports whether the desktop has all that was written, or has closed the connection and so wants no more, or else why it never will.
 func (p *Pipe) Flushed() (bool, error) {

@@ -14,7 +14,10 @@ import (
 )
 
 // services are "echo"; "count", which adds up its input in a place that no session owns, and never answers; and "stuck".
-type services struct{ total *int }
+type services struct {
+	total *int
+	last  *byte // that "count" took
+}
 
 var serviceNames = []string{"echo", "count", "stuck", "drip"}
 
@@ -32,7 +35,9 @@ func (s services) Serve(c *Conn) {
 		n = min(n, c.Room())
 		c.Write(c.Input()[:n])
 	case "count":
-		*s.total += n
+		if *s.total += n; n > 0 {
+			*s.last = c.Input()[n-1]
+		}
 	case "drip": // which the test polls
 		c.TakeSlowly()
 		return
@@ -73,6 +78,7 @@ type rig struct {
 	zombies     []*process // of earlier epochs, which go on running
 	boot, epoch cluster.Epoch
 	total       int
+	last        byte
 
 	clients  []*Client
 	gateways []byte
@@ -105,7 +111,7 @@ func (r *rig) start(memory []byte) {
 	r.epoch++
 	p := &process{memory: memory, skew: clock.Time(r.random.Int64N(int64(time.Second)))}
 	p.Server = NewServer(r.now+p.skew, ServerConfig{
-		Plan: r.plan, Memory: memory, Boot: r.boot, Epoch: r.epoch, Handler: services{&r.total},
+		Plan: r.plan, Memory: memory, Boot: r.boot, Epoch: r.epoch, Handler: services{&r.total, &r.last},
 		Send: func(route, packet []byte) {
 			if l, ok := LabelOf(packet); ok {
 				r.shown = append(r.shown, l)

@@ -337,13 +337,17 @@ func (s *Server) Step(now clock.Time, elapsed time.Duration) {
 		h := header{carry, p.id, p.serial, s.cfg.Boot, s.cfg.Epoch}
 		for again := true; again; again = p.mayServe() {
 			for p.mayServe() {
-				c := p.ready[0]
-				p.ready, c.queued = p.ready[1:], false
-				c.serve()
+				p.serveNext()
 			}
 			h.flush(now, p.stream, s.outgoing[:], func(packet []byte) { s.cfg.Send(p.route[:p.routeSize], packet) })
 		}
 	}
+}
+
+func (p *peer) serveNext() {
+	c := p.ready[0]
+	p.ready, c.queued = p.ready[1:], false
+	c.serve()
 }
 
 // mayServe leaves a turn's room for Conns, so that a service that writes by the clock is not starved by one that never stops.
