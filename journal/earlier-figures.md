@@ -395,3 +395,56 @@ Each cell is mean latency over qemu-nbd's, from medians of three turns, for rand
 | Write 1 MiB | 1.98 to **2.07** | 1.1 to 1.4 | **2.8** | 1.5 to 1.7 | 2 |
 
 `disk serve` adds a second hop, over TLS. During a move, p99 is 1.2 to 1.4 times the usual in the median of five moves, against a goal of 2, and **3 to 6 times** in the worst.
+
+### Scenarios that have not been run since cf2d4c0
+
+These are runs of seed 1 at commit 9d1f8f6, except that true-size.toml is of 5dac5f0 with one later commit. All but the first and the last ran on the large machine while other work kept it at a load of 20 to over 100,
+and with their data on a tmpfs, which score.py does not accept. None of those had a violation.
+
+| Scenario | Figure | Result | Goal |
+|---|---|---|---|
+| first-move.toml, on two small machines | Slowest move | 12.6, 12.5 s | 90 s |
+| thirty.toml | Median and last move | 150 and 347 s | 170 and 395 s |
+| | Runaway refused after | 5.4 s | 10 s |
+| true-size.toml | First visit | 330 s | 360 s |
+| | Stale and fresh return | 43.7 and 2.1 s | 45 and 3 s |
+| | Longest freeze | 169 ms | 250 ms |
+| real-desktop.toml, two runs | First visit | **16.2, 21.3** s | 14 s |
+| | Slowest return | **1.6**, 1.2 s | 1.5 s |
+| northlake.toml | Arrived | All 3,000 | 99.9% |
+| | Move, p50 and p99 | 0.31 and 1.1 s | 1 and 8 s |
+| | Freeze, p99 | 98 ms | 250 ms |
+| | Busiest idle link | 0.21% | 1% |
+| | Longest outage after a node's death | 5.2 s | 7 s |
+| capacity.toml's first day, with sizes and links at an eighth, on a small machine | On time, at 520 moves an hour | 100% | 95% |
+| | Violations | **1**: a user waited 515 ms | 0 |
+
+### Capped disks and bad ports
+
+The desktops of sick-disks.toml ran with `lab drive` on seven 2-core virtual machines, on a LAN with no shaping, where a move usually takes 0.4 s. Each fault was tried once. The first row is from b393cc0, and the others from b37e7d2.
+
+| Fault | Alarm after | Waits over 500 ms | Slowest move |
+|---|---|---|---|
+| One disk capped at 10 operations a second, for 105 s | 2 s, and drained after 32 | None | 6.4 s |
+| One daemon is stopped for four fifths of the time, for 30 s | 4 s | None | 5.5 s |
+| Every disk capped at 60 operations a second, for 76 s | 10 s, and no node was drained or avoided | **1,842**, of up to 3.9 s, on every node | **78 s**, until the cap ended |
+
+Bad ports were tried on the large machine, while other work loaded it, with a shaper on what one of the lab's nodes sends. Each is one run with seed 1, of the code that became f2020ac. [The journal](bad-ports.md) has the method.
+
+| Fault | Waits over 500 ms | Moves |
+|---|---|---|
+| The port loses 30%, for 50 s | None | The slowest took 5.3 s |
+| The port has 5 Mbit/s and 150 ms of delay | **10**, of up to 2.8 s. Nine came in the first four seconds, while it was being noticed | The five off that node took 4 to 14 s, and none was refused |
+
+### A real desktop's refreshes, against 5ede9da
+
+These are of commit 3e09e85, by [the manual's method](../docs/performance.md#a-real-desktops-refreshes).
+
+| | Measured | Goal |
+|---|---|---|
+| A commuter's day on an idle link, against the last release's | 42% straight from work, and 38% after the idle time | half |
+| Its move, against the last release's | **14% larger** straight from work, and 43% smaller after the idle time | no slower |
+| That day, over a single move | **1.33** and **1.21** | 1.2 |
+| The same pages, refreshed every 14 minutes, against the last release's usual level | 30% smaller, and **23%** against its best level | 30% |
+| A standby that is unchanged or waiting: all traffic on the link for five minutes, shared among eight | 76 to 78 bytes a second | 100 |
+| Commuters of `recorded-day.toml` that one link serves at 97% on time, simulated, with seeds 1 to 3 | 620, where the last release's policy manages 580 and not 620 | |
