@@ -17,8 +17,9 @@ import (
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
-// The traps of docs/ownership.md. In each, a move to b/1 has b/2 and b/3 as its peers.
+// The traps are faults that a simpler protocol than that of docs/ownership.md would get wrong. In each, a move to b/1 has b/2 and b/3 as its peers.
 
+// READY is lost, the source resumes and then dies. It boots at the source. The verified image never runs.
 func TestTrap01StaleImage(t *testing.T) {
 	play(t, func(s stage) {
 		s.d.idle = true
@@ -33,6 +34,7 @@ func TestTrap01StaleImage(t *testing.T) {
 	})
 }
 
+// The move succeeds, and the new host dies. It boots at the destination. The source's image never runs.
 func TestTrap02StaleStandby(t *testing.T) {
 	play(t, func(s stage) {
 		lose[handoff.Verdict](s)
@@ -50,6 +52,7 @@ func (s stage) sayNo(node cluster.Node) {
 	s.net.deliver(packet{s.node(node).daemon.self, s.node("a/1"), handoff.No{ID: handoff.ID{Desktop: s.d.name, Epoch: s.d.epoch}}})
 }
 
+// The new host restarts on an empty disk and says NO. The source stays paused.
 func TestTrap03ForgetfulHost(t *testing.T) {
 	play(t, func(s stage) {
 		lose[handoff.Verdict](s)
@@ -63,6 +66,7 @@ func TestTrap03ForgetfulHost(t *testing.T) {
 	})
 }
 
+// A peer logs OPEN, restarts on an old disk and says NO, as does the other. The source stays paused.
 func TestTrap04ForgetfulPeer(t *testing.T) {
 	play(t, func(s stage) {
 		lose[handoff.Verdict](s)
@@ -81,6 +85,7 @@ func TestTrap04ForgetfulPeer(t *testing.T) {
 	})
 }
 
+// OPEN arrives after both peers have said NO. No replica logs it, and the verdict is STAYED.
 func TestTrap05LateOpen(t *testing.T) {
 	play(t, func(s stage) {
 		open, opened := lose[handoff.Open](s), see[handoff.Opened](s)
@@ -105,6 +110,7 @@ func TestTrap05LateOpen(t *testing.T) {
 	})
 }
 
+// The destination runs and is cut off, and the source waits or dies. The source's site starts nothing.
 func TestTrap06LostAnswer(t *testing.T) {
 	for name, sourceDies := range map[string]bool{"source waits": false, "source dies": true} {
 		t.Run(name, func(t *testing.T) {
@@ -123,6 +129,7 @@ func TestTrap06LostAnswer(t *testing.T) {
 	}
 }
 
+// The request for a verdict overtakes M2's. M2 refuses.
 func TestTrap07OvertakenPrepare(t *testing.T) {
 	play(t, func(s stage) {
 		prepare := lose[handoff.Prepare](s)
@@ -139,6 +146,7 @@ func TestTrap07OvertakenPrepare(t *testing.T) {
 	})
 }
 
+// READY, RELEASE and NO are replayed in the next attempt. All are ignored.
 func TestTrap08Retry(t *testing.T) {
 	play(t, func(s stage) {
 		ready, release, no := see[handoff.Ready](s), see[handoff.Release](s), see[handoff.No](s)
@@ -168,6 +176,7 @@ func TestTrap08Retry(t *testing.T) {
 	})
 }
 
+// A moves to B, and B to C or back, before A has the verdict. B answers MOVED. A takes the desktop back only after that.
 func TestTrap09MovingOn(t *testing.T) {
 	moveUnheard := func(s stage) *watch {
 		verdicts := lose[handoff.Verdict](s, to("a"))
@@ -201,6 +210,7 @@ func TestTrap09MovingOn(t *testing.T) {
 	})
 }
 
+// A host sleeps past its lease, is replaced, and wakes. Its process ends, and its writes are refused.
 func TestTrap10Sleeper(t *testing.T) {
 	play(t, func(s stage) {
 		sleeper, old := s.node("a/1"), s.d.last
@@ -219,6 +229,7 @@ func TestTrap10Sleeper(t *testing.T) {
 	})
 }
 
+// A failover follows an abandoned attempt, or a move. No epoch runs twice.
 func TestTrap11EpochClash(t *testing.T) {
 	play(t, func(s stage) {
 		ready := lose[handoff.Ready](s)
@@ -247,6 +258,7 @@ func (s stage) failoverWaitsForTheHost() {
 	s.failsOver("a/1")
 }
 
+// One peer lags, the other is wiped, and the host is unreachable. The failover waits for the host's disk.
 func TestTrap12LaggingPeer(t *testing.T) {
 	t.Run("failover waits for the host's disk", func(t *testing.T) {
 		play(t, func(s stage) {
@@ -286,6 +298,7 @@ func TestTrap12LaggingPeer(t *testing.T) {
 	})
 }
 
+// All three nodes restart, one on an old disk. Every acknowledged write is back.
 func TestTrap13PowerCut(t *testing.T) {
 	for _, name := range []cluster.Node{"a/1", "a/2", "a/3"} {
 		t.Run("old disk on "+string(name), func(t *testing.T) {
@@ -304,6 +317,7 @@ func TestTrap13PowerCut(t *testing.T) {
 	}
 }
 
+// The poll races RELEASE. Memory survives either verdict.
 func TestTrap14PollMeetsRelease(t *testing.T) {
 	var moved, stayed atomic.Bool
 	playOn(t, config{sites: []int{3, 3, 3}, failoverAfter: shortFailover}, max(*plays, 24), func(s stage) {
@@ -324,6 +338,7 @@ func TestTrap14PollMeetsRelease(t *testing.T) {
 	require.True(t, *replay || moved.Load() && stayed.Load(), "each verdict must win in some run")
 }
 
+// A ledger's leader dies in the freeze. No lease lapses, and the freeze is within 500 ms.
 func TestTrap15LeaderDiesInTheFreeze(t *testing.T) {
 	for _, site := range []cluster.Site{"a", "b"} {
 		t.Run("at "+string(site), func(t *testing.T) {
@@ -365,6 +380,7 @@ func (s stage) arrivesDespiteTheDeathOf(leader *node) {
 	require.LessOrEqual(s, s.d.longest, handoff.MaxFreeze)
 }
 
+// The host's copies of RELEASE are lost, and a peer dies. The freeze is within 500 ms.
 func TestTrap16LostRelease(t *testing.T) {
 	play(t, func(s stage) {
 		s.net.wanLoss = 0.02
@@ -378,6 +394,7 @@ func TestTrap16LostRelease(t *testing.T) {
 	})
 }
 
+// The source's site is cut off in pre-copy, and its host dies. The site fails over alone.
 func TestTrap17LongPrecopy(t *testing.T) {
 	play(t, func(s stage) {
 		rounds := lose[converged](s)
