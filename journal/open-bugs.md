@@ -6,10 +6,7 @@ The [README](../README.md#known-issues) has those with a test. Most of these are
 
 | Bug | What happens |
 |---|---|
-| [two-site-restore-drops-moved-desktop](bugs/two-site-restore-drops-moved-desktop.md) | A restore of two sites sets aside the only disk of a desktop that had moved between them |
-| [restored-twin-kills-live-desktop](bugs/restored-twin-kills-live-desktop.md) | A second restore replaces a running desktop with its backup |
 | [cold-review-resumes-stale-process](bugs/cold-review-resumes-stale-process.md) | A node that is no voter resumes a stale desktop during a review |
-| [second-restore-hides-desktop](bugs/second-restore-hides-desktop.md) | After a second restore, two sites each place a desktop at the other |
 | [restored-source-blames-destination](bugs/restored-source-blames-destination.md) | An alarm blames the destination when the source was restored |
 
 ## What a fix has left
@@ -44,7 +41,6 @@ Each bug's own file has the details.
 
 ## Seen once, and not explained
 
-- Seed 29 of `TestTwoVotersThatForgetADepartureRunNoStaleCopy/their_machines_stay_up` fails the check C5, though both sites agree where the desktop is. The checker may be counting an epoch that never started.
 - Under random faults, two stops were listed 0.6 and 1.4 s too short, and on crowded cores one move arrived 66 s after the last fault.
 - On crowded cores, a rotten block that `site recover` had given up was still under its alarm a minute later.
 - On crowded cores, `TestWaitingStandbysCostTheirLinkLittle` twice counted about 4,000 bytes a second, where it usually counts 70.

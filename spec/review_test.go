@@ -31,6 +31,18 @@ func TestEachRuleOfAReviewIsNeeded(t *testing.T) {
 	})
 }
 
+// The claims are C1, and C3, that no copy is given up unless another site has the desktop.
+const rumour = "rumour.pml"
+
+func TestPursuingARumourIsSafe(t *testing.T) { holds(t, rumour, "") }
+
+func TestEachRuleOfARumourIsNeeded(t *testing.T) {
+	eachRuleIsNeeded(t, rumour, []counterexample{
+		{"a third site's word is enough", "", "3"},
+		{"a copy goes on without a grant", "", "1"},
+	})
+}
+
 // The claim is C8 again, for a review that some sites never answer.
 const witness = "witness.pml"
 

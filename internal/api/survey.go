@@ -183,10 +183,10 @@ func outOfReach(state *ledger.State, d *ledger.Desktop) bool {
 
 func twinTrouble(d *ledger.Desktop, at cluster.Site) string {
 	if at == d.Contested {
-		return fmt.Sprintf("site %s has these desktops too, left by a restore or a recovery under an earlier release, and nothing shows which is stale, so neither runs "+
+		return fmt.Sprintf("site %s has these desktops too, left by a restore or a recovery, and nothing shows which is stale, so neither runs "+
 			"(delete the one that you do not want, with a client file that lists only its own site's nodes, start the other, and then erase the first)", at)
 	}
-	return fmt.Sprintf("site %s may have desktops of the same names, left by a restore or a recovery under an earlier release "+
+	return fmt.Sprintf("site %s may have desktops of the same names, left by a restore or a recovery "+
 		"(if that lasts, export the one that you do not want and erase it, with a client file that lists only its own site's nodes)", at)
 }
 

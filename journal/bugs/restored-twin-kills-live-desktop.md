@@ -2,10 +2,16 @@
 
 **Found by** a tester of the fixes.
 
-**Status** open, with no test yet.
-
 **How it shows.** Sites a and b are restored to before a move from a to b. The desktop runs at a and is written to. Then b alone is restored to after the move. The desktop at a is ended, its disk is set aside under an alarm, and b's older one boots.
 
-**Cause.** [The fix for twins from a second restore](second-restore-runs-twice.md) takes whichever lacks the move for the stale one. It is kept, since without it both run with no alarm.
+**Cause.** [The fix for twins from a second restore](second-restore-runs-twice.md) takes whichever lacks the move for the stale one.
 
-**A fix to try.** Let the copy that has booted since its review prevail, or stop both for an operator.
+**Fix.** An answer to a review says which desktops are past their own site's review and have no twin. A held copy of such a one gives way, whatever its moves say, and does not show them to the other. The ledger cannot tell whether a stopped desktop's disk has been written, so that one prevails too.
+
+**Rejected.** Giving way on the answer alone: a node that lags could name a desktop that has just left. So the twin's site is asked again, and answers from a fresh ledger.
+
+**Cost.** To go back to the later backup, an operator restores both sites, or imports the disk that was set aside.
+
+**What is left.** The moves still decide if the backup is of protocol version 2, or the other site runs 044f7a6.
+
+**Test.** `TestARestoreThatRedoesAMoveLeavesOneOwner`, which had asserted the opposite for a stopped desktop, and now has a running one.

@@ -6,7 +6,7 @@
 
 **Cause.** A review looked only for later epochs. The source had ended its own, and its epoch was no higher.
 
-**Fix.** An answer to a review says which desktops its site owns beyond question. Such a one, or one in the same epoch, is a twin (N6), so the restored copy does not boot until the moves have shown which is stale. That one is set aside. A twin in an earlier epoch is still missed if it is in a cutover just as its site answers, or that site runs protocol version 4. The model has only one restore, and was not extended.
+**Fix.** An answer to a review says which desktops its site owns beyond question. Such a one, or one in the same epoch, is a twin (N6), so the restored copy does not boot until it is known which is stale. That one is set aside, [which is now the restored one](restored-twin-kills-live-desktop.md) if the other is in use. A twin in an earlier epoch is still missed if it is in a cutover just as its site answers, or that site runs protocol version 4. The model has only one restore, and was not extended.
 
 **Cost.** One flag in a review's answer.
 

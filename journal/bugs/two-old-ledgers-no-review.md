@@ -12,4 +12,6 @@
 
 **What is left.** A process on the third node may run for a moment before the review begins, if the two were restored without a reboot. In the simulation, entries that reach the third late, after the two are back, leave it ahead of them and out of step.
 
+**A fault of the checker.** Seed 29 of the first test failed C5. The held copy took a higher epoch in a failover, and the simulation took it for the real desktop, though it never ran. It now passes over a held copy that is behind.
+
 **Test.** `TestTwoVotersThatForgetADepartureRunNoStaleCopy`, `TestADesktopKeepsItsMemoryWhileTheOtherVotersRebootTogether` and `spec/voters.pml`.

@@ -2,10 +2,16 @@
 
 **Found by** a tester of the fixes, from a lead of a tester of the operator's tools.
 
-**Status** open, with no test yet.
-
 **How it shows.** Of three sites, a and b are backed up. A desktop moves from a to b, and both are restored. The desktop is lost, with no checkpoint. Its disks are set aside as stale under an alarm, so only `node export` reaches them.
 
-**Cause,** from reading. The third site places the desktop at b, and `weigh` gives it up on that word before b has answered. Then b disowns it.
+**Cause.** The third site places the desktop at b, and `weigh` gives it up on that word before b has answered. Then b disowns it.
 
-**A fix to try.** Hold it until the site that is named has confirmed. If that has forgotten it, keep the copy, or let it be recovered.
+**Fix.** A third site's word is only a rumour (N10). The copy stays held, also after the review, until the site that is named confirms it. If that has lost the desktop, the copy goes on once the name's registrar has granted it, as in a recovery, so that it cannot race with one.
+
+**Rejected.** Keeping the review open until then: two sites whose desktops had changed places would wait for each other.
+
+**Cost.** A stale copy is listed as held, and not set aside, for as long as the desktop's real site is silent.
+
+**What is left.** If the site that is named has been declared lost, the copy is still set aside, since only an operator may choose what replaces a lost site's desktop.
+
+**Test.** `TestADesktopOutlivesARestoreOfBothEndsOfItsMove`, `TestDesktopsThatHaveChangedPlacesOutliveARestoreOfBothSites`, `internal/control/ledger/rumour_test.go` and `spec/rumour.pml`.

@@ -93,6 +93,8 @@ func (d *Directory) Receive(from cluster.Node, msg any) {
 			d.muster.answered(from.Site(), msg)
 		} else if q := d.questions[msg.Name]; q != nil && q.twinSearch != 0 && q.twinSearch == msg.Search {
 			q.settleTwin(ledger.SettleTwin{By: from.Site(), Sighting: msg.Sighting, Exit: msg.Exit, Contests: msg.Contests})
+		} else if q != nil && q.pursuit != 0 && q.pursuit == msg.Search {
+			q.pursued(from.Site(), msg)
 		} else if q != nil {
 			q.canvassed(from.Site(), msg)
 		}

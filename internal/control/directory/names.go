@@ -62,6 +62,8 @@ func (d *Directory) claimed(from cluster.Node, c Claim) {
 func claimOf(state *ledger.State, name string) (Claim, bool) {
 	if rec := state.Desktop(name); rec.Recovery != nil {
 		return Claim{name, rec.Spec.ID, rec.Epoch}, true
+	} else if state.Reclaims(rec) {
+		return Claim{name, rec.Spec.ID, rec.Rumour.Epoch}, true
 	}
 	claim, ok := state.Claims[name]
 	return Claim{Name: name, ID: claim.ID}, ok

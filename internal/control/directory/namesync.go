@@ -172,6 +172,7 @@ func (m *nameSync) enrol(site cluster.Site, call *rollCall, part NameList) {
 	last := len(roll) < maxRoll && recalled
 	c := ledger.Enrol{Site: site, View: m.view, Roll: roll, Last: last && !call.busy, Review: m.round, Kept: part.Kept, Own: part.Own, Granting: !call.partial}
 	if c.Review != 0 {
+		c.Unowned = m.node.State().Unowned(site, roll, call.after, len(roll) == maxRoll)
 		c.Roll = slices.DeleteFunc(append(m.node.State().Exhumed(part.Graves), roll...), func(seen ledger.Sighting) bool { return !m.node.State().Concerns(site, seen) })
 		c.Checkpoints = slices.DeleteFunc(slices.Clone(part.Checkpoints), func(kept ledger.Checkpointed) bool { return !m.node.State().Challenges(kept) })
 	}

@@ -5,7 +5,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/port"
 )
 
-// Questions are what a site asks of others about one name: its claim, its twins, and a cutover to a site that has been lost.
+// Questions are what a site asks of others about one name: its claim, its twins, a rumour, and a cutover to a site that has been lost.
 // Their owner times the repeats, and each turn goes to another node.
 type Questions struct {
 	node      *port.Node
@@ -14,13 +14,16 @@ type Questions struct {
 	propose   func(ledger.Command)
 
 	twinSearch uint64
+	pursuit    uint64
 	doubt      doubt
 }
 
 // MustAsk reports whether Ask has anything to ask about a name.
 func (d *Directory) MustAsk(name string) bool {
 	_, claimed := claimOf(d.node.State(), name)
-	return claimed || len(d.node.State().Desktop(name).Twins) > 0
+	rec := d.node.State().Desktop(name)
+	_, rumoured := d.node.State().Rumoured(rec)
+	return claimed || rumoured || len(rec.Twins) > 0
 }
 
 // Begin takes answers about a name until End, and gives propose the commands that they lead to. It may drop those, since they are repeated.
@@ -32,9 +35,10 @@ func (d *Directory) Begin(name string, propose func(ledger.Command)) *Questions 
 // End forgets the questions.
 func (q *Questions) End() { delete(q.directory.questions, q.name) }
 
-// Ask asks about the name's twins, and for the name itself.
+// Ask asks about the name's twins and its rumour, and for the name itself.
 func (q *Questions) Ask(turn int) {
 	q.askTwins(turn)
+	q.pursue(turn)
 	if claim, ok := claimOf(q.node.State(), q.name); ok {
 		q.node.SendSite(q.node.State().Registrar(q.name), turn, claim)
 	}

@@ -59,6 +59,9 @@ type (
 		Descent     ledger.Descent     `cbor:",omitzero"`
 		Resumptions ledger.Resumptions `cbor:",omitempty"`
 
+		// Unproven means that a review there has yet to show that it is no stale copy, so that its epoch says nothing.
+		Unproven bool `cbor:",omitempty"`
+
 		// Registrar means that the site is told of the desktop's moves, and Final that it would know of any desktop of the name.
 		Registrar, Final bool `cbor:",omitempty"`
 
@@ -81,6 +84,7 @@ type (
 func (d *Directory) locate(q Locate) Located {
 	rec := d.node.State().Desktop(q.Name)
 	l := Located{Search: q.Search, Sighting: rec.Sighting(), Exists: d.node.State().Exists(rec), View: d.node.State().Directory.View, Unsettled: d.node.State().ComingFromLost(rec)}
+	l.Unproven = rec.Held
 	l.Grants, l.Arriving = d.node.State().Grants(q.Name), rec.Attempt.Inbound() || rec.Recovery != nil
 	if rec.Presence != ledger.Resident {
 		l.Registrar = d.node.State().Directory.Founded && slices.Contains(d.node.State().Registrars(q.Name), d.node.Site())

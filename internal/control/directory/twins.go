@@ -37,6 +37,8 @@ func (d *Directory) exitFor(q Locate) (_ ledger.Exit, contests bool) {
 	if twin, _ := rec.Twin(at); twin.Epoch < q.Twin {
 		port.ProposeOnce(d.node, ledger.NoteTwin{Sighting: ledger.Sighting{Name: q.Name, Site: at, Epoch: q.Twin}}, nil)
 		return ledger.Exit{}, false
+	} else if rec.Outlived == at { // a move that only a backup has must not end what has run since
+		return ledger.Exit{}, false
 	}
 	return rec.Exit(at), d.node.State().Contests(q.Name, q.Exit)
 }
@@ -58,6 +60,8 @@ func (d *Directory) correct(owner cluster.Node, claimed, known ledger.Sighting) 
 
 func (d *Directory) overtaken(msg Overtaken) {
 	if c := ledger.Outrank(msg); c.IsNews(d.node.State()) {
+		port.ProposeOnce(d.node, c, nil)
+	} else if c := ledger.Seek(msg); c.IsNews(d.node.State()) {
 		port.ProposeOnce(d.node, c, nil)
 	}
 }

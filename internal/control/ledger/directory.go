@@ -20,6 +20,7 @@ type Sighting struct {
 	Sole     bool `cbor:",omitempty"` // as in a Desktop
 	Standby  bool `cbor:",omitempty"` // in an answer to a review: the site that answers has had a copy
 	Claimed  bool `cbor:",omitempty"` // likewise: that site owns it, and no cutover or review of its own is left to show otherwise
+	Proven   bool `cbor:",omitempty"` // likewise: it is Claimed, is not held, and can have had no twin
 	Setbacks
 
 	HandedOver Revocation `cbor:",omitzero"` // in a roll or a notice
@@ -47,6 +48,9 @@ func (d *Desktop) News() Sighting {
 func (s *State) Knows(name string, epoch cluster.Epoch) bool {
 	d := s.Desktop(name)
 	known := d.Sighting().Epoch
+	if d.saidToHaveLeft() { // its own epochs may have been lifted past that of a grant
+		known = d.Rumour.Epoch
+	}
 	return known > epoch || known == epoch && (d.Presence != Away || d.Site != s.Site)
 }
 

@@ -98,6 +98,9 @@ func (c Grant) apply(t *txn) error {
 	}
 	if d := t.Desktop(c.Name); d.Spec.ID == c.ID && t.Orphaned(d) {
 		return t.grantRecovery(c)
+	} else if d.Spec.ID == c.ID && t.Reclaims(d) && d.Attempt == nil && c.Epoch > d.Rumour.Epoch {
+		t.reclaim(Sighting{Name: c.Name, ID: c.ID, Epoch: c.Epoch, Setbacks: Setbacks{Trashed: c.Trashed}, HandedOver: c.HandedOver})
+		return nil
 	}
 	claim, claimed := t.Claims[c.Name]
 	if claimed = claimed && claim.ID == c.ID; claimed {

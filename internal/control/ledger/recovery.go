@@ -143,6 +143,8 @@ func (Reregister) needs() int { return CheckpointsSince }
 func (c Reregister) apply(t *txn) error {
 	if !t.Grants(c.Name) || t.LostMayRun() {
 		return ErrStale
+	} else if d := t.Desktop(c.Name); c.Site == t.Site && t.Reclaims(d) {
+		return Grant{Name: c.Name, ID: c.ID, Epoch: d.Rumour.Epoch + epochLead}.apply(t)
 	}
 	return t.edit(c.Name, func(d *Desktop) error {
 		if d.Attempt != nil {

@@ -113,6 +113,12 @@ func (t *txn) announce(d *Desktop) {
 	}
 }
 
+func (t *txn) tellAll(d *Desktop) {
+	for _, site := range without(t.Directory.Sites, t.Site) {
+		d.tell(site)
+	}
+}
+
 // AddSites spreads names over sites that have formed since the daemons joined.
 type AddSites struct{ Sites []cluster.Site }
 
@@ -180,7 +186,8 @@ func (s *State) Roll(site cluster.Site, after string, limit int, all bool) []Sig
 	}) {
 		d := s.Desktops[name]
 		seen := d.News()
-		seen.Claimed = all && d.Presence == Resident && d.Attempt == nil && (d.Unproven == 0 || !slices.Contains(s.Directory.Awaited, site))
+		seen.Claimed = all && d.Presence == Resident && d.Attempt == nil && (d.Unproven == 0 || !slices.Contains(s.Directory.Awaited, site)) && !d.saidToHaveLeft()
+		seen.Proven = seen.Claimed && s.Version >= Version5 && !d.Held && !s.Directory.Review.Wary && len(d.Twins) == 0
 		if seen.Standby = all && d.Presence == Away && len(d.Replicas)+len(d.Former)+len(s.KeepingAside(name, d.Spec.ID)) > 0; d.Held {
 			seen.Epoch, seen.Deleted, seen.Sole = d.Unproven, false, false
 		}
@@ -212,6 +219,9 @@ type Enrol struct {
 	// Checkpoints are those of that site's that Challenges.
 	Checkpoints []Checkpointed `cbor:",omitempty"`
 
+	// Unowned is what State.Unowned makes of the part.
+	Unowned []string `cbor:",omitempty"`
+
 	// Granting means that the site had the last word on all the names of which it was the first registrar.
 	Granting bool `cbor:",omitempty"`
 }
@@ -225,6 +235,11 @@ func (c Enrol) apply(t *txn) error {
 		if take = t.weighAll; t.Version >= Version5 {
 			t.compareSerial(c.Kept)
 			t.weighCheckpoints(c.Checkpoints)
+			for _, name := range c.Unowned {
+				if d := t.Desktop(name); d.Presence == Away {
+					t.noteRumour(d.Sighting())
+				}
+			}
 			_ = Witness{c.Site, c.Own}.apply(t) // refused unless it is news
 		}
 	}

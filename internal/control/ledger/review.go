@@ -26,6 +26,9 @@ type Review struct {
 	// Wary means that some site has yet to answer any review in protocol version 3, so that any resident may have a twin (N6).
 	Wary bool `cbor:",omitempty"`
 
+	// Seeking means that it was begun only to account for a desktop that is Missing, and has questioned no resident (N10).
+	Seeking bool `cbor:",omitempty"`
+
 	// Vouched is the witnesses' word that nothing has left in lost entries (W3), and before Version5 an operator's. It ends the hold of a ledger that is not Old.
 	Vouched bool `cbor:",omitempty"`
 
@@ -42,6 +45,9 @@ type Review struct {
 	// A site that had answered before one was added may know better, so all are asked Again.
 	Missing map[string]Sighting `cbor:",omitempty"`
 	Again   bool                `cbor:",omitempty"`
+
+	// Owned has the Proven sightings of those names at other sites.
+	Owned map[string]Sighting `cbor:",omitempty"`
 }
 
 // Vanished reports whether a desktop that was last seen at the site is lost.
@@ -57,7 +63,13 @@ func (s *State) ErrIfHeld(d *Desktop) error {
 	if !d.Held {
 		return nil
 	}
-	return fmt.Errorf("site %s has restarted, and waits for %s to confirm that it still owns the desktop", s.Site, prose.Enumerate(s.Directory.Awaited))
+	awaited := s.Directory.Awaited
+	if s.Reclaims(d) {
+		awaited = []cluster.Site{s.Registrar(d.Name)}
+	} else if len(awaited) == 0 {
+		awaited = []cluster.Site{d.Rumour.Site}
+	}
+	return fmt.Errorf("site %s has restarted, and waits for %s to confirm that it still owns the desktop", s.Site, prose.Enumerate(awaited))
 }
 
 // Holding returns the names of the desktops that are Held.
@@ -70,12 +82,12 @@ func (r Review) Discredited() bool { return r.Copied || r.Contradicted }
 func (s *State) MayBeStale(d *Desktop) bool {
 	r := s.Directory.Review
 	cleared := r.Excused || r.Vouched && len(s.awaited(d.Bound)) == 0
-	return d.Held && (!cleared || r.Discredited() || s.Version < Version5)
+	return d.Held && (!cleared || r.Discredited() || s.Version < Version5 || d.saidToHaveLeft())
 }
 
 // Stilled reports whether a desktop that has started must stand still, with its memory, since it MayBeStale.
 func (s *State) Stilled(d *Desktop) bool {
-	return s.Directory.Review.Partial && d.Started && !d.Stopped && s.MayBeStale(d)
+	return (s.Directory.Review.Partial || d.saidToHaveLeft()) && d.Started && !d.Stopped && s.MayBeStale(d)
 }
 
 // ErrIfMayBeStale says why a desktop that is due to run must wait for other sites, if it must.
@@ -168,7 +180,7 @@ func (t *txn) suspect() {
 	})
 	t.editAll(func(d *Desktop) bool { return len(t.Witnessing.Witnesses) > 0 && t.leavingFor(d) != "" }, t.withhold) // a copy of the ledger may go on from the same serial
 	r := &t.Directory.Review
-	r.Round, r.Vouched, r.Excused = max(t.Index, r.Round+1), false, false
+	r.Round, r.Vouched, r.Excused, r.Seeking = max(t.Index, r.Round+1), false, false, false
 	for _, name := range t.matching(t.misplaced) {
 		r.miss(t.Desktop(name).Sighting())
 	}
@@ -267,7 +279,7 @@ func (c Outdated) apply(t *txn) error {
 	if d := t.Desktop(c.Name); d.Spec.ID != c.ID || d.Attempt != nil {
 		return ErrStale
 	}
-	reviewing := t.Directory.Review.Round != 0 && !t.Directory.Review.Wary
+	reviewing := t.Directory.Review.Round != 0 && !t.Directory.Review.Wary && !t.Directory.Review.Seeking
 	if !reviewing {
 		t.suspect()
 	}
@@ -351,6 +363,9 @@ func (t *txn) weigh(by cluster.Site, seen Sighting) bool {
 		}
 	case d.Presence == Deleted && (!same || seen.Deleted):
 		t.compare(seen)
+	case t.hearsay(by, seen):
+		t.lift()
+		t.noteRumour(seen)
 	default:
 		t.lift()
 		t.surrender(seen)
@@ -363,6 +378,9 @@ func (t *txn) compare(seen Sighting) {
 	d, r := t.Desktop(seen.Name), &t.Directory.Review
 	known, missing := r.Missing[seen.Name]
 	awaited := t.Claims[seen.Name].ID == seen.ID || d.Recovery != nil || d.Attempt != nil
+	if missing && seen.Proven {
+		r.Owned = with(r.Owned, seen.Name, seen)
+	}
 	switch {
 	case seen.Epoch <= d.Sighting().Epoch || d.Presence == Resident:
 	case seen.Site != t.Site || seen.Deleted:
@@ -377,6 +395,10 @@ func (t *txn) compare(seen Sighting) {
 // outrank makes the ledger's word on a desktop that has stayed later than what other sites have heard from its lost entries.
 func (t *txn) outrank(seen Sighting) {
 	t.lift()
+	t.overrule(seen)
+}
+
+func (t *txn) overrule(seen Sighting) {
 	_ = t.edit(seen.Name, func(d *Desktop) error {
 		d.Unproven, d.Highest = seen.Epoch, max(d.Highest, seen.Epoch)+1
 		if d.Outranks = d.Highest; d.Presence == Resident { // an earlier restore from the same backup has used the mark that lift gave it
@@ -402,12 +424,16 @@ func (t *txn) surrender(seen Sighting) {
 		return nil
 	})
 	t.note(Event{Action: "desktop.surrendered", Subject: seen.Name, Detail: fmt.Sprintf("this site's copy was stale, since site %s had the name in epoch %d", seen.Site, seen.Epoch)})
-	t.compare(seen)
+	if t.compare(seen); old.saidToHaveLeft() && old.Rumour.Epoch > seen.Epoch {
+		t.compare(old.Rumour)
+		t.noteRumour(old.Rumour)
+	}
 }
 
 // letGo makes a record ready to learn the sighting, and has every node set its copy aside.
 func (t *txn) letGo(d *Desktop, seen Sighting) {
 	d.Stale, d.Doubted, d.Unmatched = slices.Concat(d.Former, d.Copies()), time.Time{}, false
+	d.Rumour, d.Outlived = Sighting{}, ""
 	d.vacate()
 	d.Presence, d.Site, d.Epoch, d.Outranks, d.Purged = Away, seen.Site, 0, 0, 0
 	d.Term, d.Attempt, d.Tell, d.History = store.Term{Epoch: max(d.Highest, seen.Epoch), Index: t.Index}, nil, nil, History{}
@@ -421,21 +447,32 @@ func (t *txn) reviewed() {
 		r.Round, r.Again = r.Round+1, false
 		t.startNameSync()
 	} else if len(dir.Awaited) == 0 {
-		missing := r.Missing
+		missing, owned := r.Missing, r.Owned
 		*r = Review{}
-		t.editAll(func(d *Desktop) bool { return d.Unproven != 0 || d.UserUnproven != 0 || !d.Assigned.IsZero() }, func(d *Desktop) {
-			d.Unproven, d.Held = 0, false
-			t.settleUser(d)
-		})
+		t.editAll(func(d *Desktop) bool {
+			return (d.Unproven != 0 || d.UserUnproven != 0 || !d.Assigned.IsZero()) && !d.saidToHaveLeft()
+		}, t.prove)
 		for _, name := range slices.Sorted(maps.Keys(missing)) {
-			t.disown(missing[name], "it was at this site in entries that the ledger has lost")
+			t.account(missing[name], owned[name])
 		}
 	}
 }
 
+// prove ends the doubt that a review began.
+func (t *txn) prove(d *Desktop) {
+	d.Unproven, d.Held, d.Rumour = 0, false, Sighting{}
+	t.settleUser(d)
+}
+
+// lacks reports whether the ledger knows nothing of a desktop since it was seen here.
+func (s *State) lacks(seen Sighting) bool {
+	d := s.Desktop(seen.Name)
+	return d.Sighting().Epoch < seen.Epoch || d.Sighting().Epoch == seen.Epoch && s.misplaced(d)
+}
+
 // disown tells every site that a desktop which was last seen here is lost, so that it can be recovered from a standby, or its name used again.
 func (t *txn) disown(seen Sighting, cause string) {
-	if d := t.Desktop(seen.Name); d.Sighting().Epoch > seen.Epoch || d.Sighting().Epoch == seen.Epoch && !t.misplaced(d) {
+	if !t.lacks(seen) {
 		return
 	}
 	seen.Site, seen.Epoch = Nowhere, seen.Epoch+epochLead

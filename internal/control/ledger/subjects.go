@@ -133,6 +133,12 @@ type Authenticity struct {
 	Resumed Level        `cbor:",omitzero"`
 	Later   Checkpointed `cbor:",omitzero"`
 
+	// Rumour is where other sites place the desktop, until that site has confirmed it (N10). State.Rumoured says whether it still counts.
+	Rumour Sighting `cbor:",omitzero"`
+
+	// Outlived is the site of a twin that was in use beyond question when this desktop came back from a backup (N6).
+	Outlived cluster.Site `cbor:",omitempty"`
+
 	// Unmatched means that the Review has found this very desktop at another site too, and that their moves have yet to show which is stale (N6).
 	Unmatched bool `cbor:",omitempty"`
 

@@ -85,7 +85,9 @@ func (c NoteTwin) apply(t *txn) error {
 		switch _, known := d.Twin(c.Site); {
 		case t.Version < Version5 || known || c.ID != d.Spec.ID:
 		case !c.Deleted:
-			d.Unmatched = d.Unmatched || d.Held
+			if d.Unmatched = d.Unmatched || d.Held; d.Held && c.Proven && !t.Directory.Review.Wary {
+				d.Outlived = c.Site
+			}
 		case d.InUse():
 			t.halt(d, fmt.Sprintf("site %s has erased it, or a twin of it, in protocol version 2", c.Site))
 		}
@@ -142,13 +144,15 @@ func (SettleTwin) needs() int { return GuardedSince }
 
 func (c SettleTwin) owned() bool { return c.Site == c.By && !c.Deleted }
 
+func (c SettleTwin) showsStale(d *Desktop) bool { return d.Outlived == c.By || d.missed(c.Exit) }
+
 // Decides reports whether the word changes anything. That the twin has gone waits for a review, which may yet show this desktop to be stale.
 func (c SettleTwin) Decides(s *State) bool {
 	d := s.Desktop(c.Name)
 	if _, ok := d.Twin(c.By); !ok || d.Attempt != nil {
 		return false
 	} else if c.owned() {
-		return c.ID == d.Spec.ID && (d.missed(c.Exit) || s.Version >= Version4 && s.Directory.Review.Round == 0 && c.Contests != (d.Contested == c.By))
+		return c.ID == d.Spec.ID && (c.showsStale(d) || s.Version >= Version4 && s.Directory.Review.Round == 0 && c.Contests != (d.Contested == c.By))
 	}
 	return c.leadsOn(s) || s.Directory.Review.Round == 0
 }
@@ -163,7 +167,7 @@ func (c SettleTwin) apply(t *txn) error {
 		return ErrStale
 	}
 	twin, _ := t.Desktop(c.Name).Twin(c.By)
-	if c.owned() && !t.Desktop(c.Name).missed(c.Exit) {
+	if c.owned() && !c.showsStale(t.Desktop(c.Name)) {
 		return t.edit(c.Name, c.contest(t))
 	} else if c.owned() {
 		c.Epoch = max(c.Epoch, t.Desktop(c.Name).Sighting().Epoch) // or a review would take others' news of this one for a desktop that was forgotten
@@ -179,6 +183,11 @@ func (c SettleTwin) apply(t *txn) error {
 	return t.edit(c.Name, func(d *Desktop) error {
 		if d.Contested == c.By {
 			d.Contested = ""
+		}
+		if d.Outlived == c.By && leadsOn {
+			d.Outlived = c.Site
+		} else if d.Outlived == c.By {
+			d.Outlived = ""
 		}
 		if d.dropTwin(c.By); leadsOn {
 			d.addTwin(Twin{c.Site, c.Epoch, twin.Fresh})
@@ -233,7 +242,5 @@ func (t *txn) prevail(d *Desktop, gone Twin) {
 		d.Outranks = d.Highest
 		t.note(Event{Action: "desktop.prevailed", Subject: d.Name, Detail: fmt.Sprintf("site %s no longer has a desktop of this name", gone.Site)})
 	}
-	for _, site := range without(t.Directory.Sites, t.Site) {
-		d.tell(site)
-	}
+	t.tellAll(d)
 }

@@ -202,6 +202,7 @@ func (w *world) observe(by *daemon, rec *ledger.Desktop) {
 	switch {
 	case d == nil:
 	case rec.Presence != ledger.Resident:
+	case rec.Held && d.record != nil && rec.Site != d.record.Site && rec.Unproven <= d.record.Epoch: // a stale copy takes epochs in failovers, and runs in none
 	case d.record == nil:
 		if w.named(d.name) != nil {
 			w.failf("two desktops are named %s", d.name)

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -124,41 +123,5 @@ func TestADesktopThatWasRestoredWithNoReviewStillMovesToItsStandbysSite(t *testi
 		require.Less(s, s.record("a/1").Sighting().Epoch, s.record("b/1").Purged)
 		s.movesStopped("b")
 		s.d.remove()
-	})
-}
-
-// Site a's review hears nothing of the move, and then site b's hears of no later epoch.
-func TestARestoreThatRedoesAMoveLeavesOneOwner(t *testing.T) {
-	play(t, func(s stage) {
-		s.command("a", ledger.SetPower{Name: s.d.name})
-		s.rest()
-		s.doubtful = true
-		before := s.backups()
-		s.movesStopped("b")
-		after := s.backups()
-		restore := func(backups map[*node]*memfs.FS, nodes []*node) {
-			var faults []*fault
-			for _, n := range nodes {
-				faults = append(faults, n.crashOnto(backups[n]))
-			}
-			s.run(time.Second)
-			s.listings = map[cluster.Site]listing{}
-			for _, f := range faults {
-				f.heal()
-			}
-			s.until("the reviews end", restWithin, func() bool {
-				return !slices.ContainsFunc(nodes, func(n *node) bool { return !n.serving() || n.daemon.agent.State().Directory.Review.Round != 0 })
-			})
-			s.run(soon)
-		}
-		s.stormy = true
-		restore(before, s.nodes)
-		require.Equal(s, ledger.Resident, s.record("a/1").Presence)
-		restore(after, s.site("b"))
-		s.until("one is left", 3*soon, func() bool { return s.record("a/1").Site == "b" && len(s.record("b/1").Twins) == 0 })
-		s.rest()
-		for _, n := range s.site("a") {
-			require.Len(s, n.aside(s.d), 1, n)
-		}
 	})
 }

@@ -1,0 +1,76 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+)
+
+// rumoured ends a review in which only site c has placed the desktop at d.
+func rumoured(t *testing.T) (fixture, Sighting) {
+	f, name := newReviewFixture(t)
+	f.Version = Version5
+	f.coldStart()
+	seen := Sighting{Name: name, ID: specOf(name).ID, Site: "d", Epoch: 2}
+	f.hear("c", seen)
+	f.answer("b", "d")
+	require.Zero(t, f.Directory.Review)
+	require.ErrorContains(t, f.ErrIfMayBeStale(f.Desktop(name)), "waits for d")
+	return f, seen
+}
+
+func (s Sighting) at(site cluster.Site, epoch cluster.Epoch) Sighting {
+	s.Site, s.Epoch = site, epoch
+	return s
+}
+
+func TestARumourIsFollowedUntilASiteHasTheDesktop(t *testing.T) {
+	f, seen := rumoured(t)
+	require.ErrorIs(t, f.try(Pursue{"d", seen.at("a", 1)}), ErrStale)
+	f.do(Pursue{"d", seen.at("b", 3)})
+	require.ErrorContains(t, f.ErrIfMayBeStale(f.Desktop(seen.Name)), "waits for b")
+	f.do(Pursue{"b", seen.at("b", 3)})
+	require.Equal(t, seen.at("b", 3), f.Desktop(seen.Name).Sighting())
+	require.Equal(t, Stale, f.Doubts("a/1", seen.Name, seen.ID))
+}
+
+func TestADesktopThatIsLostWhereItWentGoesOnOnlyByItsRegistrarsGrant(t *testing.T) {
+	lost := func() (fixture, Sighting) {
+		f, seen := rumoured(t)
+		f.do(Pursue{"d", seen.at(Nowhere, 2+epochLead)})
+		require.ErrorContains(t, f.ErrIfMayBeStale(f.Desktop(seen.Name)), "waits for b")
+		return f, seen
+	}
+	f, seen := lost()
+	f.do(Grant{Name: seen.Name, ID: seen.ID, By: "b", Epoch: 2 + 2*epochLead})
+	require.NoError(t, f.ErrIfMayBeStale(f.Desktop(seen.Name)))
+	require.True(t, f.Knows(seen.Name, 2+2*epochLead))
+
+	for id, doubt := range map[string]Doubt{seen.ID: Stale, "0b": Namesake} { // it has been recovered, or its name used again
+		f, _ = lost()
+		other := Sighting{Name: seen.Name, ID: id, Site: "b", Epoch: 2 + 2*epochLead}
+		f.do(Pursue{"b", other})
+		require.Equal(t, other, f.Desktop(seen.Name).Sighting())
+		require.Equal(t, doubt, f.Doubts("a/1", seen.Name, seen.ID))
+	}
+}
+
+func TestARumourOutlastsARestartAndAnOperatorsWord(t *testing.T) {
+	f, seen := rumoured(t)
+	f.coldStart()
+	f.do(Vouch{f.Directory.Review.Round})
+	require.Error(t, f.ErrIfMayBeStale(f.Desktop(seen.Name)))
+	f.answer("b", "c", "d")
+	require.Error(t, f.ErrIfMayBeStale(f.Desktop(seen.Name)))
+}
+
+func TestTheErasureOfACopyThatIsSaidToHaveLeftReachesNobody(t *testing.T) {
+	f, seen := rumoured(t)
+	f.do(Delete{Name: seen.Name})
+	require.True(t, f.Desktop(seen.Name).Held)
+	f.do(Pursue{Sighting: Sighting{Name: seen.Name}})
+	require.Equal(t, seen, f.Desktop(seen.Name).Sighting())
+	require.Empty(t, f.Desktop(seen.Name).Tell)
+}
