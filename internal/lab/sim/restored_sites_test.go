@@ -165,7 +165,7 @@ func TestASiteAccountsForADesktopThatOnlyAnothersBackupPlacesThere(t *testing.T)
 		s.putsBack(after, again)
 	}
 	t.Run("it is lost", func(t *testing.T) {
-		play(t, func(s stage) {
+		playOn(t, withStandbys, *plays, func(s stage) {
 			undone(s, "a")
 			s.until("every site knows that it is lost", restWithin, func() bool {
 				return !slices.ContainsFunc(s.nodes, func(n *node) bool { return !n.serving() || s.record(n.name).Site != ledger.Nowhere })
