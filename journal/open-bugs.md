@@ -6,7 +6,6 @@ The [README](../README.md#known-issues) has those with a test. Most of these are
 
 | Bug | What happens |
 |---|---|
-| [cold-review-resumes-stale-process](bugs/cold-review-resumes-stale-process.md) | A node that is no voter resumes a stale desktop during a review |
 | [restored-source-blames-destination](bugs/restored-source-blames-destination.md) | An alarm blames the destination when the source was restored |
 
 ## What a fix has left
@@ -15,7 +14,7 @@ Each bug's own file has the details.
 
 | Bug | What is left |
 |---|---|
-| [two-old-ledgers-no-review](bugs/two-old-ledgers-no-review.md) | A stale process on the third node may run for a moment if the other two voters are restored without a reboot |
+| [two-old-ledgers-no-review](bugs/two-old-ledgers-no-review.md) | A stale process on a node that is no voter may run for a moment, if that returns just as voters that were restored without a reboot elect a leader |
 | [second-restore-runs-twice](bugs/second-restore-runs-twice.md) | The twin is missed if it is in a cutover as its site answers, or that site runs 044f7a6 |
 | [qemu-reaches-other-desktops](bugs/qemu-reaches-other-desktops.md) | A QEMU that a script wraps can make sockets anywhere |
 | [paused-desktop-cannot-move](bugs/paused-desktop-cannot-move.md) | A virtual machine that waits for its site lease cannot be drained, nor can a desktop whose disk request does. The move says so |

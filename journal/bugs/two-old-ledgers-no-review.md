@@ -10,7 +10,9 @@
 
 **Cost.** When two voters reboot together, the site's desktops wait for the other sites, their witnesses or `--not-restored`, as after a power cut. They keep their memory.
 
-**What is left.** A process on the third node may run for a moment before the review begins, if the two were restored without a reboot. In the simulation, entries that reach the third late, after the two are back, leave it ahead of them and out of step.
+**A later fix.** A process on the third node still ran for a moment before the review began, if the two were restored without a reboot. A census now says that its sender's ledger may be old, and the third lets nothing run until one of two such voters has joined.
+
+**What is left.** A node that is no voter can miss that census, if it is cut off until the moment between the voters' election and their join. In the simulation, entries that reach the third late, after the two are back, leave it ahead of them and out of step.
 
 **A fault of the checker.** Seed 29 of the first test failed C5. The held copy took a higher epoch in a failover, and the simulation took it for the real desktop, though it never ran. It now passes over a held copy that is behind.
 

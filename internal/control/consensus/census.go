@@ -24,6 +24,8 @@ type Census struct {
 	Nonce   uint64
 	Applied uint64 `cbor:",omitempty"` // unless it is zero, asks for a Brief answer about that index
 	Term    uint64 `cbor:",omitempty"` // of the asker's log, if it waits to be admitted
+
+	Starting bool `cbor:",omitempty"` // as in a Standing
 }
 
 // Standing is a node's whole log. Nodes answer even while they wait to be admitted themselves.
@@ -66,7 +68,7 @@ func (m *Member) takeCensus(now clock.Time) {
 	if refresh {
 		c.refreshed = now
 	}
-	q := Census{Nonce: m.nonce}
+	q := Census{Nonce: m.nonce, Starting: m.starting()}
 	if m.raft == nil {
 		q.Term = m.Term()
 	}

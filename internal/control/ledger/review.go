@@ -87,7 +87,7 @@ func (s *State) MayBeStale(d *Desktop) bool {
 
 // Stilled reports whether a desktop that has started must stand still, with its memory, since it MayBeStale.
 func (s *State) Stilled(d *Desktop) bool {
-	return (s.Directory.Review.Partial || d.saidToHaveLeft()) && d.Started && !d.Stopped && s.MayBeStale(d)
+	return (s.Directory.Review.Partial || d.Lingering == d.Epoch || d.saidToHaveLeft()) && d.Started && !d.Stopped && s.MayBeStale(d)
 }
 
 // ErrIfMayBeStale says why a desktop that is due to run must wait for other sites, if it must.
@@ -207,6 +207,7 @@ func (t *txn) reviewRestarted(partial bool) {
 	failingOver := t.matching(func(d *Desktop) bool { return d.Recovering() && !d.Held })
 	t.suspect()
 	t.editAll(func(d *Desktop) bool { return slices.Contains(failingOver, d.Name) }, t.repeatFailover)
+	t.editAll(func(d *Desktop) bool { return t.Version >= Version5 && d.Held && d.Started }, func(d *Desktop) { d.Lingering = d.Epoch })
 	t.noteUnwitnessed()
 	t.startNameSync()
 }
@@ -460,7 +461,7 @@ func (t *txn) reviewed() {
 
 // prove ends the doubt that a review began.
 func (t *txn) prove(d *Desktop) {
-	d.Unproven, d.Held, d.Rumour = 0, false, Sighting{}
+	d.Unproven, d.Held, d.Lingering, d.Rumour = 0, false, 0, Sighting{}
 	t.settleUser(d)
 }
 

@@ -123,6 +123,9 @@ type Authenticity struct {
 	Unproven cluster.Epoch `cbor:",omitempty"`
 	Held     bool          `cbor:",omitempty"`
 
+	// Lingering is the epoch that had started when the whole site last seemed to restart. Its process may live on, on a node that was cut off.
+	Lingering cluster.Epoch `cbor:",omitempty"`
+
 	// Bound are the sites to which it was moving as it came to be Held. They must answer, whatever the witnesses say. The slice is replaced, never changed.
 	Bound []cluster.Site `cbor:",omitempty"`
 

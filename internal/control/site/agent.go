@@ -72,6 +72,7 @@ type Agent struct {
 	orderRunner      *orderRunner
 	met              map[cluster.Node]cluster.Member // the site's nodes that spoke before this one had joined
 	newcomers        map[cluster.Node]newcomer
+	starters         map[cluster.Node]starter
 	outvoted         bool // most voters were newcomers at the last renewal of the lease
 	inherits         bool // it is joining after a daemon of this incarnation that kept marks
 	vitals           *vitals
@@ -95,7 +96,7 @@ type Agent struct {
 func Open(cfg Config) (*Agent, error) {
 	a := &Agent{
 		cfg: cfg, desktops: map[string]*desktop{}, failing: map[string]error{},
-		newcomers: map[cluster.Node]newcomer{}, met: map[cluster.Node]cluster.Member{}, tasks: map[string]*task{},
+		newcomers: map[cluster.Node]newcomer{}, starters: map[cluster.Node]starter{}, met: map[cluster.Node]cluster.Member{}, tasks: map[string]*task{},
 	}
 	a.node = &port.Node{Membership: a, Self: cfg.Self, Roster: cfg.Roster, Loop: cfg.Loop, Rand: cfg.Rand, Log: cfg.Log}
 	a.outbox = outbox.New(a.node)

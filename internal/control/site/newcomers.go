@@ -14,7 +14,19 @@ type newcomer struct {
 	heard  clock.Time
 }
 
-func (a *Agent) meet(m cluster.Member) {
+// A starter has said that its ledger may be old, which it also does if its files were put back with no reboot.
+type starter struct {
+	joined uint64 // its node's last daemon
+	heard  clock.Time
+}
+
+// joinsWithin outlasts an election after a census. It bounds the harm of a census that comes late, after its daemon has joined.
+const joinsWithin = 5 * consensus.Lease
+
+func (a *Agent) meet(m cluster.Member, msg any) {
+	if q, ok := msg.(consensus.Census); ok && q.Starting {
+		a.starters[m.Node] = starter{a.ledger.Nodes[m.Node].Joined, a.now()}
+	}
 	if a.joined == 0 {
 		a.met[m.Node] = m
 	}
@@ -25,6 +37,9 @@ func (a *Agent) meet(m cluster.Member) {
 
 // isNewcomer soon forgets one that is silent, since a late message may be of an earlier incarnation.
 func (a *Agent) isNewcomer(node cluster.Node) bool {
+	if s, ok := a.starters[node]; ok && a.ledger.Nodes[node].Joined == s.joined && a.now().Sub(s.heard) < joinsWithin {
+		return true
+	}
 	n, ok := a.newcomers[node]
 	return ok && a.ledger.Member(node) != n.member && a.now().Sub(n.heard) < consensus.Lease
 }

@@ -56,7 +56,7 @@ func (a *Agent) Receive(from cluster.Member, msg any) {
 	case consensus.Raft, consensus.Census, consensus.Standing, consensus.Reset, consensus.Leaving, consensus.Ticket:
 		if local {
 			a.survey.heard(from)
-			a.meet(from)
+			a.meet(from, msg)
 			a.member.Receive(from.Node, msg)
 		}
 	default:

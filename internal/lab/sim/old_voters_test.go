@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,16 +12,18 @@ import (
 
 func TestTwoVotersThatForgetADepartureRunNoStaleCopy(t *testing.T) {
 	reboot := func(n *node) { n.crash() }
+	unmark := func(n *node) {
+		n.crashDaemon()
+		n.w.must(n.ram.RemoveAll("marks"))
+	}
 	for name, c := range map[string]struct {
 		third cluster.Node
 		stop  func(*node)
 	}{
-		"the third is a peer":       {"a/3", reboot},
-		"the third has its process": {"a/1", reboot},
-		"their machines stay up": {"a/3", func(n *node) {
-			n.crashDaemon()
-			n.w.must(n.ram.RemoveAll("marks"))
-		}},
+		"the third is a peer":             {"a/3", reboot},
+		"the third has its process":       {"a/1", reboot},
+		"their machines stay up":          {"a/3", unmark},
+		"they stay up beside its process": {"a/1", unmark},
 	} {
 		t.Run(name, func(t *testing.T) {
 			playOn(t, config{sites: []int{3, 3}, failoverAfter: shortFailover}, *plays, func(s stage) {
@@ -48,6 +51,33 @@ func TestTwoVotersThatForgetADepartureRunNoStaleCopy(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestANonVoterThatReturnsDuringAReviewRunsNoStaleCopy(t *testing.T) {
+	playOn(t, config{sites: []int{4, 3}, failoverAfter: 20 * time.Second}, *plays, func(s stage) {
+		s.tour("a/4")
+		s.stormy = true
+		away := s.cut("a/4", "", bothWays)
+		s.run(soon)
+		old := s.snapshots()
+		s.failsOver("a")
+		s.d.move("b")
+		s.runsOn("b", 2*soon)
+		heal := s.silence("b")
+		var faults []*fault
+		for _, n := range s.site("a")[:3] {
+			faults = append(faults, n.crashOnto(old[n]))
+		}
+		for _, f := range faults {
+			f.heal()
+		}
+		s.run(soon)
+		away.heal()
+		s.run(2 * soon) // the world fails if it runs twice
+		heal()
+		s.until("the stale copy is given up", restWithin, func() bool { return s.record("a/4").Presence == ledger.Away })
+		s.doubtful = true // it stays aside
+	})
 }
 
 func TestADesktopKeepsItsMemoryWhileTheOtherVotersRebootTogether(t *testing.T) {
