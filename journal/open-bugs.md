@@ -6,7 +6,6 @@ The [README](../README.md#known-issues) has those with a test. Most of these are
 
 | Bug | What happens |
 |---|---|
-| [restored-source-blames-destination](bugs/restored-source-blames-destination.md) | An alarm blames the destination when the source was restored |
 
 ## What a fix has left
 

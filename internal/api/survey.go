@@ -276,6 +276,9 @@ func stuckOn(state *ledger.State, d *ledger.Desktop, silent silence) string {
 			return fmt.Sprintf("a cutover waits for the word of %s (%s)", enumerate(away), silent.advice(away, "to lock it out, run 'driftdesk site declare-lost NODE'"))
 		}
 		return "a cutover waits for the word of its replicas"
+	case state.AwaitsLeave(d) && a.Returned:
+		return fmt.Sprintf("a cutover stays paused because this site has gone back to the middle of it, and the desktop has since run at site %s and returned "+
+			"(put this site's newer disks back, or to give up all that it did since, run 'driftdesk site recover %s')", a.To.Site(), state.Site)
 	case state.AwaitsLeave(d) && !state.LeavingForLost(d):
 		return fmt.Sprintf("a cutover stays paused because site %s has lost its record of it, and the desktop may have run there "+
 			"(put that site's newer disks back, or to give up what it did there, run 'driftdesk site recover %s')", a.To.Site(), state.Site)

@@ -87,3 +87,12 @@ func TestAnAlarmSaysHowToEndAContest(t *testing.T) {
 	require.Regexp(t, "site b has these desktops too.*neither runs.*delete the one", twinTrouble(d, "b"))
 	require.NotContains(t, twinTrouble(d, "c"), "neither runs")
 }
+
+func TestTheAlarmOfAForgottenCutoverNamesTheSiteThatHasGoneBack(t *testing.T) {
+	state := ledger.NewState("a")
+	state.Version = ledger.Version5
+	d := &ledger.Desktop{Presence: ledger.Resident, Attempt: &ledger.Attempt{To: "b/1", Forgotten: true}}
+	require.Contains(t, stuckOn(state, d, silence{}), "put that site's newer disks back")
+	d.Attempt.Returned = true
+	require.Contains(t, stuckOn(state, d, silence{}), "put this site's newer disks back")
+}

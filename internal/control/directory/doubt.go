@@ -48,6 +48,8 @@ func (q *Questions) canvassed(by cluster.Site, l Located) {
 		q.propose(ledger.EndDoubt{Name: q.name, Epoch: a.Epoch, Seen: l.Sighting})
 	case by == a.To.Site() && l.Node != "" && l.ID == q.record().Spec.ID && l.Epoch >= a.Epoch: // it has the desktop after all
 		q.propose(ledger.Close{Name: q.name, Epoch: a.Epoch, Moved: true})
+	case a.Forgotten && !a.Returned && l.Site == q.node.Site() && l.ID == q.record().Spec.ID && l.Epoch > a.Epoch:
+		q.propose(ledger.NoteUnknown{Name: q.name, Epoch: a.Epoch, Returned: true})
 	case a.Forgotten && (!d.givenUp || l.Arriving):
 	case l.View == d.view && !l.Unsettled:
 		d.silent = slices.DeleteFunc(d.silent, func(site cluster.Site) bool { return site == by })

@@ -97,6 +97,9 @@ type Attempt struct {
 	// Accepted means that the destination's ledger has had the attempt, and Forgotten that it has since answered with no verdict (S5).
 	Accepted, Forgotten bool `cbor:",omitempty"`
 
+	// Returned means that another site has seen the desktop back here since, so that it is this ledger which has lost entries.
+	Returned bool `cbor:",omitempty"`
+
 	GivenUp bool `cbor:",omitempty"` // an operator has accepted the loss of what the desktop did at the destination (R6)
 
 	// The fields below are set only in the destination's ledger.

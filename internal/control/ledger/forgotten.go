@@ -28,6 +28,7 @@ type NoteUnknown struct {
 	Name           string
 	Epoch, Highest cluster.Epoch // as in Close
 	GivenUp        bool          // by an operator at the destination
+	Returned       bool          `cbor:",omitempty"` // as in an Attempt
 }
 
 func (NoteUnknown) needs() int { return Version5 }
@@ -35,7 +36,7 @@ func (NoteUnknown) needs() int { return Version5 }
 // IsNews reports whether the command would change the record.
 func (c NoteUnknown) IsNews(d *Desktop) bool {
 	a := d.Attempt
-	return a != nil && a.Epoch == c.Epoch && (!a.Forgotten || c.GivenUp && !a.GivenUp)
+	return a != nil && a.Epoch == c.Epoch && (!a.Forgotten || c.GivenUp && !a.GivenUp || c.Returned && !a.Returned)
 }
 
 func (c NoteUnknown) apply(t *txn) error {
@@ -46,6 +47,7 @@ func (c NoteUnknown) apply(t *txn) error {
 	}
 	return t.edit(c.Name, func(d *Desktop) error {
 		d.Highest, d.Attempt.Forgotten, d.Attempt.GivenUp = max(d.Highest, c.Highest), true, d.Attempt.GivenUp || c.GivenUp
+		d.Attempt.Returned = d.Attempt.Returned || c.Returned
 		return nil
 	})
 }

@@ -65,6 +65,10 @@ func PlanRepairs(state *ledger.State, look ledger.Look, unsettled func(name stri
 		case state.AwaitsLeave(d) && !state.LeavingForLost(d):
 			r.statement = fmt.Sprintf("site %s has lost its record of these cutovers, so unless another site has the desktops, they resume here from the moment of the pause, "+
 				"and lose whatever they did there", d.Attempt.To.Site())
+			if d.Attempt.Returned {
+				r.statement = fmt.Sprintf("this site has gone back to the middle of these cutovers, so the desktops go on from the moment of the pause, "+
+					"and lose whatever they did at site %s and after their return", d.Attempt.To.Site())
+			}
 			r.risks.Add(RiskWrites, d.Spec.ID)
 			r.forgotten = true
 		case d.Rotten() && !d.Recovering():

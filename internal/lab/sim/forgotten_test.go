@@ -42,6 +42,7 @@ func TestASourceStaysPausedWhenTwoLedgersHaveLostItsCutover(t *testing.T) {
 				s.isForgottenAtB(c.restore, func() {})
 				c.source(s)
 				s.staysStopped(4 * soon)
+				require.False(s, s.record("a/1").Attempt.Returned)
 				s.loss.forgetful = "b"
 				s.acceptsLoss("a")
 				s.runsOn("a", 2*soon)
@@ -59,6 +60,27 @@ func TestASourceGivesUpADesktopThatWentOnFromASiteWhichHasForgottenIt(t *testing
 		s.keepsWriting(4 * soon)
 		require.Nil(s, s.record("a/1").Attempt)
 		s.neverRebooted()
+	})
+}
+
+func TestASourceThatIsRestoredToTheMiddleOfACutoverKnowsThatItHasGoneBack(t *testing.T) {
+	play(t, func(s stage) {
+		s.stopsForRestores()
+		s.stormy = true
+		verdicts := lose[handoff.Verdict](s, to("a"))
+		s.d.move("b")
+		s.first(verdicts)
+		during := s.backups()
+		verdicts.stop()
+		s.rest()
+		s.movesStopped("a")
+		after := s.backups()
+		s.putsBack(during, "a")
+		s.until("it has heard of the return", restWithin, func() bool {
+			return s.node("a/1").serving() && s.record("a/1").Attempt != nil && s.record("a/1").Attempt.Returned
+		})
+		s.putsBack(after, "a") // as the alarm says
+		s.settlesAt("a")
 	})
 }
 
