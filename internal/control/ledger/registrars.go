@@ -220,7 +220,7 @@ type Enrol struct {
 	Checkpoints []Checkpointed `cbor:",omitempty"`
 
 	// Unowned is what State.Unowned makes of the part.
-	Unowned []string `cbor:",omitempty"`
+	Unowned []Sighting `cbor:",omitempty"`
 
 	// Granting means that the site had the last word on all the names of which it was the first registrar.
 	Granting bool `cbor:",omitempty"`
@@ -235,10 +235,8 @@ func (c Enrol) apply(t *txn) error {
 		if take = t.weighAll; t.Version >= Version5 {
 			t.compareSerial(c.Kept)
 			t.weighCheckpoints(c.Checkpoints)
-			for _, name := range c.Unowned {
-				if d := t.Desktop(name); d.Presence == Away {
-					t.noteRumour(d.Sighting())
-				}
+			for _, seen := range c.Unowned {
+				t.placeElsewhere(seen)
 			}
 			_ = Witness{c.Site, c.Own}.apply(t) // refused unless it is news
 		}

@@ -426,8 +426,7 @@ func (t *txn) surrender(seen Sighting) {
 	})
 	t.note(Event{Action: "desktop.surrendered", Subject: seen.Name, Detail: fmt.Sprintf("this site's copy was stale, since site %s had the name in epoch %d", seen.Site, seen.Epoch)})
 	if t.compare(seen); old.saidToHaveLeft() && old.Rumour.Epoch > seen.Epoch {
-		t.compare(old.Rumour)
-		t.noteRumour(old.Rumour)
+		t.placeElsewhere(old.Rumour)
 	}
 }
 

@@ -33,23 +33,43 @@ func (s *State) hearsay(by cluster.Site, seen Sighting) bool {
 func (t *txn) noteRumour(seen Sighting) {
 	_ = t.edit(seen.Name, func(d *Desktop) error {
 		if seen.Epoch > d.Rumour.Epoch {
-			d.Rumour, d.Held = seen, d.Unproven != 0
+			d.Rumour, d.Held = seen, true
 		}
 		return nil
 	})
 }
 
-// Unowned returns the names that the ledger places at a site in a later epoch than a part of that site's roll does.
+// Unowned returns the ledger's sightings at a site that a part of that site's roll has not caught up with.
 // The part begins after the given name, and goes to the last of all unless it is full.
-func (s *State) Unowned(at cluster.Site, roll []Sighting, after string, full bool) []string {
-	epochs := map[string]cluster.Epoch{}
+func (s *State) Unowned(at cluster.Site, roll []Sighting, after string, full bool) (unowned []Sighting) {
+	answers := map[string]Sighting{}
 	for _, seen := range roll {
-		epochs[seen.Name] = seen.Epoch
+		answers[seen.Name] = seen
 	}
-	return s.matching(func(d *Desktop) bool {
+	for _, name := range s.matching(func(d *Desktop) bool {
 		covered := d.Name > after && (!full || d.Name <= roll[len(roll)-1].Name)
 		granting := slices.Contains(d.Tell, at)
-		return s.Version >= Version5 && covered && d.Presence == Away && d.Site == at && d.Epoch > epochs[d.Name] && !granting
+		return s.Version >= Version5 && covered && d.Presence == Away && d.Site == at && !granting
+	}) {
+		switch seen, answer := s.Desktop(name).Sighting(), answers[name]; {
+		case seen.Epoch == answer.Epoch && answer.Site != at && !answer.Deleted: // two histories have used the epoch, and only a higher one is news to that site
+			seen.Epoch++
+			fallthrough
+		case seen.Epoch > answer.Epoch:
+			unowned = append(unowned, seen)
+		}
+	}
+	return unowned
+}
+
+// placeElsewhere records a sighting of a desktop that is away, and has it pursued.
+func (t *txn) placeElsewhere(seen Sighting) {
+	_ = t.edit(seen.Name, func(d *Desktop) error {
+		if d.Presence == Resident || d.learn(seen) != nil || d.Epoch != seen.Epoch {
+			return ErrStale
+		}
+		d.Rumour = seen
+		return nil
 	})
 }
 
@@ -161,10 +181,6 @@ func (t *txn) account(missing, owned Sighting) {
 		t.disown(missing, "it was at this site in entries that the ledger has lost")
 	} else if t.lacks(missing) {
 		owned.Epoch = missing.Epoch + 1
-		_ = t.edit(missing.Name, func(d *Desktop) error {
-			err := d.learn(owned)
-			d.Rumour = owned
-			return err
-		})
+		t.placeElsewhere(owned)
 	}
 }

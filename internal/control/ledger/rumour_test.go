@@ -74,3 +74,17 @@ func TestTheErasureOfACopyThatIsSaidToHaveLeftReachesNobody(t *testing.T) {
 	require.Equal(t, seen, f.Desktop(seen.Name).Sighting())
 	require.Empty(t, f.Desktop(seen.Name).Tell)
 }
+
+func TestOnlyWhatASitesAnswerHasNotCaughtUpWithIsPursued(t *testing.T) {
+	f, _ := newReviewFixture(t)
+	f.Version = Version5
+	at := func(name string, site cluster.Site, epoch cluster.Epoch) Sighting {
+		return Sighting{Name: name, ID: "0", Site: site, Epoch: epoch}
+	}
+	for _, name := range []string{"behind", "left", "owned", "tied", "unknown"} {
+		f.do(Learn{at(name, "b", 4)})
+	}
+	roll := []Sighting{at("behind", "a", 3), at("left", "c", 5), at("owned", "b", 4), at("tied", "a", 4)}
+	require.Equal(t, []Sighting{at("behind", "b", 4), at("tied", "b", 5), at("unknown", "b", 4)}, f.Unowned("b", roll, "", false))
+	require.Equal(t, []Sighting{at("tied", "b", 5)}, f.Unowned("b", roll[1:], "behind", true))
+}

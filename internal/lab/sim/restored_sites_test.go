@@ -26,7 +26,7 @@ func (s stage) putsBack(backups map[*node]*memfs.FS, sites ...cluster.Site) {
 	var faults []*fault
 	for _, at := range sites {
 		for _, n := range s.site(at) {
-			faults = append(faults, n.crashOnto(backups[n]))
+			faults = append(faults, n.crashOnto(backups[n].Clone()))
 		}
 	}
 	s.run(time.Second)
