@@ -2,11 +2,6 @@
 
 The [README](../README.md#known-issues) has those with a test. Most of these are also conditions in [the guarantees](../docs/guarantees.md#not-promised), which does not make them limits.
 
-## Not fixed
-
-| Bug | What happens |
-|---|---|
-
 ## What a fix has left
 
 Each bug's own file has the details.
@@ -14,6 +9,8 @@ Each bug's own file has the details.
 | Bug | What is left |
 |---|---|
 | [two-old-ledgers-no-review](bugs/two-old-ledgers-no-review.md) | A stale process on a node that is no voter may run for a moment, if that returns just as voters that were restored without a reboot elect a leader |
+| [two-site-restore-drops-moved-desktop](bugs/two-site-restore-drops-moved-desktop.md) | A restored copy is still set aside if its desktop had left for a site that has been declared lost |
+| [restored-twin-kills-live-desktop](bugs/restored-twin-kills-live-desktop.md) | The backup can still prevail if it is of protocol version 2, or the other site runs 044f7a6 |
 | [second-restore-runs-twice](bugs/second-restore-runs-twice.md) | The twin is missed if it is in a cutover as its site answers, or that site runs 044f7a6 |
 | [qemu-reaches-other-desktops](bugs/qemu-reaches-other-desktops.md) | A QEMU that a script wraps can make sockets anywhere |
 | [paused-desktop-cannot-move](bugs/paused-desktop-cannot-move.md) | A virtual machine that waits for its site lease cannot be drained, nor can a desktop whose disk request does. The move says so |

@@ -59,14 +59,19 @@ func (s stage) settlesAt(at cluster.Site) {
 	}
 }
 
-// renames replaces the desktop by one whose registrars are the given sites.
-func (s *stage) renames(registrars ...cluster.Site) {
+// nameAt returns a name whose registrars are the given sites.
+func (s stage) nameAt(registrars ...cluster.Site) string {
 	name := "d"
 	for i := 0; !slices.Equal(s.state("a").Registrars(name), registrars); i++ {
 		name = fmt.Sprint("d", i)
 	}
+	return name
+}
+
+// renames replaces the desktop by one of such a name.
+func (s *stage) renames(registrars ...cluster.Site) {
 	s.d.remove()
-	s.d = s.create(name, "a")
+	s.d = s.create(s.nameAt(registrars...), "a")
 	s.rest()
 }
 
@@ -97,7 +102,8 @@ func TestADesktopOutlivesARestoreOfBothEndsOfItsMove(t *testing.T) {
 
 func TestDesktopsThatHaveChangedPlacesOutliveARestoreOfBothSites(t *testing.T) {
 	play(t, func(s stage) {
-		other := stage{s.world, s.create("bob", "b")}
+		s.renames("c", "a")
+		other := stage{s.world, s.create(s.nameAt("c", "b"), "b")}
 		s.rest()
 		s.stopsForRestores()
 		other.stopsForRestores()
@@ -130,19 +136,21 @@ func TestADesktopThatIsSaidToHaveLeftWaitsForTheSiteThatIsNamed(t *testing.T) {
 
 // Site a's review hears nothing of the move, and then site b's hears of no later epoch. The disk at a may have been written in between.
 func TestARestoreThatRedoesAMoveLeavesOneOwner(t *testing.T) {
-	for _, moves := range [][]cluster.Site{{"b"}, {"b", "a", "b", "a", "b"}} {
-		t.Run(fmt.Sprint(moves), func(t *testing.T) {
+	for name, runs := range map[string]bool{"it is stopped": false, "it runs": true} {
+		t.Run(name, func(t *testing.T) {
 			play(t, func(s stage) {
 				s.stopsForRestores()
 				before := s.backups()
-				s.movesStopped(moves...)
+				s.movesStopped("b", "a", "b", "a", "b")
 				after := s.backups()
 				s.putsBack(before, "a", "b", "c")
 				s.settlesAt("a")
-				s.command("a", ledger.SetPower{Name: s.d.name, On: true})
-				s.runsOn("a", soon)
-				s.keepsWriting(time.Second)
-				process := s.d.last
+				if runs {
+					s.command("a", ledger.SetPower{Name: s.d.name, On: true})
+					s.runsOn("a", soon)
+					s.keepsWriting(time.Second)
+				}
+				process := s.d.running()
 				s.putsBack(after, "b")
 				s.settlesAt("a")
 				require.Same(s, process, s.d.running())
