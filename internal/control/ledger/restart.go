@@ -68,6 +68,17 @@ func (t *txn) reprieve(d *Desktop) {
 	}
 }
 
+// reprieveAll is reprieve for the deleted desktops that match. Before Version5 it changes no record, and leaves them to Reprieves.
+func (t *txn) reprieveAll(match func(*Desktop) bool) {
+	due := func(d *Desktop) bool { return t.deleted[d.Name] && !d.Deletion.Reprieved() && match(d) }
+	if t.Version >= Version5 {
+		t.editAll(due, t.reprieve)
+	}
+	for _, name := range t.matching(due) {
+		t.question(t.Desktops[name])
+	}
+}
+
 func (s *State) question(d *Desktop) {
 	if !d.Deletion.Reprieved() {
 		s.undue = with(s.undue, d.Name, d.Trashed)

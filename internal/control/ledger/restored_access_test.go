@@ -39,3 +39,20 @@ func TestARestoredSiteThatNoOtherLivesToAnswerEndsItsTokens(t *testing.T) {
 		require.Equal(t, c.opens, f.Desktop(name).Standing(token) == Welcome, history)
 	}
 }
+
+func TestADeletionIsKeptIfItsRegistrarIsLostBeforeItAnswers(t *testing.T) {
+	for _, answered := range []bool{false, true} {
+		f, name := newReviewFixture(t)
+		f.Version = Version5
+		f.do(Trash{Name: name, For: time.Hour})
+		f.coldStart()
+		registrars := Except(f.Registrars(name), f.Site)
+		for _, site := range registrars {
+			if answered {
+				f.answer(site)
+			}
+		}
+		f.do(LoseSite{Site: registrars[0]})
+		require.Equal(t, !answered, f.Desktop(name).Deletion.Reprieved())
+	}
+}

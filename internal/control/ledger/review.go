@@ -156,12 +156,7 @@ func (t *txn) touchHeld() { t.changed = append(t.changed, t.Holding()...) }
 
 // distrust follows a sign that the site was restored. Its files may only have been moved, so that is no proof, and no epoch is lifted.
 func (t *txn) distrust() {
-	if t.Version >= Version5 { // also at a cluster's only site, whose review ends at once
-		t.editAll(func(d *Desktop) bool { return d.Presence == Resident && d.Deletion != nil && !d.Deletion.Reprieved() }, t.reprieve)
-	}
-	for name := range t.deleted {
-		t.question(t.Desktops[name])
-	}
+	t.reprieveAll(func(*Desktop) bool { return true })
 	t.revokeUnwitnessed()
 	if r := &t.Directory.Review; r.Round != 0 {
 		r.Copied, r.Vouched = true, false
@@ -209,6 +204,7 @@ func (t *txn) reviewRestarted(partial bool) {
 	t.editAll(func(d *Desktop) bool { return slices.Contains(failingOver, d.Name) }, t.repeatFailover)
 	t.editAll(func(d *Desktop) bool { return t.Version >= Version5 && d.Held && d.Started }, func(d *Desktop) { d.Lingering = d.Epoch })
 	t.noteUnwitnessed()
+	t.reprieveAll(func(*Desktop) bool { return len(t.Directory.Sites) == 1 }) // no other site can tell a restore from a power cut
 	t.startNameSync()
 }
 

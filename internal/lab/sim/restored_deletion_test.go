@@ -8,7 +8,6 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 func TestADeletionFromABackupDoesNotRunOut(t *testing.T) {
@@ -90,8 +89,7 @@ func TestADeletionFromABackupOfTheOnlySiteDoesNotRunOut(t *testing.T) {
 		return left
 	}
 	require.NotZero(t, copiesAfter((*world).backups))
-	left := copiesAfter((*world).diskImages)
-	openbug.Shows(t, "restored-deletion-runs-out", func(t openbug.T) { require.NotZero(t, left) })
+	require.NotZero(t, copiesAfter((*world).diskImages))
 }
 
 func TestADeletionFromBeforeTheUpgradeDoesNotRunOut(t *testing.T) {
@@ -103,6 +101,7 @@ func TestADeletionFromBeforeTheUpgradeDoesNotRunOut(t *testing.T) {
 	}{
 		"snapshots":                       {[]int{3, 3}, (*world).diskImages, 0},
 		"snapshots, with a node behind":   {[]int{3, 3}, (*world).diskImages, ledger.Version4},
+		"snapshots of an only site":       {[]int{3}, (*world).diskImages, 0},
 		"an only site with a node behind": {[]int{3}, (*world).backups, ledger.Version4},
 	} {
 		t.Run(name, func(t *testing.T) {
