@@ -26,6 +26,8 @@ type namesakes struct {
 	latest   uint64 // of all generations
 	next     uint64 // a newcomer's
 
+	presumed []string // the silent sites that make it unseen
+
 	sequels map[uint64]uint64 // as in ledger.State
 }
 
@@ -42,6 +44,9 @@ func namesakesIn(found *apiv1.ListDesktopsResponse, user string, lost []string, 
 	absent := slices.Concat(n.silent, lost)
 	for site, generation := range found.GetUserSites() {
 		n.unseen = n.unseen || generation >= n.latest && slices.Contains(absent, site)
+		if generation >= n.latest && slices.Contains(n.silent, site) {
+			n.presumed = append(n.presumed, site)
+		}
 	}
 	person := n.latest/ledger.PerPerson + 1
 	if len(absent) > 0 { // which may know of later ones
@@ -93,7 +98,13 @@ func (n namesakes) theirs() []*apiv1.Desktop {
 func (n namesakes) assign(d *ledger.Desktop, same bool) (ledger.SetUser, error) {
 	last := n.last()
 	c := ledger.SetUser{Name: d.Name, Generation: last, Earlier: last}
-	switch theirs := n.is(d.Tenant(), last) || n.is(d.Predecessor, last); {
+	theirs := n.is(d.Tenant(), last) || n.is(d.Predecessor, last)
+	if !same && d.User == n.user && d.Presumed != nil {
+		c.Presumed = d.Presumed
+	} else if !same && !theirs && len(n.presumed) > 0 {
+		c.Presumed = &ledger.Presumption{Sites: n.withKeepers(n.presumed), Successor: n.next}
+	}
+	switch {
 	case !n.kept() && !same && !theirs:
 		c.Generation = n.next
 	case d.User == n.user && d.Generation == last && !d.Lapsed:
@@ -162,13 +173,18 @@ func (n namesakes) liveTokens(generations ...uint64) []*apiv1.Token {
 	})
 }
 
+// withKeepers returns some sites and those of the keepers, sorted.
+func (n namesakes) withKeepers(some []string) (sites []cluster.Site) {
+	for _, site := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(some, each(n.keepers(), (*apiv1.Desktop).GetSite))))) {
+		sites = append(sites, cluster.Site(site))
+	}
+	return sites
+}
+
 // give adds the user and their tokens to a command. The ledger goes on to ask the silent sites for more,
 // and the keepers' sites too, where one may be issued before the command is applied.
 func (n namesakes) give(c ledger.SetUser, generations ...uint64) (ledger.SetUser, error) {
-	c.User = n.user
-	for _, site := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(n.silent, each(n.keepers(), (*apiv1.Desktop).GetSite))))) {
-		c.Unasked = append(c.Unasked, cluster.Site(site))
-	}
+	c.User, c.Unasked = n.user, n.withKeepers(n.silent)
 	live := n.liveTokens(generations...)
 	for _, t := range live[max(len(live)-ledger.MaxTokens, 0):] {
 		id, err := pki.ParseTokenID(t.GetId())

@@ -84,7 +84,7 @@ func (w *town) deliver() {
 					w.do(to, ledger.Learn{Sighting: d.Sighting()})
 				}
 				if slices.Contains(l.ToAsk(d), to) {
-					w.do(from, ledger.Inherit{Name: name, User: sam, Epoch: d.Epoch, From: to, Tokens: w.ledgers[to].TokensOf(sam, w.now)})
+					w.do(from, ledger.Inherit{Name: name, User: sam, Epoch: d.Epoch, From: to, Tokens: w.ledgers[to].TokensOf(sam, w.now), Unkept: !w.ledgers[to].Keeps(sam, d.Generation)})
 				}
 			}
 		}

@@ -18,13 +18,15 @@ type (
 	AskTokens struct {
 		Name, User string
 		Epoch      cluster.Epoch
-		Undeleted  bool `cbor:",omitempty"` // always set, or a node of protocol version 4 adds tokens that open no desktop, and may be a leaver's
+		Undeleted  bool   `cbor:",omitempty"` // always set, or a node of protocol version 4 adds tokens that open no desktop, and may be a leaver's
+		Generation uint64 `cbor:",omitempty"`
 	}
 
 	// TokenList answers it.
 	TokenList struct {
 		AskTokens
 		Tokens []ledger.Token
+		Unkept bool `cbor:",omitempty"` // as in ledger.Inherit
 	}
 )
 
@@ -70,15 +72,15 @@ func (g *Guard) CheckToken(name string, id pki.TokenID, asker uint64) error {
 func (g *Guard) askForTokens(name string) (letters []outbox.Letter) {
 	d := g.node.State().Desktop(name)
 	for _, site := range g.node.State().ToAsk(d) {
-		q := AskTokens{name, d.User, d.Epoch, true}
+		q := AskTokens{name, d.User, d.Epoch, true, d.Generation}
 		letters = append(letters, outbox.Letter{To: site, About: q, Message: q})
 	}
 	return letters
 }
 
 func (g *Guard) askedForTokens(from cluster.Node, q AskTokens) {
-	if g.node.Current() {
-		g.node.Send(from, TokenList{q, g.node.State().TokensOf(q.User, g.node.Loop.Wall())})
+	if state := g.node.State(); g.node.Current() {
+		g.node.Send(from, TokenList{q, state.TokensOf(q.User, g.node.Loop.Wall()), !state.Keeps(q.User, q.Generation)})
 	}
 }
 
@@ -88,6 +90,6 @@ func (g *Guard) tokensCame(from cluster.Node, msg TokenList) {
 	}
 	g.inheriting[msg.Name] = true
 	genuine := slices.DeleteFunc(slices.Clone(msg.Tokens), func(t ledger.Token) bool { return !g.node.Roster.Genuine(t.Endorsement, msg.User, t.ID) })
-	c := ledger.Inherit{Name: msg.Name, User: msg.User, Epoch: msg.Epoch, From: from.Site(), Tokens: genuine}
+	c := ledger.Inherit{Name: msg.Name, User: msg.User, Epoch: msg.Epoch, From: from.Site(), Tokens: genuine, Unkept: msg.Unkept}
 	g.node.Propose(c, func(error) { delete(g.inheriting, msg.Name) })
 }

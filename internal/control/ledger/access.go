@@ -131,8 +131,9 @@ type SetUser struct {
 	Undeleted bool `cbor:",omitempty"`
 
 	// As in Tenancy.
-	Generation, Earlier uint64 `cbor:",omitempty"`
-	Lapsed              bool   `cbor:",omitempty"`
+	Generation, Earlier uint64       `cbor:",omitempty"`
+	Lapsed              bool         `cbor:",omitempty"`
+	Presumed            *Presumption `cbor:",omitempty"`
 
 	// Same means that Generation was taken for a newcomer's, and is the person's who had Earlier.
 	Same bool `cbor:",omitempty"`
@@ -164,7 +165,9 @@ func (t *txn) setUser(d *Desktop, c SetUser) {
 		t.handOver(d)
 	}
 	t.setTenancy(d, c.Generation, c.Lapsed)
-	d.Earlier, d.Intended = c.Earlier, ""
+	if d.Earlier, d.Intended = c.Earlier, ""; t.Version >= Version5 {
+		d.Presumed = c.Presumed
+	}
 	if c.Same && t.Version >= Version5 && c.Earlier/PerPerson < c.Generation/PerPerson {
 		t.Sequels = with(t.Sequels, c.User, with(maps.Clone(t.Sequels[c.User]), c.Generation/PerPerson, c.Earlier/PerPerson))
 	}
@@ -201,6 +204,9 @@ type Inherit struct {
 	Epoch      cluster.Epoch
 	From       cluster.Site
 	Tokens     []Token
+
+	// Unkept means that the site has no desktop that Keeps the name.
+	Unkept bool `cbor:",omitempty"`
 }
 
 func (Inherit) needs() int { return GuardedSince }
@@ -211,7 +217,7 @@ func (c Inherit) apply(t *txn) error {
 			return ErrStale
 		}
 		d.Unasked = slices.DeleteFunc(slices.Clone(d.Unasked), func(site cluster.Site) bool { return site == c.From })
-		if d.Undeleted && t.Version >= Version5 {
+		if t.judgePresumption(d, c); d.Undeleted && t.Version >= Version5 {
 			c.Tokens = slices.DeleteFunc(slices.Clone(c.Tokens), func(token Token) bool { return token.Generation != d.Generation })
 			t.setTenancy(d, d.Generation, d.Lapsed && len(c.Tokens) == 0)
 		}
@@ -225,7 +231,8 @@ func (s *State) ToAsk(d *Desktop) []cluster.Site {
 	if !d.InUse() || !s.Guarded() {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(d.Unasked), func(site cluster.Site) bool { return s.LostSites[site] })
+	sites := slices.Concat(d.Unasked, Except(d.Presumed.awaits(), d.Unasked...))
+	return slices.DeleteFunc(sites, func(site cluster.Site) bool { return s.LostSites[site] })
 }
 
 // TokensOf returns the newest live tokens of a user's desktops at this site, as many as a desktop can list.
@@ -277,6 +284,7 @@ func (c AddToken) apply(t *txn) error {
 		if isNew {
 			t.justIssued = append(t.justIssued, c.ID)
 			t.noteReissue(c.ID)
+			d.noteIssued(c.ID)
 			token.Missed = c.Missed
 			t.register(c.User, d.owned(token))
 		}

@@ -97,7 +97,7 @@ func (c Trash) apply(t *txn) error {
 			return nil
 		}
 		d.Stopped, d.PoweredOff, d.Crowded, d.Outage, d.Tokens, d.Hints = true, false, false, Stall{}, nil, nil
-		d.Unasked = nil
+		d.Unasked, d.Presumed = nil, nil
 		t.setTenancy(d, d.Generation, true)
 		d.cancelMoves(t.now, reasonDeleted, func(m *Move) bool { return m.Drain == 0 })
 		t.recall(d, d.Standbys) // which stay listed, so that whichever site ends the desktop asks them all

@@ -148,7 +148,9 @@ func (t *txn) addSites(roster []cluster.Site) (unasked []cluster.Site) {
 func (t *txn) removeSite(site cluster.Site) {
 	dir := &t.Directory
 	if i := slices.Index(dir.Sites, site); i >= 0 {
-		t.reprieveAll(func(d *Desktop) bool { return d.Unproven != 0 && slices.Contains(t.awaited(t.Registrars(d.Name)), site) }) // it will never answer the review
+		t.reprieveAll(func(d *Desktop) bool {
+			return d.Unproven != 0 && slices.Contains(t.awaited(t.Registrars(d.Name)), site)
+		}) // it will never answer the review
 		t.setSites(slices.Concat(dir.Sites[:i], dir.Sites[i+1:]))
 		if dir.Departed = append(dir.Departed, site); dir.Review.Discredited() {
 			t.revokeUnwitnessed()

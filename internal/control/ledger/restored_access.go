@@ -46,7 +46,7 @@ func (t *txn) recallDeletion(seen Sighting) {
 // endTokens spares only those that have been issued since the review began.
 func (t *txn) endTokens(d *Desktop, cause string) {
 	if ended := func(token Token) bool { return !t.reissued(token.ID) }; slices.ContainsFunc(d.Tokens, ended) {
-		d.Tokens, d.Unasked = slices.DeleteFunc(d.Tokens, ended), nil
+		d.Tokens, d.Unasked, d.Presumed = slices.DeleteFunc(d.Tokens, ended), nil, nil
 		t.note(Event{Action: "desktop.closed", Subject: d.Name, Detail: "its tokens have ended, by " + cause})
 	}
 }

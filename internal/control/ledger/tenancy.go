@@ -42,6 +42,8 @@ type Tenancy struct {
 
 	// Intended is the user whom the desktop was created for, until it is first assigned.
 	Intended string `cbor:",omitempty"`
+
+	Presumed *Presumption `cbor:",omitempty"`
 }
 
 // Tenant returns the desktop's user, or if it has none, the last that it had.
@@ -57,13 +59,17 @@ func (a *Access) Tenant() Tenant {
 func (s *State) KeptElsewhere(user string) map[string]uint64 {
 	sites := map[string]uint64{}
 	for _, d := range s.Desktops {
-		h := &d.HandedOver.Handover
-		keeps := user != "" && h.User == user && !h.Lapsed && h.ID == d.Spec.ID && d.Presence == Away && d.Trashed < d.Epoch
-		if keeps && (len(d.Replicas) > 0 || slices.Contains(s.Registrars(d.Name), s.Site)) {
-			sites[string(d.Site)] = max(sites[string(d.Site)], h.Generation)
+		if s.keptElsewhere(d, user) {
+			sites[string(d.Site)] = max(sites[string(d.Site)], d.HandedOver.Handover.Generation)
 		}
 	}
 	return sites
+}
+
+func (s *State) keptElsewhere(d *Desktop, user string) bool {
+	h := &d.HandedOver.Handover
+	keeps := user != "" && h.User == user && !h.Lapsed && h.ID == d.Spec.ID && d.Presence == Away && d.Trashed < d.Epoch
+	return keeps && (len(d.Replicas) > 0 || slices.Contains(s.Registrars(d.Name), s.Site))
 }
 
 func (t *txn) noteGeneration(user string, generation uint64) {
@@ -85,7 +91,7 @@ func (t *txn) noteRemoval(user string, successor uint64) {
 	t.noteGeneration(user, successor)
 	t.editAll(func(d *Desktop) bool { return d.InUse() && d.User == user && d.Generation < successor }, func(d *Desktop) {
 		t.setTenancy(d, d.Generation, true)
-		d.Unasked = nil
+		d.Unasked, d.Presumed = nil, nil
 	})
 }
 

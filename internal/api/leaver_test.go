@@ -1,0 +1,86 @@
+package api
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
+)
+
+// leaverBehindACut has the user's only desktop deleted at a site that is silent, and returns their token.
+func leaverBehindACut(t *testing.T) (*story, []pki.TokenID) {
+	s := newStory(t, 0)
+	s.create("old", "a")
+	s.assign("old", false)
+	s.issue()
+	s.deliver()
+	tokens := s.record("old").Unrevoked()
+	require.Len(t, tokens, 1)
+	s.silent = "a"
+	s.do("a", ledger.Trash{Name: "old", For: time.Hour})
+	return s, tokens
+}
+
+func (s *story) heal() {
+	s.silent = ""
+	s.deliver()
+	s.deliver()
+}
+
+func TestADeletionBehindACutLeavesANewcomerNoEarlierToken(t *testing.T) {
+	s, _ := leaverBehindACut(t)
+	for i, name := range []string{"first", "second", "third"} {
+		s.create(name, townSites[1+i/2])
+		s.assign(name, false)
+		s.assign(name, false) // as a creation does
+		s.deliver()
+	}
+	s.heal()
+	for _, name := range []string{"first", "second", "third"} {
+		require.Empty(t, s.record(name).Unrevoked(), name)
+	}
+	s.create("later", "d")
+	s.assign("later", false)
+	require.Empty(t, s.record("later").Unrevoked())
+	c, err := s.namesakes().restore(s.record("old"))
+	require.NoError(t, err)
+	require.Empty(t, c.User, "the leaver's desktop is not the newcomer's")
+}
+
+func TestANewcomerKeepsATokenFromDuringTheCut(t *testing.T) {
+	s, leavers := leaverBehindACut(t)
+	s.create("new", "b")
+	s.assign("new", false)
+	s.issue()
+	s.heal()
+	own := s.record("new").Unrevoked()
+	require.Len(t, own, 1)
+	require.NotEqual(t, leavers, own)
+	s.create("later", "c")
+	s.assign("later", false)
+	require.Equal(t, own, s.record("later").Unrevoked())
+}
+
+func TestTheSameUserOutlastsADeletionBehindACut(t *testing.T) {
+	for _, saidAtOnce := range []bool{true, false} {
+		s, tokens := leaverBehindACut(t)
+		s.create("new", "b")
+		s.assign("new", saidAtOnce)
+		if s.heal(); !saidAtOnce {
+			s.assign("new", true)
+		}
+		require.Equal(t, tokens, s.record("new").Unrevoked())
+	}
+}
+
+func TestALeaversTokenOpensNothingWhileTheCutLasts(t *testing.T) {
+	s, _ := leaverBehindACut(t)
+	s.create("new", "b")
+	s.assign("new", false)
+	s.deliver()
+	openbug.Shows(t, "split-delete-keeps-leavers-token", func(t openbug.T) { require.Empty(t, s.record("new").Unrevoked()) })
+}
