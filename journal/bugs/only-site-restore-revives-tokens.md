@@ -12,6 +12,9 @@
 
 **Cost.** After such a restore, or a move of all data folders at once, every user needs a new token. **Still open:** a snapshot of whole disks leaves the same bytes as a power cut, and so does not show. Nor does a restore of all of several sites, and operators' credentials are not covered.
 
+**Why snapshots have no fix.** Take a snapshot at one moment. In one history the power fails then. In the other a token is revoked, and the snapshot is put back. Every disk has the same bytes in both, no memory is left, and the revoked user sends the same request.
+So the site answers both alike. It can refuse the second only by refusing every user after every power cut, which breaks the promise of recovery with no operator. Only a record outside those disks, such as a second site, tells the two apart.
+
 **Test.** `TestARestoreOfTheOnlySiteEndsItsTokens`.
 
 `TestASnapshotOfTheOnlySiteRevivesNoToken` shows a case that is left, and is expected to fail.

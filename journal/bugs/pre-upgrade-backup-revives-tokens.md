@@ -6,10 +6,9 @@
 
 **Cause.** The ledger was in protocol version 4 as it restarted, so it [noted no tokens](only-site-restore-revives-tokens.md).
 
-**Fix.** It also notes them as it reaches version 5. That takes all its nodes, so copies that are found before the last has started revoke nothing.
+**Fix.** It also notes them as it reaches version 5. That takes all its nodes. Until then each upgraded daemon notes them in memory, and proposes a plain revocation when the copies are found, which the older nodes can follow.
+A restore that was over before any node was upgraded ends nothing.
 
 **Cost.** As for any restore of an only site, every user needs a new token. So they do if all data folders are moved as part of the upgrade.
 
-**Test.** `TestARestoreFromBeforeAnUpgradeEndsTheOnlySitesTokens`.
-
-`TestALateNodeRevivesNoTokenFromBeforeAnUpgrade` shows a case that is left, and is expected to fail.
+**Test.** `TestARestoreFromBeforeAnUpgradeEndsTheOnlySitesTokens`, `TestALateNodeRevivesNoTokenFromBeforeAnUpgrade` and `TestAnOnlySiteWithANodeBehindRevivesNoToken`.

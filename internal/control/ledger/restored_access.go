@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/driftdesk/driftdesk/internal/net/pki"
@@ -53,21 +54,49 @@ func (t *txn) endTokens(d *Desktop, cause string) {
 
 // noteUnwitnessed follows a restart or an upgrade of the whole site. Until another has answered, perhaps nothing remembers what lost entries may have revoked.
 func (t *txn) noteUnwitnessed() {
-	if t.Revoked.Unwitnessed = nil; t.Version < Version5 || len(t.Directory.Sites) > 1 && t.Directory.Review.Round == 0 {
-		return
+	if t.Revoked.Unwitnessed = nil; t.Version >= Version5 && (len(t.Directory.Sites) <= 1 || t.Directory.Review.Round != 0) {
+		t.Revoked.Unwitnessed = t.unrevoked()
 	}
+}
+
+func (s *State) unrevoked() []pki.TokenID {
 	var all Access
-	for _, tokens := range t.Users {
+	for _, tokens := range s.Users {
 		all.Tokens = append(all.Tokens, tokens...)
 	}
-	for _, d := range t.Desktops {
+	for _, d := range s.Desktops {
 		all.Tokens = append(all.Tokens, d.Tokens...)
 	}
-	t.Revoked.Unwitnessed = slices.Compact(slices.SortedFunc(slices.Values(all.Unrevoked()), compareTokens))
+	return slices.Compact(slices.SortedFunc(slices.Values(all.Unrevoked()), compareTokens))
+}
+
+// revived stands in for Revoked.Unwitnessed while nodes of an earlier version must follow the ledger. No command reads it.
+type revived struct {
+	tokens []pki.TokenID // that were live when the only site last restarted
+	due    bool          // that was a restore
+}
+
+// noteRevived follows a restart of the whole site.
+func (t *txn) noteRevived() {
+	if !t.revived.due && t.Version < Version5 && len(t.Directory.Sites) == 1 {
+		t.revived.tokens = t.unrevoked()
+	}
+}
+
+// Revived returns the revocations that revokeUnwitnessed could not make, since nodes of an earlier version had to follow.
+func (s *State) Revived() (all []Revocation) {
+	if s.revived.due {
+		for _, id := range s.revived.tokens {
+			all = append(all, Revocation{Token: id})
+		}
+	}
+	return all
 }
 
 // revokeUnwitnessed ends all those tokens, on a sign that the restart was a restore, once no site is left to answer.
 func (t *txn) revokeUnwitnessed() {
+	upgrading := slices.ContainsFunc(slices.Collect(maps.Values(t.Nodes)), func(n Node) bool { return n.Version >= Version5 }) // or it is old history, read again
+	t.revived.due = t.revived.due || upgrading && t.Version < Version5 && len(t.Directory.Sites) == 1 && len(t.revived.tokens) > 0
 	if len(t.Revoked.Unwitnessed) == 0 || len(t.Directory.Sites) > 1 {
 		return
 	}

@@ -56,3 +56,28 @@ func TestADeletionIsKeptIfItsRegistrarIsLostBeforeItAnswers(t *testing.T) {
 		require.Equal(t, !answered, f.Desktop(name).Deletion.Reprieved())
 	}
 }
+
+func TestALateNodeRevivesNoTokenFromBeforeAnUpgrade(t *testing.T) {
+	standing := func(copiesFoundAfter cluster.Node) Standing {
+		f := annsFixture(t)
+		f.Version, f.Directory.Sites = Version4, []cluster.Site{f.Site}
+		old := f.issue(0)
+		f.coldStart()
+		for _, node := range []cluster.Node{"", "a/1", "a/2", "a/3"} {
+			if node != "" {
+				by := cluster.Member{Node: node, Incarnation: cluster.Incarnation(f.Index + 1)}
+				f.commit(batch{By: by, Daemon: f.Index + 1, After: f.Nodes[node].Joined, Memory: f.memory, Version: Version5})
+			}
+			if node == copiesFoundAfter {
+				_ = f.at(0, Assign{Name: "ann", Copied: true})
+			}
+		}
+		require.Equal(t, Version5, f.Version)
+		f.do(Revoke{Revocations: f.Revived()})
+		require.Empty(t, f.Revived())
+		return f.Desktop("ann").Standing(old)
+	}
+	require.Equal(t, Banned, standing("a/3"))
+	require.Equal(t, Banned, standing("a/2"))
+	require.Equal(t, Welcome, standing(""), "an upgrade ends no token for a restore in the log's past")
+}

@@ -204,6 +204,7 @@ func (t *txn) reviewRestarted(partial bool) {
 	t.editAll(func(d *Desktop) bool { return slices.Contains(failingOver, d.Name) }, t.repeatFailover)
 	t.editAll(func(d *Desktop) bool { return t.Version >= Version5 && d.Held && d.Started }, func(d *Desktop) { d.Lingering = d.Epoch })
 	t.noteUnwitnessed()
+	t.noteRevived()
 	t.reprieveAll(func(*Desktop) bool { return len(t.Directory.Sites) == 1 }) // no other site can tell a restore from a power cut
 	t.startNameSync()
 }

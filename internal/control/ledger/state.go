@@ -102,6 +102,8 @@ type State struct {
 
 	justIssued []pki.TokenID // by the latest entry
 
+	revived revived
+
 	// Derived from Desktops and Claims.
 	loads   map[cluster.Node]Load
 	pledges map[succession]pledge
