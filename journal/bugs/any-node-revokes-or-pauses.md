@@ -17,6 +17,9 @@ A token that a sweep finds is passed on with its [endorsement](node-invents-toke
 - Bearer credentials sign nothing, and refusing their orders would revive tokens. So warrants are asked for only from 367 days after the last of an admin or a helpdesk has ended.
 - A change of user is a site's own word. A forged one takes effect in a recovery or after a restore.
 
+**Weighed, and not built.** A site could refuse a warrant that it held before it issued the token. But a warrant has no number, so an operator's second, real order looks like the first one used again, and would be refused too.
+With a number, the sites that lack the token would still take the revocation, and apply it when the desktop came. A whole fix has each token's endorsement name the warrants before it, which changes both signed formats and `token issue`.
+
 **Test.** `TestOneNodesWordRevokesNothingAtAnotherSite`, `TestOneNodesWordPausesNothingAtAnotherSite` and `TestATokenThatASignedSweepFindsEndsAtEverySite`. `TestAnOldWarrantEndsNoLaterToken` is expected to fail.
 
 `TestOneNodesWordRevokesNothingInTheYearAfterAnUpgrade` shows a case that is left, and is expected to fail.

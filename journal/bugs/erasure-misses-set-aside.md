@@ -6,12 +6,12 @@
 
 **Cause.** An erasure goes to the sites that the desktop lists, and a restore can leave a copy at another.
 
-**Fix.** Rule N9. A site that has set a copy aside finds the desktop, and has itself listed. If the desktop has been erased by then, it erases the copy.
+**Fix.** Rule N9. A site that has set a copy aside finds the desktop, and has itself listed. If the desktop has been erased by then, it erases the copy. The name's registrars remember its last 64 erasures, so that holds even if it has a new desktop.
 
 **Cost.** One search and one entry for each such copy, again under each new leader.
 
-**What is left.** If the name has a new desktop before the copy comes back, the copy stays, under its alarm.
+**What is left.** If the copy's site has already heard of the new desktop, the copy stays, under its alarm. There it looks just like the disk of an erased desktop that a restore let run again, which is set aside on purpose for what has been written since. Erasing both could lose that.
 
-**Test.** `TestAnErasureReachesACopyThatIsSetAsideAtASiteWithNoStandby`.
+**Test.** `TestAnErasureReachesACopyThatIsSetAsideAtASiteWithNoStandby` and `TestAnErasureReachesACopyWhoseNameHasANewDesktop`.
 
-`TestAnErasureReachesACopyWhoseNameHasANewDesktop` shows a case that is left, and is expected to fail.
+`TestAnErasureReachesACopyAtASiteThatKnowsItsNamesNewDesktop` shows the case that is left, and is expected to fail.

@@ -10,4 +10,6 @@
 
 **Why it was left.** Either answer harms plain use. To refuse only when no site is silent, each bad token would have to be put to every site, and one site that is down would leave every user with a wrong name or token waiting with no reason given.
 
+So three things cannot all hold in a cut: an owner with a new token is told to wait, a wrong name is refused, and a stranger cannot tell the two apart. The stranger's two requests look just like those two.
+
 **Test.** `TestAStrangerCannotTellThatADesktopIsAtASilentSite`.

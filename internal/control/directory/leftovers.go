@@ -78,12 +78,12 @@ func (l *leftovers) ask() {
 	if l.node.Joined() == 0 || !l.node.Leading() {
 		return
 	}
-	all := slices.SortedFunc(maps.Keys(l.pending), func(a, b Declare) int { return cmp.Compare(a.Name, b.Name) })
+	all := slices.SortedFunc(maps.Keys(l.pending), func(a, b Declare) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.ID, b.ID)) })
 	for range min(len(all), maxMustered) {
 		l.turn++
-		name := all[l.turn%len(all)].Name
-		for _, site := range l.node.State().Registrars(name) {
-			l.node.SendSite(site, l.node.Rand.IntN(1<<16), Locate{Search: l.search, Seeker: l.node.Self.Node, Name: name})
+		c := all[l.turn%len(all)]
+		for _, site := range l.node.State().Registrars(c.Name) {
+			l.node.SendSite(site, l.node.Rand.IntN(1<<16), Locate{Search: l.search, Seeker: l.node.Self.Node, Name: c.Name, Copy: c.ID})
 		}
 	}
 }
@@ -92,11 +92,13 @@ func (l *leftovers) located(found Located) {
 	of, state := Declare{found.Name, found.ID}, l.node.State()
 	switch {
 	case state.Unconfirmed():
+	case found.Grave.Sole && l.aside[Declare{found.Name, found.Grave.ID}] && !state.Knows(found.Name, found.Grave.Epoch):
+		port.ProposeOnce(l.node, ledger.Learn{Sighting: found.Grave}, nil)
 	case l.pending[of] && found.Node != "" && found.Site != state.Site:
 		l.node.Send(found.Node, of)
 	case l.pending[of] && found.Sole && !state.Knows(found.Name, found.Epoch):
 		port.ProposeOnce(l.node, ledger.Learn{Sighting: found.Sighting}, nil)
-	case found.Node != "" || found.Final: // the desktop is here, lost or gone, so there is nobody to tell
+	case found.Final, l.pending[of] && found.Node != "", !l.pending[of] && found.Grants: // the desktop is here, lost or gone, so there is nobody to tell
 		maps.DeleteFunc(l.pending, func(c Declare, _ bool) bool { return c.Name == found.Name })
 	}
 }

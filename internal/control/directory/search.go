@@ -40,6 +40,9 @@ type (
 		// After is the epoch of the sighting that led here. Only a later one leads on, so no trail goes round.
 		After cluster.Epoch `cbor:",omitempty"`
 
+		// Copy, unless it is empty, is the ID of a desktop of the name of which the seeker's site has a leftover (N9).
+		Copy string `cbor:",omitempty"`
+
 		// Twin, unless it is zero, is the epoch in which the seeker's site has a desktop of the name itself (N6).
 		Twin cluster.Epoch `cbor:",omitempty"`
 		Exit ledger.Exit   `cbor:",omitzero"` // by which that last left the site that is asked
@@ -74,6 +77,9 @@ type (
 
 		// Grants means that the site has the last word on the name.
 		Grants bool `cbor:",omitempty"`
+
+		// Grave is the erasure of the question's Copy, if the name has had another desktop since.
+		Grave ledger.Sighting `cbor:",omitzero"`
 
 		// Exit tells the site of a twin when this desktop last left it.
 		Exit     ledger.Exit `cbor:",omitzero"`
@@ -125,6 +131,7 @@ func (l Located) denies(q Locate) bool {
 func (d *Directory) answer(q Locate) {
 	l := d.locate(q)
 	l.Exit, l.Contests = d.exitFor(q)
+	l.Grave = d.node.State().Desktop(q.Name).Grave(q.Copy)
 	if d.node.Send(q.Seeker, l); l.Exists && l.Site != d.node.Site() && l.Epoch > q.After {
 		q.After = l.Epoch
 		d.node.SendSite(l.Site, d.node.Rand.IntN(1<<16), q)

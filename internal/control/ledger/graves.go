@@ -13,9 +13,17 @@ const keptGraves = 64
 
 // keepGrave remembers an erasure, as its name goes to another desktop.
 func (t *txn) keepGrave(old, d *Desktop) {
-	if d.Graves = old.Graves; t.Version >= Version5 && old.Presence == Deleted && old.Spec.ID != "" && old.Spec.ID != d.Spec.ID && old.Site != t.Site {
+	if d.Graves = old.Graves; t.Version >= Version5 && old.Presence == Deleted && old.Spec.ID != "" && old.Spec.ID != d.Spec.ID {
 		d.Graves = keepLast(append(slices.Clip(d.Graves), old.Sighting()), keptGraves)
 	}
+}
+
+// Grave returns the erasure of one of the name's earlier desktops, if the record has it.
+func (d *Desktop) Grave(id string) Sighting {
+	if i := slices.IndexFunc(d.Graves, func(grave Sighting) bool { return grave.ID == id }); i >= 0 {
+		return d.Graves[i]
+	}
+	return Sighting{}
 }
 
 // GravesAt returns a site's erasures of the desktops that had the names in a roll before.

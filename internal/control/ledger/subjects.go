@@ -93,7 +93,7 @@ type Remains struct {
 	// A snapshot by a node of protocol version 2 leaves them out, so nodes may differ in them, and no command may go by them.
 	Buried []string `cbor:",omitempty"`
 
-	// Graves are the erasures of the name's earlier desktops by other sites. The slice is replaced, never changed.
+	// Graves are the erasures of the name's earlier desktops. The slice is replaced, never changed.
 	Graves []Sighting `cbor:",omitempty"`
 
 	// Purged is the epoch of the desktop's latest deletion that this site has acted on. No copy from before it is kept as a standby.

@@ -68,3 +68,15 @@ func (s stage) losesTrackOfACopy() (bringBack func() *node) {
 		return n
 	}
 }
+
+func TestAnErasureReachesACopyWhoseNameHasANewDesktop(t *testing.T) {
+	playOn(t, withStandbys, *plays, func(s stage) {
+		bringBack := s.losesTrackOfACopy()
+		s.d.remove()
+		s.rest()
+		s.create(s.d.name, "a")
+		s.rest()
+		n := bringBack()
+		s.until("the copy is erased", 4*soon, func() bool { return len(n.aside(s.d)) == 0 })
+	})
+}
