@@ -14,7 +14,6 @@ Each bug's own file has the details.
 | [second-restore-runs-twice](bugs/second-restore-runs-twice.md) | The twin is missed if it is in a cutover as its site answers, or that site runs 044f7a6 |
 | [qemu-reaches-other-desktops](bugs/qemu-reaches-other-desktops.md) | A QEMU that a script wraps can make sockets anywhere |
 | [paused-desktop-cannot-move](bugs/paused-desktop-cannot-move.md) | A virtual machine that waits for its site lease cannot be drained, nor can a desktop whose disk request does. The move says so |
-| [disk-serve-outlives-restore](bugs/disk-serve-outlives-restore.md) | An open `disk serve` goes on after a restore in place |
 | [restart-erases-replaced-image](bugs/restart-erases-replaced-image.md) | An image that was replaced before the upgrade can still be erased early, if its file was once an erased desktop's |
 | [foreign-ledger-same-names](bugs/foreign-ledger-same-names.md), [old-backup-mixes-stores](bugs/old-backup-mixes-stores.md), [v3-delete-erases-later-checkpoint](bugs/v3-delete-erases-later-checkpoint.md) | Some files of earlier releases are still not told apart |
 | [yes-unbound-to-plan](bugs/yes-unbound-to-plan.md) | Nodes that have restarted forget a plan that was read on another machine |

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"time"
 
 	"connectrpc.com/connect"
@@ -79,7 +78,7 @@ func (s *server) OpenDisk(ctx context.Context, stream *connect.BidiStream[apiv1.
 	}
 	defer conn.Close()
 	return s.route(ctx, q.GetName(), func() error { return s.attach(ctx, q, conn) }, func(ctx context.Context, p peer) error {
-		host, err := tunnel.Dial(ctx, p, q.GetName(), q.GetSeen())
+		host, err := tunnel.Dial(ctx, p, q, conn.SetBookmark)
 		if err != nil {
 			return err
 		}
@@ -87,7 +86,7 @@ func (s *server) OpenDisk(ctx context.Context, stream *connect.BidiStream[apiv1.
 	})
 }
 
-func (s *server) attach(ctx context.Context, q *apiv1.OpenDiskRequest, conn net.Conn) error {
+func (s *server) attach(ctx context.Context, q *apiv1.OpenDiskRequest, conn tunnel.Caller) error {
 	name := q.GetName()
 	v, err := s.hostedDisk(name)
 	if err != nil {
@@ -96,13 +95,17 @@ func (s *server) attach(ctx context.Context, q *apiv1.OpenDiskRequest, conn net.
 	if err := errIfAnother(q, v.Desktop); err != nil {
 		return err
 	}
+	written, err := ledger.ParseBookmark(q.GetBookmark())
+	if err != nil {
+		return invalid("%v", err)
+	}
 	_, seen, _ := seenDesktop(q)
-	if v.Discontinued(seen) || v.DoubtedSince(seen, time.Now()) { // its client may have cached writes that a recovery has undone
+	if v.Discontinued(seen) || v.DoubtedSince(seen, time.Now()) || v.Presence == ledger.Resident && v.Lacks(written) { // its client may have cached writes that a recovery has undone
 		return fmt.Errorf("desktop %s %w: it has been restored or recovered since its disk was opened", name, ledger.ErrOvertaken)
 	}
 	s.Log.Info("an operator opened a disk", "operator", callerOf(ctx).Name, "desktop", name)
 	s.note(ctx, "disk.open", name, "")
-	if err := passing(s.AttachDisk(ctx, name, seen, conn)); err != nil {
+	if err := passing(s.AttachDisk(ctx, name, seen, conn, func(b ledger.Bookmark) { conn.SetBookmark(b.String()) })); err != nil {
 		return errorf(connect.CodeOf(err), "%s", client.Message(err)) // unwrapped, so that route never passes on a used connection
 	}
 	return nil

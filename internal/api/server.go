@@ -106,7 +106,7 @@ type Config struct {
 
 	// AttachDisk serves NBD on conn until it ends. It is called only on the desktop's host.
 	// The caller dials again after any error but a *connect.Error that refuses it.
-	AttachDisk func(ctx context.Context, desktop string, seen *ledger.Seen, conn net.Conn) error
+	AttachDisk func(ctx context.Context, desktop string, seen *ledger.Seen, conn net.Conn, wrote func(ledger.Bookmark)) error
 }
 
 type server struct {

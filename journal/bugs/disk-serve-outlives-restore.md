@@ -9,6 +9,19 @@
 **Fix.** A client that reconnects is refused if such a boot is later than its first look at the desktop.
 Raising the desktop's revision at that boot was tried first. A stale twin then contested the real desktop, and `TestTwinsFindOutFromTheirMovesWhichIsStale` failed.
 
-**Cost.** Two nodes' dates decide, so one that is wrong by more than the restore took can hide it, or refuse new clients for as long. A restore in place that no node can tell from a power cut still ends no client.
+**Cost.** Two nodes' dates decide, so one that is wrong by more than the restore took can hide it, or refuse new clients for as long.
 
 **Test.** `TestARestoreEndsAnOpenDiskAndAPowerCutDoesNot`.
+
+## A restore in place
+
+No node can tell disks that were all put back in place from a power cut, so the client went on.
+Ending it at every power cut would break the promise that requests wait through faults.
+
+**Fix.** The client is the witness. With its answers the host sends a bookmark: the branch and position of the client's latest acknowledged write.
+The client shows it when it reconnects, and is refused if the disk's lineage has left that branch before that position. No clock is involved.
+
+**Cost.** About 30 bytes with each answer to an outside client's write, and two stores to memory for any write. A client or a relaying node of 044f7a6 carries no bookmark.
+A client that has only read has none, and goes on.
+
+**Test.** `TestABookmarkShowsARestoreInPlaceAndOutlivesOtherFaults` in the simulation, and `TestAnOpenDiskOutlivesAPowerCutAndEndsAtARestoreInPlace` on real nodes.

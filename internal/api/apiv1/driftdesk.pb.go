@@ -9958,6 +9958,8 @@ type OpenDiskRequest struct {
 	// Only in the first message.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Data []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	// Only in the first message: the last that an earlier stream gave. A disk that has lost that write is refused.
+	Bookmark string `protobuf:"bytes,3,opt,name=bookmark,proto3" json:"bookmark,omitempty"`
 	// Only in the first message. It holds until the desktop is deleted or recovered.
 	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -10008,6 +10010,13 @@ func (x *OpenDiskRequest) GetData() []byte {
 	return nil
 }
 
+func (x *OpenDiskRequest) GetBookmark() string {
+	if x != nil {
+		return x.Bookmark
+	}
+	return ""
+}
+
 func (x *OpenDiskRequest) GetSeen() string {
 	if x != nil {
 		return x.Seen
@@ -10016,8 +10025,10 @@ func (x *OpenDiskRequest) GetSeen() string {
 }
 
 type OpenDiskResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	// Names the caller's latest acknowledged write, if there is a new one.
+	Bookmark      string `protobuf:"bytes,2,opt,name=bookmark,proto3" json:"bookmark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -10057,6 +10068,13 @@ func (x *OpenDiskResponse) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *OpenDiskResponse) GetBookmark() string {
+	if x != nil {
+		return x.Bookmark
+	}
+	return ""
 }
 
 type RequestMoveRequest struct {
@@ -15324,13 +15342,15 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x01 \x01(\x04R\tsizeBytes\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"M\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"i\n" +
 	"\x0fOpenDiskRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\x12\x12\n" +
-	"\x04seen\x18\x0f \x01(\tR\x04seen\"&\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1a\n" +
+	"\bbookmark\x18\x03 \x01(\tR\bbookmark\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"B\n" +
 	"\x10OpenDiskResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"z\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1a\n" +
+	"\bbookmark\x18\x02 \x01(\tR\bbookmark\"z\n" +
 	"\x12RequestMoveRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x0e\n" +

@@ -38,8 +38,11 @@ func (c *Client) Disk(ctx context.Context, desktop string) (*nbd.Client, error) 
 		}
 		return err
 	}
+	var written atomic.Value
 	device, err := nbd.Connect(ctx, func(ctx context.Context) (net.Conn, error) {
-		conn, err := tunnel.Dial(ctx, c, desktop, q.GetSeen())
+		first := &apiv1.OpenDiskRequest{Name: desktop, Seen: q.GetSeen()}
+		first.Bookmark, _ = written.Load().(string)
+		conn, err := tunnel.Dial(ctx, c, first, func(bookmark string) { written.Store(bookmark) })
 		if err != nil {
 			return nil, judge(err)
 		}

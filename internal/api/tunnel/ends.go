@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -16,7 +17,8 @@ import (
 
 // Dial opens a stream to a desktop's disk. As with net.Dialer, the connection outlives ctx.
 // It does not wait for the server, whose refusal is the error of the first Read.
-func Dial(ctx context.Context, api apiv1.DriftdeskServiceClient, desktop, seen string) (net.Conn, error) {
+// bookmark is given each that the server sends, before the data that came with it is read.
+func Dial(ctx context.Context, api apiv1.DriftdeskServiceClient, q *apiv1.OpenDiskRequest, bookmark func(string)) (net.Conn, error) {
 	streamCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer context.AfterFunc(ctx, cancel)()
 	stream, err := api.OpenDisk(streamCtx)
@@ -25,10 +27,13 @@ func Dial(ctx context.Context, api apiv1.DriftdeskServiceClient, desktop, seen s
 		return nil, err
 	}
 	c := &conn{
-		desktop: desktop,
+		desktop: q.GetName(),
 		send:    func(p []byte) error { return stream.Send(&apiv1.OpenDiskRequest{Data: p}) },
 		receive: func() ([]byte, error) {
 			m, err := stream.Receive()
+			if m.GetBookmark() != "" {
+				bookmark(m.GetBookmark())
+			}
 			return m.GetData(), err
 		},
 		interrupt: func(bool) {
@@ -38,7 +43,7 @@ func Dial(ctx context.Context, api apiv1.DriftdeskServiceClient, desktop, seen s
 		},
 	}
 	// EOF means that the stream has ended, and that Receive has the reason.
-	if err := stream.Send(&apiv1.OpenDiskRequest{Name: desktop, Seen: seen}); err != nil && !errors.Is(err, io.EOF) {
+	if err := stream.Send(&apiv1.OpenDiskRequest{Name: q.GetName(), Seen: q.GetSeen(), Bookmark: q.GetBookmark()}); err != nil && !errors.Is(err, io.EOF) {
 		c.Close()
 		return nil, err
 	}
@@ -61,27 +66,40 @@ func Handler(next http.Handler) http.Handler {
 	})
 }
 
+// A Caller is the server's end of a stream.
+type Caller struct {
+	net.Conn
+	unsent *atomic.Value
+}
+
+// SetBookmark has the next Write carry a bookmark.
+func (c Caller) SetBookmark(bookmark string) { c.unsent.Store(bookmark) }
+
 // Accept reads the first message of an OpenDisk call. The handler must close the connection
 // before it returns, as nbd.Serve and Splice do.
-func Accept(ctx context.Context, stream *connect.BidiStream[apiv1.OpenDiskRequest, apiv1.OpenDiskResponse]) (_ *apiv1.OpenDiskRequest, _ net.Conn, _ error) {
+func Accept(ctx context.Context, stream *connect.BidiStream[apiv1.OpenDiskRequest, apiv1.OpenDiskResponse]) (_ *apiv1.OpenDiskRequest, _ Caller, _ error) {
 	interrupt, ok := ctx.Value(interruptKey{}).(func(bool))
 	if !ok {
-		return nil, nil, errors.New("tunnel: Accept was called outside Handler")
+		return nil, Caller{}, errors.New("tunnel: Accept was called outside Handler")
 	}
 	first, err := stream.Receive()
 	if err != nil {
-		return nil, nil, err
+		return nil, Caller{}, err
 	}
-	return first, &conn{
+	unsent := new(atomic.Value)
+	return first, Caller{&conn{
 		desktop: first.GetName(),
 		unread:  first.GetData(),
-		send:    func(p []byte) error { return stream.Send(&apiv1.OpenDiskResponse{Data: p}) },
+		send: func(p []byte) error {
+			bookmark, _ := unsent.Swap("").(string)
+			return stream.Send(&apiv1.OpenDiskResponse{Data: p, Bookmark: bookmark})
+		},
 		receive: func() ([]byte, error) {
 			m, err := stream.Receive()
 			return m.GetData(), err
 		},
 		interrupt: interrupt,
-	}, nil
+	}, unsent}, nil
 }
 
 // Splice passes a caller's connection on to the server that has the disk, until either ends,

@@ -13,6 +13,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/driftdesk/driftdesk/internal/api/apitest"
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/tunnel"
 )
@@ -30,7 +31,7 @@ func start(t *testing.T, serve serveFunc) *client.Client {
 // relay returns a node that passes its streams on to another.
 func relay(t *testing.T, to *client.Client) *client.Client {
 	return start(t, func(ctx context.Context, desktop string, caller net.Conn) error {
-		server, err := tunnel.Dial(ctx, to, desktop, "")
+		server, err := tunnel.Dial(ctx, to, &apiv1.OpenDiskRequest{Name: desktop}, func(string) {})
 		if err != nil {
 			return err
 		}
@@ -41,7 +42,7 @@ func relay(t *testing.T, to *client.Client) *client.Client {
 func dial(t *testing.T, api *client.Client) net.Conn {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	conn, err := tunnel.Dial(ctx, api, "alice", "")
+	conn, err := tunnel.Dial(ctx, api, &apiv1.OpenDiskRequest{Name: "alice"}, func(string) {})
 	require.NoError(t, err)
 	t.Cleanup(func() { conn.Close() })
 	return conn

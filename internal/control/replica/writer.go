@@ -189,6 +189,11 @@ func (w *Writer) Write(blocks []store.Block, more bool, done func(error)) {
 	}
 }
 
+// Next returns the position that the next Write will have.
+func (w *Writer) Next() store.Position {
+	return store.Position{Term: w.position.Term, Seq: w.position.Seq + 1}
+}
+
 // SetPeers says which nodes to keep up to date.
 func (w *Writer) SetPeers(peers []Peer) {
 	old := w.conns

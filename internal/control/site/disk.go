@@ -13,6 +13,8 @@ import (
 type diskQueue struct {
 	held    []diskRequest // until the desktop has a writer and a lease, and no cutover blocks them
 	stalled clock.Time    // the end of the last wait that was recorded
+
+	acknowledged ledger.Bookmark
 }
 
 type diskRequest struct {
@@ -30,8 +32,11 @@ func (a *Agent) Write(name string, epoch cluster.Epoch, blocks []store.Block, mo
 			done(replica.ErrFenced)
 			return
 		}
-		d := a.desktops[name]
+		d, at := a.desktops[name], w.Next()
 		w.Write(blocks, more, func(err error) {
+			if err == nil {
+				d.disk.acknowledged = ledger.Bookmark{Branch: d.record.Lineage.Tip(), At: at}
+			}
 			if err == nil && start >= d.disk.stalled && a.now().Sub(start) > handoff.MaxFreeze {
 				d.disk.stalled = a.now()
 				d.stalled(a.now().Sub(start), writeWaited)
@@ -46,6 +51,14 @@ func (a *Agent) Write(name string, epoch cluster.Epoch, blocks []store.Block, mo
 			}
 		})
 	})
+}
+
+// Acknowledged returns the last write to a desktop's disk that this daemon has had acknowledged.
+func (a *Agent) Acknowledged(name string) ledger.Bookmark {
+	if d := a.desktops[name]; d != nil {
+		return d.disk.acknowledged
+	}
+	return ledger.Bookmark{}
 }
 
 // Readable calls done with the replica once it shows the disk of the given epoch and nothing

@@ -72,6 +72,9 @@ type User struct {
 
 	// Retries is true for a guest that makes a failed write again. QEMU would report it, and puts slow ones off by itself.
 	Retries bool
+
+	// Wrote, if set, is called on the loop before a write is answered.
+	Wrote func(ledger.Bookmark)
 }
 
 // Open returns the disk of a desktop that this node runs or is about to.
@@ -254,7 +257,12 @@ func (d *Disk) commit(count, size int, part func(from, to int) []store.Block) (e
 		blocks := part(from, to)
 		d.site.Do(func() {
 			unsent--
-			d.site.Agent.Write(d.name, epoch, blocks, unsent > 0, func(err error) { answers <- err })
+			d.site.Agent.Write(d.name, epoch, blocks, unsent > 0, func(err error) {
+				if err == nil && d.user.Wrote != nil {
+					d.user.Wrote(d.site.Agent.Acknowledged(d.name))
+				}
+				answers <- err
+			})
 		})
 		return nil
 	})

@@ -23,6 +23,33 @@ func TestARestoreEndsAnOpenDiskAndAPowerCutDoesNot(t *testing.T) {
 	})
 }
 
+func TestABookmarkShowsARestoreInPlaceAndOutlivesOtherFaults(t *testing.T) {
+	play(t, func(s stage) {
+		var kept []ledger.Bookmark
+		bookmark := func() {
+			b := s.node(s.d.record.Host.Node).daemon.agent.Acknowledged(s.d.name)
+			require.NotZero(s, b.Branch)
+			kept = append(kept, b)
+		}
+		for _, site := range []string{"b", "a"} {
+			s.keepsWriting(time.Second)
+			bookmark()
+			s.reboots(func(*node) {})
+			bookmark()
+			s.tour(site)
+		}
+		s.keepsWriting(time.Second)
+		bookmark()
+		snapshots, disk := s.snapshots(), s.d.disk.clone()
+		s.keepsWriting(time.Second)
+		bookmark()
+		s.reboots(func(n *node) { n.fs, s.d.disk = snapshots[n], disk })
+		for i, b := range kept {
+			require.Equal(s, i == len(kept)-1, s.d.record.Lacks(b), i)
+		}
+	})
+}
+
 func TestACheckpointThatAnOperatorHasGivenUpStopsNoLaterBoot(t *testing.T) {
 	playOn(t, withStandbys, *plays, func(s stage) {
 		s.stormy, s.doubtful = true, true
