@@ -36,7 +36,7 @@ var (
 
 // state is exact on the desktop's host. Elsewhere it is the ledger's best knowledge.
 func (v view) state() apiv1.DesktopState {
-	running := v.hostLive && v.Attempt == nil
+	running := v.hostLive && v.Attempt == nil && v.unproven == nil
 	if v.hosting.Epoch != 0 {
 		running = v.hosting.Running
 	}

@@ -19,10 +19,14 @@ func reviewAlarms(state *ledger.State, dir *directory.Directory) (alarms []strin
 	if err := state.ErrIfUnfenced(); err != nil {
 		alarm("%v", err)
 	}
+	restarted, wait := "the whole site has restarted", "do not boot"
+	if state.Directory.Review.Partial {
+		restarted, wait = "most of the site's voters have restarted together", "stand still, or do not boot,"
+	}
 	waiting := slices.DeleteFunc(state.Names(), func(name string) bool { return state.ErrIfMayBeStale(state.Desktop(name)) == nil })
 	if len(waiting) > 0 && (state.Directory.Review.Round == 0 || dir.SyncingNames() > recovery.StuckAfter) {
 		wayOut := fmt.Sprintf("if no backup was put back here, run 'driftdesk site recover %s --not-restored'", state.Site)
-		alarm("these do not boot until other sites have confirmed that they have not left (%s): %s",
+		alarm("these %s until other sites have confirmed that they have not left (%s): %s", wait,
 			prose.Either(state.Directory.Review.Round != 0 && state.TakesWord(), wayOut, "see 'driftdesk desktop show'"), enumerate(waiting))
 	}
 	if dir.SyncingNames() <= recovery.StuckAfter {
@@ -35,7 +39,7 @@ func reviewAlarms(state *ledger.State, dir *directory.Directory) (alarms []strin
 	case dir.ReviewAwaitsNode():
 		alarm("new desktops' names and moves must wait until this site has compared its ledger with the others', which it does once it has a second node: add one with 'driftdesk invite'")
 	case state.Unconfirmed():
-		alarm("since the whole site has restarted, moves away from it and some new desktops' names must wait %s", until)
+		alarm("since %s, moves away from it and some new desktops' names must wait %s", restarted, until)
 	case !state.Directory.Review.Vouched || len(state.Directory.Departed) > 0 || !state.Directory.Founded:
 		alarm("some new desktops' names must wait %s", until)
 	case len(held) > 0:

@@ -105,7 +105,7 @@ func (p *Departure) propose() {
 	if d.cutOff() || d.stilled() {
 		d.noteWaitSoFar()
 	} else {
-		d.noteLapse()
+		d.noteLapse(leaseLapsed)
 	}
 	a.recordStalls(d.name) // the history leaves as it is when the attempt opens
 	a.Propose(open, func(err error) {

@@ -38,7 +38,9 @@ func (a *Agent) Write(name string, epoch cluster.Epoch, blocks []store.Block, mo
 				d.disk.acknowledged = ledger.Bookmark{Branch: d.record.Lineage.Tip(), At: at}
 			}
 			if err == nil && start >= d.disk.stalled && a.now().Sub(start) > handoff.MaxFreeze {
-				d.disk.stalled = a.now()
+				if d.disk.stalled = a.now(); d.unleased() { // which the next renewal ends
+					a.holdStalls()
+				}
 				d.stalled(a.now().Sub(start), writeWaited)
 			}
 			if err == nil && (d.cutOff() || d.stilled()) { // it has outlasted the lease

@@ -22,7 +22,7 @@ type host struct {
 	pausedBy clock.Time // about when an earlier daemon paused machine, if one did
 	resumed  clock.Time // when this daemon last resumed it
 	adopted  bool       // an earlier daemon left it a process
-	lapsed   bool       // its node's lease did, and it has been stilled ever since
+	lapse    string     // why its lease ended, if it has been stilled ever since
 }
 
 // adopt takes over the processes that an earlier daemon left and that the ledger has not revoked (X2).
@@ -98,12 +98,19 @@ func (d *desktop) enlist() {
 // renew follows a renewal of the node's lease. For a desktop that just runs it is one store to memory, which wakes nothing.
 // The desktop has a machine only while mayHold is true of it, since syncMachine follows every change of its record.
 func (d *desktop) renew(lapsed bool) {
-	lapsed = lapsed || d.lapsed
-	d.lapsed = lapsed && d.stilled()
+	cause := d.lapse
+	if d.agent.ledger.Stilled(d.record) {
+		cause = reviewAwaited
+	} else if lapsed && cause == "" {
+		cause = leaseLapsed
+	}
+	if d.lapse = ""; d.stilled() {
+		d.lapse = cause
+	}
 	switch m := d.machine; {
 	case m == nil:
-	case lapsed && d.leaseOf(m) > d.agent.now():
-		d.noteLapse()
+	case cause != "" && d.leaseOf(m) > d.agent.now():
+		d.noteLapse(cause)
 		m.Lease(d.leaseOf(m))
 	default:
 		d.extendLease(ledger.CauseCutOff)
@@ -124,10 +131,10 @@ func (d *desktop) extendLease(cause string) {
 }
 
 // noteLapse records the time for which the process has lacked a lease.
-func (d *desktop) noteLapse() {
+func (d *desktop) noteLapse(cause string) {
 	if m := d.machine; m != nil && !m.Paused() && d.agent.now().Sub(m.LeaseEnd()) > handoff.MaxFreeze {
 		d.agent.holdStalls()
-		d.stalled(d.agent.now().Sub(m.LeaseEnd()), "its node could not renew its lease")
+		d.stalled(d.agent.now().Sub(m.LeaseEnd()), cause)
 	}
 }
 

@@ -24,6 +24,12 @@ const (
 // writeWaited is a cause that any other at the same time explains.
 const writeWaited = "a disk write waited for this node's disk, its peers or its lease"
 
+// Why a process had no lease.
+const (
+	leaseLapsed   = "its node could not renew its lease"
+	reviewAwaited = "most of its site's voters had restarted, so its lease waited for other sites to confirm it"
+)
+
 const addedUp = " (several stops, added up)"
 
 // A stallQueue holds the stalls that the ledger has yet to be told of.
@@ -94,12 +100,18 @@ func (a *Agent) RecordStop(name string, length time.Duration, cause string) {
 }
 
 // Stalled records a stop that the agent could not see, for every desktop that runs on this node.
+// One that stands still for a review has its whole stop recorded when that ends.
 func (a *Agent) Stalled(length time.Duration, cause string) {
 	for _, name := range slices.Sorted(maps.Keys(a.desktops)) {
-		if d := a.desktops[name]; d != nil && d.record.Started && a.Hosting(name).Machine != nil {
+		if d := a.desktops[name]; d != nil && d.record.Started && a.Hosting(name).Machine != nil && (!d.unleased() || !a.ledger.Stilled(d.record)) {
 			d.stalled(length, cause)
 		}
 	}
+}
+
+// unleased reports whether the desktop's process stands still for want of a lease.
+func (d *desktop) unleased() bool {
+	return d.machine != nil && !d.machine.Paused() && d.machine.LeaseEnd() < d.agent.now()
 }
 
 // holdStalls lets the queue join those that are about to end, whatever their causes.

@@ -85,6 +85,21 @@ func TestAnOperatorBootsARestartedSitesDesktopsWhileAnotherIsOff(t *testing.T) {
 	w.must("move", d.name, string(west))
 }
 
+func TestEveryNodeListsADesktopThatStandsStillForAReviewAsHeld(t *testing.T) {
+	w := onLoopback(t)
+	host := cluster.Node(w.idle(newName()).show().GetHost())
+	w.whole()
+	w.hit(w.Kill, w.Nodes(south)...)
+	w.hit(w.Kill, slices.DeleteFunc(slices.Clone(w.Nodes(north)), func(n cluster.Node) bool { return n == host })...)()
+	w.alarm(north, "these stand still")
+	w.alarm(north, "most of the site's voters have restarted together")
+	for _, node := range w.Nodes(north) {
+		w.eventually(func(c *assert.CollectT) {
+			assert.Regexp(c, "held .*waits for south", w.on(node).run("desktop", "list", "--site", "north", "--retry-for", "0s").stdout)
+		})
+	}
+}
+
 // listed waits until the list of north's desktops has the text.
 func (w *world) listed(text string) {
 	w.eventually(func(c *assert.CollectT) {

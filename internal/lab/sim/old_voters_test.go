@@ -105,6 +105,31 @@ func TestADesktopKeepsItsMemoryWhileTheOtherVotersRebootTogether(t *testing.T) {
 	}
 }
 
+func TestAWaitForAReviewIsOneStallThoughItsDaemonRestarts(t *testing.T) {
+	playOn(t, withListeners, *plays, func(s stage) {
+		s.stormy = true
+		s.node("a/2").crash()
+		s.node("a/3").crash()
+		s.heal()
+		heal := s.silence("b")
+		defer heal()
+		s.run(2 * soon)
+		s.node("a/1").crashDaemon().heal()
+		s.run(soon)
+		agent, before := s.node("a/1").daemon.agent, len(s.record("a/1").Stalls)
+		agent.Stalled(2*soon, "the daemon was down") // as a node does, by the age of its guests' leases
+		agent.Write(s.d.name, agent.Hosting(s.d.name).Epoch, nil, false, func(error) {})
+		s.run(soon)
+		heal()
+		s.runsOn("a/1", restWithin)
+		s.keepsWriting(soon)
+		stalls := s.record("a/1").Stalls[before:]
+		require.Len(s, stalls, 1)
+		require.Contains(s, stalls[0].Cause, "waited for other sites to confirm it")
+		require.Greater(s, stalls[0].Length, 3*soon)
+	})
+}
+
 func TestAVoterWhoseMarksWereRemovedEarlierRestartsBesideOneThatIsDown(t *testing.T) {
 	play(t, func(s stage) {
 		s.stormy = true
