@@ -6,8 +6,8 @@
 
 **Cause.** Devices are put back once a second, and the firmware looks for a disk only once.
 
-**Fix.** The machine is reset again if its disk is put back after a restart. A pause that falls in that very second puts the disk back with no reset, and the desktop must then be stopped and started.
+**Fix.** The machine is reset again if its disk is put back after a restart. A pause that falls in that very second does the same, and lets the machine run for the reset.
 
-**Cost.** Such a boot takes up to a second longer.
+**Cost.** Such a boot takes up to a second longer, and such a pause three more calls of the monitor.
 
-**Test.** `TestAGuestThatEjectsItsDiskAndRestartsAtOnceBoots`.
+**Test.** `TestAGuestThatEjectsItsDiskAndRestartsAtOnceBoots` and `TestAGuestThatEjectsItsDiskAndRestartsJustBeforeAPauseBoots`.

@@ -187,7 +187,13 @@ func (e *emulator) resume() error { return e.monitor.Execute("cont", nil, nil) }
 func (e *emulator) stop() error {
 	e.asking.Lock()
 	defer e.asking.Unlock()
-	defer e.replug()
+	if err := e.monitor.Execute("stop", nil, nil); err != nil || !e.replug() {
+		return err
+	}
+	// Only a machine that runs is reset, since QEMU would save a stopped one as never having started.
+	if err := cmp.Or(e.resume(), e.reset()); err != nil {
+		return err
+	}
 	return e.monitor.Execute("stop", nil, nil)
 }
 

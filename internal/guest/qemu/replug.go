@@ -21,3 +21,12 @@ func (e *emulator) replug() (stranded bool) {
 	}
 	return err == nil && refusal == "" && e.monitor.Last("RESET").At.After(ejected)
 }
+
+// reset returns once a running machine has restarted. Its firmware looks for a disk only once.
+func (e *emulator) reset() error {
+	last := e.monitor.Last("RESET").At
+	if err := e.monitor.Execute("system_reset", nil, nil); err != nil {
+		return err
+	}
+	return e.monitor.Await("RESET", func(event qmp.Event) bool { return !event.At.Equal(last) })
+}

@@ -47,8 +47,8 @@ func (v *supervisor) checkVitals(now clock.Time) (trouble string) {
 		v.qemu.aside(func() {
 			w.halted.Store(v.qemu.revive())
 			w.noteRestart(v.qemu)
-			if v.qemu.replug() { // the firmware looks for a disk only once
-				_ = v.qemu.monitor.Execute("system_reset", nil, nil) // it fails only as QEMU ends
+			if v.qemu.replug() {
+				_ = v.qemu.reset() // it fails only as QEMU ends
 			}
 			if w.missed.Store(0); asleep {
 				v.qemu.wake()
