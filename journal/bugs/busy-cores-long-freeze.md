@@ -13,7 +13,7 @@ Raising the priority of both hosts and the peers for the whole pause was tried. 
 
 **Cost.** Running desktops can neither leave nor reach a node that stays so crowded. Under the race detector, moves arrived with two clusters on four cores, and were held up with five. Crowding that begins inside a pause is not foreseen, and neither is a peer's, unless it slows the seal.
 
-**Test.** `TestAHostThatKeepsWaitingForACoreBeginsNoPause` and `TestAHostThatWaitsALittleForCoresMovesAllTheSame` in the simulation.
+**Test.** `TestAHostThatKeepsWaitingForACoreBeginsNoPause` and `TestAHostThatWaitsALittleForCoresMovesAllTheSame` in the simulation. `TestAPauseThatMeetsAFaultOnFullCoresEndsInTime` shows what is left, and is expected to fail. The rolling restart on crowded cores has not been shown to keep 500 ms.
 
 ## The tests' own hook
 

@@ -12,4 +12,4 @@
 
 **What is left.** The same change while the daemon is stopped, or in its last round, still counts. It leaves just what `cp -a` onto the old files leaves, so ignoring it would hide real restores.
 
-**Test.** `TestAChangeOfOwnerDoesNotMakeALaterPowerCutPassForARestore`.
+**Test.** `TestAChangeOfOwnerDoesNotMakeALaterPowerCutPassForARestore`. `TestAChangeOfOwnerWhileNoDaemonRunsIsNoRestore` shows what is left, and is expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** Some bytes. A file that 044f7a6 wrote last has no label, and must open, so a foreign one of those is still not noticed.
 
-**Test.** `TestAnotherClustersLogIsNotOpenedThoughItsNodesHaveTheSameNames`.
+**Test.** `TestAnotherClustersLogIsNotOpenedThoughItsNodesHaveTheSameNames`. `TestAnotherClustersLogFromTheLastReleaseIsNotOpened` shows what is left, and is expected to fail.

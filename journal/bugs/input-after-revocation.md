@@ -13,4 +13,4 @@
 **Test.** `TestATokenOpensNothingWhileASweepAsksItsAge`.
 
 **What remains.** Up to [512 bytes](revoked-console-paste-runs-on.md), or a few dozen keys, that QEMU took while the token was live still reach the guest.
-QEMU cannot give them back. If `revoke` waited for them, a guest that reads nothing would hold it up for ever, and the guest's own driver would still act on them later.
+QEMU cannot give them back. If `revoke` waited for them, a guest that reads nothing would hold it up for ever, and the guest's own driver would still act on them later. `TestNothingThatARevokedUserTypedReachesTheGuestLater` shows what is left, and is expected to fail.

@@ -12,4 +12,4 @@
 
 **What is left.** Dates still rank two moves if the host's own clock was set back between them, or if other nodes answered while it was down. Clocks still rank two pauses of which no one site saw both, since nothing else links them.
 
-**Test.** `TestNoTwoHostsClocksRankMovesThatCross` and `TestAResumeOutranksAPauseFromAClockThatWasAheadAtASilentSite`.
+**Test.** `TestNoTwoHostsClocksRankMovesThatCross` and `TestAResumeOutranksAPauseFromAClockThatWasAheadAtASilentSite`. `TestAClockThatIsSetBackRanksNoMovesThatCross` shows what is left, and is expected to fail.

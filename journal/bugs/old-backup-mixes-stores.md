@@ -12,4 +12,4 @@ That left two stores whose stamps were the same. Nor did anything notice a store
 
 **Cost.** An open after a crash in a rewrite reads a few more summaries. If one has rotted, or is the newest of the same store's backup, the replica is copied from its peers.
 
-**Test.** `TestABackupThatIsCopiedOverAnotherStoreNeverMixesWithIt` and `TestABackupThatIsCopiedOverItsOwnStoreNeverMixesWithIt`.
+**Test.** `TestABackupThatIsCopiedOverAnotherStoreNeverMixesWithIt` and `TestABackupThatIsCopiedOverItsOwnStoreNeverMixesWithIt`. `TestABackupNeverMixesWithTheLastReleasesRewrites` shows what is left, and is expected to fail.

@@ -12,4 +12,4 @@
 
 **What is left.** QEMU is stopped by a signal, and cannot save its devices without running. Its move now waits with that reason, and takes no epoch. So does that of a desktop whose disk request is held. Saving the devices before the lease ends would fix it, and has not been tried.
 
-**Test.** `TestADesktopThatWaitsForItsSiteLeaseMovesInsideTheSite`.
+**Test.** `TestADesktopThatWaitsForItsSiteLeaseMovesInsideTheSite`. `TestAGuestThatWaitsForALeaseCanBeSavedForAMove` shows what is left, and is expected to fail.

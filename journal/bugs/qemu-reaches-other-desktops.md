@@ -18,4 +18,4 @@
 
 **What is left.** A `qemu` that is a script may make sockets anywhere, since scripts add monitors. Through such a one, an escaped guest could take a socket's path while the daemon restarts.
 
-**Test.** `TestAConfinedProgramReachesNoOtherDesktop`.
+**Test.** `TestAConfinedProgramReachesNoOtherDesktop`. `TestAProgramThatAScriptWrapsMakesNoSocketOutsideItsFolder` shows what is left, and is expected to fail.

@@ -13,4 +13,4 @@ Sockets with different destinations can share a source. So a connection counts a
 
 **Cost.** After a SYN that is unexplained, one dial for each socket that is connecting. A client in another network namespace, or whose source is translated too, has no owner that can be found, and is still not answered.
 
-**Tests.** `TestALoopbackPortFindsACallerThatWasRedirectedToIt`, `TestARedirectedStrangerDoesNotPassForASocketWithItsSource` and `TestOtherProgramsSocketsAreDialedOnlyForASYNThatIsUnexplained`.
+**Tests.** `TestALoopbackPortFindsACallerThatWasRedirectedToIt`, `TestARedirectedStrangerDoesNotPassForASocketWithItsSource` and `TestOtherProgramsSocketsAreDialedOnlyForASYNThatIsUnexplained`. `TestACallerWhoseSourceIsTranslatedIsAnsweredOrRefused` shows what is left, and is expected to fail.

@@ -16,4 +16,4 @@
 Otherwise it does not: the site that did the expelling is in that roster and knows, so waiting for every site would close the gap. That would let any silent site keep operators out after a restart, which is a cost and no proof.
 The comparison also ends as soon as enough have answered, so expelled sites can win while a sound one is in reach but slower, until its gossip arrives. Among more than six others, half of the six that are drawn is enough. So this stays a bug.
 
-**Test.** `TestOneNodeThatMayHaveBeenExpelledConfirmsNoRoster`.
+**Test.** `TestOneNodeThatMayHaveBeenExpelledConfirmsNoRoster`. `TestASiteThatMayHaveBeenExpelledWholeConfirmsNoRoster` shows what is left, and is expected to fail.

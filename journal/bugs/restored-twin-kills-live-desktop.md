@@ -14,4 +14,4 @@
 
 **What is left.** The moves still decide if the backup is of protocol version 2, or the other site runs 044f7a6.
 
-**Test.** `TestARestoreThatRedoesAMoveLeavesOneOwner`, which had asserted the opposite for a stopped desktop, and now has a running one too.
+**Test.** `TestARestoreThatRedoesAMoveLeavesOneOwner`, which had asserted the opposite for a stopped desktop, and now has a running one too. `TestARestoreThatRedoesAMoveBesideASiteThatSaysLess` shows what is left, and is expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** One flag in a review's answer.
 
-**Test.** `TestARestoreThatRedoesAMoveLeavesOneOwner`.
+**Test.** `TestARestoreThatRedoesAMoveLeavesOneOwner`. `TestARestoreThatRedoesAMoveBesideASiteThatSaysLess` shows what is left, and is expected to fail.

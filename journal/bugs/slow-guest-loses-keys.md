@@ -24,4 +24,4 @@ Clicks were lost in the same way. A press now waits as a key does, since the PS/
 
 **Cost.** One or two calls of the monitor for each event, inside the gap of 10 ms. A guest that never reads its keyboard holds up the pointer once, for about two seconds.
 
-**Test.** `TestNoKeyOrClickIsLostWhileAGuestGetsNoCore`, seen to fail, and vnc/typeahead_test.go.
+**Test.** `TestNoKeyOrClickIsLostWhileAGuestGetsNoCore`, seen to fail, and vnc/typeahead_test.go. That test's last step shows what is left, and is expected to fail.

@@ -12,4 +12,4 @@ The trigger is certain. In a plain QEMU, a guest that switched `sched_schedstats
 **Cost.** Without KVM a guest has one core, however many processors it sees. The small guest's boot took 5.4 s in place of 4.9 to 5.1.
 A busy guest also catches up more slowly after a move: see [the costs](../costs-of-version-5.md).
 
-**Test.** `TestAGuestPatchesCodeThatItsOtherProcessorRuns`.
+**Test.** `TestAGuestPatchesCodeThatItsOtherProcessorRuns`. `TestAnEmulatedGuestsProcessorsDoNotShareOneCore` shows the single thread, and is expected to fail. No test judges the wait, which depends on the machine.

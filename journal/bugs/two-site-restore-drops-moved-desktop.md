@@ -14,4 +14,4 @@
 
 **What is left.** If the site that is named has been declared lost, the copy is still set aside, since only an operator may choose what replaces a lost site's desktop.
 
-**Test.** `TestADesktopOutlivesARestoreOfBothEndsOfItsMove`, `TestDesktopsThatHaveChangedPlacesOutliveARestoreOfBothSites`, `internal/control/ledger/rumour_test.go` and `spec/rumour.pml`.
+**Test.** `TestADesktopOutlivesARestoreOfBothEndsOfItsMove`, `TestDesktopsThatHaveChangedPlacesOutliveARestoreOfBothSites`, `internal/control/ledger/rumour_test.go` and `spec/rumour.pml`. `TestACopyWhoseDesktopLeftForALostSiteIsNotSetAside` shows what is left, and is expected to fail.

@@ -13,4 +13,4 @@ Holding every deletion was tried first, and the simulation showed standbys that 
 
 **What is left.** If one of the standby's nodes has no checkpoint from after the backup, it heeds the deletion for all. This takes a site that has not finished the upgrade before last.
 
-**Test.** `TestADeletionSparesALaterCheckpointAtASiteThatCannotYetJudgeIt`.
+**Test.** `TestADeletionSparesALaterCheckpointAtASiteThatCannotYetJudgeIt`. `TestADeletionSparesALaterCheckpointThatOneNodeOfAVersion3SiteLacks` shows what is left, and is expected to fail.

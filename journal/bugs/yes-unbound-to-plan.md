@@ -13,4 +13,4 @@ Requiring a plan's ID would be exact. It was rejected again, since a bare `--yes
 
 **What is left.** A node that was away, or has restarted since, binds nothing. Nor does a plan that a viewer read.
 
-**Test.** `TestAPlanBindsAYesFromAnotherMachineAtAnotherNode`.
+**Test.** `TestAPlanBindsAYesFromAnotherMachineAtAnotherNode`. `TestAPlanBindsAYesAtANodeThatHasRestarted` shows what is left, and is expected to fail.

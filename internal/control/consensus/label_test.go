@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 func TestAnotherClustersLogIsNotOpenedThoughItsNodesHaveTheSameNames(t *testing.T) {
@@ -22,4 +24,16 @@ func TestALabelPassesForAHardState(t *testing.T) {
 	label := Label("cluster")
 	require.EqualValues(t, hardStateRecord, label[0])
 	require.NoError(t, proto.Unmarshal(label[1:], new(pb.HardState)))
+}
+
+func TestAnotherClustersLogFromTheLastReleaseIsNotOpened(t *testing.T) {
+	g := newGroup(t, founded("a/1", "a/2", "a/3"))
+	cfg := Config{Cluster: g.nodes["a/1"].cfg.Cluster, Site: g.site, FS: g.nodes["a/1"].fs.Clone(), Path: "ledger", Log: slog.New(slog.DiscardHandler)}
+	s, _, err := openStorage(cfg)
+	require.NoError(t, err)
+	require.NoError(t, s.save(s.export().records(), true)) // with no label
+	cfg.Cluster = "another"
+	_, found, err := openStorage(cfg)
+	require.NoError(t, err)
+	openbug.Shows(t, "foreign-ledger-same-names", func(t openbug.T) { require.False(t, found) })
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/wire"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // upgraded returns the fixture as it is once all its nodes run this release.
@@ -208,4 +209,19 @@ func TestAnOrderThatFindsNothingToDoLeavesAnOpenDiskAlone(t *testing.T) {
 	require.NoError(t, f.give(f.look(SetPower{Name: "ann"})))
 	require.NoError(t, f.give(f.look(SetPower{Name: "ann"})))
 	require.True(t, handled(), "it has run meanwhile")
+}
+
+func TestAClockThatIsSetBackRanksNoMovesThatCross(t *testing.T) {
+	pending := func(setBack time.Duration) string {
+		f := newFixture(t, 3).upgraded()
+		f.create("ann")
+		held, later := f.look(RequestMove{Name: "ann", ID: "held", To: "c"}), f.look(RequestMove{Name: "ann", ID: "later", To: "b"})
+		later.Seen.At = later.Seen.At.Add(-setBack)
+		require.NoError(t, f.give(later))
+		require.NoError(t, f.give(held))
+		return f.Desktop("ann").Pending().ID
+	}
+	require.Equal(t, "later", pending(0))
+	got := pending(time.Minute)
+	openbug.Shows(t, "late-orders-by-clock", func(t openbug.T) { require.Equal(t, "later", got) })
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // rumoured ends a review in which only site c has placed the desktop at d.
@@ -87,4 +88,16 @@ func TestOnlyWhatASitesAnswerHasNotCaughtUpWithIsPursued(t *testing.T) {
 	roll := []Sighting{at("behind", "a", 3), at("left", "c", 5), at("owned", "b", 4), at("tied", "a", 4)}
 	require.Equal(t, []Sighting{at("behind", "b", 4), at("tied", "b", 5), at("unknown", "b", 4)}, f.Unowned("b", roll, "", false))
 	require.Equal(t, []Sighting{at("tied", "b", 5)}, f.Unowned("b", roll[1:], "behind", true))
+}
+
+func TestACopyWhoseDesktopLeftForALostSiteIsNotSetAside(t *testing.T) {
+	f, name := newReviewFixture(t)
+	f.Version = Version5
+	f.do(LoseSite{Site: "d"})
+	f.coldStart()
+	f.hear("c", Sighting{Name: name, ID: specOf(name).ID, Site: "d", Epoch: 2})
+	f.answer("b")
+	require.Zero(t, f.Directory.Review)
+	doubt := f.Doubts("a/1", name, specOf(name).ID)
+	openbug.Shows(t, "two-site-restore-drops-moved-desktop", func(t openbug.T) { require.NotEqual(t, Stale, doubt) })
 }

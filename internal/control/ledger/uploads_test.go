@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 var uploaded = Spec{ID: "ann0", MemoryBytes: 1, Image: "import", Layers: []page.Hash{{1}, {2}}, Private: true}
@@ -92,4 +93,15 @@ func TestAnErasureLeavesAReplacedImageToCollection(t *testing.T) {
 	require.NotEmpty(t, f.erasure("ann").Nodes)
 	require.Equal(t, page.Absent, f.erasure("ann").Layer)
 	require.Empty(t, f.ErasedLayers)
+}
+
+func TestAnImageThatWasReplacedBeforeTheUpgradeIsNotTakenForAnErasedDisk(t *testing.T) {
+	f, end, _ := uploading(t)
+	f.do(end)
+	f.Version = Version4
+	f.do(NameImage{"base", Image{Layers: uploaded.Layers}})
+	f.do(NameImage{"base", Image{Layers: []page.Hash{{3}}}})
+	f.upgradeAllTo(Version5)
+	require.Equal(t, Version5, f.Version)
+	openbug.Shows(t, "restart-erases-replaced-image", func(t openbug.T) { require.Empty(t, f.ErasedLayers) })
 }

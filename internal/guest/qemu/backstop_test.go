@@ -3,6 +3,7 @@
 package qemu
 
 import (
+	"context"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -84,4 +85,15 @@ func TestAStaleQEMUThatWakesBeforeTheRestOfItsNodeStops(t *testing.T) {
 		ran = ran || !stopped()
 	}
 	openbug.Shows(t, "stale-qemu-computes", func(t openbug.T) { require.False(t, ran, "QEMU computes without a lease") })
+}
+
+func TestAGuestThatWaitsForALeaseCanBeSavedForAMove(t *testing.T) {
+	v, _, stopped := runningQEMU(t)
+	v.Lease(0)
+	require.Eventually(t, stopped, patience, 10*time.Millisecond)
+	v.Pause()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	err := v.Still(ctx)
+	openbug.Shows(t, "paused-desktop-cannot-move", func(t openbug.T) { require.NoError(t, err) })
 }

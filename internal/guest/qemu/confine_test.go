@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 func TestAConfinedProgramReadsOnlyItsOwnFolder(t *testing.T) {
@@ -74,6 +76,23 @@ func TestAConfinedProgramReachesNoOtherDesktop(t *testing.T) {
 	require.NoError(t, err)
 	cmd := confined(self, "-test.run=^"+t.Name()+"$")
 	cmd.Dir, cmd.Env = t.TempDir(), append(cmd.Env, neighbourVariable+"="+other)
+	output, err := cmd.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+}
+
+func TestAProgramThatAScriptWrapsMakesNoSocketOutsideItsFolder(t *testing.T) {
+	if other := os.Getenv(neighbourVariable); other != "" {
+		err := unix.Mknod(filepath.Join(other, "new"), unix.S_IFSOCK|0o600, 0)
+		openbug.Shows(t, "qemu-reaches-other-desktops", func(t openbug.T) { require.ErrorIs(t, err, os.ErrPermission) })
+		return
+	}
+	script := filepath.Join(t.TempDir(), "script")
+	self, err := os.ReadFile("/proc/self/exe")
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(script+".real", self, 0o700))
+	require.NoError(t, os.WriteFile(script, []byte("#!/bin/sh\nexec \"$0.real\" \"$@\"\n"), 0o700))
+	cmd := confined(script, "-test.run=^"+t.Name()+"$")
+	cmd.Dir, cmd.Env = t.TempDir(), append(cmd.Env, neighbourVariable+"="+t.TempDir())
 	output, err := cmd.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 }

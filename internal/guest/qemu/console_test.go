@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 	"github.com/driftdesk/driftdesk/internal/net/users/session"
 )
 
@@ -212,4 +213,12 @@ func TestAPasteOutlastsALongOutageThatHoldsUpNobody(t *testing.T) {
 		got += r.guestReads()
 	}
 	require.Equal(t, paste+"b", got)
+}
+
+func TestNothingThatARevokedUserTypedReachesTheGuestLater(t *testing.T) {
+	r := newConsoleRig(t)
+	r.paste(r.dial(), "reboot\n")
+	r.server.Receive(r.now, nil, session.DismissalOf(r.client.ID()))
+	late := r.guestReads()
+	openbug.Shows(t, "input-after-revocation", func(t openbug.T) { require.Empty(t, late) })
 }

@@ -19,3 +19,10 @@ func TestANewGuestsProcessorHasAVX2(t *testing.T) {
 		require.Regexp(t, `^(Haswell|Broadwell|Skylake|Cascadelake|Icelake|EPYC)|,(\+avx2|avx2=on)`, arguments[at+1])
 	})
 }
+
+func TestAnEmulatedGuestsProcessorsDoNotShareOneCore(t *testing.T) {
+	arguments := spec{Options{Accelerator: "tcg"}, guest.Config{MemoryBytes: 256 * mib}}.arguments(2)
+	at := slices.Index(arguments, "-accel")
+	require.Positive(t, at)
+	openbug.Shows(t, "two-processors-run-stale-code", func(t openbug.T) { require.NotContains(t, arguments[at+1], "thread=single") })
+}

@@ -4,15 +4,18 @@ package e2e
 
 import (
 	"bytes"
+	"crypto/rand"
 	"encoding/binary"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 func (d *desktop) export(extension string) (path string) {
@@ -93,4 +96,16 @@ func TestExportAndImport(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAnExportToAnotherSiteKeepsToTheUplinksRate(t *testing.T) {
+	const rate = 1e6 / 8 // at which the noise would outlast any command, on however slow a machine
+	w, noise := onLoopback(t), make([]byte, 8*mib)
+	_, _ = rand.Read(noise)
+	require.NoError(t, w.idle("alice").open(nil).device.WriteAt(t.Context(), noise, 0))
+	w.must("site", "uplink", "north", "--mbit", "1")
+	began := time.Now()
+	w.on("south/1").must("desktop", "export", "alice", filepath.Join(t.TempDir(), "alice.img"))
+	allowed := int(rate * time.Since(began).Seconds())
+	openbug.Shows(t, "export-ignores-uplink", func(t openbug.T) { require.LessOrEqual(t, len(noise), allowed) })
 }

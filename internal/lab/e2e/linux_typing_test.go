@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"fmt"
 	"strconv"
 	"strings"
 	"syscall"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 	"github.com/driftdesk/driftdesk/internal/lab/testbed"
 )
 
@@ -41,14 +43,34 @@ func TestNoKeyOrClickIsLostWhileAGuestGetsNoCore(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, text, strings.TrimSpace(line))
 
-	starve(func() {
-		for range clicks {
-			viewer.send([6]byte{pointerEvent, 1}, [6]byte{pointerEvent})
+	const left, right = 0, 1
+	click := func(button, times int) {
+		for range times {
+			viewer.send([6]byte{pointerEvent, 1 << (2 * button)}, [6]byte{pointerEvent})
 		}
-	})
+	}
+	presses := func(c require.TestingT, button int) int {
+		said, err := shell.Run(fmt.Sprintf("od -An -v -w24 -tu2 /tmp/tablet | grep ' 1 *%d *1 ' | wc -l", 272+button)) // from BTN_LEFT
+		require.NoError(c, err)
+		count, err := strconv.Atoi(strings.TrimSpace(said))
+		require.NoError(c, err)
+		return count
+	}
+	starve(func() { click(left, clicks) })
+	g.eventually(func(c *assert.CollectT) { assert.Equal(c, clicks, presses(c, left)) })
+
+	// Masking the tablet's interrupts stands for processors that stall while the rest of QEMU runs. The key marks the end of the clicks.
+	const setMSIX = `printf '\%o' | dd of=/sys/bus/pci/devices/0000:00:0a.0/config bs=1 seek=155`
+	_, err = shell.Run(fmt.Sprintf(setMSIX, 0xc0))
+	require.NoError(t, err)
+	click(left, clicks)
+	viewer.press(enter)
+	_, err = shell.Run(fmt.Sprintf("head -n 1 <&3; "+setMSIX, 0x80))
+	require.NoError(t, err)
 	g.eventually(func(c *assert.CollectT) {
-		presses, err := shell.Run("od -An -v -w24 -tu2 /tmp/tablet | grep -c ' 1 *272 *1 '") // of BTN_LEFT
-		assert.NoError(c, err)
-		assert.Equal(c, strconv.Itoa(clicks), strings.TrimSpace(presses))
+		click(right, 1)
+		assert.Positive(c, presses(c, right))
 	})
+	heard := presses(t, left) - clicks
+	openbug.Shows(t, "slow-guest-loses-keys", func(t openbug.T) { require.Equal(t, clicks, heard) })
 }

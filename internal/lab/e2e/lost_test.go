@@ -21,6 +21,8 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
+	"github.com/driftdesk/driftdesk/internal/lab/testbed"
 )
 
 func TestDeclareLostListsEveryDesktopOfTheSite(t *testing.T) {
@@ -233,7 +235,8 @@ func TestDeclareLostGivesUpNoDesktopThatItsPlanDidNotList(t *testing.T) {
 	w.must("site", "declare-lost", "south", "--yes")
 }
 
-func TestAPlanBindsAYesFromAnotherMachineAtAnotherNode(t *testing.T) {
+// withOutgrownPlan returns a cluster in which losing south gives up more than in the plan that was read, on a machine that has forgotten it.
+func withOutgrownPlan(t *testing.T) *world {
 	w := onLoopback(t)
 	w.must("image", "push", "base", "--site", "south")
 	restart := w.hit(w.Kill, w.Nodes(south)...)
@@ -247,6 +250,37 @@ func TestAPlanBindsAYesFromAnotherMachineAtAnotherNode(t *testing.T) {
 	plans := filepath.Join(cache, "driftdesk", "plans-"+w.api.Cluster())
 	require.DirExists(t, plans)
 	require.NoError(t, os.RemoveAll(plans))
+	return w
+}
+
+func TestAPlanBindsAYesAtANodeThatHasRestarted(t *testing.T) {
+	w := withOutgrownPlan(t)
+	w.hit(w.Kill, "west/2")()
+	w.eventually(func(c *assert.CollectT) {
+		status, err := w.Client("west/2").Status(t.Context(), &apiv1.StatusRequest{Site: "west"})
+		require.NoError(c, err)
+		require.NotEmpty(c, status.GetSites()[0].GetLeader())
+	})
+	order := w.on("west/2").run("site", "declare-lost", "south", "--yes")
+	openbug.Shows(t, "yes-unbound-to-plan", func(t openbug.T) { require.Equal(t, refused, order.code) })
+}
+
+func TestAPlanBindsAYesFromAnotherMachineAtAnotherNode(t *testing.T) {
+	w := withOutgrownPlan(t)
 	require.Contains(t, w.on("west/2").fails(refused, "site", "declare-lost", "south", "--yes"), "bob")
 	w.on("west/2").must("site", "declare-lost", "south", "--yes")
+}
+
+// Among four sites, the witnesses of a move could say where a desktop may have gone.
+func TestARecoveryWaitsForNoSiteThatItsDesktopNeverVisited(t *testing.T) {
+	const east = "east"
+	w := newWorld(t, testbed.Options{Sites: append(threeSites(), testbed.Site{Name: east, Nodes: 3}), Loopback: true})
+	alice, began := w.idle("alice"), time.Now()
+	move(alice, south)
+	alice.checkpointed(north, began)
+	w.hit(w.Kill, w.Nodes(south)...)
+	w.must("site", "declare-lost", "south", "--yes")
+	w.hit(w.Kill, w.Nodes(east)...)
+	order := w.on(desk).run("desktop", "recover", "alice", "--yes")
+	openbug.Shows(t, "silent-site-blocks-orders", func(t openbug.T) { require.Zero(t, order.code, order.stderr) })
 }

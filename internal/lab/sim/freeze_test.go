@@ -10,6 +10,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // neverPauses lets time pass, in which no attempt may come as far as a pause.
@@ -255,5 +256,32 @@ func TestAPauseBeginsAsTheWritesInFlightEnd(t *testing.T) {
 				require.Equal(s, first.msg.(handoff.Prepared).ID, last.msg.(handoff.Prepared).ID, "a pause was abandoned")
 			})
 		})
+	}
+}
+
+func TestAPauseThatMeetsAFaultOnFullCoresEndsInTime(t *testing.T) {
+	endsBeside := func(waits int) (ends bool) {
+		require.NoError(t, staged(config{sites: []int{3, 3}, failoverAfter: time.Minute}, func(s stage) {
+			s.stormy = true
+			s.atStep(handoff.Ready{}, "b/1")
+			s.node("b/1").crash()
+			for _, n := range append(s.site("b")[1:], s.site("a")...) {
+				s.keepCrowded(n, 150*time.Millisecond, waits)
+			}
+			ends = s.freezeEnds()
+			s.run(soon)
+		})(0, nil))
+		return ends
+	}
+	require.True(t, endsBeside(0))
+	ends := endsBeside(10)
+	openbug.Shows(t, "busy-cores-long-freeze", func(t openbug.T) { require.True(t, ends) })
+}
+
+// keepCrowded is crowd for so many waits, and returns at once.
+func (s stage) keepCrowded(n *node, wait time.Duration, times int) {
+	if times > 0 {
+		s.after(wait, n.pauseDaemon().heal)
+		s.after(wait+time.Millisecond, func() { s.keepCrowded(n, wait, times-1) })
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
+	"github.com/driftdesk/driftdesk/internal/control/copies"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
@@ -117,4 +118,27 @@ func TestADeletionFromBeforeTheUpgradeDoesNotRunOut(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestADeletionSparesALaterCheckpointThatOneNodeOfAVersion3SiteLacks(t *testing.T) {
+	showsOn(t, beforeTheUpgrade, "v3-delete-erases-later-checkpoint", "no copy is left", func(s stage, trigger bool) {
+		s.upgrades(s.site("a")...)
+		s.upgrades(s.site("b")[1:]...)
+		s.checkpoints()
+		backups, disk, lacking := s.backups(), s.d.disk.clone(), s.node("b/3")
+		s.keepsWriting(time.Second)
+		s.checkpoints()
+		s.reboots(func(n *node) { n.fs, s.d.disk = backups[n], disk })
+		if trigger {
+			lacking.crashOnto(backups[lacking]).heal()
+		}
+		others := lose[copies.Purge](s, func(p packet) bool { return p.to != lacking })
+		require.NoError(s, s.wait(s.d.trash(week)))
+		s.run(soon)
+		others.stop()
+		s.upgrades(s.site("b")[0])
+		s.run(soon)
+		require.NotEmpty(s, s.node("b/2").aside(s.d), "no copy is left")
+		s.d.remove()
+	})
 }

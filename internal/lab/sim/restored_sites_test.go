@@ -10,6 +10,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
+	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
@@ -193,4 +194,33 @@ func TestASiteAccountsForADesktopThatOnlyAnothersBackupPlacesThere(t *testing.T)
 			s.d.remove()
 		})
 	})
+}
+
+// A site claims no desktop that is in a cutover, and one that runs 044f7a6 neither claims nor proves any.
+func TestARestoreThatRedoesAMoveBesideASiteThatSaysLess(t *testing.T) {
+	for bug, c := range map[string]struct {
+		claimed bool
+		claim   string
+	}{"second-restore-runs-twice": {false, "one is left"}, "restored-twin-kills-live-desktop": {true, "the backup gives way"}} {
+		showsOn(t, config{sites: []int{3, 3, 3}, failoverAfter: shortFailover}, bug, c.claim, func(s stage, trigger bool) {
+			s.stopsForRestores()
+			before := s.backups()
+			s.movesStopped("b", "a", "b", "a", "b")
+			after := s.backups()
+			s.putsBack(before, "a", "b", "c")
+			s.settlesAt("a")
+			s.net.listen(func(p packet) bool {
+				list, _ := p.msg.(directory.NameList)
+				for i := 0; trigger && i < len(list.Roll); i++ {
+					list.Roll[i].Claimed, list.Roll[i].Proven = list.Roll[i].Claimed && c.claimed, false
+				}
+				return false
+			})
+			s.putsBack(after, "b")
+			s.run(5 * soon)
+			require.NotEqual(s, s.record("a/1").Presence, s.record("b/1").Presence, "one is left")
+			require.Equal(s, ledger.Resident, s.record("a/1").Presence, "the backup gives way")
+			s.settlesAt("a")
+		})
+	}
 }

@@ -156,3 +156,15 @@ func TestOneNodesWordPausesNothingAtAnotherSite(t *testing.T) {
 		require.True(s, pauses(s.sign(pki.Admin, cluster.Terms{Paused: true, Until: later}).Warrant))
 	})
 }
+
+func TestOneNodeLetsNobodyIntoItsOwnSitesDesktops(t *testing.T) {
+	var standing ledger.Standing
+	require.NoError(t, staged(config{sites: []int{3, 3}, failoverAfter: shortFailover}, func(plain stage) {
+		s := plain.withWarrants()
+		s.annsToken()
+		_, invented := pki.NewUserToken(wall(s.now).Add(week))
+		s.command("a", ledger.AddToken{Name: s.d.name, User: "ann", ID: invented})
+		standing = s.record("a/1").Standing(invented)
+	})(0, nil))
+	openbug.Shows(t, "stolen-node-writes-own-ledger", func(t openbug.T) { require.Equal(t, ledger.Stranger, standing) })
+}

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,6 +12,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 func TestABackupThatIsCopiedOverAnotherStoreNeverMixesWithIt(t *testing.T) {
@@ -60,6 +63,25 @@ func copyOver(t *testing.T, step uint64, folders ...string) {
 }
 
 func TestABackupThatIsCopiedOverItsOwnStoreNeverMixesWithIt(t *testing.T) {
+	require.Zero(t, ownMixtures(t, func(*memfs.FS) {}))
+}
+
+func TestABackupNeverMixesWithTheLastReleasesRewrites(t *testing.T) {
+	mixed := ownMixtures(t, func(fs *memfs.FS) { // which have no basis
+		names, err := fs.List(testDir)
+		require.NoError(t, err)
+		for _, name := range names {
+			content, err := vfs.ReadFile(fs, filepath.Join(testDir, name))
+			require.NoError(t, err)
+			content = bytes.ReplaceAll(content, []byte(basisMagic), make([]byte, len(basisMagic)))
+			require.NoError(t, vfs.WriteFile(fs, filepath.Join(testDir, name), content))
+		}
+	})
+	openbug.Shows(t, "old-backup-mixes-stores", func(t openbug.T) { require.Zero(t, mixed) })
+}
+
+// ownMixtures copies a store's backups over it, and counts the results that open as a disk which it never had.
+func ownMixtures(t *testing.T, beforeOpening func(*memfs.FS)) (mixed int) {
 	fs, random := memfs.New(), rand.New(rand.NewPCG(1, 0))
 	s := openSmall(t, fs)
 	var backups []*memfs.FS
@@ -71,13 +93,15 @@ func TestABackupThatIsCopiedOverItsOwnStoreNeverMixesWithIt(t *testing.T) {
 		for i := max(len(backups)-6, 0); i < len(backups); i++ {
 			restored := fs.Clone()
 			copyFolder(t, restored, backups[i], testDir)
-			if got, err := Open(restored, testDir, testPages); err == nil {
-				require.Contains(t, roots[i:], got.Tree().Root())
-			} else {
+			beforeOpening(restored)
+			if got, err := Open(restored, testDir, testPages); err != nil {
 				require.ErrorIs(t, err, ErrDamaged)
+			} else if !slices.Contains(roots[i:], got.Tree().Root()) {
+				mixed++
 			}
 		}
 	}
+	return mixed
 }
 
 func copyFolder(t *testing.T, to, from vfs.FS, folder string) {

@@ -15,6 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // inOwnNetwork runs a test's body in a process with a network namespace of its own. It needs root.
@@ -97,5 +99,20 @@ func TestOtherProgramsSocketsAreDialedOnlyForASYNThatIsUnexplained(t *testing.T)
 			require.NoError(t, err)
 			require.Len(t, senders, want)
 		}
+	})
+}
+
+// Such a caller's socket cannot be found, just as that of one in another network namespace.
+func TestACallerWhoseSourceIsTranslatedIsAnsweredOrRefused(t *testing.T) {
+	inOwnNetwork(t, func() {
+		listener, front := redirected(t, "ip", "127.0.0.1", func(error) {})
+		const rules = "add chain ip n post { type nat hook postrouting priority 100; }; add rule ip n post ct status dnat snat to 127.0.0.2"
+		require.NoError(t, exec.Command("nft", rules).Run())
+		var accepting errgroup.Group
+		accepting.Go(func() error { _, err := listener.Accept(); return err })
+		err := sayThrough(&net.Dialer{Timeout: answerWithin}, front, "mine")
+		listener.Close()
+		_ = accepting.Wait() // which the close may have ended
+		openbug.Shows(t, "redirected-port-never-answers", func(t openbug.T) { require.False(t, os.IsTimeout(err)) })
 	})
 }
