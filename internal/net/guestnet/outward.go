@@ -3,12 +3,14 @@ package guestnet
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"io"
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -81,6 +83,9 @@ const (
 
 	// orphanFor is how long data that is whole waits to be taken, once its sender has gone.
 	orphanFor = 5 * time.Minute
+
+	// lastWordsWithin is how long the data that came before a reset may stand still, and so hold that up.
+	lastWordsWithin = 10 * time.Second
 )
 
 // relayBuffer is the most of a TCP connection that goes in one chunk.
@@ -105,6 +110,17 @@ type Relay struct {
 	Outer bool
 
 	balance *balance
+	moved   *atomic.Bool // a chunk has, either way
+}
+
+// A refusal means that one side takes nothing more. What it had sent may still be unread.
+type refusal struct{ error }
+
+func refused(err error) error {
+	if err == nil {
+		return nil
+	}
+	return refusal{err}
 }
 
 // A balance is how many more datagrams a flow has carried one way than the other.
@@ -115,8 +131,9 @@ type balance struct {
 }
 
 // Run returns once both directions have ended, or have nobody left to deliver to, or either has failed. It closes both connections.
+// What came before a failure of TCP is delivered before that is passed on.
 func (r Relay) Run() {
-	r.balance = new(balance)
+	r.balance, r.moved = new(balance), new(atomic.Bool)
 	r.touch(0, nil)
 	var directions sync.WaitGroup
 	defer directions.Wait()
@@ -131,6 +148,21 @@ func (r Relay) Run() {
 			received <- nil
 		}
 	})
+	failed := r.await(sent, received)
+	if conn, ok := r.Socket.(*Conn); ok { // which even a close resets, if its peer is still sending
+		r.Stream.Close()
+		conn.flushUntil(time.After(lastWordsWithin))
+	} else if failed {
+		hangup.Flush(context.Background(), r.Socket, lastWordsWithin)
+	}
+	if failed {
+		r.Abort()
+	}
+}
+
+// await returns once nothing more can be relayed.
+func (r Relay) await(sent, received <-chan error) (failed bool) {
+	var ticks <-chan time.Time
 	for sending, receiving := true, true; sending || receiving; {
 		var err error
 		select {
@@ -139,14 +171,21 @@ func (r Relay) Run() {
 		case err = <-received:
 			receiving = false
 		case err = <-r.Lost:
-			sending = false
+			sending, err = false, refused(err)
 			_ = r.Stream.SetWriteDeadline(time.Now().Add(orphanFor)) // Write meets any error
+		case <-ticks:
+			if !r.moved.Swap(false) {
+				return true
+			}
 		}
-		if err != nil {
-			r.Abort()
-			return
+		if err != nil && (r.UDP || !errors.As(err, new(refusal))) {
+			return true
+		} else if err != nil && !failed {
+			r.moved.Store(false)
+			failed, ticks = true, time.Tick(lastWordsWithin)
 		}
 	}
+	return failed
 }
 
 func (r Relay) send() error {
@@ -160,7 +199,7 @@ func (r Relay) send() error {
 			return err
 		}
 		if half, ok := r.Socket.(interface{ CloseWrite() error }); ok && !r.UDP && len(chunk) == 0 {
-			return half.CloseWrite()
+			return refused(half.CloseWrite())
 		}
 		r.touch(1, chunk)
 		if err := r.write(chunk, in); err != nil {
@@ -175,12 +214,13 @@ func (r Relay) write(chunk []byte, in *input) error {
 		_ = r.Socket.SetWriteDeadline(time.Now().Add(lookEvery)) // Write meets any error
 		n, err := r.Socket.Write(chunk)
 		if timeout, ok := errors.AsType[net.Error](err); !ok || !timeout.Timeout() || errors.Is(err, syscall.ETIMEDOUT) {
-			return err
+			r.moved.Store(true)
+			return refused(err)
 		}
 		if chunk = chunk[n:]; n > 0 {
 			taken = time.Now()
 		}
-		if in.look(); in.closed && (!in.whole || time.Since(taken) > orphanFor) {
+		if in.look(); in.closed && (!in.whole && time.Since(taken) > lastWordsWithin || time.Since(taken) > orphanFor) {
 			return err
 		}
 	}
@@ -220,8 +260,9 @@ func (r Relay) receive() error {
 		}
 		binary.BigEndian.PutUint16(buffer, uint16(n))
 		if _, err := r.Stream.Write(buffer[:ChunkHead+n]); err != nil || end {
-			return err
+			return refused(err)
 		}
+		r.moved.Store(true)
 		r.touch(-1, buffer[ChunkHead:][:n])
 	}
 }

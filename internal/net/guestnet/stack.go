@@ -183,10 +183,12 @@ func (c *Conn) CloseWrite() error {
 }
 
 // Flush waits until the other end has all that was written, or the connection has ended. Nothing may be written after it.
-func (c *Conn) Flush() {
+func (c *Conn) Flush() { c.flushUntil(nil) }
+
+func (c *Conn) flushUntil(limit <-chan time.Time) {
 	const pollEvery = 20 * time.Millisecond
 	c.endpoint.SocketOptions().SetSendBufferSize(1, true) // so that it is writable only when it is empty, which gVisor does not tell otherwise
-	for ; ; time.Sleep(pollEvery) {
+	for {
 		switch tcp.EndpointState(c.endpoint.State()) {
 		case tcp.StateFinWait1, tcp.StateClosing, tcp.StateLastAck:
 		case tcp.StateEstablished, tcp.StateCloseWait:
@@ -195,6 +197,11 @@ func (c *Conn) Flush() {
 			}
 		default:
 			return
+		}
+		select {
+		case <-limit:
+			return
+		case <-time.After(pollEvery):
 		}
 	}
 }

@@ -2,11 +2,13 @@
 package hangup
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
 	"sync"
 	"syscall"
+	"time"
 )
 
 // A TCP is a connection whose Read never takes a reset for the end of the data. Linux reports a reset only once, which may be to a Write.
@@ -39,4 +41,15 @@ func (c *TCP) Read(p []byte) (int, error) {
 		}
 	}
 	return n, err
+}
+
+// Flush comes before a reset, which destroys what is Undelivered. It waits until nothing is, or the other end has taken none of it for the patience.
+func Flush(ctx context.Context, conn net.Conn, patience time.Duration) {
+	const pollEvery = 10 * time.Millisecond
+	for left, taken := Undelivered(conn), time.Now(); left > 0 && time.Since(taken) < patience && ctx.Err() == nil; {
+		time.Sleep(pollEvery)
+		if now := Undelivered(conn); now != left {
+			left, taken = now, time.Now()
+		}
+	}
 }

@@ -45,6 +45,16 @@ func Unread(conn net.Conn) int {
 	return query(conn, func(fd int) (int, error) { return unix.IoctlGetInt(fd, unix.SIOCINQ) })
 }
 
+// Undelivered returns how much a TCP socket has yet to have acknowledged, and zero once it has been reset.
+func Undelivered(conn net.Conn) int {
+	return query(conn, func(fd int) (int, error) {
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err != nil || info.State == unix.BPF_TCP_CLOSE {
+			return 0, err
+		}
+		return unix.IoctlGetInt(fd, unix.SIOCOUTQ)
+	})
+}
+
 // WasReset reports whether the other end has reset the connection before it ended its data. No later call or read is told so.
 func WasReset(conn net.Conn) bool {
 	return query(conn, func(fd int) (int, error) { return unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_ERROR) }) == int(unix.ECONNRESET)

@@ -18,5 +18,8 @@ func Queued(net.Listener) bool { return false }
 // Unread is zero.
 func Unread(net.Conn) int { return 0 }
 
+// Undelivered is zero.
+func Undelivered(net.Conn) int { return 0 }
+
 // WasReset is false.
 func WasReset(net.Conn) bool { return false }

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/driftdesk/driftdesk/internal/net/hangup"
 )
 
 // lastWordsWithin is how long one side has to close a connection that the other has closed.
@@ -18,7 +20,7 @@ const lastWordsWithin = 10 * time.Second
 const lookEvery = 5 * time.Second
 
 // splice is join once the desktop has answered. Either side sees the end of its data only if the other has ended that.
-// Any other end is a reset, where the side has one. It calls queued once no more input will be written.
+// Any other end is a reset, where the side has one, and follows what came before it. It calls queued once no more input will be written.
 func splice(end ending, local armed, remote net.Conn, queued func()) (err error) {
 	defer remote.Close()
 	port, isPort := remote.(interface{ Reset() })
@@ -29,6 +31,10 @@ func splice(end ending, local armed, remote net.Conn, queued func()) (err error)
 		remote.Close()
 	}
 	defer context.AfterFunc(end.over, abort)()
+	passOnReset := func() {
+		hangup.Flush(end.begun, local.socket(), lastWordsWithin)
+		abort()
+	}
 
 	var sending sync.WaitGroup
 	var unsent error
@@ -49,7 +55,7 @@ func splice(end ending, local armed, remote net.Conn, queued func()) (err error)
 		default:
 			<-answered.Done()
 			local.rearm()
-			abort()
+			passOnReset()
 		}
 		if <-answered.Done(); end.begun.Err() != nil {
 			abort()
@@ -61,7 +67,7 @@ func splice(end ending, local armed, remote net.Conn, queued func()) (err error)
 		defer func() { abort(); <-dropped }()
 		go func() { _, _ = io.Copy(io.Discard, remote); close(dropped) }()
 	} else if err != nil {
-		abort()
+		passOnReset()
 	} else if local.complete(); !isPort { // a service cannot close just its own half
 		defer time.AfterFunc(lastWordsWithin, abort).Stop()
 	}

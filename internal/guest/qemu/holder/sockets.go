@@ -16,6 +16,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/guest/qemu/lan"
 	"github.com/driftdesk/driftdesk/internal/guest/socket"
 	"github.com/driftdesk/driftdesk/internal/net/guestnet"
+	"github.com/driftdesk/driftdesk/internal/net/hangup"
 )
 
 const (
@@ -86,20 +87,10 @@ type untilTaken struct {
 }
 
 func (u untilTaken) Close() error {
-	for began := time.Now(); u.delivering() && !chans.Closed(u.cut) && time.Since(began) < abandonedAfter; {
+	for began := time.Now(); hangup.Undelivered(u) > 0 && !chans.Closed(u.cut) && time.Since(began) < abandonedAfter; {
 		time.Sleep(sweepBusy)
 	}
 	return u.halfCloser.Close()
-}
-
-func (u untilTaken) delivering() (delivering bool) {
-	if raw, err := u.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { // or it has been reset
-			info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-			delivering = err == nil && info.State != unix.BPF_TCP_CLOSE && info.Unacked+info.Notsent_bytes > 0
-		})
-	}
-	return delivering
 }
 
 // spend waits until so many bytes may pass: for the uplink, and if they go out for the guest's lease too.
