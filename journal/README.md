@@ -635,6 +635,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [refused-import-keeps-disk](bugs/refused-import-keeps-disk.md) | A refused `desktop import` left the user's disk on every node |
 | [refused-recovery-never-ends](bugs/refused-recovery-never-ends.md) | A refused recovery closed a site to that desktop |
 | [rejected-tcp-reboots-desktops](bugs/rejected-tcp-reboots-desktops.md) | TCP resets between two neighbours rebooted healthy desktops |
+| [relayed-revocation-not-owed](bugs/relayed-revocation-not-owed.md) | A site that heard of a revocation late told nobody |
 | [reload-drops-last-copy](bugs/reload-drops-last-copy.md) | A tab could give up the last copy of notes that a recovery had lost |
 | [reload-drops-unsent-typing](bugs/reload-drops-unsent-typing.md) | A reload dropped typing that the page had promised to keep |
 | [removal-check-too-loose](bugs/removal-check-too-loose.md) | `node remove` passed with a tight mix of sizes |
@@ -653,6 +654,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [restart-erases-replaced-image](bugs/restart-erases-replaced-image.md) | A restart erased a replaced image at once |
 | [restart-forgets-match](bugs/restart-forgets-match.md) | A daemon's restart forgot that a move had matched |
 | [restart-inverts-case](bugs/restart-inverts-case.md) | After a guest restarted itself, letters came in the wrong case |
+| [restart-lets-copy-pause-desktop](bugs/restart-lets-copy-pause-desktop.md) | A new daemon took an old lease for a renewal |
 | [restart-on-slow-disk-stalls](bugs/restart-on-slow-disk-stalls.md) | A restart on one slow disk stalled writes for five syncs |
 | [restart-says-copy-went-back](bugs/restart-says-copy-went-back.md) | A plain restart was reported as a copy that had gone back |
 | [restart-waits-for-torn-tail](bugs/restart-waits-for-torn-tail.md) | A daemon's restart on a slow disk stalled a desktop in a cutover, or with a torn tail |
@@ -735,6 +737,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [site-recover-silent-loss](bugs/site-recover-silent-loss.md) | `site recover` booted from a spoiled disk without saying so |
 | [site-recover-strands-names](bugs/site-recover-strands-names.md) | Forgotten desktops could be neither recovered, deleted nor created |
 | [site-removal-drops-last-copies](bugs/site-removal-drops-last-copies.md) | The steps for removing a site dropped last copies |
+| [site-removal-shuts-users-out](bugs/site-removal-shuts-users-out.md) | Removing two sites of four shut every user out |
 | [site-restore-goes-back](bugs/site-restore-goes-back.md) | A restored disk booted though another site had a later checkpoint |
 | [skew-lists-private-layers](bugs/skew-lists-private-layers.md) | `image skew` said that every other site lacked an imported desktop's layer |
 | [sleeping-guest-unreachable](bugs/sleeping-guest-unreachable.md) | Connections to a suspended guest hung, with no word |
@@ -786,6 +789,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [tcp-only-cut-stalls](bugs/tcp-only-cut-stalls.md) | A cut of TCP alone stalled writes for 6 to 8 s |
 | [throttled-source-long-freeze](bugs/throttled-source-long-freeze.md) | A source that kept standing still froze desktops for over 500 ms, and reported less |
 | [token-escapes-waiting-sweep](bugs/token-escapes-waiting-sweep.md) | A token escaped a sweep that was asking for its age |
+| [token-issued-in-review-needs-no-lease](bugs/token-issued-in-review-needs-no-lease.md) | A token from during a review needed no lease between sites |
 | [token-misses-desktop](bugs/token-misses-desktop.md) | A token missed a desktop whose site was silent at its issue |
 | [token-misses-replacement-desktop](bugs/token-misses-replacement-desktop.md) | A token does not open a later desktop if its user had none for a moment |
 | [token-races-assign](bugs/token-races-assign.md) | A token missed a desktop that was assigned as it was issued |

@@ -39,6 +39,7 @@ func TestEachRuleForTheSidesOfACutIsNeeded(t *testing.T) {
 		"a site stops counting another as soon as it has lost it",
 		"a site of an earlier release is waited out",
 		"half of the sites outnumber the other half",
+		"a site stops counting lost ones that outnumber the rest",
 	} {
 		t.Run(fmt.Sprint(i+1, " ", name), counterexample{name, fmt.Sprintf("BREAK=%d", i+1), "1"}.in(sides))
 	}

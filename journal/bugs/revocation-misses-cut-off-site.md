@@ -8,7 +8,7 @@
 
 **Cause.** A site let users in by its own ledger alone.
 
-**Fix.** It lets them in only under [the lease between sites](../site-lease.md) (R13). Every site that records a revocation tells those that were silent, so one that hears from most sites is told of any that most have. Desktops with no standby run on, and connections wait.
+**Fix.** It lets them in only under [the lease between sites](../site-lease.md) (R13). Every site that records a revocation tells those that were silent, or [all if it heard late](relayed-revocation-not-owed.md), so one that hears from most sites is told of any that most have. Desktops with no standby run on, and connections wait.
 
 **Cost.** A site that hears nothing behaves alike whether or not a token has been revoked, so it can refuse one only by refusing all. After 51 to 60 s of a cut, or of the other site's outage in a cluster of two, every user waits, under an alarm, until an admin runs `site recover`.
 

@@ -43,8 +43,11 @@ func (g *Guard) Answer(r Recall) []ledger.Revocation {
 }
 
 // Recalled takes such a part. It is in the ledger before anything that this node proposes later.
+// A new site passes none on, since it would owe all that there are to every other.
 func (g *Guard) Recalled(answer []ledger.Revocation) {
-	if news, _ := g.sift(slices.DeleteFunc(slices.Clone(answer), g.node.State().Revoked.Has)); len(news) > 0 {
+	if news, _ := g.sift(g.gains(answer)); g.node.State().Directory.Founded {
+		g.spread(news)
+	} else if len(news) > 0 {
 		g.node.Propose(ledger.Revoke{Revocations: news}, nil)
 	}
 }

@@ -82,15 +82,25 @@ func (g *Guard) hearRevocations(from cluster.Node, msg Revoked, came clock.Time,
 		ended, swept = slices.DeleteFunc(ended, func(r ledger.Revocation) bool { return slices.Contains(ids, r.Token) }), false
 		g.learnAges(ids, g.node.Roster.Sites(), func() { g.hearRevocations(from, msg, came, all) })
 	}
-	if len(ended) > 0 {
-		g.node.Propose(ledger.Revoke{Revocations: ended, Tell: g.node.Roster.Sites()}, nil)
-	}
+	g.spread(append(ended, g.gains(msg.Revocations)...))
 	news := slices.DeleteFunc(slices.Clone(msg.Revocations), func(r ledger.Revocation) bool { return !swept && r.Sweep.ID != 0 })
 	g.node.Propose(ledger.Revoke{Revocations: news}, func(err error) {
 		if err == nil && swept {
 			g.node.Send(from, RevokedHeard(msg))
 		}
 	})
+}
+
+// gains returns those of the revocations that the site has yet to record.
+func (g *Guard) gains(all []ledger.Revocation) []ledger.Revocation {
+	return slices.DeleteFunc(slices.Clone(all), func(r ledger.Revocation) bool { return !g.node.State().Revoked.Gains(r, g.node.Loop.Wall()) })
+}
+
+// spread records revocations, and owes them to every other site, since any may have missed them too (R13).
+func (g *Guard) spread(news []ledger.Revocation) {
+	if len(news) > 0 {
+		g.node.Propose(ledger.Revoke{Revocations: news, Tell: g.node.Roster.Sites()}, nil)
+	}
 }
 
 // revokedHeard also gives up those that neither site believes.

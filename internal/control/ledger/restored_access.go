@@ -17,7 +17,7 @@ func (s *State) Suspends(d *Desktop, id pki.TokenID) bool {
 
 // NeedsSiteLease reports whether a token opens a resident only under the lease between sites, since others may have revoked it (R13).
 func (s *State) NeedsSiteLease(d *Desktop, id pki.TokenID) bool {
-	return d.Presence == Resident && !id.IsOperator() && d.Standing(id) == Welcome && (s.Directory.Review.Round == 0 || !s.reissued(id))
+	return d.Presence == Resident && !id.IsOperator() && d.Standing(id) == Welcome && (!s.MayBeStale(d) || !s.reissued(id))
 }
 
 func (s *State) reissued(id pki.TokenID) bool { return s.Reissued[id] > s.Directory.Review.Round }

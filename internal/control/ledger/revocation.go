@@ -166,6 +166,11 @@ func (r Revocations) Has(one Revocation) bool {
 	return r.Tokens[one.Token] || one.User != "" && !one.Before.After(r.Users[one.User])
 }
 
+// Gains reports whether one is the revocation of a token or a user that is new here, and still worth keeping.
+func (r Revocations) Gains(one Revocation, now time.Time) bool {
+	return one.Handover.Name == "" && one.Sweep.ID == 0 && !r.Has(one) && !one.spent(now)
+}
+
 // All returns the revocations that are in force, in order.
 func (r Revocations) All() (all []Revocation) {
 	for _, id := range slices.SortedFunc(maps.Keys(r.Tokens), compareTokens) {

@@ -19,6 +19,9 @@ type SiteLeases struct {
 	Unfenced bool           `cbor:",omitempty"`
 	Off      []cluster.Site `cbor:",omitempty"`
 
+	// Tied are those of Running that are as many as the sites which were left, so that neither side can fence the other.
+	Tied []cluster.Site `cbor:",omitempty"`
+
 	// Heeding are the sites that have shown that they obey R10, and count this one.
 	Heeding []cluster.Site `cbor:",omitempty"`
 
@@ -31,7 +34,7 @@ func (s *State) Rivals(standbys []cluster.Site) []cluster.Site {
 	if s.Version < Version5 || s.SiteLeases.Waived {
 		return nil
 	}
-	contenders := s.Contenders()
+	contenders := s.Threats()
 	if len(s.Directory.Sites)+len(contenders) <= 2 {
 		contenders = nil
 	}

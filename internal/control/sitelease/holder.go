@@ -45,7 +45,7 @@ type Holder struct {
 	ends    map[cluster.Site]clock.Time // none is later than the grantor reckons
 	told    map[cluster.Site]clock.Time // the same for leases whose grantors owed this site no revocation
 	rounds  []round                     // oldest first
-	renewed map[cluster.Site]clock.Time // about when each lease was last extended
+	renewed map[cluster.Site]clock.Time // when each lease was last granted, or a little before
 	started clock.Time
 	turn    int
 	urged   bool // by a neighbour that is wanting
@@ -119,7 +119,8 @@ func (h *Holder) fresh(end clock.Time, part time.Duration) bool {
 
 // endWaiver takes leases of any length for contact, since a waiver is offered only once most sites' have run out.
 func (h *Holder) endWaiver() {
-	if h.inTouch++; h.against(h.ends, h.others()) <= h.node.Now() {
+	threats := h.node.State().Threats()
+	if h.inTouch++; h.against(h.ends, h.others(threats), threats) <= h.node.Now() {
 		h.inTouch = 0
 	}
 	if h.inTouch > waiverRounds && h.node.State().SiteLeases.Waived && h.node.Current() && h.node.Leading() {
@@ -133,9 +134,9 @@ func (h *Holder) Receive(from cluster.Node, msg any) {
 	switch msg := msg.(type) {
 	case directory.NotLost:
 		if !local && msg.For == "" { // from a site that records no leases yet
-			h.take(msg.Nonce, from.Site(), h.length, msg.Strangers, true)
+			h.take(msg.Nonce, from.Site(), h.length, 0, msg.Strangers, true)
 		} else if !local {
-			h.take(msg.Nonce, from.Site(), msg.Lease, msg.Strangers, !msg.Owes)
+			h.take(msg.Nonce, from.Site(), msg.Lease, 0, msg.Strangers, !msg.Owes)
 			if len(msg.Ended) == 0 && h.unnoted(from.Site()) {
 				h.heeding = append(ledger.Except(h.heeding, from.Site()), from.Site())
 			}
@@ -143,18 +144,19 @@ func (h *Holder) Receive(from cluster.Node, msg any) {
 	case Held:
 		for site, left := range msg.Left {
 			if local {
-				h.take(msg.Nonce, site, left-drift(left), nil, false)
+				h.take(msg.Nonce, site, left-drift(left), msg.Age[site], nil, false)
 			}
 			if told := msg.Told[site]; local && told > 0 {
-				h.take(msg.Nonce, site, told-drift(told), nil, true)
+				h.take(msg.Nonce, site, told-drift(told), msg.Age[site], nil, true)
 			}
 		}
 	case Ask:
 		h.urged = h.urged || local && msg.Renew
-		held := Held{msg.Nonce, map[cluster.Site]time.Duration{}, map[cluster.Site]time.Duration{}}
+		held := Held{msg.Nonce, map[cluster.Site]time.Duration{}, map[cluster.Site]time.Duration{}, map[cluster.Site]time.Duration{}}
 		for site, end := range h.ends {
 			if left := end.Sub(h.node.Now()); left > 0 && len(h.strangers[site]) == 0 {
 				held.Left[site], held.Told[site] = left, max(h.told[site].Sub(h.node.Now()), 0)
+				held.Age[site] = h.node.Now().Sub(h.renewed[site])
 			}
 		}
 		if local && len(held.Left) > 0 {
@@ -163,7 +165,7 @@ func (h *Holder) Receive(from cluster.Node, msg any) {
 	}
 }
 
-func (h *Holder) take(nonce uint64, from cluster.Site, length time.Duration, strangers []cluster.Site, told bool) {
+func (h *Holder) take(nonce uint64, from cluster.Site, length, age time.Duration, strangers []cluster.Site, told bool) {
 	i := slices.IndexFunc(h.rounds, func(r round) bool { return r.nonce == nonce })
 	if i < 0 {
 		return
@@ -172,7 +174,7 @@ func (h *Holder) take(nonce uint64, from cluster.Site, length time.Duration, str
 		strangers = ledger.Except(strangers, ledger.Except(strangers, earlier...)...)
 	}
 	end := h.rounds[i].at.Add(min(length, h.length))
-	h.noteRenewal(from, end)
+	h.renewed[from] = max(h.renewed[from], h.rounds[i].at.Add(-age))
 	h.ends[from], h.strangers[from] = max(h.ends[from], end), strangers
 	if told {
 		h.told[from] = max(h.told[from], end)
@@ -181,13 +183,15 @@ func (h *Holder) take(nonce uint64, from cluster.Site, length time.Duration, str
 
 // End returns until when a desktop that has the given standbys may run.
 func (h *Holder) End(standbys []cluster.Site) clock.Time {
-	return h.against(h.ends, h.node.State().Rivals(standbys))
+	return h.against(h.ends, h.node.State().Rivals(standbys), h.node.State().Threats())
 }
 
 // Informed reports whether the site has lately heard from enough of the others to have been told of any revocation that most of them have.
+// Lost sites do not count, since it will never hear from them.
 func (h *Holder) Informed() bool {
 	if state := h.node.State(); h.informed <= h.node.Now() {
-		h.informed = h.against(h.told, state.Rivals(state.SiteLeases.Heeding)) // and not all sites, since one that is being added has yet to run
+		heard := ledger.Except(state.SiteLeases.Heeding, state.Lost()...) // and not all sites, since one that is being added has yet to run
+		h.informed = h.against(h.told, state.Rivals(heard), nil)
 	}
 	return h.informed > h.node.Now()
 }
@@ -195,35 +199,35 @@ func (h *Holder) Informed() bool {
 // Asking returns for how long the daemon has been asking for leases.
 func (h *Holder) Asking() time.Duration { return h.node.Now().Sub(h.started) }
 
-// against returns until when this site has, for each of the rivals, its lease or those of most sites.
-func (h *Holder) against(ends map[cluster.Site]clock.Time, rivals []cluster.Site) clock.Time {
+// against returns until when this site has, for each of the rivals, its lease or those of most sites, among which some lost ones count.
+func (h *Holder) against(ends map[cluster.Site]clock.Time, rivals, lost []cluster.Site) clock.Time {
 	end := forever
 	for _, site := range rivals {
 		if h.fresh(ends[site], othersPart) { // which spares nearly every disk request the sorting
 			end = min(end, ends[site])
 		} else {
-			end = min(end, max(ends[site], h.ofMost(ends, site)))
+			end = min(end, max(ends[site], h.ofMost(ends, site, lost)))
 		}
 	}
 	return end
 }
 
-// others returns the sites that this one counts.
-func (h *Holder) others() []cluster.Site {
+// others returns the other sites of the ledger, and some lost ones.
+func (h *Holder) others(lost []cluster.Site) []cluster.Site {
 	state := h.node.State()
-	return append(ledger.Except(state.Directory.Sites, state.Site), state.Contenders()...)
+	return append(ledger.Except(state.Directory.Sites, state.Site), lost...)
 }
 
 // ofMost returns until when this site and those whose leases it holds outnumber the rest.
 // One that the rival may not know of counts only while it is silent, since the rival would not wait for it.
-func (h *Holder) ofMost(ends map[cluster.Site]clock.Time, rival cluster.Site) clock.Time {
+func (h *Holder) ofMost(ends map[cluster.Site]clock.Time, rival cluster.Site, lost []cluster.Site) clock.Time {
 	weight := func(strangers []cluster.Site) int {
 		if slices.Contains(strangers, rival) {
 			return 0
 		}
 		return 1
 	}
-	others, lead := h.others(), weight(h.node.State().Strangers())
+	others, lead := h.others(lost), weight(h.node.State().Strangers())
 	for _, site := range others {
 		lead += weight(h.strangers[site])
 	}

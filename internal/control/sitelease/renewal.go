@@ -1,21 +1,11 @@
 package sitelease
 
 import (
-	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
 // renewalSlack is the time for a leader to renew a lease that is due, and for its neighbours to hear of that.
 const renewalSlack = 3 * askEvery
-
-// noteRenewal comes before a lease is taken. One that a neighbour passes on may be old, unless it is nearly whole or has grown.
-func (h *Holder) noteRenewal(from cluster.Site, end clock.Time) {
-	if was := h.ends[from]; was != 0 && end.Sub(was) > askEvery/2 {
-		h.renewed[from] = h.node.Now()
-	} else {
-		h.renewed[from] = max(h.renewed[from], end.Add(-h.length))
-	}
-}
 
 // Sustains reports whether a desktop could go on running with a standby at the site. A lease that is no longer renewed only puts its pause off.
 func (h *Holder) Sustains(standby cluster.Site) bool {

@@ -31,6 +31,9 @@ type (
 
 		// Told is the same for the leases whose grantors owed the site no revocation.
 		Told map[cluster.Site]time.Duration `cbor:",omitempty"`
+
+		// Age is how long ago each lease was last granted.
+		Age map[cluster.Site]time.Duration `cbor:",omitempty"`
 	}
 )
 

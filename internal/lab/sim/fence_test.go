@@ -99,6 +99,20 @@ func TestLostSitesThatCouldKeepEachOtherRunningAreFencedOnlyByAnOperator(t *test
 	}
 }
 
+func TestLostSitesThatAreTooFewToFenceTheRestPauseNothingThere(t *testing.T) {
+	playGrowing(t, 4, []cluster.Site{"a", "b", "c", "d"}, func(s stage) {
+		s.splits("a", "c")
+		s.declares([]cluster.Site{"a", "c"}, "b", "d")
+		s.declares([]cluster.Site{"b", "d"}, "a", "c")
+		s.runsOn("a", 0)
+		s.keepsWriting(soon)
+		s.neverRebooted()
+		for _, site := range s.roster.Sites() {
+			require.Error(s, s.state(site).ErrIfUnfenced(), site)
+		}
+	})
+}
+
 func TestASiteThatIsCutOffGainsNothingByDeclaringTheRestLost(t *testing.T) {
 	for _, lost := range [][]cluster.Site{{"b"}, {"b", "c"}} {
 		playGrowing(t, 3, []cluster.Site{"a", "b", "c"}, func(s stage) {

@@ -12,7 +12,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
-	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
 const shortSiteLease = 20 * time.Second
@@ -287,24 +286,21 @@ func TestARevokedTokenStopsWorkingAtASiteThatIsCutOff(t *testing.T) {
 	for _, sites := range []int{2, 3} {
 		playOn(t, leasing(sites), *plays, func(s stage) {
 			revoked, other := s.issueAtA(), s.issueAtA()
-			check := func(token pki.TokenID) error {
-				return s.d.last.node.daemon.agent.Access().CheckToken(s.d.name, token, 1)
-			}
 			s.run(soon)
 			cut := s.cut("a", "", bothWays)
 			s.command("b", ledger.Revoke{Revocations: []ledger.Revocation{{Token: revoked}}})
 			s.keepsWriting(shortSiteLease / 2)
-			require.NoError(s, check(other))
+			require.NoError(s, s.checkToken(other))
 			s.keepsWriting(shortSiteLease / 2)
-			require.ErrorIs(s, check(revoked), ledger.ErrUndecided)
+			require.ErrorIs(s, s.checkToken(revoked), ledger.ErrUndecided)
 
 			s.command("a", ledger.WaiveSiteLease{})
-			s.until("an operator's word lets users in", soon, func() bool { return check(other) == nil })
+			s.until("an operator's word lets users in", soon, func() bool { return s.checkToken(other) == nil })
 			s.cut("c", "", bothWays)
 			cut.heal()
 			s.until("the contact ends that word", 4*soon, func() bool { return !s.state("a").SiteLeases.Waived })
 			s.run(soon)
-			require.NoError(s, check(other))
+			require.NoError(s, s.checkToken(other))
 		})
 	}
 }
@@ -315,7 +311,7 @@ func TestASiteThatIsAddedAndHasYetToAnswerShutsNoUserOut(t *testing.T) {
 		s.splits("a", "b")
 		s.giveRoster("a", nil, soon)
 		s.run(2 * shortSiteLease)
-		require.NoError(s, s.d.last.node.daemon.agent.Access().CheckToken(s.d.name, token, 1))
+		require.NoError(s, s.checkToken(token))
 	})
 }
 
@@ -341,9 +337,6 @@ func TestAChangeOfUserCountsOnceARecoveryWouldKeepIt(t *testing.T) {
 func TestARevokedTokenStaysOutAsACutEnds(t *testing.T) {
 	playOn(t, leasing(3), *plays, func(s stage) {
 		revoked, other := s.issueAtA(), s.issueAtA()
-		check := func(token pki.TokenID) error {
-			return s.d.last.node.daemon.agent.Access().CheckToken(s.d.name, token, 1)
-		}
 		s.run(soon)
 		cut := s.cut("a", "", bothWays)
 		revoke := ledger.Revoke{Revocations: []ledger.Revocation{{Token: revoked}}, Tell: []cluster.Site{"a"}}
@@ -356,9 +349,9 @@ func TestARevokedTokenStaysOutAsACutEnds(t *testing.T) {
 		})
 		cut.heal()
 		s.run(shortSiteLease)
-		require.ErrorIs(s, check(revoked), ledger.ErrUndecided)
+		require.ErrorIs(s, s.checkToken(revoked), ledger.ErrUndecided)
 		deliver()
-		s.until("other users are let in", 4*soon, func() bool { return check(other) == nil })
-		require.Error(s, check(revoked))
+		s.until("other users are let in", 4*soon, func() bool { return s.checkToken(other) == nil })
+		require.Error(s, s.checkToken(revoked))
 	})
 }

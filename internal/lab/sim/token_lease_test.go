@@ -1,0 +1,73 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
+)
+
+// checkToken returns what the desktop's host says to a token.
+func (s stage) checkToken(token pki.TokenID) error {
+	return s.d.last.node.daemon.agent.Access().CheckToken(s.d.name, token, 1)
+}
+
+func TestASiteThatHearsOfARevocationLatePassesItOn(t *testing.T) {
+	for name, tell := range map[string]func(stage, ledger.Revocation){
+		"from a letter": func(s stage, r ledger.Revocation) {
+			s.command("b", ledger.Revoke{Revocations: []ledger.Revocation{r}, Tell: []cluster.Site{"a", "c"}})
+		},
+		"from a name sync": func(s stage, r ledger.Revocation) {
+			s.command("b", ledger.Revoke{Revocations: []ledger.Revocation{r}, Tell: []cluster.Site{"a"}})
+			s.powerCut("c", func(*node) {})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, leasing(3), *plays, func(s stage) {
+				revoked, other := s.issueAtA(), s.issueAtA()
+				s.run(soon)
+				defer s.silence("b")()
+				tell(s, ledger.Revocation{Token: revoked})
+				s.until("the desktop's site has it", restWithin, func() bool { return s.state("a").Revoked.Tokens[revoked] })
+				s.run(shortSiteLease)
+				require.Error(s, s.checkToken(revoked))
+				require.NoError(s, s.checkToken(other))
+				require.False(s, s.state("c").Revoked.Owes("a"))
+			})
+		})
+	}
+}
+
+func TestATokenFromDuringAReviewNeedsTheLeaseBetweenSites(t *testing.T) {
+	playOn(t, leasing(4), *plays, func(s stage) {
+		s.run(soon)
+		defer s.silence("d")()
+		s.powerCut("a", func(*node) {})
+		s.runsOn("a", restWithin)
+		token := s.issueAtA()
+		require.NotZero(s, s.state("a").Directory.Review.Round)
+		s.until("the token works", 2*soon, func() bool { return s.checkToken(token) == nil })
+		s.stormy = true
+		s.cut("a", "", bothWays)
+		s.run(shortSiteLease + soon)
+		require.ErrorIs(s, s.checkToken(token), ledger.ErrUndecided)
+	})
+}
+
+func TestALostSiteThatIsNotFencedKeepsNoUserOut(t *testing.T) {
+	playGrowing(t, 4, []cluster.Site{"a", "b", "c"}, func(s stage) {
+		token := s.issueAtA()
+		s.maroon("d")
+		for _, site := range []cluster.Site{"a", "b", "c"} {
+			s.giveRoster(site, nil, soon)
+		}
+		s.declares([]cluster.Site{"a", "b", "c"}, "d")
+		require.Error(s, s.state("a").ErrIfUnfenced())
+		s.cut("c", "", bothWays)
+		s.run(shortSiteLease + soon)
+		require.NoError(s, s.checkToken(token))
+	})
+}
