@@ -385,6 +385,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [expelled-node-gets-credentials](bugs/expelled-node-gets-credentials.md) | Nodes passed tokens to an expelled node's keys |
 | [expired-admin-keeps-disk](bugs/expired-admin-keeps-disk.md) | An expired admin went on using a disk |
 | [expiry-by-node-clock](bugs/expiry-by-node-clock.md) | A node whose clock was behind took expired tokens |
+| [export-ignores-uplink](bugs/export-ignores-uplink.md) | An export ignores the uplink's schedule |
 | [export-position-picks-older-copy](bugs/export-position-picks-older-copy.md) | `node export` pointed to the older of two checkpoints |
 | [export-replaces-file](bugs/export-replaces-file.md) | An export replaced a file that appeared meanwhile |
 | [export-revives-erased-layer](bugs/export-revives-erased-layer.md) | An export brought an erased desktop's disk back |
@@ -580,6 +581,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [outage-revives-leavers-token](bugs/outage-revives-leavers-token.md) | A silent site let a leaver's token into a newcomer's desktop |
 | [outage-splits-tokenless-user](bugs/outage-splits-tokenless-user.md) | A user with no live token was taken for a newcomer while their site was down |
 | [outlived-ledger-disowns-desktops](bugs/outlived-ledger-disowns-desktops.md) | A forced ledger that later gave way had disowned live desktops |
+| [outward-answer-cut-by-reset](bugs/outward-answer-cut-by-reset.md) | A reset destroyed the answer that came before it |
 | [outward-port-reuse-hangs](bugs/outward-port-reuse-hangs.md) | A guest's connections hung after about 1,200 short ones to one server |
 | [outward-reset-looks-complete](bugs/outward-reset-looks-complete.md) | A server's reset reached the guest as a clean end of data |
 | [pair-peer-fails](bugs/pair-peer-fails.md) | A desktop stands still if its only peer fails as it arrives |
@@ -770,6 +772,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [starved-node-blamed-on-disk](bugs/starved-node-blamed-on-disk.md) | A node that lacked CPU was drained for a slow disk |
 | [status-sticks-to-cut-off-node](bugs/status-sticks-to-cut-off-node.md) | `status`, `events` and `move list` stayed with a node that had no quorum |
 | [stilled-desktop-shown-running](bugs/stilled-desktop-shown-running.md) | A desktop that waited for a review was listed as running |
+| [stolen-node-writes-own-ledger](bugs/stolen-node-writes-own-ledger.md) | A stolen node can reach its own site's desktops |
 | [stop-cuts-power-in-upgrade](bugs/stop-cuts-power-in-upgrade.md) | desktop stop cut the power at a host of 5ede9da |
 | [stopped-connect-drops-input](bugs/stopped-connect-drops-input.md) | Stopping connect dropped a closed client's input, in silence |
 | [stopped-desktop-strands-without-layer](bugs/stopped-desktop-strands-without-layer.md) | A stopped desktop stayed on a node that could not store its layer |
@@ -818,6 +821,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [unreadable-sector](bugs/unreadable-sector.md) | A bad sector was an I/O error for the desktop |
 | [upgrade-erases-real-desktop](bugs/upgrade-erases-real-desktop.md) | An upgrade erased the real desktop if its twin had been erased |
 | [upgrade-forgets-undeletion](bugs/upgrade-forgets-undeletion.md) | A desktop that was brought back before the upgrade was erased by a later restore |
+| [upgrade-gaps](bugs/upgrade-gaps.md) | A guest that booted during an upgrade could not move to older nodes |
 | [upgrade-surrenders-real-desktop](bugs/upgrade-surrenders-real-desktop.md) | An upgrade gave up the real desktop for a restored twin |
 | [upgrade-visit-zeroes-generation](bugs/upgrade-visit-zeroes-generation.md) | A move during an upgrade let a leaver's token open a newcomer's next desktop |
 | [user-remove-fails-in-upgrade](bugs/user-remove-fails-in-upgrade.md) | `user remove` failed during an upgrade |
