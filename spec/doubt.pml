@@ -26,13 +26,14 @@ bit had[4];                  /* the site has recorded a later epoch than that of
 byte off;                    /* the sites that have ended, a bit for each */
 byte lost[4];                /* those that each has lost */
 byte answered;               /* those that have told site 0 that they never had it */
+byte copies, listed;         /* those that have been given a standby since, and those of them that have said so */
 bit released = 1, resumed, gaveUp;
 
 #define BIT(i)        (1 << i)
 #define ON(i)         (!(off & BIT(i)))
 #define RUNS          (owner != NOBODY && ON(owner))
 #define CLAIM(c, p)   assert(c && (p))
-#define STEP(guard, action) :: d_step { (guard) -> action; CLAIM(1, !(resumed && RUNS)) }
+#define STEP(guard, action) :: d_step { (guard) -> action; CLAIM(1, !(resumed && (RUNS || (copies & ~(listed | lost[0]))))) }
 
 #define MOVE(i, j) \
   STEP(owner == i && from == NOBODY && ON(i) && ON(j) && !(lost[j] & BIT(i)) && moves < MOVES, moves++; owner = j; from = i)
@@ -50,7 +51,9 @@ bit released = 1, resumed, gaveUp;
 #define SITE(i) \
   STEP(owner == i && from != NOBODY && ON(i), from = NOBODY; had[i] = 1) \
   STEP(ON(i) && lost[0] && SHOWS(i) && !resumed, gaveUp = 1) \
-  STEP(ON(i) && lost[0] && !SHOWS(i) && (lost[i] == lost[0] || BREAK == 4) && SETTLED(i), answered = answered | BIT(i))
+  STEP(ON(i) && lost[0] && !SHOWS(i) && (lost[i] == lost[0] || BREAK == 4) && SETTLED(i), answered = answered | BIT(i); \
+       listed = listed | (BREAK == 6 -> 0 : copies & BIT(i))) \
+  STEP(RUNS && owner != i && from == NOBODY && ON(i), copies = copies | BIT(i))
 
 active proctype world() {
 end:

@@ -49,6 +49,7 @@ func TestEachRuleOfADoubtIsNeeded(t *testing.T) {
 		"a site answers while a cutover from a lost site is open",
 		"a site answers before it has lost the same sites",
 		"answers outlast the loss of another site",
+		"an answer leaves out a standby",
 	} {
 		t.Run(fmt.Sprint(i+1, " ", name), counterexample{name, fmt.Sprintf("BREAK=%d", i+1), "1"}.in(doubt))
 	}

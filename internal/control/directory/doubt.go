@@ -18,6 +18,7 @@ type doubt struct {
 	search  uint64
 	silent  []cluster.Site
 	latest  ledger.Sighting
+	since   ledger.Aftermath
 }
 
 // Canvass asks the sites that have yet to answer, and lets the desktop stay once all have.
@@ -28,10 +29,10 @@ func (q *Questions) Canvass(turn int) {
 		*d = doubt{epoch: epoch, view: dir.View, givenUp: givenUp, search: q.node.Rand.Uint64() | 1, silent: others}
 	}
 	for _, site := range d.silent {
-		q.node.SendSite(site, turn, Locate{Search: d.search, Seeker: q.node.Self.Node, Name: q.name})
+		q.node.SendSite(site, turn, Locate{Search: d.search, Seeker: q.node.Self.Node, Name: q.name, Doubt: true})
 	}
 	if state := q.node.State(); len(d.silent) == 0 && !state.LostMayRun() && !state.AwaitsLeave(q.record()) {
-		q.propose(ledger.EndDoubt{Name: q.name, Epoch: epoch, View: d.view, Seen: d.latest})
+		q.propose(ledger.EndDoubt{Name: q.name, Epoch: epoch, View: d.view, Seen: d.latest, Since: d.since})
 	}
 }
 
@@ -40,7 +41,9 @@ func (q *Questions) canvassed(by cluster.Site, l Located) {
 	if !q.node.State().Stranded(q.record()) || l.Search != d.search || d.epoch != a.Epoch {
 		return
 	}
-	if l.Epoch > d.latest.Epoch {
+	recorded := l.Sighting
+	recorded.Standby, l.HandedOver = !l.Copyless, ledger.Revocation{}
+	if d.since.Add(q.record(), by, recorded); l.Epoch > d.latest.Epoch {
 		d.latest = l.Sighting
 	}
 	switch {

@@ -43,6 +43,9 @@ type (
 		// Copy, unless it is empty, is the ID of a desktop of the name of which the seeker's site has a leftover (N9).
 		Copy string `cbor:",omitempty"`
 
+		// Doubt asks for the sighting's handover, and for Copyless (R6).
+		Doubt bool `cbor:",omitempty"`
+
 		// Twin, unless it is zero, is the epoch in which the seeker's site has a desktop of the name itself (N6).
 		Twin cluster.Epoch `cbor:",omitempty"`
 		Exit ledger.Exit   `cbor:",omitzero"` // by which that last left the site that is asked
@@ -72,6 +75,9 @@ type (
 		View      uint64 `cbor:",omitempty"`
 		Unsettled bool   `cbor:",omitempty"`
 
+		// Copyless means that the site is sure to have no standby. One in protocol version 4 never says so.
+		Copyless bool `cbor:",omitempty"`
+
 		// Arriving means that it may yet come to the site from anywhere, by a cutover or a recovery (S5).
 		Arriving bool `cbor:",omitempty"`
 
@@ -92,6 +98,9 @@ func (d *Directory) locate(q Locate) Located {
 	l := Located{Search: q.Search, Sighting: rec.Sighting(), Exists: d.node.State().Exists(rec), View: d.node.State().Directory.View, Unsettled: d.node.State().ComingFromLost(rec)}
 	l.Unproven = rec.Held
 	l.Grants, l.Arriving = d.node.State().Grants(q.Name), rec.Attempt.Inbound() || rec.Recovery != nil
+	if q.Doubt {
+		l.HandedOver, l.Copyless = rec.HandedOver, !d.node.State().HadStandby(rec)
+	}
 	if rec.Presence != ledger.Resident {
 		l.Registrar = d.node.State().Directory.Founded && slices.Contains(d.node.State().Registrars(q.Name), d.node.Site())
 		l.Final = !l.Exists && d.node.State().Grants(q.Name)

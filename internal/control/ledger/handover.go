@@ -20,6 +20,9 @@ type Handover struct {
 	// As in Tenancy.
 	Generation uint64 `cbor:",omitempty"`
 	Lapsed     bool   `cbor:",omitempty"`
+
+	// Memory is the desktop's Booted, if it was handed over running.
+	Memory cluster.Epoch `cbor:",omitempty"`
 }
 
 // follows orders the handovers of one name.
@@ -36,7 +39,10 @@ func (t *txn) handOver(d *Desktop) {
 	if d.Held { // a stale twin's epochs must not overrule the real desktop's
 		epoch = d.Unproven
 	}
-	d.HandedOver = Revocation{Before: t.now, Handover: Handover{d.Name, d.Spec.ID, max(epoch, last.Handover.Epoch), d.User, d.Generation, d.Lapsed}}
+	d.HandedOver = Revocation{Before: t.now, Handover: Handover{d.Name, d.Spec.ID, max(epoch, last.Handover.Epoch), d.User, d.Generation, d.Lapsed, 0}}
+	if t.Version >= Version5 && d.Started && !d.Stopped {
+		d.HandedOver.Handover.Memory = d.Booted
+	}
 	t.noteGeneration(d.User, d.Generation)
 	if !d.HandedOver.follows(last) {
 		d.HandedOver.Before = last.Before.Add(time.Nanosecond)

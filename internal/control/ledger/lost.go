@@ -176,6 +176,8 @@ type EndDoubt struct {
 	Epoch cluster.Epoch
 	View  uint64
 	Seen  Sighting
+
+	Since Aftermath `cbor:",omitzero"` // from all the answers
 }
 
 func (EndDoubt) needs() int { return GuardedSince }
@@ -198,6 +200,7 @@ func (c EndDoubt) apply(t *txn) error {
 			d.Highest = max(d.Highest, c.Seen.Epoch) + epochLead
 		}
 		t.resume(d)
+		t.catchUp(d, a, c.Since)
 		if c.Seen.Epoch > a.Epoch { // it ran on from there, and may have left checkpoints
 			t.rewind(d)
 		}

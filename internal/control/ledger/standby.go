@@ -63,6 +63,11 @@ func (h *History) spread(site cluster.Site) {
 	}
 }
 
+// HadStandby reports whether any of the site's nodes may have a copy of a desktop that is elsewhere.
+func (s *State) HadStandby(d *Desktop) bool {
+	return d.Presence == Away && len(d.Replicas)+len(d.Former)+len(s.KeepingAside(d.Name, d.Spec.ID)) > 0
+}
+
 // Keep gives a desktop that runs elsewhere a keeper and replicas here, to copy it into. It grants no rights.
 type Keep struct {
 	Sighting

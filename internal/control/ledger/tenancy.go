@@ -125,7 +125,7 @@ func (t *txn) keptRevocation(r Revocation) Revocation {
 }
 
 func (h Handover) inVersion4() Handover {
-	h.Generation, h.Lapsed = 0, false
+	h.Generation, h.Lapsed, h.Memory = 0, false, 0
 	return h
 }
 
