@@ -62,11 +62,7 @@ func (s *server) listOnce(ctx context.Context, sites []cluster.Site, q *apiv1.Li
 			answer, err = listAt(ctx, s, site, peer.ListDesktops, q)
 		} else if answer.Desktops, err = s.residents(ctx, q); q.GetWithTokens() {
 			answer.Tokens = s.recordedTokens(q.GetUser())
-			s.Site.Do(func() {
-				state := s.Site.Agent.State()
-				answer.UserSites, answer.UserGeneration = state.KeptElsewhere(q.GetUser()), state.Generations[q.GetUser()]
-				answer.UserSequels = state.Sequels[q.GetUser()]
-			})
+			s.Site.Do(func() { addTraces(answer, tracesIn(s.Site.Agent.State(), q.GetUser())) })
 		}
 		if site == s.self.Site() {
 			answer.Departed = s.leavers(q)
@@ -82,11 +78,21 @@ func (s *server) listOnce(ctx context.Context, sites []cluster.Site, q *apiv1.Li
 	return all
 }
 
+// tracesIn returns what a ledger knows of a user's name, apart from its own desktops and tokens.
+func tracesIn(state *ledger.State, user string) *apiv1.ListDesktopsResponse {
+	return &apiv1.ListDesktopsResponse{
+		UserSites: state.KeptElsewhere(user), UserGeneration: state.Generations[user], UserSequels: state.Sequels[user],
+		UserOutlivedSites: texts(state.Outlived[user]), UserStandbySites: texts(state.Recoverable(user)),
+	}
+}
+
 func addTraces(all, answer *apiv1.ListDesktopsResponse) {
 	if all.UserSites == nil {
 		all.UserSites, all.UserSequels = map[string]uint64{}, map[uint64]uint64{}
 	}
 	maps.Copy(all.UserSequels, answer.GetUserSequels())
+	all.UserOutlivedSites = append(all.UserOutlivedSites, answer.GetUserOutlivedSites()...)
+	all.UserStandbySites = append(all.UserStandbySites, answer.GetUserStandbySites()...)
 	for site, generation := range answer.GetUserSites() {
 		all.UserSites[site] = max(all.GetUserSites()[site], generation)
 	}

@@ -43,6 +43,9 @@ func namesakesIn(found *apiv1.ListDesktopsResponse, user string, lost []string, 
 	n := namesakes{user: user, desktops: found.GetDesktops(), recorded: found.GetTokens(), silent: found.GetUnreachableSites(), latest: found.GetUserGeneration(), sequels: found.GetUserSequels()}
 	absent := slices.Concat(n.silent, lost)
 	for site, generation := range found.GetUserSites() {
+		if slices.Contains(found.GetUserOutlivedSites(), site) && !slices.Contains(found.GetUserStandbySites(), site) {
+			continue
+		}
 		n.unseen = n.unseen || generation >= n.latest && slices.Contains(absent, site)
 		if generation >= n.latest && slices.Contains(n.silent, site) {
 			n.presumed = append(n.presumed, site)

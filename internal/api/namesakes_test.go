@@ -32,6 +32,7 @@ type town struct {
 	now     time.Time
 	ledgers map[cluster.Site]*ledger.Ledger
 	silent  cluster.Site
+	lost    []string
 	homes   map[string]cluster.Site
 }
 
@@ -64,11 +65,13 @@ func (w *town) do(site cluster.Site, c ledger.Command) {
 	w.ledgers[site].Resubmit()
 }
 
+func (w *town) sites() []cluster.Site { return without(townSites, w.lost) }
+
 func (w *town) record(name string) *ledger.Desktop { return w.ledgers[w.homes[name]].Desktop(name) }
 
 func (w *town) deliver() {
-	for _, from := range without(townSites, []string{string(w.silent)}) {
-		for _, to := range without(townSites, []string{string(w.silent)}) {
+	for _, from := range without(w.sites(), []string{string(w.silent)}) {
+		for _, to := range without(w.sites(), []string{string(w.silent)}) {
 			l := w.ledgers[from]
 			if owed := slices.Clone(l.Revoked.Owed[to]); len(owed) > 0 {
 				w.do(to, ledger.Revoke{Revocations: owed})
@@ -93,7 +96,7 @@ func (w *town) deliver() {
 
 func (w *town) namesakes() namesakes {
 	found := new(apiv1.ListDesktopsResponse)
-	for _, site := range townSites {
+	for _, site := range w.sites() {
 		l := w.ledgers[site]
 		if site == w.silent {
 			found.UnreachableSites = []string{string(site)}
@@ -107,9 +110,9 @@ func (w *town) namesakes() namesakes {
 		for _, token := range l.Users[sam] {
 			found.Tokens = append(found.Tokens, describeToken(sam, token))
 		}
-		addTraces(found, &apiv1.ListDesktopsResponse{UserSites: l.KeptElsewhere(sam), UserGeneration: l.Generations[sam], UserSequels: l.Sequels[sam]})
+		addTraces(found, tracesIn(l.State, sam))
 	}
-	return namesakesIn(found, sam, nil, w.now)
+	return namesakesIn(found, sam, w.lost, w.now)
 }
 
 // A story gives a town orders, and knows which person each was meant for by the words of the manual. People count from 1.

@@ -64,6 +64,9 @@ type State struct {
 
 	Generations map[string]uint64 `cbor:",omitempty"` // the latest that the site has heard of, for each user's name
 
+	// Outlived has, for each name, the sites that had been lost when a desktop last stopped keeping it. The slices are replaced, never changed.
+	Outlived map[string][]cluster.Site `cbor:",omitempty"`
+
 	// Sequels has, for each name, the persons who have turned out to be an earlier one. The inner maps are replaced, never changed.
 	Sequels map[string]map[uint64]uint64 `cbor:",omitempty"`
 

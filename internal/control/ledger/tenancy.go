@@ -67,8 +67,7 @@ func (s *State) KeptElsewhere(user string) map[string]uint64 {
 }
 
 func (s *State) keptElsewhere(d *Desktop, user string) bool {
-	h := &d.HandedOver.Handover
-	keeps := user != "" && h.User == user && !h.Lapsed && h.ID == d.Spec.ID && d.Presence == Away && d.Trashed < d.Epoch
+	keeps := user != "" && d.Presence == Away && d.keptFor() == user
 	return keeps && (len(d.Replicas) > 0 || slices.Contains(s.Registrars(d.Name), s.Site))
 }
 
