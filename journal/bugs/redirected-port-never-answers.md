@@ -11,6 +11,6 @@ Sockets with different destinations can share a source. So a connection counts a
 
 **Rejected.** Listing conntrack's table takes privilege.
 
-**Cost.** After a SYN that is unexplained, one dial for each socket that is connecting. A client in another network namespace, or whose source is translated too, has no owner that can be found, and is still not answered.
+**Cost.** After a SYN that is unexplained, one dial for each socket that is connecting. A client in another network namespace, or whose source is translated too, has no owner that can be found, and is still not answered. The kernel can [translate it unasked](nat-caller-with-reused-port-hangs.md).
 
 **Tests.** `TestALoopbackPortFindsACallerThatWasRedirectedToIt`, `TestARedirectedStrangerDoesNotPassForASocketWithItsSource` and `TestOtherProgramsSocketsAreDialedOnlyForASYNThatIsUnexplained`. `TestACallerWhoseSourceIsTranslatedIsAnsweredOrRefused` shows what is left, and is expected to fail.

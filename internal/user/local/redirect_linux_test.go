@@ -3,6 +3,7 @@
 package local
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"net/netip"
@@ -114,5 +115,33 @@ func TestACallerWhoseSourceIsTranslatedIsAnsweredOrRefused(t *testing.T) {
 		listener.Close()
 		_ = accepting.Wait() // which the close may have ended
 		openbug.Shows(t, "redirected-port-never-answers", func(t openbug.T) { require.False(t, os.IsTimeout(err)) })
+	})
+}
+
+func TestALoopbackPortFindsARedirectedCallerWhosePortAnotherHasUsed(t *testing.T) {
+	inOwnNetwork(t, func() {
+		listener, front := redirected(t, "ip", "127.0.0.1", nil)
+		ctx, cancel := context.WithCancel(t.Context())
+		var calling errgroup.Group
+		defer func() { cancel(); _ = calling.Wait() }() // its outcome is the listener's
+		call := func(to net.Addr) outcome {
+			calling.Go(func() error {
+				dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: front.IP, Port: 30000}, Control: sharePort}
+				conn, err := dialer.DialContext(ctx, "tcp", to.String())
+				if err == nil {
+					context.AfterFunc(ctx, func() { conn.Close() })
+				}
+				return err
+			})
+			next, err := listener.awaitOutcome()
+			require.NoError(t, err)
+			delete(listener.dialed, next.address)
+			return next
+		}
+		first := call(listener.Addr())
+		require.NoError(t, first.err)
+		defer first.conn.Close()
+		second := call(front) // NAT gives it another source port, since the first has its own
+		openbug.Shows(t, "nat-caller-with-reused-port-hangs", func(t openbug.T) { require.NoError(t, second.err) })
 	})
 }
