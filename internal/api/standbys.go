@@ -43,12 +43,9 @@ func (s *server) ListStandbys(ctx context.Context, q *apiv1.ListStandbysRequest)
 			pinned = fmt.Errorf("it %w", ledger.ErrPinned)
 		}
 		sought := soughtSites(v)
-		sites := slices.Compact(slices.Sorted(slices.Values(slices.Concat(standbySites(v.Desktop, s.lostSites()), sought))))
+		sites := slices.Compact(slices.Sorted(slices.Values(slices.Concat(standbySites(v.Desktop, v.lost), sought))))
 		answer, before := new(apiv1.ListStandbysResponse), s.Lags(v.Name)
 		for i, r := range gather(ctx, sites, answerWithin, func(ctx context.Context, site cluster.Site) (*apiv1.ListStandbysResponse, error) {
-			if s.siteLost(site) {
-				return nil, fmt.Errorf("site %s was %w", site, ledger.ErrLost)
-			}
 			return atSite(ctx, s, site, hedgeAfter, peer.ListStandbys, &apiv1.ListStandbysRequest{Name: v.Name, ThisSite: true})
 		}) {
 			site := sites[i]
@@ -63,6 +60,11 @@ func (s *server) ListStandbys(ctx context.Context, q *apiv1.ListStandbysRequest)
 				standby.Obstacle = err.Error()
 			}
 			answer.Standbys = append(answer.Standbys, standby)
+		}
+		for _, site := range v.lost {
+			if site == v.Commute.Home || site == v.Commute.Work { // which is for an operator to change
+				answer.Standbys = append(answer.Standbys, &apiv1.Standby{Site: string(site), Obstacle: fmt.Sprintf("site %s was %v, and is still in its commute", site, ledger.ErrLost)})
+			}
 		}
 		return answer, nil
 	})

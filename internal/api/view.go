@@ -28,10 +28,11 @@ type view struct {
 	scale    policy.Scale
 	unproven error // see ledger.State.ErrIfMayBeStale
 	stuck    bool  // the ledger may lack its host's latest word
+	lost     []cluster.Site
 }
 
 func (s *server) viewOf(state *ledger.State, d *ledger.Desktop) view {
-	return view{d, state.Live(d.Host), failsOver(state, d, s.Site.Agent.FailoverAfter()), s.Site.Agent.InDoubt(d.Name, verdictWithin), s.Site.Agent.Hosting(d.Name), s.DueWithin, s.Scale, state.ErrIfMayBeStale(d), false}
+	return view{d, state.Live(d.Host), failsOver(state, d, s.Site.Agent.FailoverAfter()), s.Site.Agent.InDoubt(d.Name, verdictWithin), s.Site.Agent.Hosting(d.Name), s.DueWithin, s.Scale, state.ErrIfMayBeStale(d), false, state.Lost()}
 }
 
 // HeldUp falls back on the host's own word, since the ledger may be waiting for the same disks as the desktop.
@@ -42,7 +43,7 @@ func (v view) likelySites() (sites []cluster.Site) {
 	for _, p := range (*policy.Routine)(v.Travels()).Prospects(time.Now(), v.scale, v.due) {
 		sites = append(sites, p.Site)
 	}
-	return sites
+	return ledger.Except(sites, v.lost...)
 }
 
 // view describes a desktop that this node answers for, and that has not been deleted.

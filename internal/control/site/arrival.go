@@ -94,8 +94,8 @@ func (d *desktop) accept(from cluster.Member, p handoff.Prepare) {
 	case !p.Stopped && d.mayPause(d.inStep(), p.Pairs) != nil:
 		d.rebuffs.noteUnready(d.agent.now())
 		decline(d.mayPause(d.inStep(), p.Pairs))
-	case !p.Stopped && d.agent.errIfCutOff(from.Node.Site(), p) != nil:
-		decline(d.agent.errIfCutOff(from.Node.Site(), p))
+	case !p.Stopped && d.agent.ErrIfCutOff(from.Node.Site(), p.History.Standbys) != nil:
+		decline(d.agent.ErrIfCutOff(from.Node.Site(), p.History.Standbys))
 	default:
 		attempt := ledger.Attempt{
 			Epoch: p.Epoch, From: from, To: d.agent.cfg.Self.Node, Replicas: d.toList(p),

@@ -48,9 +48,9 @@ func (d *desktop) leaseOf(m guest.Control) clock.Time {
 	return min(d.agent.lease, max(d.agent.siteLeases.End(d.agent.ledger.PossibleStandbys(d.record)).Add(-diskOutlasts), m.LeaseEnd()))
 }
 
-// errIfCutOff refuses a desktop that would stand still as soon as it had arrived.
-func (a *Agent) errIfCutOff(from cluster.Site, p handoff.Prepare) error {
-	if a.siteLeases.End(append(slices.Clip(p.History.Standbys), from)) > a.now().Add(handoff.MinLease) {
+// ErrIfCutOff refuses a desktop that would stand still as soon as it had arrived.
+func (a *Agent) ErrIfCutOff(from cluster.Site, standbys []cluster.Site) error {
+	if a.siteLeases.End(append(slices.Clip(standbys), from)) > a.now().Add(handoff.MinLease) {
 		return nil
 	}
 	return fmt.Errorf("site %s hears neither from most sites nor from all that have a standby of the desktop, so it could not run it", a.site())

@@ -34,6 +34,8 @@ type (
 		Load     bool  // as in step
 		Pairs    bool  `cbor:",omitempty"` // as in handoff.Prepare
 		Choosy   bool  `cbor:",omitempty"` // a drain has yet to try other sites, so one with a node down is passed over
+
+		Standbys []cluster.Site `cbor:",omitempty"` // as in the History of handoff.Prepare
 	}
 
 	// Peek asks what a hello would find, and changes nothing. It is answered with peekReply, redirect or refusal. No step may follow.

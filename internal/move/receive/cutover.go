@@ -27,6 +27,9 @@ func (in *intake) mayCutOver(since cluster.Epoch) (err error) {
 		} else if beginning {
 			err = in.Site.Agent.Steady()
 		}
+		if cutOff := in.errIfCutOff(in.hello); err == nil && cutOff != nil && in.hello.Worth >= ledger.Coming {
+			err = protocol.Refusal{Reason: cutOff.Error(), Held: true}
+		}
 		if err == nil && in.hello.Pairs {
 			if err = in.Site.Agent.Unready(in.name, true); errors.Is(err, ledger.ErrShortfall) {
 				err = shortRefusal(err)
@@ -34,6 +37,14 @@ func (in *intake) mayCutOver(since cluster.Epoch) (err error) {
 		}
 	})
 	return err
+}
+
+// errIfCutOff says why the desktop would lack a site lease here, if it would. It runs on the site's loop.
+func (in *intake) errIfCutOff(h protocol.Hello) error {
+	if in.local || h.Stopped {
+		return nil
+	}
+	return in.Site.Agent.ErrIfCutOff(in.from.Site(), h.Standbys)
 }
 
 // shortRefusal has the sender wait for a third replica.

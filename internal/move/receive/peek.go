@@ -33,6 +33,8 @@ func (in *intake) show(ctx context.Context) (any, error) {
 			answer.Wait = short.Error()
 		} else if repair := in.Site.Agent.AwaitsRepair(in.name, in.Self, h.Stopped, h.Pairs); repair != nil {
 			answer.Wait = repair.Error()
+		} else if cutOff := in.errIfCutOff(h); cutOff != nil {
+			answer.Wait = cutOff.Error()
 		}
 		answer.Lacks = slices.DeleteFunc(slices.Clone(h.Spec.Layers), func(layer page.Hash) bool { return state.Uses(layer) })
 		if record, overlay := state.Desktop(in.name), in.Site.Agent.Replica(in.name); record.Spec.ID == h.Spec.ID && record.Spec.DiskBytes == h.Spec.DiskBytes && overlay != nil {

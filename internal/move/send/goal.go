@@ -61,8 +61,10 @@ func goalsOf(state *ledger.State, record *ledger.Desktop, now time.Time, link po
 		held = cmp.Or(held, "its host has a slow port")
 	}
 	goals := map[target]goal{}
-	for i, p := range (*policy.Routine)(record.Travels()).Prospects(now, link.Scale, link.OnTime) {
-		goals[target{site: p.Site}] = goal{worth: worthOf(p), first: i == 0, held: held, prospect: p}
+	for _, p := range (*policy.Routine)(record.Travels()).Prospects(now, link.Scale, link.OnTime) {
+		if !state.LostSites[p.Site] {
+			goals[target{site: p.Site}] = goal{worth: worthOf(p), first: len(goals) == 0, held: held, prospect: p}
+		}
 	}
 	return goals
 }
