@@ -153,7 +153,7 @@ func (s *server) weighLastCopies(ctx context.Context, drain *apiv1.Drain) {
 	found := prose.Findings{}
 	s.Site.Read(func(state *ledger.State) {
 		for name, image := range state.Images {
-			if !lasting.has(texts(image.Layers)) {
+			if lasting.needs(image) {
 				found.Add("no other site that answers has these images, or only a drained one, so run 'driftdesk image push' and let them arrive before you remove this one", name)
 			}
 		}
@@ -182,6 +182,11 @@ func (l lastingImages) add(stock *apiv1.ListLayersResponse) {
 			l.named[strings.Join(use.GetImage().GetLayers(), " ")] = true
 		}
 	}
+}
+
+// needs reports whether an image must be pushed to outlive its site. A private one is a user's disk, whose pushed copies nothing would erase.
+func (l lastingImages) needs(image ledger.Image) bool {
+	return !image.Private && !l.has(texts(image.Layers))
 }
 
 func (l lastingImages) has(layers []string) bool {

@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
 func TestASiteIsNeededUntilTwoOtherCopiesAreKnown(t *testing.T) {
@@ -38,4 +40,10 @@ func TestADrainedSiteKeepsNoImageForAnother(t *testing.T) {
 		})
 		require.Equal(t, !drained, lasting.has(layers))
 	}
+}
+
+func TestADrainAsksForNoPushOfAUsersDisk(t *testing.T) {
+	var nothing lastingImages
+	require.True(t, nothing.needs(ledger.Image{Layers: []page.Hash{{1}}}))
+	require.False(t, nothing.needs(ledger.Image{Layers: []page.Hash{{1}}, Private: true}))
 }
