@@ -76,7 +76,17 @@ func (e Export) To(ctx context.Context, f *os.File) (got Exported, err error) {
 		return got, fmt.Errorf("the disk has writes beyond %s, so it had been grown: give its size with --size", show.Bytes(uint64(size)))
 	}
 	block := make([]byte, page.Size)
-	for n := page.Number(0); n.Offset() < size && err == nil; n++ {
+	next := func(n page.Number) page.Number { // past what neither holds
+		first := page.Number(page.Count(size))
+		if held, ok := overlay.Next(n); ok {
+			first = held
+		}
+		if held, ok := base.Next(n); ok {
+			first = min(first, held)
+		}
+		return first
+	}
+	for n := next(0); n.Offset() < size && err == nil; n = next(n + 1) {
 		var hashes []page.Hash
 		hashes, err = overlay.Read(n, block)
 		_, rotten := errors.AsType[*store.RotError](err)

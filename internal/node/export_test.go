@@ -2,6 +2,8 @@ package node
 
 import (
 	"bytes"
+	"context"
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,9 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/control/copies"
 	"github.com/driftdesk/driftdesk/internal/storage/image"
 	"github.com/driftdesk/driftdesk/internal/storage/image/source"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
 func TestAnExportPassesOverARottenLayer(t *testing.T) {
@@ -42,4 +46,59 @@ func TestAnExportPassesOverARottenLayer(t *testing.T) {
 		require.NoError(t, base.Read(0, got), name)
 		require.Equal(t, want, got, name)
 	}
+}
+
+// A rationed context ends once it has been looked at so many times.
+type rationed struct {
+	context.Context
+	looks int
+}
+
+func (r *rationed) Err() error {
+	if r.looks--; r.looks < 0 {
+		return context.DeadlineExceeded
+	}
+	return nil
+}
+
+func TestAnExportPassesOverHoles(t *testing.T) {
+	const blocks = 4096
+	data, sevens := t.TempDir(), bytes.Repeat([]byte{7}, page.Size)
+	folder, file := filepath.Join(data, "desktops", "anns"), filepath.Join(data, "base.raw")
+	want := make([]byte, blocks*page.Size)
+	for _, n := range []int{3, 500, 900} {
+		want[n*page.Size] = 1
+	}
+	require.NoError(t, os.WriteFile(file, want[:1000*page.Size], 0o600))
+	disk, err := source.Open(file, source.Raw)
+	require.NoError(t, err)
+	defer disk.Close()
+	library, err := image.OpenLibrary(filepath.Join(data, "layers"))
+	require.NoError(t, err)
+	var label copies.Label
+	label.DiskBytes = blocks * page.Size
+	label.Layers, err = importOnto(library, nil, disk)
+	require.NoError(t, err)
+
+	require.NoError(t, os.MkdirAll(folder, 0o700))
+	overlay, err := store.Open(vfs.OS, filepath.Join(folder, "disk"), blocks)
+	require.NoError(t, err)
+	for n, content := range map[page.Number][]byte{4: sevens, 500: make([]byte, page.Size), blocks - 1: sevens} {
+		copy(want[n.Offset():], content)
+		require.NoError(t, overlay.Append([]store.Block{store.Pack(n, page.Sum(content), content)}, store.Stamp{}))
+	}
+	require.NoError(t, overlay.Sync())
+	require.NoError(t, overlay.Close())
+	text, err := json.Marshal(label)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(folder, "label"), text, 0o600))
+
+	saved, err := os.Create(filepath.Join(data, "saved.raw"))
+	require.NoError(t, err)
+	defer saved.Close()
+	_, err = Export{Folder: folder}.To(&rationed{t.Context(), blocks / 100}, saved)
+	require.NoError(t, err)
+	got, err := os.ReadFile(saved.Name())
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(want, got))
 }
