@@ -10,6 +10,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/port"
 	"github.com/driftdesk/driftdesk/internal/control/recovery"
@@ -45,9 +46,18 @@ func (s *server) fence(ctx context.Context, lost cluster.Site, answer *apiv1.Dec
 	if err := s.errIfUnfenced(); err != nil {
 		answer.Consequences = append(answer.Consequences, err.Error())
 	} else if left := s.leaseLeft(); left > 0 {
-		answer.Consequences = append(answer.Consequences,
-			fmt.Sprintf("no desktop of %s runs elsewhere until its lease has run out, which takes up to %v from when it last reached any site", lost, left))
+		var heedless []cluster.Site
+		s.Site.Do(func() { heedless = s.Site.Agent.State().Heedless(s.Site.Agent.State().Directory.Sites...) })
+		answer.Consequences = append(answer.Consequences, describeFence(lost, left, heedless))
 	}
+}
+
+// describeFence says how long recoveries wait. A survivor that records no leases is waited out only after this site's own lease has run out.
+func describeFence(lost cluster.Site, lease time.Duration, heedless []cluster.Site) string {
+	if len(heedless) > 0 {
+		return fmt.Sprintf("upgraded sites recover no desktop of %s until its leases have run out, which takes up to %v, since %s may run an earlier release", lost, 2*lease, prose.Enumerate(heedless))
+	}
+	return fmt.Sprintf("no desktop of %s runs elsewhere until its lease has run out, which takes up to %v from when it last reached any site", lost, lease)
 }
 
 // fenceFor returns once a recovery may be passed on to a site.

@@ -68,6 +68,11 @@ With --yes, it changes nothing if a desktop would lose more than you last read.`
 			return cmp.Or(output(result, func(w io.Writer) { printRecoveryPlan(w, lost, *discard) }),
 				exitf(exitRefused, "the plan has changed since you read it, and gives up more of %s, so nothing was done; to accept it as it is now, repeat the command", strings.Join(worse, ", ")))
 		}
+		if !*discard {
+			if api, err = api.Fencing(cmd.Context()); err != nil {
+				return fmt.Errorf("nothing has changed: %w", err)
+			}
+		}
 		failed := recoverAll(cmd.Context(), api, result.GetRecoveries(), *discard)
 		read.end(result.GetRecoveries())
 		if err := output(result, func(w io.Writer) { printRecoveries(w, result.GetRecoveries()) }); err != nil || failed == 0 {
@@ -120,11 +125,12 @@ func recoverAll(ctx context.Context, api *client.Client, all []*apiv1.Recoveries
 func printLostDesktops(w io.Writer, desktops []*apiv1.LostDesktop) {
 	rows := [][]string{{"DESKTOP", "USER", "LOST WITH", "STANDBYS", "CHECKPOINT ON", "LOSES WRITES SINCE", "AGE"}}
 	for _, d := range desktops {
-		c, since := bestCheckpoint(d), "all: no checkpoint"
+		c, user, since := bestCheckpoint(d), "(unknown)", "all: no checkpoint"
 		if c != nil {
+			user = c.GetUser()
 			since = show.Time(c.GetAsOf()) + either(comesBackDeleted(d), " (deleted since)", "") + either(d.GetLacksLayers(), " (no node has its layers)", "")
 		}
-		rows = append(rows, []string{d.GetName(), c.GetUser(), d.GetSite(), strings.Join(d.GetStandbySites(), " "), c.GetNode(), since, age(c.GetAsOf())})
+		rows = append(rows, []string{d.GetName(), user, d.GetSite(), strings.Join(d.GetStandbySites(), " "), c.GetNode(), since, age(c.GetAsOf())})
 	}
 	show.Table(w, rows)
 }
