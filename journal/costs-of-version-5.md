@@ -14,6 +14,8 @@ Each bug's file has its own cost. These are the ones that a user or an operator 
 | [A second sync](bugs/rot-taken-for-torn.md) | [Each write](#a-write) takes about half as long again |
 | [The lease between sites](site-lease.md) | Desktops with standbys pause after a cut of 51 to 60 s, and a recovery waits for 63 s |
 | [Witnesses](witnesses.md) | After a whole restart, boots wait for other sites or an operator |
+| [The review of a restart](witnesses.md), among two or three sites | One silent site is enough for that wait. 044f7a6 booted, and let users in once a registrar had answered |
+| [Late listeners](bugs/late-listener-boots-old-disks.md) | After a power cut, an only site of four waits for its fourth node, and a site of three while both its listeners are silent, until `site recover` |
 | [Logbooks](logbooks.md) | A sync a second on each node. A desktop with two bad disks waits for an operator |
 | [No pause on busy cores](bugs/busy-cores-long-freeze.md) | Moves and drains of such a node wait |
 | [Indexes in memory](bugs/cold-index-freezes-daemon.md) | RAM of 1.6% of a node's images |

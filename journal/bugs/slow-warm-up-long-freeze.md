@@ -1,6 +1,6 @@
 # An emulated guest that is slow to get going has a freeze of over 500 ms
 
-**Status** open, and narrowed to cores that become crowded after READY.
+**Status** open, for cores that become crowded after READY, or are [slow throughout](far-guests-starved.md).
 
 **Found by** a tester, once [the reported freeze](vm-freeze-too-short.md) included that time.
 
@@ -23,6 +23,7 @@ These are six restores each of a busy guest on two cores, beside busy loops in s
 | 8 | 1,049 to 1,840 | 883 to 1,065 | 155 to 382 | 208 to 339 |
 
 **What is left.** It is a forecast. With the priority it was up to 90 ms short. The 40 ms cover that together with the 50 ms that a RELEASE leaves unused unless it is relayed.
+It also misses cores that are slow all along: with 45% of each taken away, 19 of 20 moves at 80 ms froze for 521 to 635 ms. No test slows the cores so.
 Load that begins after READY is not seen at all, and once ownership has passed the guest cannot go back. A nice value of -20 would shield it nine times better, but would put it above its own daemon, which serves its disk and every other desktop's. That was not tried.
 No priority can make the test below pass, since it stops the only process that may run the guest for 600 ms.
 QEMU cannot carry translations over, and the guest cannot be run beforehand to make them. Faulting its memory in first [gained nothing](../qemu-guest.md#what-the-guest-feels-beyond-the-freeze).
