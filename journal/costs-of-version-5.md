@@ -82,6 +82,21 @@ With seed 50301, the scenario and the write's benchmark later ran in turn again.
 | A write of 4 KiB, µs | 192, 240, 257 | 355, 362, 401 |
 | A write of 1 MiB, µs | 2,528, 1,538, 1,458 | 1,541, 1,639, 1,480 |
 
+## The whole city
+
+`driftdesk lab run scenarios/northlake.toml --seed 8009` ran on each side in turn, on a virtual machine of 32 cores that did nothing else.
+
+| Runs 1, 2 and 3 | 044f7a6 | 0f1eaa5d |
+|---|---|---|
+| Violations | 2, 1, 0 | **260**, 0, 1 |
+| The whole run, s | 427, 417, 413 | 489, 484, 478 |
+| The machine's CPU, s | 7,666, 7,251, 7,212 | 9,866, 9,807, 9,861 |
+| The morning's commuters: median freeze, ms | 48, 48, 49 | 51, 53, 51 |
+| Their longest freeze, ms | 108, 195, 98 | 114, 115, 108 |
+
+The violations that I read are waits for a disk of 503 to 687 ms. In the run with 260, the first and the last came 0.3 s apart, and the lab's own disk took up to 984 ms to sync a block. So neither side passes every time.
+The set-up takes about 70 s longer, and I have not traced that or the CPU.
+
 ## A busy virtual machine
 
 `TestAGuestsOwnServicesLastThroughTwentyMoves` ran once on each side, at the same time, each on three cores of a busy machine. Both sides pass 500 ms there, and the wait that a user sees has grown.

@@ -8,7 +8,6 @@ Each bug's own file has the details.
 
 | Bug | What is left |
 |---|---|
-| [two-old-ledgers-no-review](bugs/two-old-ledgers-no-review.md) | A stale process on a node that is no voter may run for a moment, if that returns just as voters that were restored without a reboot elect a leader |
 | [kvm-unguarded](bugs/kvm-unguarded.md) | KVM is allowed, and has never been run. No test can show what fails under it, since no machine that runs the tests has it |
 
 ## Seen once, and not explained

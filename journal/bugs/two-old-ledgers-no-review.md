@@ -12,8 +12,11 @@
 
 **A later fix.** A process on the third node still ran for a moment before the review began, if the two were restored without a reboot. A census now says that its sender's ledger may be old, and the third lets nothing run until one of two such voters has joined.
 
-**What is left.** A node that is no voter can miss that census, if it is cut off until the moment between the voters' election and their join. In the simulation, entries that reach the third late, after the two are back, leave it ahead of them and out of step.
+A node that is no voter missed that census if it returned between the voters' election and their join. Its process ran for a moment, and a write that had been in flight was acknowledged on the old replicas.
+Such a leader now marks the barriers that it confirms until it has joined, and a node that gets one lets nothing run for a lease. No write is acknowledged without the node's lease. I had expected only the first fault, and the test showed the second.
+
+**What is left.** In the simulation, entries that reach the third late, after the two are back, leave it ahead of them and out of step.
 
 **A fault of the checker.** Seed 29 of the first test failed C5. The held copy took a higher epoch in a failover, and the simulation took it for the real desktop, though it never ran. It now passes over a held copy that is behind.
 
-**Test.** `TestTwoVotersThatForgetADepartureRunNoStaleCopy`, `TestADesktopKeepsItsMemoryWhileTheOtherVotersRebootTogether` and `spec/voters.pml`.
+**Test.** `TestANonVoterThatReturnsAsOldVotersElectALeaderRunsNoStaleCopy`, `TestTwoVotersThatForgetADepartureRunNoStaleCopy`, `TestADesktopKeepsItsMemoryWhileTheOtherVotersRebootTogether` and `spec/voters.pml`.

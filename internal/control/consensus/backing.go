@@ -27,6 +27,9 @@ func (m *Member) noteBacking(log *logImage) {
 // Unbacked returns the index after which entries may have been lost, if this member started along with most voters, and otherwise zero.
 func (m *Member) Unbacked() uint64 { return m.unbacked }
 
+// Joined says that the ledger has this daemon's join, and so any review that Unbacked called for.
+func (m *Member) Joined() { m.unbacked = 0 }
+
 // Outvote reports whether the nodes that pass are a majority of the voters.
 func (m *Member) Outvote(pass func(cluster.Node) bool) bool {
 	passed := 0

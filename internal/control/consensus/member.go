@@ -117,7 +117,12 @@ type Config struct {
 }
 
 // Raft carries one message of the Raft library.
-type Raft struct{ Data []byte }
+type Raft struct {
+	Data []byte
+
+	// Unbacked marks a barrier's answer from a leader that has started along with most voters, and has yet to join.
+	Unbacked bool `cbor:",omitempty"`
+}
 
 // A Member is a node's part in the group. Its methods are called on its loop.
 type Member struct {

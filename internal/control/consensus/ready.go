@@ -155,7 +155,7 @@ func (m *Member) deliver(msg *pb.Message) {
 		return
 	}
 	if to, ok := m.names[msg.GetTo()]; ok {
-		m.cfg.Send(to, Raft{marshal(nil, msg)})
+		m.cfg.Send(to, Raft{Data: marshal(nil, msg), Unbacked: m.unbacked != 0 && msg.GetType() == pb.MsgReadIndexResp})
 	}
 	if msg.GetType() == pb.MsgSnap {
 		m.raft.ReportSnapshot(msg.GetTo(), raft.SnapshotFinish) // if it is lost, the next probe shows it

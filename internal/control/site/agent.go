@@ -73,8 +73,9 @@ type Agent struct {
 	met              map[cluster.Node]cluster.Member // the site's nodes that spoke before this one had joined
 	newcomers        map[cluster.Node]newcomer
 	starters         map[cluster.Node]starter
-	outvoted         bool // most voters were newcomers at the last renewal of the lease
-	inherits         bool // it is joining after a daemon of this incarnation that kept marks
+	outvoted         bool       // most voters were newcomers at the last renewal of the lease
+	unbackedUntil    clock.Time // when the last lease ends that a leader may have granted before its join
+	inherits         bool       // it is joining after a daemon of this incarnation that kept marks
 	vitals           *vitals
 	chimes           chimes
 	space            ledger.Space // as last measured
@@ -224,6 +225,7 @@ func (a *Agent) changed(names []string) {
 		return
 	case a.joined == 0:
 		a.joined = joined
+		a.member.Joined()
 		a.cfg.Log.Info("joined the site", "incarnation", a.cfg.Self.Incarnation, "adopted", len(a.cfg.Adopted))
 		a.adopt()
 		a.folders.Start()

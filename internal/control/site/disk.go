@@ -43,7 +43,7 @@ func (a *Agent) Write(name string, epoch cluster.Epoch, blocks []store.Block, mo
 				}
 				d.stalled(a.now().Sub(start), writeWaited)
 			}
-			if err == nil && (d.cutOff() || d.stilled()) { // it has outlasted the lease
+			if err == nil && (!a.Current() || d.cutOff() || d.stilled()) { // it has outlasted a lease
 				a.Readable(name, epoch, false, func(_ *replica.Replica, err error) { done(err) })
 			} else {
 				done(err)

@@ -14,7 +14,7 @@ func (a *Agent) leased(until clock.Time) {
 	if !a.standing.Allows(until) {
 		return
 	}
-	a.lease, a.outvoted = until, a.member.Outvote(a.isNewcomer)
+	a.lease, a.outvoted = until, a.member.Outvote(a.isNewcomer) || a.now() < a.unbackedUntil
 	if a.joined == 0 {
 		a.inherits = a.cfg.Intact && a.ledger.Guarded()
 		a.ledger.Join(a.member.Unbacked(), slices.Collect(maps.Values(a.met))...)

@@ -27,6 +27,9 @@ func (a *Agent) meet(m cluster.Member, msg any) {
 	if q, ok := msg.(consensus.Census); ok && q.Starting {
 		a.starters[m.Node] = starter{a.ledger.Nodes[m.Node].Joined, a.now()}
 	}
+	if r, ok := msg.(consensus.Raft); ok && r.Unbacked && a.member.Unbacked() == 0 { // this node has missed their census
+		a.unbackedUntil = a.now().Add(consensus.Lease)
+	}
 	if a.joined == 0 {
 		a.met[m.Node] = m
 	}

@@ -7,18 +7,22 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
+// unmark stops a daemon, and leaves its machine up without the marks that would show its files to be old.
+func unmark(n *node) *fault {
+	f := n.crashDaemon()
+	n.w.must(n.ram.RemoveAll("marks"))
+	return f
+}
+
 func TestTwoVotersThatForgetADepartureRunNoStaleCopy(t *testing.T) {
-	reboot := func(n *node) { n.crash() }
-	unmark := func(n *node) {
-		n.crashDaemon()
-		n.w.must(n.ram.RemoveAll("marks"))
-	}
+	reboot := (*node).crash
 	for name, c := range map[string]struct {
 		third cluster.Node
-		stop  func(*node)
+		stop  func(*node) *fault
 	}{
 		"the third is a peer":             {"a/3", reboot},
 		"the third has its process":       {"a/1", reboot},
@@ -78,6 +82,48 @@ func TestANonVoterThatReturnsDuringAReviewRunsNoStaleCopy(t *testing.T) {
 		s.until("the stale copy is given up", restWithin, func() bool { return s.record("a/4").Presence == ledger.Away })
 		s.doubtful = true // it stays aside
 	})
+}
+
+// It returns too late for their census, and before they have joined.
+func TestANonVoterThatReturnsAsOldVotersElectALeaderRunsNoStaleCopy(t *testing.T) {
+	for name, c := range map[string]struct {
+		putReviewOff func(stage) (heal func())
+		sync         time.Duration
+	}{
+		"a write that was in flight": {func(s stage) func() { return s.silence("b") }, 0},
+		"its process":                {func(s stage) func() { return lose[directory.NameList](s).stop }, 100 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, config{sites: []int{4, 3}, failoverAfter: 20 * time.Second}, 3**plays, func(s stage) {
+				s.tour("a/4")
+				s.stormy = true
+				away := s.cut("a/4", "", bothWays)
+				s.run(soon)
+				old := s.snapshots()
+				s.failsOver("a")
+				s.d.move("b")
+				s.runsOn("b", 2*soon)
+				heal := c.putReviewOff(s)
+				voters := s.site("a")[:3]
+				var faults []*fault
+				for _, n := range voters {
+					faults, n.fs = append(faults, unmark(n)), old[n]
+				}
+				for _, f := range faults {
+					f.heal()
+				}
+				for _, n := range voters {
+					n.slowDisk(c.sync) // which puts their joins off
+				}
+				s.until("they have a leader", 2*soon, func() bool { return voters[0].daemon != nil && voters[0].daemon.agent.Leader() != "" })
+				away.heal()
+				s.run(2 * soon) // the world fails if it runs twice
+				heal()
+				s.until("the stale copy is given up", restWithin, func() bool { return s.record("a/4").Presence == ledger.Away })
+				s.doubtful = true // it stays aside
+			})
+		})
+	}
 }
 
 func TestADesktopKeepsItsMemoryWhileTheOtherVotersRebootTogether(t *testing.T) {
