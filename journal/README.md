@@ -347,7 +347,9 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [dns-first-server-only](bugs/dns-first-server-only.md) | Guests had no DNS while the node's first name server was down |
 | [doctor-port-in-use](bugs/doctor-port-in-use.md) | The doctor could fail a sound machine, by chance |
 | [doubt-refuses-new-token](bugs/doubt-refuses-new-token.md) | A source in doubt refused a token that its destination had issued |
+| [doubt-resets-untouched-connection](bugs/doubt-resets-untouched-connection.md) | A desktop that resumes from doubt resets connections that lost nothing |
 | [down-node-blames-scheduler](bugs/down-node-blames-scheduler.md) | A move to a node that was down blamed the link's scheduler |
+| [drain-advises-pushing-private-disk](bugs/drain-advises-pushing-private-disk.md) | A site's drain advised pushing a user's disk to every site |
 | [drain-ends-with-one-copy](bugs/drain-ends-with-one-copy.md) | A site's drain ended while a disk's layer was on one node of its new site |
 | [drain-hides-its-flows](bugs/drain-hides-its-flows.md) | A drain did not always say that it would end flows |
 | [drain-ignores-set-aside-disks](bugs/drain-ignores-set-aside-disks.md) | A site was called empty while it held the only copies of a disk |
@@ -403,6 +405,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [foreign-ledger-same-names](bugs/foreign-ledger-same-names.md) | A ledger from another cluster with the same names was not noticed |
 | [foreign-ledger-takes-site](bugs/foreign-ledger-takes-site.md) | Another site's backup on one node took the site over |
 | [forgotten-cutover-resumes-source](bugs/forgotten-cutover-resumes-source.md) | A source resumes after its destination's ledger has forgotten the cutover |
+| [forgotten-standby-after-move](bugs/forgotten-standby-after-move.md) | A desktop moved away without a standby that a snapshot had forgotten |
 | [forks-share-a-term](bugs/forks-share-a-term.md) | Two ledgers that were forced from one index passed for one |
 | [format-change-breaks-viewer](bugs/format-change-breaks-viewer.md) | A change of colour depth during an update ended the viewer |
 | [full-desktop-drops-silent-client](bugs/full-desktop-drops-silent-client.md) | A full desktop dropped a client that had been silent for 5 s |
@@ -506,6 +509,8 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [loopback-reorders-clients](bugs/loopback-reorders-clients.md) | A loopback port swapped clients that followed each other |
 | [loss-plan-promises-fence-in-upgrade](bugs/loss-plan-promises-fence-in-upgrade.md) | During an upgrade, the plan of a loss promises a fence that is not kept |
 | [lost-answer-import-refused](bugs/lost-answer-import-refused.md) | After one lost answer, `desktop import` reported as refused what it had done |
+| [lost-desktop-keeps-leavers-name](bugs/lost-desktop-keeps-leavers-name.md) | A lost desktop kept a leaver's name for ever |
+| [lost-desktop-shown-as-nobodys](bugs/lost-desktop-shown-as-nobodys.md) | The plan of a loss showed a user's desktop as nobody's |
 | [lost-ledger-sweeps-replicas](bugs/lost-ledger-sweeps-replicas.md) | A site that lost only its ledgers deleted its replicas |
 | [lost-mark-fills-standby](bugs/lost-mark-fills-standby.md) | A standby set every checkpoint aside once its desktop had lost its mark |
 | [lost-old-node-blocks-set](bugs/lost-old-node-blocks-set.md) | An older node that was declared lost still blocked `desktop set` |
@@ -513,6 +518,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [marks-go-back-too](bugs/marks-go-back-too.md) | A node that was put back together with its marks could lose writes |
 | [memory-copy-blocks-drain](bugs/memory-copy-blocks-drain.md) | A cache on the hung disk blocked the drain |
 | [mid-upgrade-backup-runs-twice](bugs/mid-upgrade-backup-runs-twice.md) | Backups from the middle of an upgrade left twins |
+| [minority-declares-revoked-token-works](bugs/minority-declares-revoked-token-works.md) | A site that declared the rest lost let a revoked token in |
 | [missed-drain-never-retried](bugs/missed-drain-never-retried.md) | A drain that could not begin at once never began |
 | [missed-survey-hides-older-node](bugs/missed-survey-hides-older-node.md) | One missed survey hid an older node for a minute |
 | [missed-write-says-match](bugs/missed-write-says-match.md) | A move whose tracker had missed a write still said that its checksums matched |
@@ -531,7 +537,9 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [name-leaks-in-a-cut](bugs/name-leaks-in-a-cut.md) | A user can tell that another's desktop is at a site that is cut off |
 | [names-differ-in-case](bugs/names-differ-in-case.md) | Two desktops' names differed only in letter case |
 | [namesake-deletes-resident](bugs/namesake-deletes-resident.md) | `site recover` deleted a disk because another desktop had its name |
+| [nat-caller-with-reused-port-hangs](bugs/nat-caller-with-reused-port-hangs.md) | A redirected caller hangs if its source port was used just before |
 | [new-site-misses-loss](bugs/new-site-misses-loss.md) | A new site never heard of an earlier loss |
+| [new-site-refuses-moves](bugs/new-site-refuses-moves.md) | A new site refuses desktops that had been at a lost one |
 | [newcomer-drops-left-input](bugs/newcomer-drops-left-input.md) | A newcomer to a full desktop cost a client that had left its input |
 | [newer-disks-wedge-site](bugs/newer-disks-wedge-site.md) | Two newer disks that are put back beside a running voter wedge their site |
 | [no-fallocate-stops-ledger](bugs/no-fallocate-stops-ledger.md) | Without fallocate, a full disk stopped the ledger |
@@ -549,6 +557,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [node-export-saves-half-replica](bugs/node-export-saves-half-replica.md) | `node export` passed a half-filled replica off as whole |
 | [node-export-stops-at-rotten-layer](bugs/node-export-stops-at-rotten-layer.md) | node export saved nothing if one block of the node's layer had rotted |
 | [node-export-takes-wrong-image](bugs/node-export-takes-wrong-image.md) | `node export --image` built a disk on any file |
+| [node-export-walks-holes](bugs/node-export-walks-holes.md) | `node export` of a large sparse disk did not end |
 | [node-invents-token](bugs/node-invents-token.md) | A stolen node could invent a token for a user's next desktop |
 | [node-remove-loses-image](bugs/node-remove-loses-image.md) | Replacing a site's nodes lost its images |
 | [nodes-see-tokens](bugs/nodes-see-tokens.md) | Every node saw the tokens of those who called through it |
@@ -649,6 +658,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [removed-users-move-returns](bugs/removed-users-move-returns.md) | A removed user's move came back after a rescue |
 | [removed-voter-blames-network](bugs/removed-voter-blames-network.md) | A restored site that waited for a removed voter blamed the network |
 | [renamed-nodes-sweep-replicas](bugs/renamed-nodes-sweep-replicas.md) | Machines that joined under new names deleted their replicas |
+| [repeated-recovery-skips-fence](bugs/repeated-recovery-skips-fence.md) | During an upgrade, a repeated `desktop recover` skipped the wait for the fence |
 | [repeated-restore-overtakes](bugs/repeated-restore-overtakes.md) | A repeated restore changed the desktop's revision |
 | [reset-port-reuse-refused](bugs/reset-port-reuse-refused.md) | A guest's connection was refused if it reused a port that it had just reset |
 | [resignation-outlasts-fault](bugs/resignation-outlasts-fault.md) | A desktop rebooted just as its host's disk recovered |
@@ -683,6 +693,9 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [restored-site-runs-stale-desktops](bugs/restored-site-runs-stale-desktops.md) | A site that was restored from a backup ran desktops that had left |
 | [restored-source-blames-destination](bugs/restored-source-blames-destination.md) | An alarm blames the destination when the source was restored |
 | [restored-twin-kills-live-desktop](bugs/restored-twin-kills-live-desktop.md) | A second restore replaces a running desktop with its backup |
+| [resumed-desktop-forgets-assign](bugs/resumed-desktop-forgets-assign.md) | A resumed desktop went back to its former user |
+| [resumed-desktop-has-unlisted-standby](bugs/resumed-desktop-has-unlisted-standby.md) | A resumed desktop had a standby that it did not list |
+| [returned-site-boots-stale-vm](bugs/returned-site-boots-stale-vm.md) | The runbook for a lost site that returns ran a stale desktop |
 | [returned-site-runbook-fails](bugs/returned-site-runbook-fails.md) | The runbook for a lost site that returns could not save a disk |
 | [reused-name-hides-erasure](bugs/reused-name-hides-erasure.md) | A restored site kept an erased disk if its name had been used again |
 | [reused-names-wrong-answers](bugs/reused-names-wrong-answers.md) | Wrong answers about names that had been reused |
@@ -785,12 +798,14 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [suspended-pair-vouches](bugs/suspended-pair-vouches.md) | Nodes that were suspended together vouched for each other |
 | [sweep-ends-replacement-token](bugs/sweep-ends-replacement-token.md) | A sweep revoked the replacement token of a desktop that had changed site |
 | [sweep-forgets-token-age](bugs/sweep-forgets-token-age.md) | A sweep revokes a replacement token whose age nobody can tell it |
+| [switched-off-sites-lease-still-runs](bugs/switched-off-sites-lease-still-runs.md) | A desktop ran on under the lease of a site that had been switched off |
 | [take-theirs-cannot-be-undone](bugs/take-theirs-cannot-be-undone.md) | One click destroyed the last copy of the notes |
 | [tcp-dns-cuts-long-answers](bugs/tcp-dns-cuts-long-answers.md) | A guest got only the first message of a zone transfer |
 | [tcp-dns-no-failover](bugs/tcp-dns-no-failover.md) | A guest's DNS over TCP stayed with a name server that failed |
 | [tcp-firewall-stops-moves](bugs/tcp-firewall-stops-moves.md) | A firewall that dropped only TCP between one node and another site stopped its moves |
 | [tcp-only-cut-stalls](bugs/tcp-only-cut-stalls.md) | A cut of TCP alone stalled writes for 6 to 8 s |
 | [throttled-source-long-freeze](bugs/throttled-source-long-freeze.md) | A source that kept standing still froze desktops for over 500 ms, and reported less |
+| [tie-outlives-switched-off-site](bugs/tie-outlives-switched-off-site.md) | A desktop ran twice after a tie between the halves of a cut |
 | [token-escapes-waiting-sweep](bugs/token-escapes-waiting-sweep.md) | A token escaped a sweep that was asking for its age |
 | [token-issued-in-review-needs-no-lease](bugs/token-issued-in-review-needs-no-lease.md) | A token from during a review needed no lease between sites |
 | [token-misses-desktop](bugs/token-misses-desktop.md) | A token missed a desktop whose site was silent at its issue |

@@ -2,11 +2,7 @@
 
 The [README](../README.md#known-issues) has those with a test. Most of these are also conditions in [the guarantees](../docs/guarantees.md#not-promised), which does not make them limits.
 
-## What a fix has left
-
-Each bug's own file has the details.
-
-| Bug | What is left |
+| Bug | Why it has none |
 |---|---|
 | [kvm-unguarded](bugs/kvm-unguarded.md) | KVM is allowed, and has never been run. No test can show what fails under it, since no machine that runs the tests has it |
 

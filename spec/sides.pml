@@ -24,11 +24,10 @@ byte known[2] = 1;           /* those of them that the other side knows of */
 byte met[2] = 1;             /* and has been in touch with */
 byte lost[2];                /* those that it has declared lost */
 byte fenced[2];              /* and no longer counts */
-byte tied[2];                /* or has found too few to fence it */
 bit old;                     /* side 0 runs a release that has no leases */
 bit recovered;
 
-#define SILENT(s)   (known[s] - (BREAK == 4 -> lost[s] : (tied[s] > fenced[s] -> tied[s] : fenced[s])))
+#define SILENT(s)   (known[s] - (BREAK == 4 -> lost[s] : fenced[s]))
 #define RUNS        (old || SILENT(1) == 0 || (BREAK == 1 -> size[0] : met[0]) > SILENT(1))
 #define HEEDED(s)   (s == 1 && old && BREAK != 5 -> 0 : (BREAK == 3 -> size[s] : met[s]))
 #define OUTNUMBERS(s, n) (HEEDED(s) > (n) || HEEDED(s) == (n) && ((n) == 1 || BREAK == 6) || BREAK == 2)
@@ -40,8 +39,7 @@ bit recovered;
   /* N2, before the cut */ \
   STEP(lost[0] + lost[1] == 0, known[s] = size[s]; met[s] = size[s]) \
   /* X5 */  STEP((PAIR || met[0] + met[1] > 2 || lost[s] == 0) && lost[other] < known[other], lost[other]++) \
-  /* R12 */ STEP(lost[other] == known[other] && OUTNUMBERS(s, lost[other] - fenced[other]), fenced[other] = lost[other]) \
-  STEP(lost[other] == known[other] && HEEDED(s) + (BREAK == 7) >= lost[other] - fenced[other], tied[other] = lost[other])
+  /* R12 */ STEP(lost[other] == known[other] && OUTNUMBERS(s, lost[other] - fenced[other]), fenced[other] = lost[other])
 
 active proctype world() {
   if

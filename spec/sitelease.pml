@@ -3,7 +3,7 @@
  *
  * Site 0 runs a desktop, is never switched off, and never hears that it is lost. Site 1 has the standby. There are four sites,
  * and any message may be lost or late. Site 0 is declared lost, and site 3 may be too, which then goes on granting leases. sides.pml has further losses.
- * Site 2 may be restored from before the loss. No witnesses or operator vouch for it then.
+ * Site 2 may be restored from before the loss. No witnesses or operator vouch for it then. It may also be lost and switched off.
  *
  * Flags
  *   BREAK  removes one rule; sitelease_test.go names each
@@ -25,6 +25,8 @@ byte wait[4];                /* each leader: of the last lease that its site may
 bit knows[4], ended[4];      /* each ledger: site 0 is lost, and its lease has run out */
 bit lost[4];                 /* site 1 has lost these too */
 bit unheard[4];              /* a restored ledger: most sites have yet to answer its review */
+bit off;                     /* an operator has switched site 2 off, and said so */
+byte word;                   /* site 1: what is left of a lease since then */
 bit recovered;
 
 #define HOLDS(i)    (held[i] > 0)
@@ -36,7 +38,7 @@ bit recovered;
 #define TICK(t)     t = (t > 0 -> t - 1 : 0)
 
 #define SITE(i) \
-  /* R11 */ STEP((!knows[i] || BREAK == 4) && !unheard[i], answer[i] = 1; wait[i] = LEASE) \
+  /* R11 */ STEP((!knows[i] || BREAK == 4) && !unheard[i] && !(i == 2 && off), answer[i] = 1; wait[i] = LEASE) \
   /* R10 */ STEP(answer[i], answer[i] = 0; held[i] = (BREAK == 5 -> LEASE : asked)) \
   /* an election */ \
             STEP(true, wait[i] = (BREAK == 6 -> 0 : LEASE)) \
@@ -46,7 +48,7 @@ bit recovered;
 active proctype world() {
 end:
   do
-  STEP(true, TICK(asked); TICK(held[1]); TICK(held[2]); TICK(held[3]); TICK(wait[1]); TICK(wait[2]); TICK(wait[3]))
+  STEP(true, TICK(asked); TICK(held[1]); TICK(held[2]); TICK(held[3]); TICK(wait[1]); TICK(wait[2]); TICK(wait[3]); TICK(word))
   STEP(true, asked = LEASE; answer[1] = 0; answer[2] = 0; answer[3] = 0)
   /* the whole of site 0 starts again */
   STEP(true, asked = 0; held[1] = (BREAK == 8 -> LEASE : 0); held[2] = 0; held[3] = 0)
@@ -57,6 +59,9 @@ end:
   /* N4: only a site that agrees on which there are can answer */
   STEP(knows[1] == knows[2] && knows[3] == knows[2], unheard[2] = 0)
   STEP(true, lost[3] = 1)
+  STEP(!off, off = 1; word = LEASE)
+  /* R12 */
+  STEP(off && (word == 0 || BREAK == 10), lost[2] = 1)
   /* R3 */
   STEP(ended[1] && SYNCED(2) && SYNCED(3), recovered = 1)
   od

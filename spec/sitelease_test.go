@@ -22,6 +22,7 @@ func TestEachRuleOfTheLeaseBetweenSitesIsNeeded(t *testing.T) {
 		"no leader waits",
 		"a site that starts again has a lease",
 		"a restored site grants leases at once",
+		"the leases of a site that is switched off end with it",
 	} {
 		t.Run(fmt.Sprint(i+1, " ", name), counterexample{name, fmt.Sprintf("BREAK=%d", i+1), "1"}.in(siteLease))
 	}
@@ -39,7 +40,6 @@ func TestEachRuleForTheSidesOfACutIsNeeded(t *testing.T) {
 		"a site stops counting another as soon as it has lost it",
 		"a site of an earlier release is waited out",
 		"half of the sites outnumber the other half",
-		"a site stops counting lost ones that outnumber the rest",
 	} {
 		t.Run(fmt.Sprint(i+1, " ", name), counterexample{name, fmt.Sprintf("BREAK=%d", i+1), "1"}.in(sides))
 	}

@@ -40,6 +40,7 @@ func (c Open) apply(t *txn) error {
 			m.Unverified = Handoff{d.Highest, t.by.Node}
 		}
 		if c.To.Site() != t.Site {
+			t.listPossibleStandbys(d)
 			return nil
 		}
 		if slices.ContainsFunc(c.Replicas, func(m cluster.Member) bool { return !slices.Contains(d.Replicas, m) }) {

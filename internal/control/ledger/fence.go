@@ -38,9 +38,6 @@ func (s *State) LostMayRun() bool { return len(s.SiteLeases.Running) > 0 }
 // Contenders returns those of such sites that may be on, and so may have declared this one lost in turn.
 func (s *State) Contenders() []cluster.Site { return Except(s.SiteLeases.Running, s.SiteLeases.Off...) }
 
-// Threats returns those of the Contenders that may be enough to fence this site.
-func (s *State) Threats() []cluster.Site { return Except(s.Contenders(), s.SiteLeases.Tied...) }
-
 // Heedless returns those of the sites that have not shown that they wait for a fence. They may run an earlier release.
 func (s *State) Heedless(sites ...cluster.Site) []cluster.Site {
 	return Except(Except(sites, s.Site), s.SiteLeases.Heeding...)
@@ -93,9 +90,6 @@ type EndSiteLease struct {
 
 	// Unfenced, unless it is zero, is how many Contenders there were, and means that they may run all the same.
 	Unfenced int `cbor:",omitempty"`
-
-	// Tied adds that they are too few to fence the sites that are left.
-	Tied bool `cbor:",omitempty"`
 }
 
 func (EndSiteLease) needs() int { return Version5 }
@@ -106,9 +100,7 @@ func (c EndSiteLease) apply(t *txn) error {
 		return ErrStale
 	}
 	if l.Unfenced = c.Unfenced != 0; !l.Unfenced {
-		l.Running, l.Tied = nil, nil
-	} else if c.Tied {
-		l.Tied = t.Contenders()
+		l.Running = nil
 	}
 	return nil
 }

@@ -19,9 +19,6 @@ type SiteLeases struct {
 	Unfenced bool           `cbor:",omitempty"`
 	Off      []cluster.Site `cbor:",omitempty"`
 
-	// Tied are those of Running that are as many as the sites which were left, so that neither side can fence the other.
-	Tied []cluster.Site `cbor:",omitempty"`
-
 	// Heeding are the sites that have shown that they obey R10, and count this one.
 	Heeding []cluster.Site `cbor:",omitempty"`
 
@@ -34,7 +31,7 @@ func (s *State) Rivals(standbys []cluster.Site) []cluster.Site {
 	if s.Version < Version5 || s.SiteLeases.Waived {
 		return nil
 	}
-	contenders := s.Threats()
+	contenders := s.Contenders()
 	if len(s.Directory.Sites)+len(contenders) <= 2 {
 		contenders = nil
 	}
@@ -62,6 +59,15 @@ func (s *State) PossibleStandbys(d *Desktop) []cluster.Site {
 		return slices.Concat(d.Standbys, s.Directory.Awaited)
 	}
 	return d.Standbys
+}
+
+// listPossibleStandbys comes as a desktop may leave, since the review's later answers would not reach it.
+func (t *txn) listPossibleStandbys(d *Desktop) {
+	if t.Version >= Version5 {
+		for _, site := range t.PossibleStandbys(d) {
+			d.spread(site)
+		}
+	}
 }
 
 // MayHaveLost reports whether the ledger may have recorded a site's loss in entries that a restore has undone. It then grants that site no lease.

@@ -119,8 +119,8 @@ func (h *Holder) fresh(end clock.Time, part time.Duration) bool {
 
 // endWaiver takes leases of any length for contact, since a waiver is offered only once most sites' have run out.
 func (h *Holder) endWaiver() {
-	threats := h.node.State().Threats()
-	if h.inTouch++; h.against(h.ends, h.others(threats), threats) <= h.node.Now() {
+	contenders := h.node.State().Contenders()
+	if h.inTouch++; h.against(h.ends, h.others(contenders), contenders) <= h.node.Now() {
 		h.inTouch = 0
 	}
 	if h.inTouch > waiverRounds && h.node.State().SiteLeases.Waived && h.node.Current() && h.node.Leading() {
@@ -183,15 +183,15 @@ func (h *Holder) take(nonce uint64, from cluster.Site, length, age time.Duration
 
 // End returns until when a desktop that has the given standbys may run.
 func (h *Holder) End(standbys []cluster.Site) clock.Time {
-	return h.against(h.ends, h.node.State().Rivals(standbys), h.node.State().Threats())
+	return h.against(h.ends, h.node.State().Rivals(standbys), h.node.State().Contenders())
 }
 
 // Informed reports whether the site has lately heard from enough of the others to have been told of any revocation that most of them have.
-// Lost sites do not count, since it will never hear from them.
+// One that has never granted a lease is not waited for, and once it is lost does not count at all.
 func (h *Holder) Informed() bool {
 	if state := h.node.State(); h.informed <= h.node.Now() {
-		heard := ledger.Except(state.SiteLeases.Heeding, state.Lost()...) // and not all sites, since one that is being added has yet to run
-		h.informed = h.against(h.told, state.Rivals(heard), nil)
+		contenders := state.Contenders()
+		h.informed = h.against(h.told, state.Rivals(state.SiteLeases.Heeding), ledger.Except(contenders, state.Heedless(contenders...)...))
 	}
 	return h.informed > h.node.Now()
 }

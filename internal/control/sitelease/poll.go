@@ -27,9 +27,9 @@ func testimony(state *ledger.State, q directory.AmILost) directory.NotLost {
 	return directory.NotLost(q)
 }
 
-// weigh reports whether the answers leave the lost sites too few to keep each other running (R12), and whether the sides are even.
-// In a tie either could fence the other, so neither does. A cluster of two is the exception, since it has no other way.
-func (p *poll) weigh() (fenced, tied bool) {
+// fences reports whether the answers leave the lost sites too few to keep each other running (R12).
+// A tie would, but either side could then fence the other. It counts only in a cluster of two, which has no other way.
+func (p *poll) fences() bool {
 	on, against := p.about, 0
 	for _, a := range p.answers {
 		on = ledger.Except(on, a.Stopped...)
@@ -39,7 +39,7 @@ func (p *poll) weigh() (fenced, tied bool) {
 			against++
 		}
 	}
-	return against > len(on) || against == 1 && len(on) == 1, against == len(on)
+	return against > len(on) || against == 1 && len(on) == 1
 }
 
 func (g *Grantor) polled(by cluster.Site, answer directory.NotLost) {
@@ -68,13 +68,12 @@ func (g *Grantor) canvass(lost []cluster.Site) {
 		_, answered := p.answers[site]
 		return answered
 	})
-	fenced, tied := p.weigh()
 	switch last := lost[len(lost)-1]; {
 	case len(asked) > 0:
-	case fenced:
+	case p.fences():
 		port.ProposeOnce(g.node, ledger.EndSiteLease{Site: last}, nil)
 	case !state.SiteLeases.Unfenced:
-		port.ProposeOnce(g.node, ledger.EndSiteLease{Site: last, Unfenced: len(state.Contenders()), Tied: tied}, nil)
+		port.ProposeOnce(g.node, ledger.EndSiteLease{Site: last, Unfenced: len(state.Contenders())}, nil)
 	default:
 		asked = ledger.Except(state.Directory.Sites, state.Site)
 	}

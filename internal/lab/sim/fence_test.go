@@ -9,6 +9,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // playGrowing plays on so many sites, of which the founders know no others. The desktop runs at a, and has a standby at b.
@@ -99,18 +100,43 @@ func TestLostSitesThatCouldKeepEachOtherRunningAreFencedOnlyByAnOperator(t *test
 	}
 }
 
-func TestLostSitesThatAreTooFewToFenceTheRestPauseNothingThere(t *testing.T) {
+func TestATrueWordAboutOneLostSiteLeavesNoOtherRunning(t *testing.T) {
+	for name, c := range map[string]struct {
+		left    []cluster.Site
+		declare bool
+	}{
+		"under the lease that it granted":    {[]cluster.Site{"b"}, false},
+		"after each half has lost the other": {[]cluster.Site{"b", "d"}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playGrowing(t, len(c.left)+2, append([]cluster.Site{"a", "c"}, c.left...), func(s stage) {
+				s.splits("a", "c")
+				s.declares(c.left, "a", "c")
+				if c.declare {
+					s.declares([]cluster.Site{"a", "c"}, c.left...)
+				}
+				s.splits("c")
+				s.command("b", ledger.SwitchedOff{Site: "c"})
+				s.until("the other is fenced", 2*shortSiteLease, func() bool { return !s.state("b").LostMayRun() })
+				require.True(s, s.d.running() == nil, "the desktop runs at a site whose lease has been waited out")
+			})
+		})
+	}
+}
+
+// The survivors cannot tell that from a cut, after which an operator on the other side could fence them.
+func TestRemovingHalfOfTheSitesAtOncePausesNothing(t *testing.T) {
+	var running bool
 	playGrowing(t, 4, []cluster.Site{"a", "b", "c", "d"}, func(s stage) {
-		s.splits("a", "c")
+		s.maroon("b", "d")
 		s.declares([]cluster.Site{"a", "c"}, "b", "d")
-		s.declares([]cluster.Site{"b", "d"}, "a", "c")
-		s.runsOn("a", 0)
-		s.keepsWriting(soon)
+		running = s.d.running() != nil
+		s.command("a", ledger.SwitchedOff{Site: "b"})
+		s.command("a", ledger.SwitchedOff{Site: "d"})
+		s.runsOn("a", soon)
 		s.neverRebooted()
-		for _, site := range s.roster.Sites() {
-			require.Error(s, s.state(site).ErrIfUnfenced(), site)
-		}
 	})
+	openbug.Shows(t, "site-removal-shuts-users-out", func(t openbug.T) { require.True(t, running) })
 }
 
 func TestASiteThatIsCutOffGainsNothingByDeclaringTheRestLost(t *testing.T) {

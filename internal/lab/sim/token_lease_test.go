@@ -71,3 +71,12 @@ func TestALostSiteThatIsNotFencedKeepsNoUserOut(t *testing.T) {
 		require.NoError(s, s.checkToken(token))
 	})
 }
+
+func TestASiteThatDeclaresTheRestLostLetsNoRevokedTokenIn(t *testing.T) {
+	playGrowing(t, 3, []cluster.Site{"a", "b", "c"}, func(s stage) {
+		token := s.issueAtA()
+		s.splits("a")
+		s.declares([]cluster.Site{"a"}, "b", "c")
+		require.ErrorIs(s, s.checkToken(token), ledger.ErrUndecided)
+	})
+}

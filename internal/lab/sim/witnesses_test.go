@@ -73,6 +73,24 @@ func TestAfterAPowerCutNothingWaitsForASilentSite(t *testing.T) {
 	})
 }
 
+func TestAStandbyThatASnapshotForgetsStaysListedAfterAMove(t *testing.T) {
+	cfg := fourSites
+	cfg.keepStandbys = true
+	playOn(t, cfg, *plays, func(s stage) {
+		s.stopped()
+		backups := s.snapshots()
+		s.command("a", ledger.Spread{Name: s.d.name, Site: "c"})
+		heal := s.silence("c")
+		s.powerCut("a", func(n *node) { n.fs = backups[n] })
+		s.run(soon)
+		s.asks("b")
+		s.until("it has moved", 4*soon, func() bool { return s.d.record.Site == "b" })
+		require.Contains(s, s.d.record.Standbys, cluster.Site("c"))
+		heal()
+		s.dropsStandbys()
+	})
+}
+
 func TestWitnessesKnowOfAMoveThatNoRegistrarHasHeardOf(t *testing.T) {
 	playOn(t, fourSites, *plays, func(s stage) {
 		s.stopped()
