@@ -104,7 +104,7 @@ func (s *server) attach(ctx context.Context, q *apiv1.OpenDiskRequest, conn tunn
 		return fmt.Errorf("desktop %s %w: it has been restored or recovered since its disk was opened", name, ledger.ErrOvertaken)
 	}
 	s.Log.Info("an operator opened a disk", "operator", callerOf(ctx).Name, "desktop", name)
-	s.note(ctx, "disk.open", name, "")
+	s.note(ctx, ledger.ActionOpenDisk, name, "")
 	if err := passing(s.AttachDisk(ctx, name, seen, conn, func(b ledger.Bookmark) { conn.SetBookmark(b.String()) })); err != nil {
 		return errorf(connect.CodeOf(err), "%s", client.Message(err)) // unwrapped, so that route never passes on a used connection
 	}

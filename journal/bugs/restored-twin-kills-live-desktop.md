@@ -6,7 +6,7 @@
 
 **Cause.** [The fix for twins from a second restore](second-restore-runs-twice.md) takes whichever lacks the move for the stale one.
 
-**Fix.** An answer to a review says which desktops are past their own site's review and have no twin. A held copy of such a one gives way, whatever its moves say, and does not show them to the other. The ledger cannot tell whether a stopped desktop's disk has been written, so that one prevails too.
+**Fix.** An answer to a review says which desktops are past their own site's review and have no twin. A held copy of such a one gives way, whatever its moves say, and does not show them to the other. A stopped one prevails only [if it has been used](unused-twin-displaces-newer-disk.md).
 
 **Rejected.** Giving way on the answer alone: a node that lags could name a desktop that has just left. So the twin's site is asked again, and answers from a fresh ledger.
 
@@ -14,4 +14,4 @@
 
 **What is left.** The moves still decide if the backup is of protocol version 2, or the other site runs 044f7a6.
 
-**Test.** `TestARestoreThatRedoesAMoveLeavesOneOwner`, which had asserted the opposite for a stopped desktop, and now has a running one too. `TestARestoreThatRedoesAMoveBesideASiteThatSaysLess` shows what is left, and is expected to fail.
+**Test.** `TestARestoreThatRedoesAMoveLeavesOneOwner`. `TestARestoreThatRedoesAMoveBesideASiteThatSaysLess` shows what is left, and is expected to fail.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
@@ -21,7 +22,10 @@ type Sighting struct {
 	Standby  bool `cbor:",omitempty"` // in an answer to a review: the site that answers has had a copy
 	Claimed  bool `cbor:",omitempty"` // likewise: that site owns it, and no cutover or review of its own is left to show otherwise
 	Proven   bool `cbor:",omitempty"` // likewise: it is Claimed, is not held, and can have had no twin
+	InUse    bool `cbor:",omitempty"` // likewise: it is Proven, and has not been deleted
 	Setbacks
+
+	Idle time.Time `cbor:",omitzero"` // as in a Desktop, if it is InUse
 
 	HandedOver Revocation `cbor:",omitzero"` // in a roll or a notice
 }

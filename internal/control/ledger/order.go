@@ -212,6 +212,8 @@ func (t *txn) obey(c Command, e Event) error {
 	err := c.apply(t)
 	if t.actor = ""; err != nil {
 		t.Events = before
+	} else {
+		t.followOpening(e)
 	}
 	return err
 }

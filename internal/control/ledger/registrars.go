@@ -191,6 +191,9 @@ func (s *State) Roll(site cluster.Site, after string, limit int, all bool) []Sig
 		seen := d.News()
 		seen.Claimed = all && d.Presence == Resident && d.Attempt == nil && (d.Unproven == 0 || !slices.Contains(s.Directory.Awaited, site)) && !d.saidToHaveLeft()
 		seen.Proven = seen.Claimed && s.Version >= Version5 && !d.Held && !s.Directory.Review.Wary && len(d.Twins) == 0
+		if seen.InUse = seen.Proven && d.InUse(); seen.InUse {
+			seen.Idle = d.Idle
+		}
 		if seen.Standby = all && s.HadStandby(d); d.Held {
 			seen.Epoch, seen.Deleted, seen.Sole = d.Unproven, false, false
 		}

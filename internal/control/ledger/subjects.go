@@ -139,6 +139,9 @@ type Authenticity struct {
 	// Rumour is where other sites place the desktop, until that site has confirmed it (N10). State.Rumoured says whether it still counts.
 	Rumour Sighting `cbor:",omitzero"`
 
+	// Idle is since when a resident has neither run nor had its disk opened, by this site's clocks. It is zero if that is not known.
+	Idle time.Time `cbor:",omitzero"`
+
 	// Outlived is the site of a twin that was in use beyond question when this desktop came back from a backup (N6).
 	Outlived cluster.Site `cbor:",omitempty"`
 

@@ -85,7 +85,7 @@ func (c NoteTwin) apply(t *txn) error {
 		switch _, known := d.Twin(c.Site); {
 		case t.Version < Version5 || known || c.ID != d.Spec.ID:
 		case !c.Deleted:
-			if d.Unmatched = d.Unmatched || d.Held; d.Held && c.Proven && !t.Directory.Review.Wary {
+			if d.Unmatched = d.Unmatched || d.Held; d.Held && c.outlives(d) && !t.Directory.Review.Wary {
 				d.Outlived = c.Site
 			}
 		case d.InUse():
@@ -94,6 +94,32 @@ func (c NoteTwin) apply(t *txn) error {
 		d.addTwin(Twin{c.Site, c.Epoch, d.Unproven != 0})
 		return nil
 	})
+}
+
+// outlives reports whether the twin has been used since the desktop last left the twin's site.
+func (c NoteTwin) outlives(d *Desktop) bool {
+	return c.InUse && (c.Idle.IsZero() || !d.Exit(c.Site).At.After(c.Idle))
+}
+
+// ActionOpenDisk is that of the event with which an operator opens a desktop's disk.
+const ActionOpenDisk = "disk.open"
+
+func (t *txn) followIdle(old, d *Desktop) {
+	if d.Presence != Resident || !d.Stopped {
+		d.Idle = time.Time{}
+	} else if t.Version >= Version5 && (old.Presence != Resident || !old.Stopped) {
+		d.Idle = t.now
+	}
+}
+
+// followOpening counts an open disk as a use, since it can be written while its desktop is stopped.
+func (t *txn) followOpening(e Event) {
+	if e.Action == ActionOpenDisk && !t.Desktop(e.Subject).Idle.IsZero() {
+		_ = t.edit(e.Subject, func(d *Desktop) error {
+			d.Idle = t.now
+			return nil
+		})
+	}
 }
 
 // An Exit is a move by which a desktop left a site. Its time is by that site's clocks.

@@ -35,6 +35,7 @@ func (t *txn) edit(name string, change func(*Desktop) error) error {
 	t.welcome(old, d)
 	t.followTrashed(old, d)
 	t.followKeeping(old, d)
+	t.followIdle(old, d)
 	t.registerDropped(old, d)
 	t.markRevoked(d)
 	t.keepGrave(old, d)
