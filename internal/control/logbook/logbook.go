@@ -120,6 +120,9 @@ type Host struct {
 
 	// Reminded is given a time of this incarnation that a listener has heard of.
 	Reminded func(clock.Time)
+
+	// Speaks, unless it is nil, returns the protocol version that a node was last heard to speak, or zero.
+	Speaks func(cluster.Node) int
 }
 
 // A Book is a node's logbook. Its methods are called on the node's loop.
@@ -169,6 +172,15 @@ func (b *Book) far() (listeners []cluster.Node) {
 		listeners = append(listeners, nodes[:min(farNodes, len(nodes))]...)
 	}
 	return listeners
+}
+
+// bookless reports whether a listener is known to run a release that keeps no logbook. It has heard nothing, and will never say so.
+func (b *Book) bookless(listener cluster.Node) bool {
+	if b.host.Speaks == nil || b.answered(listener) {
+		return false
+	}
+	version := b.host.Speaks(listener)
+	return version != 0 && version < ledger.Version5
 }
 
 func (b *Book) enter() {
@@ -286,7 +298,7 @@ func (b *Book) Account(replicas []cluster.Member) Account {
 	}
 	for _, listener := range slices.Concat(b.near(), b.far()) {
 		switch {
-		case slices.Contains(nodes, listener) || b.began == 0:
+		case slices.Contains(nodes, listener) || b.began == 0 || b.bookless(listener):
 		case b.spokenFor(listener):
 			a.Answered = true
 		default:
@@ -304,7 +316,7 @@ func (b *Book) answered(listener cluster.Node) bool {
 func (b *Book) spokenFor(listener cluster.Node) bool {
 	group := []cluster.Node{listener}
 	if listener.Site() != b.node.Site() {
-		group = slices.DeleteFunc(b.far(), func(n cluster.Node) bool { return n.Site() != listener.Site() })
+		group = slices.DeleteFunc(b.far(), func(n cluster.Node) bool { return n.Site() != listener.Site() || b.bookless(n) })
 	}
 	return len(group) > 2*len(slices.DeleteFunc(slices.Clone(group), b.answered))
 }

@@ -73,6 +73,12 @@ func openDaemon(n *node) (*daemon, error) {
 		Remaining: d.remaining,
 		Intact:    n.witness, Adopted: adopted, Stragglers: n.stragglers,
 		Send: d.send, Boot: d.boot, Changed: d.changed, Failed: d.failed, Erase: d.erase,
+		Speaks: func(name cluster.Node) int {
+			if other := w.byName[name]; other != nil {
+				return other.speaks
+			}
+			return 0
+		},
 		PutBack: func() bool { return n.loaded == n.incarnation },
 		Served:  n.hasServed, Admitted: func() { n.witness, n.hasServed = true, true },
 	})
