@@ -22,11 +22,15 @@ func losesADesktop(t *testing.T, standbys ...cluster.Site) *story {
 	s.assign("lost", false)
 	s.issue()
 	s.deliver()
+	s.losesA()
+	return s
+}
+
+func (s *story) losesA() {
 	for _, site := range townSites[1:] {
 		s.do(site, ledger.LoseSite{Site: "a"})
 	}
 	s.lost = []string{"a"}
-	return s
 }
 
 func (s *story) opensANewDesktop(name string, at cluster.Site) bool {
@@ -55,6 +59,22 @@ func TestALostDesktopKeepsNoNameOnceItsReplacementHasGone(t *testing.T) {
 
 func TestALostDesktopWithAStandbyKeepsItsNameBeyondALoan(t *testing.T) {
 	s := losesADesktop(t, "d")
+	require.True(t, s.opensANewDesktop("lent", "b"))
+	s.do("b", ledger.Trash{Name: "lent", For: time.Hour})
+	s.deliver()
+	require.True(t, s.opensANewDesktop("next", "c"))
+}
+
+func TestAStandbyThatNeverHeardOfItsUserKeepsTheirNameToo(t *testing.T) {
+	s := newStory(t, 0)
+	s.create("lost", "a")
+	s.assign("lost", false)
+	s.issue()
+	s.deliver()
+	standby := ledger.Except(townSites[1:], s.ledgers["a"].Registrars("lost")...)[0]
+	s.do("a", ledger.Spread{Name: "lost", Site: standby})
+	s.do(standby, ledger.Keep{Sighting: s.record("lost").Sighting(), Spec: s.record("lost").Spec})
+	s.losesA()
 	require.True(t, s.opensANewDesktop("lent", "b"))
 	s.do("b", ledger.Trash{Name: "lent", For: time.Hour})
 	s.deliver()

@@ -160,6 +160,46 @@ func TestARecoveryGoesToNoSiteOfAnEarlierReleaseWhileAnotherIsUpgraded(t *testin
 	}
 }
 
+// A fadingNode lists its site's nodes, and may fail every recovery by closing its server.
+type fadingNode struct {
+	bereavedNode
+	members []*apiv1.Member
+	dies    func()
+}
+
+func (n *fadingNode) ListMembers(context.Context, *apiv1.ListMembersRequest) (*apiv1.ListMembersResponse, error) {
+	return &apiv1.ListMembersResponse{Members: n.members}, nil
+}
+
+func (n *fadingNode) RecoverDesktop(ctx context.Context, q *apiv1.RecoverDesktopRequest) (*apiv1.RecoverDesktopResponse, error) {
+	if n.dies != nil {
+		n.dies()
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New("gone"))
+	}
+	return n.bereavedNode.RecoverDesktop(ctx, q)
+}
+
+func TestARecoveryInAnUpgradeGoesOnAtAnotherNodeOfItsSite(t *testing.T) {
+	nodes, cluster := []*fadingNode{{}, {}}, apitest.NewCluster(t)
+	first, second := cluster.Add("harbor/n1", nodes[0]), cluster.Add("harbor/n2", nodes[1])
+	for _, n := range nodes {
+		n.lost = []*apiv1.LostDesktop{lostAsOf("ann", 20)}
+		n.sites = []*apiv1.Site{{Name: "harbor", Protocol: 5}, {Name: "downtown", Protocol: 4}}
+		n.members = []*apiv1.Member{{Name: "harbor/n2", Api: second.Listener.Addr().String()}}
+	}
+	nodes[0].dies = func() {
+		_ = first.Listener.Close()
+		first.CloseClientConnections()
+	}
+	settings, err := toml.Marshal(cluster.Settings)
+	require.NoError(t, err)
+	t.Setenv(clientVariable, writeFile(t, settings))
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+
+	succeed(t, "desktop recover --yes")
+	require.NotNil(t, nodes[1].request())
+}
+
 func TestALostDesktopWithNoCheckpointIsNotShownAsNobodys(t *testing.T) {
 	n := newBereavedNode(t)
 	n.set(func() { n.lost = []*apiv1.LostDesktop{lostAsOf("ann", 20), lostAsOf("cy", 0)} })

@@ -52,7 +52,7 @@ func (c *Client) issuesKeys(ctx context.Context) (bool, error) {
 	return u.done, nil
 }
 
-// Fencing returns a Client for recoveries. While only some sites are upgraded it calls one of those alone,
+// Fencing returns a Client for recoveries. While only some sites are upgraded it calls the nodes of one of those alone,
 // since a repeat of a call might reach another, which would boot the desktop while its lost site still ran it.
 func (c *Client) Fencing(ctx context.Context) (*Client, error) {
 	status, err := c.Status(ctx, new(apiv1.StatusRequest))
@@ -69,7 +69,9 @@ func (c *Client) Fencing(ctx context.Context) (*Client, error) {
 	var pinned *Client
 	for _, site := range upgraded {
 		if pinned, _, err = c.At(ctx, site.GetName()); err == nil {
-			return pinned, nil
+			r := pinned.route
+			r.addresses = slices.Concat(r.addresses, c.listed(ctx, site.GetName()))
+			return c.through(r), nil
 		}
 	}
 	return nil, fmt.Errorf("only an upgraded site waits until a lost one has paused its desktops, and none can be reached from here: %w", err)

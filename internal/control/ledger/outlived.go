@@ -28,8 +28,11 @@ func (t *txn) followKeeping(old, d *Desktop) {
 }
 
 // Recoverable returns the lost sites at which a desktop keeps a user's name and has its standby here.
+// A standby that was made after the last change of user has not heard whose it is, and so counts for anybody.
 func (s *State) Recoverable(user string) (sites []cluster.Site) {
-	for _, name := range s.matching(func(d *Desktop) bool { return s.LostSites[d.Site] && len(d.Replicas) > 0 && d.keptFor() == user }) {
+	for _, name := range s.matching(func(d *Desktop) bool {
+		return s.LostSites[d.Site] && len(d.Replicas) > 0 && (d.keptFor() == user || d.HandedOver.Handover.ID != d.Spec.ID)
+	}) {
 		sites = append(sites, s.Desktops[name].Site)
 	}
 	return sites
