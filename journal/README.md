@@ -270,6 +270,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [cancelled-dials-cause-detour](bugs/cancelled-dials-cause-detour.md) | Cancelled dials sent a healthy path on a detour |
 | [cancelled-move-pins-standby](bugs/cancelled-move-pins-standby.md) | The standby of a cancelled move does not give way to a full disk |
 | [cancelled-move-returns-after-rescue](bugs/cancelled-move-returns-after-rescue.md) | A move that had given way to a rescue could not be cancelled |
+| [cancelled-upload-outlives-desktop](bugs/cancelled-upload-outlives-desktop.md) | A cancelled upload went on for most of a minute |
 | [catching-up-node-refuses-moves](bugs/catching-up-node-refuses-moves.md) | A site took moves while a node was down, and refused them while it repaired |
 | [census-awaits-former-voter](bugs/census-awaits-former-voter.md) | A site waited for a node that no longer voted |
 | [changed-mac-loses-network](bugs/changed-mac-loses-network.md) | A guest that changed its MAC address had no network |
@@ -422,6 +423,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [grown-disk-at-older-site](bugs/grown-disk-at-older-site.md) | A disk that was grown while an older site was cut off gave I/O errors there |
 | [grown-disk-loses-checkpoint](bugs/grown-disk-loses-checkpoint.md) | Growing a disk voided its checkpoints |
 | [grown-disk-loses-notes](bugs/grown-disk-loses-notes.md) | Growing a stand-in's disk lost its notes |
+| [guess-outlives-lost-site](bugs/guess-outlives-lost-site.md) | A guess at a user that rested on a lost site shut them out later |
 | [guest-broadcast-reaches-nodes](bugs/guest-broadcast-reaches-nodes.md) | A guest reached its node by broadcast |
 | [guest-dns-leak](bugs/guest-dns-leak.md) | A guest can look up the site's private names |
 | [guest-flows-never-freed](bugs/guest-flows-never-freed.md) | A hung server kept a guest's connections for ever |

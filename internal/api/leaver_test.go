@@ -77,6 +77,22 @@ func TestTheSameUserOutlastsADeletionBehindACut(t *testing.T) {
 	}
 }
 
+func TestAGuessThatALostSiteCannotAnswerStands(t *testing.T) {
+	s := newStory(t, 0)
+	s.create("lost", "a")
+	s.assign("lost", false)
+	s.issue()
+	s.deliver()
+	s.silent = "a"
+	require.True(t, s.opensANewDesktop("lent", "b"))
+	s.losesA()
+	s.heal()
+	s.silent = "b"
+	require.True(t, s.opensANewDesktop("next", "c"))
+	s.heal()
+	require.NotEmpty(t, s.record("next").Unrevoked())
+}
+
 func TestALeaversTokenOpensNothingWhileTheCutLasts(t *testing.T) {
 	s, _ := leaverBehindACut(t)
 	s.create("new", "b")

@@ -7,7 +7,7 @@
 **Cause.** The creating site still has the old desktop as keeping the name, so it [takes the user to be the same](../user-generations.md). The other site's late answer only adds tokens.
 
 **Fix.** The desktop records the guess, and the sites that it rests on. If each of those answers that it has no desktop which keeps the name, the desktop takes a newcomer's generation, and keeps only the tokens that were issued for it.
-A desktop that is itself such a guess confirms nothing. `--same-user` makes no guess.
+A desktop that is itself such a guess confirms nothing, [unless it rests on a lost site](guess-outlives-lost-site.md). `--same-user` makes no guess.
 
 **Cost.** No clock is trusted to order the two commands. So a user whose old desktop is deleted behind the cut just after they got the new one needs a new token, or `desktop assign --same-user`. The event `desktop.closed` says so.
 

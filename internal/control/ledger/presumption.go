@@ -17,7 +17,7 @@ type Presumption struct {
 	Issued    []pki.TokenID  `cbor:",omitempty"` // for the desktop since, and so its user's in either case
 }
 
-// Keeps reports whether a desktop that is here, or has just left, keeps a name for its user of that generation by more than a Presumption.
+// Keeps reports whether a desktop that is here, or has just left, keeps a name for its user of that generation by more than a Presumption that may yet be denied.
 func (s *State) Keeps(user string, generation uint64) bool {
 	theirs := func(g uint64) bool { return g/PerPerson <= generation/PerPerson }
 	left := slices.ContainsFunc(s.Leavers, func(l Leaver) bool {
@@ -25,8 +25,13 @@ func (s *State) Keeps(user string, generation uint64) bool {
 		return l.User == user && s.keptElsewhere(d, user) && theirs(d.HandedOver.Handover.Generation)
 	})
 	return left || len(s.matching(func(d *Desktop) bool {
-		return d.InUse() && d.User == user && !d.Lapsed && d.Presumed == nil && theirs(d.Generation)
+		return d.InUse() && d.User == user && !d.Lapsed && s.stands(d.Presumed) && theirs(d.Generation)
 	})) > 0
+}
+
+// stands reports whether there is no guess, or one that a lost site would have had to deny.
+func (s *State) stands(p *Presumption) bool {
+	return p == nil || slices.ContainsFunc(p.Sites, func(site cluster.Site) bool { return s.LostSites[site] })
 }
 
 // awaits returns the sites that have yet to answer. The presumption may be nil.

@@ -84,7 +84,7 @@ const (
 	// orphanFor is how long data that is whole waits to be taken, once its sender has gone.
 	orphanFor = 5 * time.Minute
 
-	// lastWordsWithin is how long the data that came before a reset may stand still, and so hold that up.
+	// lastWordsWithin is how long the data that came before a reset may hold that up, in the relay and then in its socket.
 	lastWordsWithin = 10 * time.Second
 )
 
@@ -153,7 +153,9 @@ func (r Relay) Run() {
 		r.Stream.Close()
 		conn.flushUntil(time.After(lastWordsWithin))
 	} else if failed {
-		hangup.Flush(context.Background(), r.Socket, lastWordsWithin)
+		ctx, cancel := context.WithTimeout(context.Background(), lastWordsWithin)
+		defer cancel()
+		hangup.Flush(ctx, r.Socket, lastWordsWithin)
 	}
 	if failed {
 		r.Abort()
@@ -211,6 +213,9 @@ func (r Relay) send() error {
 // write waits for a peer that takes nothing for as long as the other waits too.
 func (r Relay) write(chunk []byte, in *input) error {
 	for taken := time.Now(); ; {
+		if in.closed && !in.whole && time.Since(in.seen) > lastWordsWithin {
+			return io.ErrUnexpectedEOF
+		}
 		_ = r.Socket.SetWriteDeadline(time.Now().Add(lookEvery)) // Write meets any error
 		n, err := r.Socket.Write(chunk)
 		if timeout, ok := errors.AsType[net.Error](err); !ok || !timeout.Timeout() || errors.Is(err, syscall.ETIMEDOUT) {
@@ -220,7 +225,7 @@ func (r Relay) write(chunk []byte, in *input) error {
 		if chunk = chunk[n:]; n > 0 {
 			taken = time.Now()
 		}
-		if in.look(); in.closed && (!in.whole && time.Since(taken) > lastWordsWithin || time.Since(taken) > orphanFor) {
+		if in.look(); in.closed && time.Since(taken) > orphanFor {
 			return err
 		}
 	}
@@ -230,8 +235,9 @@ func (r Relay) write(chunk []byte, in *input) error {
 type input struct {
 	io.Reader
 	stream net.Conn
-	closed bool // by the other end
-	whole  bool // and after the end of its data
+	closed bool      // by the other end
+	whole  bool      // and after the end of its data
+	seen   time.Time // when that was noticed
 }
 
 // look is called between chunks. What is left of a stream that has been closed is no more than its socket holds.
@@ -240,7 +246,7 @@ func (in *input) look() {
 		return
 	}
 	rest, _ := io.ReadAll(in.Reader) // an error leaves it without an end
-	in.Reader, in.closed = bytes.NewReader(rest), true
+	in.Reader, in.closed, in.seen = bytes.NewReader(rest), true, time.Now()
 	for len(rest) >= ChunkHead && !in.whole {
 		in.whole = ChunkSize(rest) == 0
 		rest = rest[min(ChunkHead+ChunkSize(rest), len(rest)):]

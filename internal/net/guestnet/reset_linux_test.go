@@ -5,6 +5,7 @@ import (
 	"net"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -87,6 +88,41 @@ func TestWhatCameBeforeAStreamsEndIsDeliveredBeforeTheReset(t *testing.T) {
 			require.ErrorContains(t, err, "reset")
 		}
 	}
+}
+
+// The server would need over a minute for it all, and never stands still for long.
+func TestASlowServerDoesNotPutTheResetOfAnUploadOffForLong(t *testing.T) {
+	t.Parallel()
+	const chunks = 9
+	other, stream := socketPair(t, "unix", filepath.Join(t.TempDir(), "s"))
+	for range chunks {
+		_, err := other.Write(AppendChunk(nil, make([]byte, relayBuffer)))
+		require.NoError(t, err)
+	}
+	require.NoError(t, other.Close())
+	small := net.ListenConfig{Control: func(_, _ string, c syscall.RawConn) error {
+		return c.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 2<<10) })
+	}}
+	listener, err := small.Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	socket, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	server, err := listener.Accept()
+	require.NoError(t, err)
+	defer server.Close()
+
+	socket = Outside(socket)
+	var running sync.WaitGroup
+	defer running.Wait()
+	running.Go(Relay{Socket: socket, Stream: stream, Abort: func() { Abort(socket) }, Outer: true}.Run)
+	got := 0
+	for n := 0; err == nil; got += n {
+		time.Sleep(500 * time.Millisecond)
+		n, err = server.Read(make([]byte, 1<<10))
+	}
+	require.ErrorContains(t, err, "reset")
+	require.Less(t, got, chunks*relayBuffer/2)
 }
 
 func TestWhatASocketHadBeforeItsResetIsRelayedThoughAWriteMeetsThatFirst(t *testing.T) {
