@@ -6,7 +6,7 @@
 
 **Cause.** The wait for the data before a reset began again at any progress.
 
-**Fix.** The relay gives that data 10 s from when it sees the reset, and its socket 10 s more.
+**Fix.** The relay gives that data 10 s in all from when it sees the reset. My first version gave its socket 10 s more, which the tester's script refused.
 
 **Cost.** A slower server loses the rest, as it would if the guest's own socket had been reset.
 

@@ -84,7 +84,7 @@ const (
 	// orphanFor is how long data that is whole waits to be taken, once its sender has gone.
 	orphanFor = 5 * time.Minute
 
-	// lastWordsWithin is how long the data that came before a reset may hold that up, in the relay and then in its socket.
+	// lastWordsWithin is how long the data that came before a reset may hold that up.
 	lastWordsWithin = 10 * time.Second
 )
 
@@ -111,6 +111,9 @@ type Relay struct {
 
 	balance *balance
 	moved   *atomic.Bool // a chunk has, either way
+
+	// lastWords returns when the data before a reset is given up, which counts from its first call.
+	lastWords func() time.Time
 }
 
 // A refusal means that one side takes nothing more. What it had sent may still be unread.
@@ -134,6 +137,7 @@ type balance struct {
 // What came before a failure of TCP is delivered before that is passed on.
 func (r Relay) Run() {
 	r.balance, r.moved = new(balance), new(atomic.Bool)
+	r.lastWords = sync.OnceValue(func() time.Time { return time.Now().Add(lastWordsWithin) })
 	r.touch(0, nil)
 	var directions sync.WaitGroup
 	defer directions.Wait()
@@ -153,7 +157,7 @@ func (r Relay) Run() {
 		r.Stream.Close()
 		conn.flushUntil(time.After(lastWordsWithin))
 	} else if failed {
-		ctx, cancel := context.WithTimeout(context.Background(), lastWordsWithin)
+		ctx, cancel := context.WithDeadline(context.Background(), r.lastWords())
 		defer cancel()
 		hangup.Flush(ctx, r.Socket, lastWordsWithin)
 	}
@@ -213,7 +217,7 @@ func (r Relay) send() error {
 // write waits for a peer that takes nothing for as long as the other waits too.
 func (r Relay) write(chunk []byte, in *input) error {
 	for taken := time.Now(); ; {
-		if in.closed && !in.whole && time.Since(in.seen) > lastWordsWithin {
+		if in.closed && !in.whole && time.Now().After(r.lastWords()) {
 			return io.ErrUnexpectedEOF
 		}
 		_ = r.Socket.SetWriteDeadline(time.Now().Add(lookEvery)) // Write meets any error
@@ -235,9 +239,8 @@ func (r Relay) write(chunk []byte, in *input) error {
 type input struct {
 	io.Reader
 	stream net.Conn
-	closed bool      // by the other end
-	whole  bool      // and after the end of its data
-	seen   time.Time // when that was noticed
+	closed bool // by the other end
+	whole  bool // and after the end of its data
 }
 
 // look is called between chunks. What is left of a stream that has been closed is no more than its socket holds.
@@ -246,7 +249,7 @@ func (in *input) look() {
 		return
 	}
 	rest, _ := io.ReadAll(in.Reader) // an error leaves it without an end
-	in.Reader, in.closed, in.seen = bytes.NewReader(rest), true, time.Now()
+	in.Reader, in.closed = bytes.NewReader(rest), true
 	for len(rest) >= ChunkHead && !in.whole {
 		in.whole = ChunkSize(rest) == 0
 		rest = rest[min(ChunkHead+ChunkSize(rest), len(rest)):]
