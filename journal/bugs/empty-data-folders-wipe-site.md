@@ -11,3 +11,6 @@
 **Cost.** A site whose ledgers are really all gone needs `site recover`.
 
 **Test.** `TestASiteThatStartsOnEmptyFoldersWaitsForItsOwn` in the simulation.
+
+**It came back in part.** Since 3ebe6734, volumes that returned one at a time left their desktops waiting for an operator, though nothing was lost. Two nodes had joined on their empty folders meanwhile, and their real disks lacked those incarnations, which counted as a restore (D11). A rerun of the reviewer's script found it.
+An empty disk is the oldest copy that there can be, so an incarnation that began on one no longer counts. `TestVolumesThatComeBackOneAtATimeNeedNoOperator` shows it.

@@ -23,7 +23,7 @@ func (es Entries) before(m cluster.Member) End {
 }
 
 // skip reports whether a node's own entries lack an incarnation between listed and present of which a listener has heard.
-// One that ran on an older copy of this disk does not count, so that the newer can be put back.
+// One that ran on an older copy of this disk, or on an empty one, does not count, so that the newer can be put back.
 func (es Entries) skip(heard Entries, listed, present cluster.Member) bool {
 	later, older := false, map[cluster.Member]bool{}
 	for _, e := range heard {
@@ -32,7 +32,7 @@ func (es Entries) skip(heard Entries, listed, present cluster.Member) bool {
 		if e.Member == present || es.index(e.Member) >= 0 {
 			continue
 		}
-		if older[e.Member] = older[parent] || e.After.At < es.Of(parent).At; later && !older[e.Member] {
+		if older[e.Member] = older[parent] || e.After == (End{}) || e.After.At < es.Of(parent).At; later && !older[e.Member] {
 			return true
 		}
 	}

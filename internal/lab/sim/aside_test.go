@@ -50,6 +50,22 @@ func TestASiteThatStartsOnEmptyFoldersWaitsForItsOwn(t *testing.T) {
 	})
 }
 
+// The others join, and keep logbooks, on their empty folders as soon as the first has its volume.
+func TestVolumesThatComeBackOneAtATimeNeedNoOperator(t *testing.T) {
+	play(t, func(s stage) {
+		s.keepsWriting(soon)
+		volumes := map[*node]*memfs.FS{}
+		s.powerCut("a", func(n *node) { volumes[n], n.fs = n.fs, memfs.New() })
+		for _, n := range s.site("a") {
+			down := n.crash()
+			n.fs = volumes[n]
+			down.heal()
+			s.run(2 * soon)
+		}
+		s.runsOn("a", soon+failoverWithin)
+	})
+}
+
 func TestASiteThatHasLostItsLedgersKeepsItsReplicas(t *testing.T) {
 	play(t, func(s stage) {
 		files := map[*node][]byte{}
