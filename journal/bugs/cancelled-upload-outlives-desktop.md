@@ -6,7 +6,7 @@
 
 **Cause.** The wait for the data before a reset began again at any progress.
 
-**Fix.** The relay gives that data 10 s in all from when it sees the reset. My first version gave its socket 10 s more, which the tester's script refused.
+**Fix.** Each of a flow's two relays gives that data 5 s from when it sees the reset. With 10 s the tester's script measured 21 s, which I first blamed on the socket's flush.
 
 **Cost.** A slower server loses the rest, as it would if the guest's own socket had been reset.
 

@@ -8,6 +8,6 @@
 
 **Fix.** When a write fails, the opposite direction goes on until it has read all that there is. A socket is flushed before it is reset, in `guestnet.Relay` and in `connect`. The end of a guest, of a token or of `connect` still resets at once.
 
-**Cost.** A slow peer holds its reset up, and keeps its place, for 10 s at each of those steps, [however much it takes meanwhile](cancelled-upload-outlives-desktop.md). It then loses the rest, as does a guest that needs over 10 s for the last 128 KiB. An upload that its guest resets may send its last buffers, even once the guest has stopped.
+**Cost.** A slow peer holds its reset up, and keeps its place, for 5 s at each relay, [however much it takes meanwhile](cancelled-upload-outlives-desktop.md). It then loses the rest, as does a guest that needs over 5 s for the last 128 KiB. An upload that its guest resets may send its last buffers, even once the guest has stopped.
 
 **Tests.** `TestWhatCameBeforeAStreamsEndIsDeliveredBeforeTheReset`, `TestWhatASocketHadBeforeItsResetIsRelayedThoughAWriteMeetsThatFirst` and `TestAClientGetsAllThatCameBeforeAReset`.

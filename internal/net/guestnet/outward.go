@@ -84,8 +84,8 @@ const (
 	// orphanFor is how long data that is whole waits to be taken, once its sender has gone.
 	orphanFor = 5 * time.Minute
 
-	// lastWordsWithin is how long the data that came before a reset may hold that up.
-	lastWordsWithin = 10 * time.Second
+	// lastWordsWithin is how long the data that came before a reset may hold that up. An outward flow passes two relays.
+	lastWordsWithin = 5 * time.Second
 )
 
 // relayBuffer is the most of a TCP connection that goes in one chunk.
