@@ -48,6 +48,8 @@ func recordAside(t *testing.T, file string) {
 	disk.checkpointed(west, written)
 
 	w.hit(w.Rollback, w.Nodes(south)...)()
+	w.alarm(south, "stopped since a restore")
+	w.must("desktop", "start", "alice")
 	w.eventually(func(c *assert.CollectT) {
 		assert.Contains(c, w.on(desk).run("desktop", "list", "--site", "south", "--retry-for", "0s").stdout, "running")
 	})
