@@ -613,6 +613,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [power-cut-awaits-non-voter](bugs/power-cut-awaits-non-voter.md) | After a power cut, a node that stays off keeps its desktops down |
 | [power-cut-holds-moves](bugs/power-cut-holds-moves.md) | A dry run did not say that a move would be held |
 | [power-cut-in-cutover-sets-aside](bugs/power-cut-in-cutover-sets-aside.md) | A recovery in the middle of a cutover set the source's copies aside |
+| [power-cut-in-upgrade-waits-for-old-site](bugs/power-cut-in-upgrade-waits-for-old-site.md) | A power cut during an upgrade waits for a site that cannot answer |
 | [power-off-drops-last-output](bugs/power-off-drops-last-output.md) | A console's last output was lost when its guest powered off |
 | [pre-upgrade-backup-erases-desktop](bugs/pre-upgrade-backup-erases-desktop.md) | A backup from before the upgrade erased a desktop that had been brought back |
 | [pre-upgrade-backup-revives-tokens](bugs/pre-upgrade-backup-revives-tokens.md) | An only site's backup from before the upgrade revived revoked tokens |
@@ -836,6 +837,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [unread-greeting-cuts-upload](bugs/unread-greeting-cuts-upload.md) | An upload to a port was cut if its client had left the server's greeting unread |
 | [unread-input-dropped](bugs/unread-input-dropped.md) | Input that a guest had not read in five minutes was dropped |
 | [unreadable-sector](bugs/unreadable-sector.md) | A bad sector was an I/O error for the desktop |
+| [unused-twin-displaces-newer-disk](bugs/unused-twin-displaces-newer-disk.md) | An unused or deleted copy displaces a newer disk |
 | [upgrade-erases-real-desktop](bugs/upgrade-erases-real-desktop.md) | An upgrade erased the real desktop if its twin had been erased |
 | [upgrade-forgets-undeletion](bugs/upgrade-forgets-undeletion.md) | A desktop that was brought back before the upgrade was erased by a later restore |
 | [upgrade-gaps](bugs/upgrade-gaps.md) | A guest that booted during an upgrade could not move to older nodes |
