@@ -503,6 +503,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [list-lags-behind-order](bugs/list-lags-behind-order.md) | A list showed an image that had just been removed |
 | [list-misses-moving-desktop](bugs/list-misses-moving-desktop.md) | `desktop list` left out a moving desktop |
 | [live-backup-restores-blank-disk](bugs/live-backup-restores-blank-disk.md) | A backup of running nodes restored the bare image |
+| [loan-takes-recoverable-desktop-from-user](bugs/loan-takes-recoverable-desktop-from-user.md) | A returned loan made a newcomer of a user whose lost desktop had a standby |
 | [lone-no-stretches-freeze](bugs/lone-no-stretches-freeze.md) | One peer's NO stretched a freeze after the other had crashed |
 | [lone-node-delete-exits-0](bugs/lone-node-delete-exits-0.md) | A delete that no other site had heard of exited with 0 |
 | [lookups-use-up-flows](bugs/lookups-use-up-flows.md) | DNS queries used up a guest's outward connections |
@@ -601,6 +602,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [pause-returns-early](bugs/pause-returns-early.md) | The lab's pause returned before it had taken effect |
 | [paused-desktop-cannot-move](bugs/paused-desktop-cannot-move.md) | A desktop that waited for its site lease could not be drained |
 | [piled-stalls-recorded-as-one](bugs/piled-stalls-recorded-as-one.md) | Stalls that piled up were recorded as one |
+| [pinned-recovery-says-lost](bugs/pinned-recovery-says-lost.md) | During an upgrade, a recovery was reported as failed though the desktop ran |
 | [plain-delete-erases-kept-desktop](bugs/plain-delete-erases-kept-desktop.md) | A plain delete erased a desktop that was to be kept |
 | [pointer-never-lines-up](bugs/pointer-never-lines-up.md) | The guest's pointer was hundreds of pixels from the user's |
 | [port-connections-leak](bugs/port-connections-leak.md) | connect kept memory for each connection to a port while an earlier one was open |

@@ -9,8 +9,8 @@ Each bug's file has its own cost. These are the ones that a user or an operator 
 | [Keys that wait for the guest](bugs/slow-guest-loses-keys.md) | 8 keys a second for 2 s after an emulated guest's move |
 | [Two copies of each layer](layer-copies.md) | An image's first move to a site waits for a copy across the LAN, and is refused without one. A site's drain can wait for a silent site |
 | [Generations of users](user-generations.md) | One more round trip for a create or an assignment |
-| [Private loopback ports](bugs/loopback-open-to-all.md) | Up to 10 ms for a new connection, and none through NAT |
-| [Deletions after a restore](bugs/restored-deletion-runs-out.md) | They wait for an operator |
+| [Private loopback ports](bugs/loopback-open-to-all.md) | Up to 10 ms for a new connection, and none through NAT that changes the source |
+| [Deletions after a restore](bugs/restored-deletion-runs-out.md) | They wait for an operator, as they do after an only site's power cut |
 | [A second sync](bugs/rot-taken-for-torn.md) | [Each write](#a-write) takes about half as long again |
 | [The lease between sites](site-lease.md) | Desktops with standbys pause after a cut of 51 to 60 s, and a recovery waits for 63 s |
 | [Witnesses](witnesses.md) | After a whole restart, boots wait for other sites or an operator |
@@ -24,6 +24,10 @@ Each bug's file has its own cost. These are the ones that a user or an operator 
 | [Revocation in a cut](bugs/revocation-misses-cut-off-site.md) | A site that is cut off for a minute keeps all its users out, as does either of two while the other is down, until an admin overrules that |
 | [Fenced losses](bugs/declared-lost-site-still-runs.md) | A loss of half the sites needs `--switched-off`, and [a lease more](bugs/switched-off-sites-lease-still-runs.md) if only some are off |
 | [Two voters that reboot](bugs/two-old-ledgers-no-review.md) | Their site's desktops wait for other sites or an operator |
+| [Standbys that a snapshot may have forgotten](bugs/forgotten-standby-after-move.md) | A desktop that moves after a power cut lists each site that is still silent, for good |
+| [Guesses at a user](bugs/split-delete-keeps-leavers-token.md) | One whose old desktop is deleted behind a cut needs a new token |
+| [Clients' order](bugs/loopback-reorders-clients.md) | A closed client with over 16 KB of input holds the next up for a round trip, or for 2 s |
+| [Data before a reset](bugs/outward-answer-cut-by-reset.md) | A reset can be 10 s late |
 | [Remembered cutovers](bugs/forgotten-cutover-resumes-source.md) | One more ledger commit before each pause |
 | [Ailing replicas](bugs/second-fault-in-cutover.md) | A move inside a site waits for its third |
 

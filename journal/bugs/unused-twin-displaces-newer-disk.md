@@ -12,4 +12,4 @@
 
 **Cost.** Opening a disk only to read it counts as a use. So does a stop after the restore, even one by the site itself, and so does any stop from before protocol version 5.
 
-**Test.** `TestARestoreThatRedoesAMoveLeavesOneOwner`.
+**Test.** `TestARestoreThatRedoesAMoveLeavesOneOwner`. Only the tester's script covers the deleted copy.
