@@ -15,6 +15,9 @@ import (
 // playGrowing plays on so many sites, of which the founders know no others. The desktop runs at a, and has a standby at b.
 func playGrowing(t *testing.T, sites int, founders []cluster.Site, script func(stage)) {
 	t.Helper()
+	if *plays == 0 {
+		t.Skip("-plays is 0")
+	}
 	for seed := range *plays {
 		require.NoError(t, simulate(seed, nil, func(w *world) {
 			s, cfg := stage{world: w}, leasing(sites)
