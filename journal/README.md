@@ -289,6 +289,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [cold-index-freezes-daemon](bugs/cold-index-freezes-daemon.md) | A hung disk stopped the whole daemon if a layer's index was not cached |
 | [cold-review-resumes-stale-process](bugs/cold-review-resumes-stale-process.md) | A node that is no voter resumes a stale desktop during a review |
 | [cold-snapshot-escapes-logbook](bugs/cold-snapshot-escapes-logbook.md) | A snapshot from a planned reboot did not count as restored |
+| [cold-upgrade-taken-for-restore](bugs/cold-upgrade-taken-for-restore.md) | A site of protocol version 2 that started on this release took itself for restored |
 | [compaction-fills-full-disk](bugs/compaction-fills-full-disk.md) | Compaction filled a full disk, and the nodes flapped |
 | [compare-move-refused-late](bugs/compare-move-refused-late.md) | A move whose scans were too slow was refused late, for a wrong reason |
 | [compare-tracker-overcommits](bugs/compare-tracker-overcommits.md) | A node with the comparing tracker took 1.6 times its memory |

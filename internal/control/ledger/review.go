@@ -223,6 +223,12 @@ func (t *txn) repeatFailover(d *Desktop) {
 	d.Overlap = d.Epoch
 }
 
+// RebootsBeforeUpgrade reports whether a node that speaks version 5 has a ledger that is not guarded yet, with a desktop that reviewUpgraded would hold.
+func (s *State) RebootsBeforeUpgrade(node cluster.Node) bool {
+	return !s.Guarded() && s.Nodes[node].Version >= Version5 &&
+		len(s.matching(func(d *Desktop) bool { return d.Presence == Resident && d.Outage.Rebooted && !d.Started })) > 0
+}
+
 // reviewUpgraded begins the review that a ledger could not hold if it was restored or forced in an earlier version.
 // An upgrade to version 3 waited for no other site, and so held nothing. The boot after a restore has taken an epoch already, so that one is not proof either.
 // Only a desktop whose host has just restarted is in question, but any may have a twin.
