@@ -180,6 +180,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [one-outside-checker](one-outside-checker.md) | Merging those two into one audit |
 | [promises-again](promises-again.md) | The audit repeated after the latest changes |
 | [stricter-audit](stricter-audit.md) | Closing the audit's loopholes, and showing that its new rules can fail |
+| [promises-in-version-5](promises-in-version-5.md) | An outside check of the promises after the fixes |
 | [final-check](final-check.md) | The last audit of this release, four excuses that were too wide, and what it does not reach |
 | [promises-at-cf2d4c0](promises-at-cf2d4c0.md) | The list against which the promises are checked |
 | [promise-check](promise-check.md) | What those checks found |

@@ -86,6 +86,20 @@ With seed 50301, the scenario and the write's benchmark later ran in turn again.
 | A write of 4 KiB, µs | 192, 240, 257 | 355, 362, 401 |
 | A write of 1 MiB, µs | 2,528, 1,538, 1,458 | 1,541, 1,639, 1,480 |
 
+After the last fixes that touch writes or the freeze, they ran in turn with seed 50401. The first run of c8424ac3 is not valid: its shaper was 18 ms late, and its processors waited 1,317 s for their host's, against 30 to 154 s in the others.
+
+| Runs 1, 2 and 3 | 044f7a6 | c8424ac3 |
+|---|---|---|
+| Violations | **8**, 0, 0 | 0, 0, 0 |
+| On time, of 120 | 120, 120, 120 | **95**, 120, 120 |
+| The median freeze, ms | 71, 65, 64 | 141, 105, 112 |
+| The longest freeze, ms | 149, 147, 150 | 445, 184, 191 |
+| The same with the set-up's moves | 149, 147, 150 | 445, 254, 247 |
+| The longest wait for a disk, ms | 558, 263, 285 | 254, 212, 226 |
+| The daemons' CPU, s | 1,916, 1,765, 1,812 | 2,175, 1,900, 1,993 |
+| A write of 4 KiB, µs | 218, 239, 170 | 335, 314, 421 |
+| A write of 1 MiB, µs | 3,004, 1,473, 1,167 | 1,610, 1,463, 1,928 |
+
 ## The whole city
 
 `driftdesk lab run scenarios/northlake.toml --seed 8009` ran on each side in turn, on a virtual machine of 32 cores that did nothing else.

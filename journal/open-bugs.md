@@ -12,6 +12,8 @@ The [README](../README.md#known-issues) has those with a test. Most of these are
 
 ## Seen once, and not explained
 
+- A stop of 7.2 s, while two of three voters were down, was not listed.
+- On crowded cores, a move stopped a busy emulated guest for 643 ms.
 - Under random faults, two stops were listed 0.6 and 1.4 s too short, and on crowded cores one move arrived 66 s after the last fault.
 - On crowded cores, a rotten block that `site recover` had given up was still under its alarm a minute later.
 - On crowded cores, `TestWaitingStandbysCostTheirLinkLittle` twice counted about 4,000 bytes a second, where it usually counts 70.
