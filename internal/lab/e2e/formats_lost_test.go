@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/lab/testbed"
 )
 
-// Each archive in lostDir is as those in storedDir, of a cluster that has just declared west lost. South has the checkpoints of its desktop.
+// Each archive in lostDir is as those in storedDir, of a cluster that has declared west lost, and waited out its lease. South has the checkpoints of its desktop.
 const lostDir = "testdata/lost"
 
 func TestEveryStoredFormatOfALostSiteStillOpens(t *testing.T) {
@@ -32,6 +33,12 @@ func recordLost(t *testing.T, file string) {
 	w.on("north/1").must("site", "declare-lost", "west", "--yes")
 	wake()
 	w.threeQuit("declared this node's site lost")
+	for _, node := range slices.Concat(w.Nodes(north), w.Nodes(south)) { // or opening the archive would begin the wait for west's lease again
+		require.Eventually(t, func() bool {
+			repeated := w.on(node).run("site", "declare-lost", "west", "--yes")
+			return repeated.code == 0 && !strings.Contains(repeated.stdout, "run out")
+		}, 3*patience, poll, "west is fenced at %s", node)
+	}
 	w.hit(w.Kill, slices.Concat(w.Nodes(north), w.Nodes(south))...)
 	w.archive(file)
 }
