@@ -11,6 +11,8 @@ I first thought of that rule for the command's own rounds too. Every revocation 
 
 **Cost.** A site that missed a revocation sends it once to each of the others.
 
-**What is left.** A new site passes on none of those that it reads in its first name sync. A command that is ended between its two rounds confirms nothing, and must be repeated.
+**A new site.** At first it passed on none of those that it read in its first name sync, so as not to owe all that there are. The simulation showed the same fault with a site that was added during the cut. An answer now says which of them its site still owes to any other, and a new site passes those on.
 
-**Test.** `TestASiteThatHearsOfARevocationLatePassesItOn`.
+**What is left.** A node of 044f7a6 does not say so. A command that is ended between its two rounds confirms nothing, and must be repeated.
+
+**Test.** `TestASiteThatHearsOfARevocationLatePassesItOn` and `TestANewSitePassesOnARevocationThatAnotherStillOwes`.

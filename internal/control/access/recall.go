@@ -42,13 +42,32 @@ func (g *Guard) Answer(r Recall) []ledger.Revocation {
 	return some
 }
 
+// Owed returns the places, in such a part, of those that some site has yet to confirm to this one.
+func (g *Guard) Owed(answer []ledger.Revocation) (places []int) {
+	for i, r := range answer {
+		if g.node.State().Revoked.Unconfirmed(r) {
+			places = append(places, i)
+		}
+	}
+	return places
+}
+
 // Recalled takes such a part. It is in the ledger before anything that this node proposes later.
-// A new site passes none on, since it would owe all that there are to every other.
-func (g *Guard) Recalled(answer []ledger.Revocation) {
-	if news, _ := g.sift(g.gains(answer)); g.node.State().Directory.Founded {
-		g.spread(news)
-	} else if len(news) > 0 {
-		g.node.Propose(ledger.Revoke{Revocations: news}, nil)
+// A new site passes on only those that are still owed, or it would owe all that there are to every other.
+func (g *Guard) Recalled(answer []ledger.Revocation, owed []int) {
+	answer, _ = batch(answer)
+	var late, settled []ledger.Revocation
+	for i, r := range answer {
+		if g.node.State().Directory.Founded || slices.Contains(owed, i) {
+			late = append(late, r)
+		} else {
+			settled = append(settled, r)
+		}
+	}
+	late, _ = g.sift(g.gains(late))
+	g.spread(late)
+	if settled, _ = g.sift(g.gains(settled)); len(settled) > 0 {
+		g.node.Propose(ledger.Revoke{Revocations: settled}, nil)
 	}
 }
 

@@ -29,7 +29,10 @@ type Revocations interface {
 
 	// Answer returns those that another site asks for, and Recalled takes those that one has sent.
 	Answer(access.Recall) []ledger.Revocation
-	Recalled([]ledger.Revocation)
+	Recalled(answer []ledger.Revocation, owed []int)
+
+	// Owed returns the places in an answer of those that some site may lack.
+	Owed(answer []ledger.Revocation) []int
 }
 
 // A Directory is a node's part in it. Its methods are called on the loop.

@@ -41,6 +41,7 @@ type (
 		ListNames
 		Roll        []ledger.Sighting
 		Revocations []ledger.Revocation   `cbor:",omitempty"`
+		Owed        []int                 `cbor:",omitempty"` // the places, in those, of the ones that some site may lack
 		Graves      []ledger.Sighting     `cbor:",omitempty"` // for a review, of the names in Roll
 		Checkpoints []ledger.Checkpointed `cbor:",omitempty"` // likewise
 		Kept, Own   ledger.Serial         `cbor:",omitzero"`  // as in ledger.Enrol
@@ -118,7 +119,8 @@ func (m *nameSync) asked(from cluster.Node, q ListNames) {
 		answer.Roll = m.node.State().Roll(from.Site(), q.After, maxRoll, q.Review != 0)
 		serials := m.node.State().Witnessing
 		answer.Kept, answer.Own, answer.Granting = serials.Kept[from.Site()], serials.Latest(), m.node.State().Granting()
-		if answer.Revocations = m.revocations.Answer(q.Recall); q.Review != 0 {
+		answer.Revocations = m.revocations.Answer(q.Recall)
+		if answer.Owed = m.revocations.Owed(answer.Revocations); q.Review != 0 {
 			answer.Graves, answer.Checkpoints = m.node.State().GravesAt(from.Site(), answer.Roll), m.node.State().Checkpoints(answer.Roll)
 		}
 	} else {
@@ -181,7 +183,7 @@ func (m *nameSync) enrol(site cluster.Site, call *rollCall, part NameList) {
 	if call.partial = call.partial || !part.Granting; !call.again {
 		m.progressed = m.node.Now()
 	}
-	m.revocations.Recalled(revocations)
+	m.revocations.Recalled(revocations, part.Owed)
 	recall, recalled := call.recall.Next(revocations)
 	last := len(roll) < maxRoll && recalled
 	c := ledger.Enrol{Site: site, View: m.view, Roll: roll, Last: last && !call.busy, Review: m.round, Kept: part.Kept, Own: part.Own, Granting: !call.partial}

@@ -154,6 +154,16 @@ func (r Revocations) Owes(site cluster.Site) bool {
 	return slices.ContainsFunc(r.Owed[site], func(one Revocation) bool { return one.Handover.Name == "" })
 }
 
+// Unconfirmed reports whether any site is owed a revocation of the same token or user.
+func (r Revocations) Unconfirmed(one Revocation) bool {
+	for _, owed := range r.Owed {
+		if slices.ContainsFunc(owed, func(other Revocation) bool { return other.Token == one.Token && other.User == one.User }) {
+			return true
+		}
+	}
+	return false
+}
+
 func compareTokens(a, b pki.TokenID) int { return slices.Compare(a[:], b[:]) }
 
 // Compare orders the revocations of tokens, and after them those of users.

@@ -98,7 +98,7 @@ func TestOneNodesWordRevokesNothingAtAnotherSite(t *testing.T) {
 				{Sweep: ledger.Sweep{ID: 1, User: "ann"}, Before: wall(s.now), Grounds: g},
 			}
 			d := s.node("a/1").daemon
-			d.post(func() { d.agent.Access().Recalled(all) })
+			d.post(func() { d.agent.Access().Recalled(all, nil) })
 			s.tellA(all...)
 			require.Equal(s, ledger.Welcome, s.record("a/1").Standing(token.ID), name)
 		}

@@ -2,10 +2,12 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/access"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
@@ -39,6 +41,29 @@ func TestASiteThatHearsOfARevocationLatePassesItOn(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestANewSitePassesOnARevocationThatAnotherStillOwes(t *testing.T) {
+	playGrowing(t, 3, []cluster.Site{"a", "b"}, func(s stage) {
+		revoked, other := s.issueAtA(), s.issueAtA()
+		_, settled := pki.NewUserToken(time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC))
+		s.command("b", ledger.Revoke{Revocations: []ledger.Revocation{{Token: settled}}, Tell: []cluster.Site{"a"}})
+		s.run(soon)
+		s.silence("b")
+		s.command("b", ledger.Revoke{Revocations: []ledger.Revocation{{Token: revoked}}, Tell: []cluster.Site{"a"}})
+		letters := see[access.Revoked](s, func(p packet) bool { return p.from.Node.Site() == "c" })
+		s.giveRoster("a", nil, soon)
+		s.run(3 * soon) // in which a asks the new site, before that has heard
+		s.giveRoster("b", nil, soon)
+		s.until("the new site has it", restWithin, func() bool { return s.state("c").Revoked.Tokens[revoked] })
+		s.run(2 * shortSiteLease)
+		require.Error(s, s.checkToken(revoked))
+		require.NoError(s, s.checkToken(other))
+		require.True(s, s.state("c").Revoked.Tokens[settled])
+		for _, p := range letters.packets {
+			require.Equal(s, []ledger.Revocation{{Token: revoked}}, p.msg.(access.Revoked).Revocations, "it passes on no more than that")
+		}
+	})
 }
 
 func TestATokenFromDuringAReviewNeedsTheLeaseBetweenSites(t *testing.T) {
