@@ -1,14 +1,10 @@
 # Open bugs that have no expected-to-fail test
 
-The [README](../README.md#known-issues) has those with a test. Most of these are also conditions in [the guarantees](../docs/guarantees.md#not-promised), which does not make them limits.
+The [README](../README.md#known-issues) has those with a test.
 
 | Bug | Why it has none |
 |---|---|
 | [kvm-unguarded](bugs/kvm-unguarded.md) | KVM is allowed, and has never been run. No test can show what fails under it, since no machine that runs the tests has it |
-| [resumed-desktop-has-unlisted-standby](bugs/resumed-desktop-has-unlisted-standby.md), [resumed-desktop-forgets-assign](bugs/resumed-desktop-forgets-assign.md) | Both remain while the source's ledger is in protocol version 4. No test has been written |
-| [unused-twin-displaces-newer-disk](bugs/unused-twin-displaces-newer-disk.md) | After two restores, a copy that was only read or stopped still displaces a newer disk, which is set aside. No test has been written |
-| [relayed-revocation-not-owed](bugs/relayed-revocation-not-owed.md) | A new site passes on no revocation from its first name sync. That is from reading, and has not been run |
-| [guess-outlives-lost-site](bugs/guess-outlives-lost-site.md) | A user needs a new token if their desktop and 64 more leave a site during a cut. That too is from reading |
 
 ## Seen once, and not explained
 

@@ -16,3 +16,5 @@
 **Cost.** If the source's site missed the order, it must be repeated, and recoveries wait until then. A guest process that 044f7a6 started does not end its sessions, so a `connect` that had reached the lost site must be started again.
 
 **Test.** `TestADesktopThatHasWrittenAtALostSiteWaitsForLeaveAndResumesInAHigherEpoch` in the simulation, and `connect_doubt_test.go` on real nodes.
+
+**What is left.** A source whose ledger is in protocol version 4 resumes as before. Every node of such a ledger must apply the resumption as 044f7a6 does. `TestADesktopThatResumesInVersion4TakesAHigherEpoch` shows it, and is expected to fail.

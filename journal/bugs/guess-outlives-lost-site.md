@@ -10,6 +10,7 @@
 
 **Cost.** If that site had deleted the user's last desktop, nobody learns of it.
 
-**What is left.** From reading: a site also denies a desktop that has moved away during the cut, once 64 others have left after it. Its user then needs a new token.
+**What is left.** A site also denies a desktop that has moved away during the cut, once 64 others have left after it. Its user then needs a new token. `TestASiteVouchesForAUsersDesktopHoweverManyHaveLeftSince` shows the denial, and is expected to fail.
+Vouching for every desktop that was last heard of elsewhere is no fix: that record may be the very one on which the guess rests, and a leaver's token would then go on working.
 
 **Test.** `TestAGuessThatALostSiteCannotAnswerStands`.

@@ -11,3 +11,5 @@
 **Cost.** That reboot. As after a recovery, the new user needs a new token. A ledger in protocol version 4 neither sends a handover in its answer nor takes one.
 
 **Test.** `TestAResumedDesktopKeepsTheUserThatItGotAfterItsCutover`.
+
+**What is left.** The bug remains at [a source in protocol version 4](declare-lost-resumes-old-state.md). `TestADesktopThatResumesInVersion4KeepsItsLaterUser` shows it, and is expected to fail.

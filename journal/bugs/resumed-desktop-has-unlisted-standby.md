@@ -8,6 +8,8 @@
 
 **Fix.** A resumption is a recovery with the pause for its checkpoint, so it takes what other sites have recorded since (`ledger.Aftermath`). Every site answers the doubt anyway, and now says whether it has a copy. The desktop lists those that do, and tells them where it is. A forgotten cutover ends by the same code.
 
-**Cost.** A site in protocol version 4 cannot say, so it is listed if it has heard of the desktop since the cutover. A source whose own ledger is still in version 4 behaves as before.
+**Cost.** A site in protocol version 4 cannot say, so it is listed if it has heard of the desktop since the cutover.
 
 **Test.** `TestAResumedDesktopIsPausedForAStandbyThatItGotAfterItsCutover`, and `spec/doubt.pml`.
+
+**What is left.** The bug remains at [a source in protocol version 4](declare-lost-resumes-old-state.md). `TestADesktopThatResumesInVersion4ListsItsLaterStandby` shows it, and is expected to fail.

@@ -12,29 +12,42 @@ import (
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
-// resumesAfter has the desktop run at b, whose verdict never reaches a. Site b is then lost, and the desktop resumes.
-func (s stage) resumesAfter(atB func()) {
+// comesBackAfter moves the desktop to b, whose verdict never reaches a. Site b is then lost, and a takes the desktop back.
+func (s stage) comesBackAfter(atB func()) {
 	s.stormy, s.loss.site = true, "b"
 	s.net.listen(s.noteMoment)
 	lose[handoff.Verdict](s, to("a"))
 	s.d.move("b")
-	s.runsOn("b", soon)
+	s.until("it is at b", soon, func() bool {
+		rec := s.record("b/1")
+		return rec.Presence == ledger.Resident && (rec.Stopped || s.d.running() != nil)
+	})
 	atB()
 	s.writeOffNodes(s.site("b")...)
 	for _, site := range []cluster.Site{"a", "c"} {
 		s.command(site, ledger.LoseSite{Site: "b"})
 	}
-	s.giveUpCutover()
-	s.runsOn("a", 2*shortSiteLease)
+	if s.state("a").AwaitsLeave(s.record("a/1")) {
+		s.giveUpCutover()
+	}
+	s.until("the doubt ends", 2*shortSiteLease, func() bool { return s.record("a/1").Attempt == nil })
+}
+
+// resumesAfter is that for a desktop that runs.
+func (s stage) resumesAfter(atB func()) {
+	s.comesBackAfter(atB)
+	s.runsOn("a", soon)
+}
+
+func (s stage) getsAStandbyAtC() {
+	s.command("b", ledger.Spread{Name: s.d.name, Site: "c"})
+	rec := s.record("b/1")
+	s.command("c", ledger.Keep{Sighting: rec.Sighting(), Spec: rec.Spec, Worth: ledger.Hinted})
 }
 
 func TestAResumedDesktopIsPausedForAStandbyThatItGotAfterItsCutover(t *testing.T) {
 	playOn(t, leasing(3), *plays, func(s stage) {
-		s.resumesAfter(func() {
-			s.command("b", ledger.Spread{Name: s.d.name, Site: "c"})
-			rec := s.record("b/1")
-			s.command("c", ledger.Keep{Sighting: rec.Sighting(), Spec: rec.Spec, Worth: ledger.Hinted})
-		})
+		s.resumesAfter(s.getsAStandbyAtC)
 		cut := s.cut("a", "", bothWays)
 		s.run(shortSiteLease + 2*soon)
 		require.Contains(s, s.record("a/1").Standbys, cluster.Site("c"))
