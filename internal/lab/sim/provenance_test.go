@@ -52,14 +52,17 @@ func (s stage) acceptsLoss(at cluster.Site) {
 
 func TestADesktopWithTwoRestoredDisksWaitsForAnOperator(t *testing.T) {
 	only, two := []int{3}, []int{3, 3}
+	desktopsFromCopy := func(n *node, old *memfs.FS) { n.w.copyBack(n.fs, old, desktopsDir) }
 	for name, c := range map[string]struct {
 		sites   []int
 		lag     time.Duration
 		restore func(*node, *memfs.FS)
 	}{
-		"data folders":      {only, 0, fromCopy},
-		"only the desktops": {only, 0, func(n *node, old *memfs.FS) { n.w.copyBack(n.fs, old, desktopsDir) }},
-		"no desktops":       {only, 0, func(n *node, _ *memfs.FS) { n.w.must(n.fs.RemoveAll(desktopsDir)) }},
+		"data folders":                            {only, 0, fromCopy},
+		"data folders beside another site":        {two, 0, fromCopy},
+		"only the desktops":                       {only, 0, desktopsFromCopy},
+		"only the desktops beside another site":   {two, 0, desktopsFromCopy},
+		"no desktops":                             {only, 0, func(n *node, _ *memfs.FS) { n.w.must(n.fs.RemoveAll(desktopsDir)) }},
 		"snapshots from before the third stopped": {only, -soon, fromSnapshot},
 		"snapshots from when it stopped":          {two, 0, fromSnapshot},
 		"snapshots from long after":               {two, 30 * time.Second, fromSnapshot},

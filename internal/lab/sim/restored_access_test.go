@@ -13,11 +13,11 @@ import (
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
-// opens reports whether the desktop's host lets a token in.
+// opens reports whether any node of site a that takes itself for the desktop's host lets a token in.
 func (s stage) opens(token pki.TokenID) bool {
-	host := s.node(s.record("a/1").Host.Node)
-	knows := s.record(host.name).Host.Node == host.name // or it has no process yet, and judges no token
-	return knows && host.daemon.agent.State().CheckToken(host.name, s.d.name, token, wall(s.now)) == nil
+	return slices.ContainsFunc(s.site("a"), func(n *node) bool {
+		return s.record(n.name).Host.Node == n.name && n.daemon.agent.State().CheckToken(n.name, s.d.name, token, wall(s.now)) == nil
+	})
 }
 
 // silence cuts site a off from the sites. A power cut would heal a fault made by s.cut.

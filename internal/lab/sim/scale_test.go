@@ -25,6 +25,7 @@ func TestNodeCostsTheSameInALargerCluster(t *testing.T) {
 		require.LessOrEqual(t, f.CutOff.P99, 2.0)
 		require.Zero(t, f.Ordinary.Idle.WANBytes+f.Popular.Idle.WANBytes)
 		require.Less(t, f.Ordinary.Idle.LeaseBytes, 16.0*float64(sites))
+		require.Less(t, f.Popular.Idle.LeaseBytes, 16.0*float64(sites))
 		return f
 	}
 	small, large := measure(10), measure(20)
