@@ -252,6 +252,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [assign-misses-token](bugs/assign-misses-token.md) | `desktop assign` misses a token whose site is silent |
 | [audit-blames-new-host](bugs/audit-blames-new-host.md) | The audit failed on a fault that met a desktop's new host |
 | [audit-can-fail](bugs/audit-can-fail.md) | A virtual machine's move arrived with no checksums on record |
+| [audit-finds-processes-late](bugs/audit-finds-processes-late.md) | The audit found desktops' processes late, and so saw stops that never were |
 | [audit-late-looks](bugs/audit-late-looks.md) | The audit took a standby for a second owner, and a late look for a freeze |
 | [backup-holds-cluster-key](bugs/backup-holds-cluster-key.md) | A node's backup held the cluster's key |
 | [backup-in-cutover-runs-twice](bugs/backup-in-cutover-runs-twice.md) | A site that was restored to the middle of an arrival ran the desktop twice |
@@ -411,6 +412,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [forgotten-standby-after-move](bugs/forgotten-standby-after-move.md) | A desktop moved away without a standby that a snapshot had forgotten |
 | [forks-share-a-term](bugs/forks-share-a-term.md) | Two ledgers that were forced from one index passed for one |
 | [format-change-breaks-viewer](bugs/format-change-breaks-viewer.md) | A change of colour depth during an update ended the viewer |
+| [freeze-ends-before-lease](bugs/freeze-ends-before-lease.md) | A move's reported freeze left out the wait for its new host's lease |
 | [full-desktop-drops-silent-client](bugs/full-desktop-drops-silent-client.md) | A full desktop dropped a client that had been silent for 5 s |
 | [full-disk-create-says-refused](bugs/full-disk-create-says-refused.md) | `desktop create` said that it was refused, and the desktop later ran |
 | [full-disk-loses-lease](bugs/full-disk-loses-lease.md) | A disk that stayed full for thousands of entries could cost its node's lease |

@@ -4,7 +4,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -68,8 +67,6 @@ func runCommand() *cobra.Command {
 	return cmd
 }
 
-var errViolations = errors.New("a promise was broken")
-
 func judge(out io.Writer, record string) error {
 	h, err := history.Read(record)
 	if err != nil {
@@ -77,8 +74,8 @@ func judge(out io.Writer, record string) error {
 	}
 	verdict := check.Judge(h)
 	check.Report(out, h, verdict)
-	if len(verdict.Violations) > 0 {
-		return errViolations
+	if all := verdict.Violations; len(all) > 0 {
+		return fmt.Errorf("a promise was broken, with %d violations from %s %s: %s", len(all), all[0].Rule, all[0].Desktop, all[0].Detail)
 	}
 	return nil
 }

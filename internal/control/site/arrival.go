@@ -269,7 +269,7 @@ func (v *arrival) settle() {
 	image.Settled(moved)
 }
 
-// report closes the attempt as MOVED, with the move's figures. Those of a guest that has to get going follow once it has.
+// report closes the attempt as MOVED, with the move's figures. Those of a guest that waits for the node's lease, or has to get going, follow once it runs.
 func (v *arrival) report(frozeAt, resumed clock.Time) {
 	d, report := v.d, v.image.Report
 	closing := ledger.Close{Name: d.name, Epoch: v.epoch, Moved: true}
@@ -285,7 +285,7 @@ func (v *arrival) report(frozeAt, resumed clock.Time) {
 			d.stalled(pause, "its emulator was slow to get it going after a move")
 		}
 	}
-	if v.image.Warmed == nil {
+	if v.image.Warmed == nil && !d.leaseEnded() {
 		measure()
 		return
 	}
@@ -293,7 +293,15 @@ func (v *arrival) report(frozeAt, resumed clock.Time) {
 		closing.Report = &ledger.Report{Source: report.Source, Destination: report.Destination}
 	}
 	d.agent.Propose(closing, nil)
-	d.agent.cfg.Loop.Go(func() { warmed = v.image.Warmed() }, measure)
+	warmUp := measure
+	if v.image.Warmed != nil {
+		warmUp = func() { d.agent.cfg.Loop.Go(func() { warmed = v.image.Warmed() }, measure) }
+	}
+	if d.leaseEnded() {
+		d.onLease = func() { resumed = d.agent.now(); warmUp() }
+	} else {
+		warmUp()
+	}
 }
 
 // The methods below make an arrival a handoff.DestinationPort.

@@ -23,6 +23,7 @@ type host struct {
 	resumed  clock.Time // when this daemon last resumed it
 	adopted  bool       // an earlier daemon left it a process
 	lapse    string     // why its lease ended, if it has been stilled ever since
+	onLease  func()     // is called once the node has a lease again, or the process has ended
 }
 
 // adopt takes over the processes that an earlier daemon left and that the ledger has not revoked (X2).
@@ -85,7 +86,7 @@ func (d *desktop) frozen() bool {
 func (d *desktop) leasing() bool { return d.machine != nil || d.waiting() }
 
 func (d *desktop) waiting() bool {
-	return d.arrival != nil || len(d.disk.held) > 0 || d.machine == nil && d.record.Crowded && d.record.HostedBy(d.agent.cfg.Self)
+	return d.arrival != nil || d.onLease != nil || len(d.disk.held) > 0 || d.machine == nil && d.record.Crowded && d.record.HostedBy(d.agent.cfg.Self)
 }
 
 // enlist adds the desktop to the agent's lessees, if it should be one.
@@ -186,7 +187,14 @@ func (d *desktop) syncMachine() {
 			d.pausedBy = 0
 		}
 	}
+	if call := d.onLease; call != nil && !d.leaseEnded() {
+		d.onLease = nil
+		call()
+	}
 }
+
+// leaseEnded reports whether the desktop has a process, and the node has no lease under which that could run.
+func (d *desktop) leaseEnded() bool { return d.machine != nil && d.agent.lease <= d.agent.now() }
 
 // Hosting is what a node knows of a desktop that it owns.
 type Hosting struct {

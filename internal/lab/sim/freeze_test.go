@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/consensus"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/lab/openbug"
@@ -216,6 +217,29 @@ func TestAStopToSaveDevicesCountsInTheReportedFreeze(t *testing.T) {
 		s.rest()
 		require.Equal(s, s.longestSave, s.record("b/1").Move("").Report.Freeze)
 	})
+}
+
+// A daemon that has stood still resumes the desktop at once, but it runs only with the next lease.
+func TestAWaitForTheNewHostsLeaseCountsInTheReportedFreeze(t *testing.T) {
+	for _, warmsUp := range []bool{false, true} {
+		t.Run(fmt.Sprint("warms up ", warmsUp), func(t *testing.T) {
+			playOn(t, config{sites: []int{3, 3}, failoverAfter: time.Minute}, *plays, func(s stage) {
+				s.warmsUp, s.stormy = warmsUp, true
+				s.atStep(handoff.Opened{}, "b/1")
+				stop := s.node("b/1").pauseDaemon()
+				s.run(consensus.Lease)
+				cuts := []*fault{s.cut("b/1", "b/2", bothWays), s.cut("b/1", "b/3", bothWays)}
+				stop.heal()
+				s.staysStopped(handoff.MaxFreeze)
+				for _, cut := range cuts {
+					cut.heal()
+				}
+				s.runsOn("b/1", soon)
+				s.rest()
+				require.GreaterOrEqual(s, s.record("b/1").Move("").Report.Freeze, s.d.longest-50*time.Millisecond)
+			})
+		})
+	}
 }
 
 // crowd has a daemon wait so long for every few milliseconds in which it runs.

@@ -50,7 +50,7 @@ func (w *Watcher) Run(ctx context.Context) {
 		}
 	}
 	window := make([]byte, windowSize)
-	loops.Go(func() { w.discover(ctx) })
+	loops.Go(func() { discover(ctx, processIDs, w.classify) })
 	loops.Go(func() { w.sampleDaemons(ctx) })
 	loops.Go(func() { every(sampleEvery, (*desktop).sample) })
 	loops.Go(func() { every(lookEvery, func(d *desktop) { d.look(window) }) })
@@ -68,25 +68,40 @@ func (w *Watcher) Run(ctx context.Context) {
 	chores.Wait()
 }
 
-// discover looks at each new process of the machine until it knows what that is, since it may have yet to exec or to make its regions.
-func (w *Watcher) discover(ctx context.Context) {
-	const execWithin = 10 // looks
-	looksLeft := map[int]int{}
+// discover gives each new process of the machine a goroutine, since a read of one's files may wait long for its memory map.
+func discover(ctx context.Context, list func() []int, classify func(pid int, idle history.Instant, left int) int) {
+	var looks sync.WaitGroup
+	defer looks.Wait()
+	known := map[int]context.CancelFunc{}
 	var previous, began history.Instant
 	for clock.Sleep(ctx, discoverEvery) == nil {
 		previous, began = began, history.Now()
-		present := map[int]int{}
-		for _, pid := range processIDs() {
-			left, known := looksLeft[pid]
-			if !known {
-				left = execWithin
+		present := map[int]context.CancelFunc{}
+		for _, pid := range list() {
+			if present[pid] = known[pid]; present[pid] == nil {
+				exists, gone := context.WithCancel(ctx)
+				present[pid] = gone
+				idle := previous
+				looks.Go(func() { identify(exists, pid, idle, classify) })
 			}
-			if left > 0 {
-				left = w.classify(pid, previous, left)
-			}
-			present[pid] = left
+			delete(known, pid)
 		}
-		looksLeft = present
+		for _, gone := range known {
+			gone()
+		}
+		known = present
+	}
+}
+
+// identify looks at a process until it knows what that is, since it may have yet to exec or to make its regions.
+func identify(ctx context.Context, pid int, idle history.Instant, classify func(int, history.Instant, int) int) {
+	const execWithin = 10 // looks
+	for left := execWithin; ; {
+		began := history.Now()
+		if left = classify(pid, idle, left); left == 0 || clock.Sleep(ctx, discoverEvery) != nil {
+			return
+		}
+		idle = began
 	}
 }
 
