@@ -188,6 +188,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [promise-check-in-version-4](promise-check-in-version-4.md) | What that check found, and which tests have changed |
 | [costs-of-the-fixes](costs-of-the-fixes.md) | Writes and freezes, before and after |
 | [tests-without-their-fixes](tests-without-their-fixes.md) | Undoing each fix, to see that its test fails |
+| [tests-read-again](tests-read-again.md) | Which tests of 044f7a6 have changed, and which had become weaker |
 | [costs-of-version-5](costs-of-version-5.md) | What the fixes since 044f7a6 cost |
 | [open-bugs](open-bugs.md) | The open bugs that have no test yet |
 | [set-aside-work](set-aside-work.md) | Unreleased features in the history, and the fixes that were taken from them |
@@ -855,6 +856,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [v3-create-ruins-disk](bugs/v3-create-ruins-disk.md) | In an upgrade, an older node let a stand-in write over a disk |
 | [v3-delete-erases-later-checkpoint](bugs/v3-delete-erases-later-checkpoint.md) | A deletion erased a later checkpoint at a site in protocol version 3 |
 | [v3-site-keeps-wrong-memory](bugs/v3-site-keeps-wrong-memory.md) | A site in protocol version 3 let wrong memory run on |
+| [v3-wrong-word-loses-checkpoint](bugs/v3-wrong-word-loses-checkpoint.md) | A wrong `--not-restored` in protocol version 3 lets a later checkpoint be replaced |
 | [viewer-layout-scrambled](bugs/viewer-layout-scrambled.md) | Keyboards that are not American typed the wrong characters |
 | [viewers-keys-go-wrong](bugs/viewers-keys-go-wrong.md) | A viewer's Shift was lost, and its keys were mixed with the next viewer's |
 | [vm-freeze-too-short](bugs/vm-freeze-too-short.md) | A virtual machine's reported freeze was too short |

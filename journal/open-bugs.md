@@ -14,6 +14,7 @@ The [README](../README.md#known-issues) has those with a test.
 - On crowded cores, a rotten block that `site recover` had given up was still under its alarm a minute later.
 - On crowded cores, `TestWaitingStandbysCostTheirLinkLittle` twice counted about 4,000 bytes a second, where it usually counts 70.
 - A reboot of 9.1 s was listed as 7.5 s, and a slow reader of a guest's port stalled for 18 s and was reset. Both were at 044f7a6.
+- At seed 789 of `TestRestoresDuringAnUpgradeLoseNoLaterCheckpoint`, a node that was dropped from a standby in protocol version 3, and taken back as the desktop arrived, lost its later checkpoint. The other two set theirs aside.
 - `TestElectionTakesUnderASecond` fails for about one seed in 400 when the leader is cut off inwards. `TestRandomRestoresLoseNoLaterCheckpoint` once had a site that was not back in 30 s, on a tree that was never merged.
 - `node remove` of a node whose disk hung once waited for over a minute.
 - On a machine with two to five times as much work as cores, `TestCancelInEveryStateTwiceAndRacingTheRelease` had no cancel that won its race of 20 ms, and `TestACrowdOfRequestsArrivesAndRebootsNobody` had a freeze of 591 ms. That build still paused on busy cores.

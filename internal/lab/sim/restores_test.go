@@ -22,6 +22,7 @@ type saga struct {
 	past    roots           // the checkpoints of the present disk's past
 	known   roots           // all that there have been
 	undone  map[*node]roots // those that a restore has left as the only copies of some writes
+	exposed roots           // those of them that the open bug v3-wrong-word-loses-checkpoint can replace
 	backups []siteBackup    // of the desktop's site, since it came there
 }
 
@@ -44,7 +45,7 @@ func TestRandomRestoresLoseNoLaterCheckpoint(t *testing.T) {
 }
 
 func newSaga(s stage) *saga {
-	g := &saga{stage: s, past: roots{}, known: roots{}, undone: map[*node]roots{}}
+	g := &saga{stage: s, past: roots{}, known: roots{}, exposed: roots{}, undone: map[*node]roots{}}
 	g.backUp()
 	return g
 }
@@ -92,21 +93,26 @@ func (g *saga) refresh() {
 func (g *saga) restore() {
 	b := pick(g.world, g.backups...)
 	g.past = maps.Clone(b.past)
+	epochs := map[page.Hash]cluster.Epoch{}
 	for _, n := range g.nodes {
 		if g.undone[n] == nil {
 			g.undone[n] = roots{}
 		}
-		if root, ok := g.checkpointIn(n, n.daemon.agent.Copies().Dir(g.d.name, g.d.id)); ok {
-			g.undone[n][root] = true
+		if c, ok := g.checkpointIn(n, n.daemon.agent.Copies().Dir(g.d.name, g.d.id)); ok {
+			g.undone[n][c.Root], epochs[c.Root] = true, c.Epoch
 		}
 		maps.DeleteFunc(g.undone[n], func(root page.Hash, _ bool) bool { return g.past[root] })
 	}
 	clear(g.listings)
-	upgraded := g.site(g.d.record.Site)[0].speaks == 0 // daemons of protocol version 3 keep checkpoints only if the operator's word is true
-	if g.chance(0.5) && upgraded {                     // so that it boots before the review has shown anything
-		b.restoreUnseen()
-	} else {
+	if !g.chance(0.5) {
 		b.restore()
+		return
+	}
+	b.restoreUnseen() // so that it boots before the review has shown anything
+	for root, epoch := range epochs {
+		if epoch == g.d.record.Epoch && !g.past[root] && g.state(g.d.record.Site).Version < ledger.Version4 {
+			g.exposed[root] = true
+		}
 	}
 }
 
@@ -146,12 +152,12 @@ func (g *saga) move() {
 	g.backUp()
 }
 
-func (g *saga) checkpointIn(n *node, dir string) (page.Hash, bool) {
+func (g *saga) checkpointIn(n *node, dir string) (ledger.Checkpoint, bool) {
 	kept, err := copies.OpenCopy(n.fs.Clone(), dir, g.d.spec().DiskBytes)
 	if err != nil || kept.Checkpoint == nil {
-		return page.Hash{}, false
+		return ledger.Checkpoint{}, false
 	}
-	return kept.Checkpoint.Root, true
+	return *kept.Checkpoint, true
 }
 
 func (g *saga) judge() {
@@ -159,14 +165,14 @@ func (g *saga) judge() {
 		held := roots{}
 		folders, _ := n.fs.List(path.Join(dataDir, "aside"))
 		for _, folder := range folders {
-			root, _ := g.checkpointIn(n, path.Join(dataDir, "aside", folder))
-			held[root] = true
+			c, _ := g.checkpointIn(n, path.Join(dataDir, "aside", folder))
+			held[c.Root] = true
 		}
-		if root, ok := g.checkpointIn(n, n.daemon.agent.Copies().Dir(g.d.name, g.d.id)); ok {
-			held[root], g.past[root], g.known[root] = true, g.past[root] || !g.known[root], true
+		if c, ok := g.checkpointIn(n, n.daemon.agent.Copies().Dir(g.d.name, g.d.id)); ok {
+			held[c.Root], g.past[c.Root], g.known[c.Root] = true, g.past[c.Root] || !g.known[c.Root], true
 		}
 		for root := range g.undone[n] {
-			require.True(g, held[root], "%s has lost a checkpoint whose writes a restore had undone", n)
+			require.True(g, held[root] || g.exposed[root], "%s has lost a checkpoint whose writes a restore had undone", n)
 		}
 	}
 }

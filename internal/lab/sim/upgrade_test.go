@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -45,6 +46,26 @@ func TestRestoresDuringAnUpgradeLoseNoLaterCheckpoint(t *testing.T) {
 		s.doubtful = true
 		g.play(12, g.upgradeASite, g.upgradeASite, g.backUp, g.refresh, g.refresh, g.refresh, g.restore, g.restore, g.cutPower, g.evict, g.move)
 		s.upgrades(s.nodes...)
+		s.d.remove()
+	})
+}
+
+// The power cut and the restore boot the desktop in the same epoch. Without the trigger, its site is upgraded first.
+func TestAWrongWordAtAVersion3SiteCostsNoLaterCheckpoint(t *testing.T) {
+	showsOn(t, beforeTheUpgrade, "v3-wrong-word-loses-checkpoint", "no copy is left", func(s stage, trigger bool) {
+		s.doubtful = true
+		if s.upgrades(s.site("b")...); !trigger {
+			s.upgrades(s.site("a")...)
+		}
+		s.checkpoints()
+		restore := s.backsUpUnseen()
+		s.reboots(func(*node) {})
+		s.checkpoints()
+		restore()
+		s.rest()
+		s.keepsWriting(time.Second)
+		s.checkpoints()
+		require.NotEmpty(s, s.node("b/1").aside(s.d), "no copy is left")
 		s.d.remove()
 	})
 }
