@@ -254,6 +254,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [audit-blames-new-host](bugs/audit-blames-new-host.md) | The audit failed on a fault that met a desktop's new host |
 | [audit-can-fail](bugs/audit-can-fail.md) | A virtual machine's move arrived with no checksums on record |
 | [audit-finds-processes-late](bugs/audit-finds-processes-late.md) | The audit found desktops' processes late, and so saw stops that never were |
+| [audit-knows-no-rescue](bugs/audit-knows-no-rescue.md) | The audit failed whenever a move gave way to a flight from a full disk |
 | [audit-late-looks](bugs/audit-late-looks.md) | The audit took a standby for a second owner, and a late look for a freeze |
 | [backup-holds-cluster-key](bugs/backup-holds-cluster-key.md) | A node's backup held the cluster's key |
 | [backup-in-cutover-runs-twice](bugs/backup-in-cutover-runs-twice.md) | A site that was restored to the middle of an arrival ran the desktop twice |

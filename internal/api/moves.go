@@ -171,9 +171,12 @@ func (s *server) CancelMove(ctx context.Context, q *apiv1.CancelMoveRequest) (*a
 			if err := s.change(ctx, q, end); err != nil {
 				return nil, err
 			}
+			if v, _, err = s.move(ctx, v.Name, m.ID); err != nil { // it may have been asked for again meanwhile
+				return nil, err
+			}
 		}
 		answer := new(apiv1.CancelMoveResponse)
-		return answer, s.watch(ctx, v.Name, m.ID, func(m *apiv1.Move) error {
+		return answer, s.watch(ctx, v.Name, v.MeantBy(m.ID), func(m *apiv1.Move) error {
 			answer.Move = m
 			return nil
 		})

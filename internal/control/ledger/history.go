@@ -307,6 +307,9 @@ type EndMove struct {
 
 func (c EndMove) apply(t *txn) error {
 	return t.editSettled(c.Name, func(d *Desktop) error {
+		if c.Outcome == Cancelled && c.ID != "" && t.Version >= Version5 {
+			c.ID = d.MeantBy(c.ID)
+		}
 		if m := d.Pending(); m != nil && m.ID == c.ID {
 			m.Report = t.kept(c.Report)
 			d.end(t.now, c.Outcome, c.Reason)

@@ -35,6 +35,15 @@ func TestWhatCancelsAPendingMoveCancelsADeferredOne(t *testing.T) {
 	}
 }
 
+// The rescue may end between the look at the record and the entry.
+func TestACancellationFollowsItsMoveToItsNewID(t *testing.T) {
+	f := deferring(t)
+	f.do(EndMove{Name: "ann", ID: "rescue", Outcome: Failed})
+	require.Equal(t, "after-rescue", f.Desktop("ann").Pending().ID)
+	f.do(EndMove{Name: "ann", ID: "trip", Outcome: Cancelled})
+	require.Equal(t, Cancelled, f.Desktop("ann").Move("after-rescue").Outcome)
+}
+
 func TestALateMoveLeavesADeferredOne(t *testing.T) {
 	f := deferring(t)
 	d := f.Desktop("ann")

@@ -68,9 +68,7 @@ func (t *trial) shown(c history.Command) {
 		return
 	}
 	moves := c.Shown.Moves
-	for _, m := range moves {
-		t.adoptDrain(m)
-	}
+	t.adoptSitesMoves(moves)
 	t.forgetRetried(moves)
 	recent := t.requests[max(len(t.requests)-max(len(moves), history.Remembered), 0):]
 	if !slices.EqualFunc(recent, moves, func(r *request, m history.Move) bool { return r.ID == m.ID }) {
@@ -89,39 +87,6 @@ func (t *trial) shown(c history.Command) {
 	}
 }
 
-// adoptDrain takes a move that a site has made to empty a node. The site may also cancel it.
-func (t *trial) adoptDrain(m history.Move) {
-	at, drain := history.At(m.Requested), &request{Move: history.Move{ID: m.ID, Requested: m.Requested}, cancelSent: true}
-	if !drain.Drains() || slices.ContainsFunc(t.requests, func(r *request) bool { return r.ID == m.ID }) {
-		return
-	}
-	if !slices.ContainsFunc(t.drainsIn(history.Span{From: at, To: at}), func(f history.Fault) bool {
-		return f.Touches(m.From) && (len(m.SourceReplicas) == 0 || m.State != history.Arrived || m.SourceReplicas[0] == f.Target)
-	}) {
-		t.violate(history.Requests, at, "nobody asked for this: %+v", m)
-	}
-	t.Counts["moves, of those, that drains made"]++
-	later := len(t.requests)
-	for later > 0 && t.requests[later-1].Requested.After(m.Requested) {
-		later--
-	}
-	t.requests = slices.Insert(t.requests, later, drain)
-}
-
-// forgetRetried drops a drain's move whose place in the history the drain's next try has taken. A refusal of it is still judged.
-func (t *trial) forgetRetried(shown []history.Move) {
-	lists := func(r *request) bool {
-		return slices.ContainsFunc(shown, func(m history.Move) bool { return m.ID == r.ID })
-	}
-	for i := len(t.requests) - 2; i >= max(len(t.requests)-len(shown)-1, 0); i-- {
-		if r, next := t.requests[i], t.requests[i+1]; r.Drains() && r.State != history.Arrived && !lists(r) && next.Drains() && lists(next) {
-			if t.requests = slices.Delete(t.requests, i, i+1); r.State == history.Refused || r.State == history.Failed {
-				t.refusal(r)
-			}
-		}
-	}
-}
-
 func (t *trial) hear(r *request, m history.Move, at history.Instant) {
 	if r.State == history.Arrived && !m.Over() && m.InDoubt && t.inDoubtAt(m.From, history.Span{From: at, To: at}) {
 		return
@@ -133,13 +98,13 @@ func (t *trial) hear(r *request, m history.Move, at history.Instant) {
 	switch {
 	case !old.Requested.Equal(m.Requested):
 		t.violate(history.Requests, at, "%s was made twice: %+v, then %+v", m.ID, old, m)
-	case old.Over() && old.State != m.State:
+	case old.Over() && old.State != m.State && !(gaveWay(old) && m.State == history.Cancelled): // that one was still to be asked for again
 		t.violate(history.Requests, at, "%s changed after it had ended: %+v, then %+v", m.ID, old, m)
 	case r.cancelled != nil && (!m.Over() || r.cancelled.Granted() == (m.State == history.Arrived)):
 		t.violate(history.Requests, at, "its cancellation exited with %d, and then %s was %s", r.cancelled.Exit, m.ID, m.State)
 		r.cancelled = nil
-	case old.State == m.State:
-	case m.State == history.Cancelled && !r.cancelSent, m.State == history.Superseded && r == t.requests[len(t.requests)-1]:
+	case old.State == m.State, t.rightlyGaveWay(m):
+	case m.State == history.Cancelled && !r.cancelSent, gaveWay(m), m.State == history.Superseded && r == t.requests[len(t.requests)-1]:
 		t.violate(history.Requests, at, "nobody asked for this: %+v", m)
 	}
 	if m.Source != (history.Sums{}) && !r.compared {
