@@ -111,6 +111,7 @@ type Relay struct {
 
 	balance *balance
 	moved   *atomic.Bool // a chunk has, either way
+	orphan  *atomic.Bool // Socket's peer has gone, after the end of its data
 
 	// lastWords returns when the data before a reset is given up, which counts from its first call.
 	lastWords func() time.Time
@@ -135,8 +136,9 @@ type balance struct {
 
 // Run returns once both directions have ended, or have nobody left to deliver to, or either has failed. It closes both connections.
 // What came before a failure of TCP is delivered before that is passed on.
+// What a server says to a guest that has gone is dropped, so that it neither fails nor holds up an upload which is whole.
 func (r Relay) Run() {
-	r.balance, r.moved = new(balance), new(atomic.Bool)
+	r.balance, r.moved, r.orphan = new(balance), new(atomic.Bool), new(atomic.Bool)
 	r.lastWords = sync.OnceValue(func() time.Time { return time.Now().Add(lastWordsWithin) })
 	r.touch(0, nil)
 	var directions sync.WaitGroup
@@ -150,6 +152,8 @@ func (r Relay) Run() {
 		if sent <- err; err == nil {
 			_, _ = r.Stream.Read(make([]byte, 1)) // nothing follows the end of the data, so this returns when the stream does
 			received <- nil
+		} else if r.Lost != nil && errors.As(err, new(refusal)) {
+			_, _ = io.Copy(io.Discard, r.Stream)
 		}
 	})
 	failed := r.await(sent, received)
@@ -177,7 +181,10 @@ func (r Relay) await(sent, received <-chan error) (failed bool) {
 		case err = <-received:
 			receiving = false
 		case err = <-r.Lost:
-			sending, err = false, refused(err)
+			if sending, err = false, refused(err); err == nil {
+				r.orphan.Store(true)
+				sent, ticks = nil, nil
+			}
 			_ = r.Stream.SetWriteDeadline(time.Now().Add(orphanFor)) // Write meets any error
 		case <-ticks:
 			if !r.moved.Swap(false) {
@@ -219,6 +226,9 @@ func (r Relay) write(chunk []byte, in *input) error {
 	for taken := time.Now(); ; {
 		if in.closed && !in.whole && time.Now().After(r.lastWords()) {
 			return io.ErrUnexpectedEOF
+		}
+		if r.orphan.Load() {
+			return refused(net.ErrClosed)
 		}
 		_ = r.Socket.SetWriteDeadline(time.Now().Add(lookEvery)) // Write meets any error
 		n, err := r.Socket.Write(chunk)
@@ -268,7 +278,10 @@ func (r Relay) receive() error {
 			return err
 		}
 		binary.BigEndian.PutUint16(buffer, uint16(n))
-		if _, err := r.Stream.Write(buffer[:ChunkHead+n]); err != nil || end {
+		if _, err = r.Stream.Write(buffer[:ChunkHead+n]); err != nil && r.Outer && !r.UDP && hangup.Seen(r.Stream) {
+			err = nil // send finds out whether the guest's data is whole
+		}
+		if err != nil || end {
 			return refused(err)
 		}
 		r.moved.Store(true)
