@@ -170,6 +170,9 @@ func (s *server) specify(ctx context.Context, id string, q *apiv1.CreateDesktopR
 	if err != nil {
 		return spec, err
 	}
+	if image.Private && !q.GetPrivateImage() {
+		return spec, errPrivate(q.GetImage())
+	}
 	spec = ledger.Spec{
 		ID: id, Guest: q.GetGuest(), Args: q.GetGuestArgs(), Image: q.GetImage(), Private: q.GetPrivateImage(), Layers: image.Layers, DiskBytes: image.Size,
 		MemoryBytes: int64(min(cmp.Or(q.GetMemoryBytes(), defaultMemory), math.MaxInt64)),

@@ -196,5 +196,5 @@ func describeChecksums(c ledger.Checksums) *apiv1.Checksums {
 }
 
 func describeImage(name string, site cluster.Site, image ledger.Image) *apiv1.Image {
-	return &apiv1.Image{Name: name, Site: string(site), Layers: texts(image.Layers), SizeBytes: uint64(image.Size), Pushed: image.Pushed}
+	return &apiv1.Image{Name: name, Site: string(site), Layers: texts(image.Layers), SizeBytes: uint64(image.Size), Pushed: image.Pushed, Private: image.Private}
 }

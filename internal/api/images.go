@@ -54,10 +54,15 @@ func (s *server) resolve(ctx context.Context, name string) (image ledger.Image, 
 		}
 		if i := slices.IndexFunc(images, func(m *apiv1.Image) bool { return m.GetName() == name }); i >= 0 {
 			layers, err := parseLayers(images[i].GetLayers())
-			return ledger.Image{Layers: layers, Size: int64(images[i].GetSizeBytes())}, err
+			return ledger.Image{Layers: layers, Size: int64(images[i].GetSizeBytes()), Private: images[i].GetPrivate()}, err
 		}
 	}
 	return image, errorf(connect.CodeNotFound, "no image is named %s at site %s", name, asked)
+}
+
+// errPrivate refuses to share a user's disk, since no erasure would reach the copies.
+func errPrivate(image string) error {
+	return errorf(connect.CodeFailedPrecondition, "%s is a user's disk, which only the desktop that it was imported for may use: to share a disk, run 'driftdesk image import'", image)
 }
 
 // StackImage leaves the site's layers as they are, good or bad, unless this node cannot learn the image's size from its own.

@@ -110,6 +110,8 @@ func (s *server) parent(ctx context.Context, name string, size int64) ([]page.Ha
 	switch {
 	case err != nil:
 		return nil, err
+	case parent.Private:
+		return nil, errPrivate(name)
 	case size < parent.Size:
 		return nil, invalid("an image of %d bytes cannot be stacked on %s, which has %d", size, name, parent.Size)
 	case len(parent.Layers) >= maxLayers:

@@ -25,13 +25,8 @@ func (s *server) PushImage(ctx context.Context, q *apiv1.PushImageRequest) (*api
 		sites = slices.DeleteFunc(sites, func(site cluster.Site) bool { return !slices.Contains(q.GetSites(), string(site)) })
 	}
 	found, silent, err := s.findImages(ctx, q.GetSeen(), q.GetName(), q.GetFromSite())
-	if err != nil {
+	if err = cmp.Or(err, checkPushable(found)); err != nil {
 		return nil, err
-	}
-	for _, other := range found[1:] {
-		if !slices.Equal(other.GetLayers(), found[0].GetLayers()) {
-			return nil, errorf(connect.CodeFailedPrecondition, "image %s differs between %s and %s: say which site to push it from", q.GetName(), found[0].GetSite(), other.GetSite())
-		}
 	}
 	// A site that did not say what the name means there may hold a newer image, which must not be overwritten unasked.
 	answer := new(apiv1.PushImageResponse)
@@ -46,6 +41,19 @@ func (s *server) PushImage(ctx context.Context, q *apiv1.PushImageRequest) (*api
 	done, missed, late := s.recordImages(ctx, images, &apiv1.RecordImageRequest{Seen: q.GetSeen()})
 	answer.Images, answer.UnreachableSites = done, append(answer.UnreachableSites, missed...)
 	return answer, late
+}
+
+// checkPushable judges what a name means at the sites that have it.
+func checkPushable(found []*apiv1.Image) error {
+	for _, image := range found {
+		switch {
+		case image.GetPrivate():
+			return errPrivate(image.GetName())
+		case !slices.Equal(image.GetLayers(), found[0].GetLayers()):
+			return errorf(connect.CodeFailedPrecondition, "image %s differs between %s and %s: say which site to push it from", image.GetName(), found[0].GetSite(), image.GetSite())
+		}
+	}
+	return nil
 }
 
 // RemoveImage also tells the sites that lack the name, so that they refuse a push which is still on its way.

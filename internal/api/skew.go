@@ -46,7 +46,7 @@ func skew(stocks map[string]*apiv1.ListLayersResponse) (all []*apiv1.ImageSkew) 
 	}
 	for _, key := range slices.Sorted(maps.Keys(images)) {
 		image := &apiv1.ImageSkew{Name: images[key].GetName(), Layers: images[key].GetLayers(), SizeBytes: images[key].GetSizeBytes()}
-		private := !slices.ContainsFunc(slices.Collect(maps.Values(uses[key])), func(use *apiv1.ListLayersResponse_Use) bool { return use.GetNamed() || !use.GetPrivate() })
+		private := !slices.ContainsFunc(slices.Collect(maps.Values(uses[key])), func(use *apiv1.ListLayersResponse_Use) bool { return !use.GetPrivate() })
 		for _, site := range slices.Sorted(maps.Keys(stocks)) {
 			use := uses[key][site]
 			if private && use == nil {
@@ -114,7 +114,7 @@ func (s *server) imageUses(ctx context.Context) ([]*apiv1.ListLayersResponse_Use
 	named, err := s.images(ctx)
 	uses := map[string]*apiv1.ListLayersResponse_Use{}
 	for _, image := range named {
-		uses[version(image)] = &apiv1.ListLayersResponse_Use{Image: image, Named: true}
+		uses[version(image)] = &apiv1.ListLayersResponse_Use{Image: image, Named: true, Private: image.GetPrivate()}
 	}
 	for _, v := range s.residentViews(func(*ledger.Desktop) bool { return true }) {
 		image := describeImage(v.Spec.Image, v.Site, ledger.Image{Layers: v.Spec.Layers, Size: v.Spec.DiskBytes - v.Spec.Grown})

@@ -6,7 +6,7 @@
 
 **Cause.** The drain's caution took in every image that no other site has.
 
-**Fix.** It leaves private images out. One that a desktop has taken travels with that desktop. An admin who pushes one by name still publishes it.
+**Fix.** It leaves private images out. One that a desktop has taken travels with that desktop. A push by name is [refused too](push-publishes-private-import.md).
 
 **Cost.** None.
 

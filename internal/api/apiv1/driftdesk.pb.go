@@ -1838,7 +1838,9 @@ type Image struct {
 	Layers    []string `protobuf:"bytes,3,rep,name=layers,proto3" json:"layers,omitempty"`
 	SizeBytes uint64   `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// Every node of the site keeps the layers, or is fetching them.
-	Pushed        bool `protobuf:"varint,5,opt,name=pushed,proto3" json:"pushed,omitempty"`
+	Pushed bool `protobuf:"varint,5,opt,name=pushed,proto3" json:"pushed,omitempty"`
+	// It is one user's disk, on its way to becoming a desktop. It cannot be pushed, built on, or used without private_image.
+	Private       bool `protobuf:"varint,6,opt,name=private,proto3" json:"private,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1904,6 +1906,13 @@ func (x *Image) GetSizeBytes() uint64 {
 func (x *Image) GetPushed() bool {
 	if x != nil {
 		return x.Pushed
+	}
+	return false
+}
+
+func (x *Image) GetPrivate() bool {
+	if x != nil {
+		return x.Private
 	}
 	return false
 }
@@ -14643,14 +14652,15 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x03all\x18\x0e \x01(\bR\x03all\"\x84\x01\n" +
 	"\x19RevokeCredentialsResponse\x12:\n" +
 	"\vcredentials\x18\x01 \x03(\v2\x18.driftdesk.v1.CredentialR\vcredentials\x12+\n" +
-	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"~\n" +
+	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"\x98\x01\n" +
 	"\x05Image\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x16\n" +
 	"\x06layers\x18\x03 \x03(\tR\x06layers\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x16\n" +
-	"\x06pushed\x18\x05 \x01(\bR\x06pushed\"\x9f\n" +
+	"\x06pushed\x18\x05 \x01(\bR\x06pushed\x12\x18\n" +
+	"\aprivate\x18\x06 \x01(\bR\aprivate\"\x9f\n" +
 	"\n" +
 	"\aDesktop\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
