@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/base/wire"
@@ -62,7 +63,8 @@ type checkpoints struct {
 	borrowing   *borrowing
 	borrowAgain clock.Time
 
-	leaving time.Time // not after the pause of the open attempt, if this node is its source
+	leaving time.Time     // not after the pause of the open attempt, if this node is its source
+	parted  cluster.Epoch // of the record's last Parting that has been wanted
 }
 
 // Moment describes a desktop that this node hosts, and whose overlay has just been read. The caller adds the root.
@@ -105,10 +107,36 @@ func (h *Holding) SpreadCheckpoint(c ledger.Checkpoint) {
 }
 
 func (f *Folders) checkpointCame(msg Checkpoint) {
-	if h := f.holdings[msg.Desktop]; h != nil && h.replicaID == msg.ID && !f.node.State().Orphaned(h.record) {
+	if h := f.holdings[msg.Desktop]; h != nil && h.replicaID == msg.ID && h.takesCheckpoints() {
 		h.checkpoints.want(msg.Checkpoint)
 		h.desktop.Reconcile()
 	}
+}
+
+// takesCheckpoints reports false for a replica of an orphaned standby, unless it has none that an operator could have chosen (R2).
+func (h *Holding) takesCheckpoints() bool {
+	return !h.node.State().Orphaned(h.record) || h.checkpoints.loaded && h.checkpoints.kept == nil && h.record.Recovery == nil
+}
+
+// wantParting asks for the checkpoint that the ledger has of the desktop's leaving, unless that or a later one is at hand.
+func (h *Holding) wantParting() {
+	k, c := &h.checkpoints, h.record.Parting
+	switch {
+	case c == nil || !k.loaded:
+	case k.kept != nil && k.kept.Checkpoint.Epoch >= c.Epoch:
+		if k.wanted != nil && k.wanted.Epoch == c.Epoch { // it has borrowed one meanwhile
+			k.wanted, k.mark = nil, nil
+		}
+	case k.parted != c.Epoch && (k.wanted == nil || k.wanted.Epoch < c.Epoch):
+		k.parted = c.Epoch
+		k.want(*c)
+	}
+}
+
+// holdsWanted reports whether the replica has the wanted disk. After a restart it may have the one that the desktop left before any keeper has looked at it, and must not wait: that keeper may lack it.
+func (h *Holding) holdsWanted() bool {
+	root, c := h.checkpoints.wanted.Root, h.record.Parting
+	return h.replica.Holds(root) || c != nil && c.Root == root && h.replica.Idle() && h.replica.Tree().Root() == root
 }
 
 func (k *checkpoints) want(c ledger.Checkpoint) {
@@ -118,14 +146,17 @@ func (k *checkpoints) want(c ledger.Checkpoint) {
 	k.wanted = &c
 }
 
-// noteDeparture makes a checkpoint of the disk that a desktop leaves behind, unless it has been unlisted since the pause. The record has just replaced was.
+// noteDeparture makes a checkpoint of the disk that a desktop leaves behind, if the ledger lacks its Parting, unless it has been unlisted since the pause. The record has just replaced was.
 func (h *Holding) noteDeparture(was *ledger.Desktop) {
 	k, rec := &h.checkpoints, h.record
 	switch a := rec.Attempt; {
 	case a == nil && !k.leaving.IsZero():
-		if rec.Presence == ledger.Away && rec.Spec.ID == was.Spec.ID && h.replica != nil && h.replica.Usable() && slices.Contains(was.Replicas, h.node.Self) {
+		if rec.Presence == ledger.Away && rec.Parting == nil && rec.Spec.ID == was.Spec.ID && h.replica != nil && h.replica.Usable() && slices.Contains(was.Replicas, h.node.Self) {
 			c := was.Checkpoint(h.replica.Tree().Root(), k.leaving)
 			c.Disk.At = was.Reached(h.replica.Held())
+			if was.Attempt != nil && c.HandedOver.Handover.Epoch >= was.Attempt.Epoch { // by its next site, so the user here is still the former
+				c.HandedOver = ledger.Revocation{}
+			}
 			h.SpreadCheckpoint(c)
 		}
 		k.leaving = time.Time{}
@@ -143,11 +174,12 @@ func (h *Holding) SyncCheckpoint() {
 	if h.replica == nil || h.replicaID != rec.Spec.ID || !slices.Contains(rec.Copies(), h.node.Self.Node) {
 		return
 	}
+	h.wantParting()
 	if next := k.wanted; next != nil && rec.KeptBy(h.node.Self) {
 		h.folders.trace(ledger.Trace{Name: h.name, ID: h.replicaID, Descent: next.Descent(), Resumptions: next.Resumptions}, func() {})
 	}
 	h.reportCheckpoint()
-	if k.wanted != nil && k.mark == nil && !h.node.State().Orphaned(rec) && h.replica.Holds(k.wanted.Root) {
+	if k.wanted != nil && k.mark == nil && h.takesCheckpoints() && h.holdsWanted() {
 		k.mark = new(h.replica.Store().Mark())
 	}
 	switch {

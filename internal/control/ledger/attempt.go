@@ -263,6 +263,7 @@ func (t *txn) depart(d *Desktop, a *Attempt) {
 		d.Purged = a.Epoch
 	}
 	t.noteLeaver(d, a)
+	d.part(a)
 	left := d.Descent()
 	d.Presence, d.Site, d.Epoch, d.History = Away, a.To.Site(), a.Epoch, History{}
 	t.trace(d, left)

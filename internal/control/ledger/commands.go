@@ -10,7 +10,7 @@ var commands = wire.NewUnion(map[byte]any{
 	30: RequestMove{}, 31: EndMove{}, 32: RecordStall{}, 33: Prepare{}, 34: Spread{}, 35: Mismatch{}, 36: Match{}, 37: MatchUnknown{}, 38: KeepMatch{}, 39: Once{},
 	40: Keep{}, 41: Discard{}, 42: Open{}, 43: Accept{}, 44: Close{}, 45: Bar{}, 46: Forget{}, 47: Shift{}, 48: Withdraw{}, 49: Cede{},
 	150: Lapse{},
-	155: NoteAccepted{}, 156: NoteUnknown{}, 157: AwaitListeners{}, 158: Reconsider{},
+	155: NoteAccepted{}, 156: NoteUnknown{}, 157: AwaitListeners{}, 158: Reconsider{}, 159: NotePause{},
 	50: Register{}, 51: Learn{}, 52: Told{}, 53: Enrol{},
 	60: SetUser{}, 61: AddToken{}, 62: SetPin{}, 63: Revoke{}, 64: Delivered{}, 66: Inherit{},
 	70: StartDrain{}, 71: EndDrain{}, 72: Evacuate{}, 73: SetPause{}, 74: PauseDelivered{},

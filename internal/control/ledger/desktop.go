@@ -102,6 +102,8 @@ type Attempt struct {
 
 	GivenUp bool `cbor:",omitempty"` // an operator has accepted the loss of what the desktop did at the destination (R6)
 
+	Paused *Checkpoint `cbor:",omitempty"` // of the source's disk; replaced, never changed
+
 	// The fields below are set only in the destination's ledger.
 
 	Replicas []cluster.Member // the destination's host, then its peers

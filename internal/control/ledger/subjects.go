@@ -105,6 +105,9 @@ type Remains struct {
 	// Landed is the epoch in which a Resident came from another site. Traced is that of the Lineage of a desktop that is Away.
 	Landed, Traced cluster.Epoch `cbor:",omitempty"`
 
+	// Parting is the checkpoint of the disk that the desktop left here as a standby. It is replaced, never changed.
+	Parting *Checkpoint `cbor:",omitempty"`
+
 	// Checkpointed is what a standby's keeper last said of its checkpoint.
 	Checkpointed Checkpointed `cbor:",omitzero"`
 

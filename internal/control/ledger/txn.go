@@ -30,6 +30,7 @@ func (t *txn) edit(name string, change func(*Desktop) error) error {
 		t.count(old, 1)
 		return err
 	}
+	d.endParting()
 	t.compareDisk(old, d)
 	t.followTokens(old, d)
 	t.welcome(old, d)

@@ -180,8 +180,26 @@ func (p *Departure) syncDrain() {
 		d.alarm.In(levelPoll)
 	default:
 		p.drained = nil
-		done(d.held.Replica().Tree(), nil)
+		r := d.held.Replica()
+		done(r.Tree(), nil)
+		if a := d.record.Attempt; a != nil && !a.Inbound() && d.agent.ledger.Version >= ledger.Version5 {
+			c := d.record.Checkpoint(r.Tree().Root(), d.agent.cfg.Loop.Wall().Add(-d.agent.now().Sub(p.pausedAt)))
+			c.Disk.At = d.record.Reached(r.Held())
+			p.noteDisk(ledger.NotePause{Name: d.name, Epoch: p.epoch, Checkpoint: c})
+		}
 	}
+}
+
+// noteDisk tells the ledger which disk the desktop has at its pause, for as long as that lasts (R1).
+func (p *Departure) noteDisk(c ledger.NotePause) {
+	if !p.frozen {
+		return
+	}
+	p.d.agent.Propose(c, func(err error) {
+		if err != nil {
+			p.d.agent.cfg.Loop.After(retryProposal, func() { p.noteDisk(c) })
+		}
+	})
 }
 
 const levelPoll = time.Millisecond
