@@ -94,7 +94,13 @@ func (t *txn) noteHandover(r Revocation) {
 // missedHandover reports whether a roll has a later handover of a desktop that is elsewhere. A registrar passes that on to the site that recovers it.
 func (s *State) missedHandover(seen Sighting) bool {
 	d := s.Desktop(seen.Name)
-	return d.Presence == Away && seen.HandedOver.Handover.ID == d.Spec.ID && seen.HandedOver.follows(d.HandedOver)
+	ahead := s.onlyHandover(seen) && d.Presence != Resident && slices.Contains(s.Registrars(seen.Name), s.Site) // of another site's roll that has the desktop
+	return (ahead || d.Presence == Away && seen.HandedOver.Handover.ID == d.Spec.ID) && seen.HandedOver.follows(d.HandedOver)
+}
+
+// onlyHandover reports whether a sighting is from a site that knows nothing else of the name. One that is listed among the Standbys may never have had a copy.
+func (s *State) onlyHandover(seen Sighting) bool {
+	return s.Version >= Version5 && seen.Epoch == 0 && seen.HandedOver.Handover.ID != ""
 }
 
 // RecoveredAccess returns who may use a desktop that is recovered from the checkpoint.
@@ -117,7 +123,7 @@ func (h Handover) supplants(a *Access) bool { return h.User != a.User || h.Gener
 func (s *State) forgotHandover(seen Sighting) bool {
 	d, r := s.Desktop(seen.Name), seen.HandedOver
 	asked := d.UserUnproven != 0 || d.Unproven != 0
-	return asked && d.Presence == Resident && seen.Site == s.Site && len(d.Twins) == 0 && r.Handover.ID == d.Spec.ID && r.Handover.Epoch >= d.UserUnproven && r.follows(d.HandedOver)
+	return asked && d.Presence == Resident && (seen.Site == s.Site || s.onlyHandover(seen)) && len(d.Twins) == 0 && r.Handover.ID == d.Spec.ID && r.Handover.Epoch >= d.UserUnproven && r.follows(d.HandedOver)
 }
 
 // recallHandover carries such a one out again, unless the desktop has been assigned since. It reports false if that must wait for an attempt's verdict.

@@ -157,3 +157,34 @@ func TestAChangeOfUserNeedsAnotherSiteThoughTheLeaseIsWaived(t *testing.T) {
 	owner.do(Delivered{Site: "b", Revocations: []Revocation{owner.Desktop("bob").HandedOver}})
 	require.True(t, owner.HandoverHeard("bob"))
 }
+
+// rollOfBystander is that of a site which has been told of a handover, and of nothing else about its desktop.
+func rollOfBystander(t *testing.T, r Revocation, review bool) []Sighting {
+	bystander := newFixture(t, 3).upgraded()
+	bystander.do(Revoke{Revocations: []Revocation{r}})
+	require.Equal(t, Unknown, bystander.Desktop(r.Handover.Name).Presence)
+	return bystander.Roll("a", "", 10, review)
+}
+
+func TestARegistrarCollectsAHandoverFromASiteThatNeverHeardOfItsDesktop(t *testing.T) {
+	r := Revocation{Handover: Handover{Name: "bob", ID: "bob0", Epoch: lostBob.Epoch, User: "max"}}
+	for name, knows := range map[string]bool{"that knows of it": true, "that has yet to hear of it": false} {
+		f := newFixture(t, 3).upgraded()
+		if knows {
+			f.do(Learn{lostBob})
+		}
+		require.NoError(t, f.enrol("b", rollOfBystander(t, r, false)...))
+		f.do(Learn{lostBob})
+		require.Equal(t, r, f.Desktop("bob").News().HandedOver, name)
+	}
+}
+
+func TestAReviewFindsAHandoverAtASiteThatNeverHeardOfItsDesktop(t *testing.T) {
+	f, name := newReviewFixture(t)
+	f.Version = Version5
+	f.coldStart()
+	f.hear("d", rollOfBystander(t, handedOver(name, "max", 2).HandedOver, true)...)
+	f.answer("b", "c")
+	require.Equal(t, "max", f.Desktop(name).User)
+	require.True(t, f.Desktop(name).InUse())
+}

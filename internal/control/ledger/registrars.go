@@ -181,11 +181,12 @@ func (t *txn) heard(site cluster.Site) {
 }
 
 // Roll returns, in order, the sightings of up to limit of the names that come after the given one:
-// those that a site is a registrar of, or for its review all.
+// those that a site is a registrar of, or for its review all. A name of which only a handover has been heard has no epoch.
 func (s *State) Roll(site cluster.Site, after string, limit int, all bool) []Sighting {
 	var roll []Sighting
 	for _, name := range s.matching(func(d *Desktop) bool {
-		return d.Name > after && d.Presence != Unknown && (all || slices.Contains(s.Registrars(d.Name), site))
+		known := d.Presence != Unknown || d.HandedOver.Handover.ID != ""
+		return d.Name > after && known && (all || slices.Contains(s.Registrars(d.Name), site))
 	}) {
 		d := s.Desktops[name]
 		seen := d.News()
