@@ -20,6 +20,8 @@ func TestANewSiteWaitsForNoLossThatWasFencedBeforeItWasAdded(t *testing.T) {
 		s.run(2 * shortSiteLease)
 		require.False(s, s.state("a").LostMayRun())
 		s.roster.Set(s.signed("b"))
+		s.giveRoster("c", nil, 0) // a site that had been up for a lease would not wait
+		s.run(soon)
 		absent.heal()
 		s.giveRoster("a", nil, soon)
 		s.until("the new site knows of the loss, and hears the old one", 4*soon, func() bool {
