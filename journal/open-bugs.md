@@ -5,7 +5,6 @@ The [README](../README.md#known-issues) has those with a test.
 | Bug | Why it has none |
 |---|---|
 | [kvm-unguarded](bugs/kvm-unguarded.md) | KVM is allowed, and has never been run. No test can show what fails under it, since no machine that runs the tests has it |
-| [drained-twin-displaces-newer-disk](bugs/drained-twin-displaces-newer-disk.md) | After two restores, an unused copy that was drained displaces a newer disk, which is set aside. Its test is not written yet |
 | [first-site-restore-ends-tokens-elsewhere](bugs/first-site-restore-ends-tokens-elsewhere.md) | A site that is restored from when it was the only one can revoke tokens of desktops that now run elsewhere. Its test is not written yet |
 
 ## Seen once, and not explained

@@ -102,34 +102,58 @@ func TestAnOnlySiteWithANodeBehindRevivesNoToken(t *testing.T) {
 
 // The copy at a is stopped before the backup that it goes back to, or while it is held afterwards. It never runs again.
 func TestACopyThatWasOnlyStoppedDisplacesNoNewerDisk(t *testing.T) {
-	const claim = "the newer disk is set aside"
-	showsOn(t, config{sites: []int{3, 3, 3}, failoverAfter: shortFailover}, "unused-twin-displaces-newer-disk", claim, func(s stage, stoppedLate bool) {
+	showsOn(t, threeForTwins, "unused-twin-displaces-newer-disk", newerSetAside, func(s stage, stoppedLate bool) {
 		if !stoppedLate {
 			s.stopsForRestores()
 		}
-		before, older := s.backups(), s.d.disk.clone()
-		s.stopsForRestores()
-		s.movesStopped("b")
-		s.command("b", ledger.SetPower{Name: s.d.name, On: true})
-		s.runsOn("b", soon)
-		s.keepsWriting(time.Second)
-		s.stopsForRestores()
-		after, newer, boots := s.backups(), s.d.disk.clone(), s.d.boots
-
-		heal := s.silence("b", "c")
-		s.d.disk = older
-		s.putsBack(before, "a", "b", "c")
-		s.run(soon)
-		s.command("a", ledger.SetPower{Name: s.d.name})
-		heal()
-		s.settlesAt("a")
-		require.Equal(s, boots, s.d.boots)
-
-		s.putsBack(after, "b")
-		if s.run(5 * soon); len(s.node("b/1").aside(s.d)) > 0 {
-			s.failf(claim)
-		}
-		s.d.disk = newer
-		s.settlesAt("b")
+		s.putsNewerDiskBack(func() {})
 	})
+}
+
+func TestACopyThatWasOnlyDrainedDisplacesNoNewerDisk(t *testing.T) {
+	showsOn(t, threeForTwins, "drained-twin-displaces-newer-disk", newerSetAside, func(s stage, drained bool) {
+		s.stopsForRestores()
+		s.putsNewerDiskBack(func() {
+			for i := 0; drained && i < 3; i++ { // which takes its epoch past the newer disk's
+				host := s.record("a/1").Host.Node
+				s.command("a", ledger.StartDrain{Node: host})
+				s.until("it has left its host", restWithin, func() bool { return s.record("a/1").Host.Node != host })
+				s.run(soon)
+				s.command("a", ledger.EndDrain{Node: host})
+			}
+		})
+	})
+}
+
+const newerSetAside = "the newer disk is set aside"
+
+var threeForTwins = config{sites: []int{3, 3, 3}, failoverAfter: shortFailover}
+
+// putsNewerDiskBack restores all sites to before a move to b, and later b alone to after it.
+func (s stage) putsNewerDiskBack(between func()) {
+	before, older := s.backups(), s.d.disk.clone()
+	s.stopsForRestores()
+	s.movesStopped("b")
+	s.command("b", ledger.SetPower{Name: s.d.name, On: true})
+	s.runsOn("b", soon)
+	s.keepsWriting(time.Second)
+	s.stopsForRestores()
+	after, newer, boots := s.backups(), s.d.disk.clone(), s.d.boots
+
+	heal := s.silence("b", "c")
+	s.d.disk = older
+	s.putsBack(before, "a", "b", "c")
+	s.run(soon)
+	s.command("a", ledger.SetPower{Name: s.d.name})
+	heal()
+	s.settlesAt("a")
+	between()
+	require.Equal(s, boots, s.d.boots)
+
+	s.putsBack(after, "b")
+	if s.run(5 * soon); len(s.node("b/1").aside(s.d)) > 0 {
+		s.failf(newerSetAside)
+	}
+	s.d.disk = newer
+	s.settlesAt("b")
 }
