@@ -17,6 +17,9 @@ func (t *txn) awaitLease(lost cluster.Site) {
 	}
 	l := &t.SiteLeases
 	l.Running, l.Unfenced = append(slices.Clip(l.Running), lost), false
+	if !t.Directory.Founded {
+		l.Presumed = append(slices.Clip(l.Presumed), lost)
+	}
 	if t.Directory.Review.Discredited() { // the restore may have undone sites that keep it running
 		l.Heeding = Except(l.Heeding, lost)
 	}

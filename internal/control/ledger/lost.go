@@ -183,6 +183,24 @@ type EndDoubt struct {
 func (EndDoubt) needs() int { return GuardedSince }
 
 func (c EndDoubt) apply(t *txn) error {
+	if err := c.close(t); err != nil {
+		return err
+	}
+	if t.Desktop(c.Name).Presence == Away && c.returned(t.State) {
+		if t.Directory.Review.Round != 0 {
+			t.lift()
+		}
+		t.seek(c.Seen)
+	}
+	return nil
+}
+
+// returned reports whether the desktop was last seen at this site, and so in entries that the ledger has lost.
+func (c EndDoubt) returned(s *State) bool {
+	return s.Version >= Version5 && c.Seen.Site == s.Site && !c.Seen.Deleted
+}
+
+func (c EndDoubt) close(t *txn) error {
 	return t.edit(c.Name, func(d *Desktop) error {
 		if !t.Stranded(d) || d.Attempt.Epoch != c.Epoch {
 			return ErrStale
@@ -191,8 +209,11 @@ func (c EndDoubt) apply(t *txn) error {
 		switch {
 		case t.MovedOn(d, lost, c.Seen):
 			d.Attempt = nil
-			t.depart(d, a)
-			return d.learn(c.Seen)
+			seen := c.Seen
+			if t.depart(d, a); c.returned(t.State) { // only its setbacks count until the review ends
+				seen.Epoch = d.Epoch
+			}
+			return d.learn(seen)
 		case c.View != t.Directory.View || t.LostMayRun() || t.AwaitsLeave(d):
 			return ErrStale
 		}

@@ -64,3 +64,25 @@ func TestANodeThatWasUpMeanwhileIsNotLost(t *testing.T) {
 	f.do(LoseSilentNode{"a/3", Look{f.Index, 1}})
 	require.True(t, f.LockedOut("a/3"))
 }
+
+func TestADoubtThatEndsWithTheDesktopAtThisSiteReportsItAsLost(t *testing.T) {
+	for _, reviewing := range []bool{false, true} {
+		f := newFixture(t, 3).upgraded()
+		d := f.create("ann")
+		f.do(RequestMove{Name: "ann", ID: "m", To: "b"})
+		for _, c := range []Command{Start{Name: "ann", Epoch: d.Epoch}, Open{Name: "ann", Epoch: d.Epoch, MoveID: "m", To: "b/1"}} {
+			require.NoError(t, f.commit(f.batch(d.Host.Node, c))[0])
+		}
+		epoch := f.Desktop("ann").Attempt.Epoch
+		f.do(NoteAccepted{"ann", epoch})
+		f.do(NoteUnknown{Name: "ann", Epoch: epoch})
+		if reviewing {
+			f.Directory.Review, f.Directory.Awaited = Review{Round: f.Index}, []cluster.Site{"b"}
+		}
+		seen := Sighting{Name: "ann", ID: d.Spec.ID, Site: "a", Epoch: epoch + 3, Setbacks: Setbacks{Trashed: epoch + 2}}
+		f.do(EndDoubt{Name: "ann", Epoch: epoch, Seen: seen})
+		r := f.Directory.Review
+		require.True(t, f.Desktop("ann").Site == Nowhere || r.Round != 0 && r.Missing["ann"].Epoch == seen.Epoch)
+		require.Equal(t, reviewing, r.Again)
+	}
+}

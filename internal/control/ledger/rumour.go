@@ -168,10 +168,21 @@ func (c Seek) apply(t *txn) error {
 	if !c.IsNews(t.State) {
 		return ErrStale
 	}
-	t.Directory.Review = Review{Round: t.Index, Vouched: true, Seeking: true}
-	t.Directory.Review.miss(c.Sighting)
-	t.startNameSync()
+	t.seek(c.Sighting)
 	return nil
+}
+
+// seek has a review account for a desktop that was last seen here. If one is under way, the sites that have answered it are asked again.
+func (t *txn) seek(seen Sighting) {
+	r := &t.Directory.Review
+	if r.Round != 0 {
+		r.miss(seen)
+		r.Again = true
+		return
+	}
+	*r = Review{Round: t.Index, Vouched: true, Seeking: true}
+	r.miss(seen)
+	t.startNameSync()
 }
 
 // account says what became of a desktop that was last seen here, and that the ledger lacks.

@@ -19,6 +19,9 @@ type SiteLeases struct {
 	Unfenced bool           `cbor:",omitempty"`
 	Off      []cluster.Site `cbor:",omitempty"`
 
+	// Presumed are the lost sites that were lost before this ledger was in Version5, or before its first name sync ended. It cannot tell others that they have stopped.
+	Presumed []cluster.Site `cbor:",omitempty"`
+
 	// Heeding are the sites that have shown that they obey R10, and count this one.
 	Heeding []cluster.Site `cbor:",omitempty"`
 

@@ -64,6 +64,9 @@ func (t *txn) raise(founding bool) {
 	}
 	used := t.Version > firstVersion || len(t.Desktops) > 0
 	unguarded := !t.Guarded()
+	if t.Version < Version5 && slices.Min(spoken) >= Version5 {
+		t.SiteLeases.Presumed = t.Lost()
+	}
 	if t.Version = slices.Min(spoken); used && unguarded && t.Guarded() {
 		t.reviewUpgraded()
 	}

@@ -23,7 +23,9 @@ type poll struct {
 
 // testimony is a site's answer to a poll.
 func testimony(state *ledger.State, q directory.AmILost) directory.NotLost {
-	q.Stopped, q.Heedless = ledger.Except(q.Ended, state.Contenders()...), ledger.Except(q.Ended, state.SiteLeases.Heeding...)
+	leases := state.SiteLeases
+	mayRun := slices.Concat(leases.Running, ledger.Except(leases.Presumed, q.Presumed...))
+	q.Stopped, q.Heedless = ledger.Except(q.Ended, ledger.Except(mayRun, leases.Off...)...), ledger.Except(q.Ended, leases.Heeding...)
 	return directory.NotLost(q)
 }
 
@@ -62,7 +64,7 @@ func (g *Grantor) canvass(lost []cluster.Site) {
 	if !slices.Equal(p.about, lost) {
 		*p = poll{about: lost, nonce: g.node.Rand.Uint64() | 1, began: now, answers: map[cluster.Site]directory.NotLost{}, unrecorded: map[cluster.Site]clock.Time{}}
 	}
-	q := directory.AmILost{Nonce: p.nonce, For: g.node.Self.Node, Ended: lost}
+	q := directory.AmILost{Nonce: p.nonce, For: g.node.Self.Node, Ended: lost, Presumed: state.SiteLeases.Presumed}
 	p.answers[state.Site] = testimony(state, q)
 	asked := slices.DeleteFunc(slices.Clone(state.Directory.Sites), func(site cluster.Site) bool {
 		_, answered := p.answers[site]

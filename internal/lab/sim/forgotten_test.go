@@ -6,8 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
 // isForgottenAtB has the desktop run at b, whose third node is off, and whose verdict never leaves. The other two then go back to before the move.
@@ -81,6 +83,30 @@ func TestASourceThatIsRestoredToTheMiddleOfACutoverKnowsThatItHasGoneBack(t *tes
 		})
 		s.putsBack(after, "a") // as the alarm says
 		s.settlesAt("a")
+	})
+}
+
+func TestARestoredSourceReportsAsLostADesktopThatWasOnceDeletedAndHadReturned(t *testing.T) {
+	play(t, func(s stage) {
+		s.stopsForRestores()
+		s.stormy = true
+		verdicts := lose[handoff.Verdict](s, to("a"))
+		s.d.move("b")
+		s.first(verdicts)
+		during := s.backups()
+		verdicts.stop()
+		s.rest()
+		s.movesStopped("a")
+		s.command("a", ledger.Trash{Name: s.d.name, For: time.Hour})
+		s.run(soon)
+		s.command("a", ledger.Undelete{Name: s.d.name})
+		s.rest()
+		s.putsBack(during, "a")
+		s.until("it is reported as lost", restWithin, func() bool {
+			return s.node("a/1").serving() && s.record("a/1").Site == ledger.Nowhere && s.record("b/1").Site == ledger.Nowhere
+		})
+		s.d.deleted = true
+		s.command("a", ledger.Recover{Sighting: s.record("a/1").Sighting(), Recovery: ledger.Recovery{Discard: true, Standbys: []cluster.Site{"b"}}})
 	})
 }
 
