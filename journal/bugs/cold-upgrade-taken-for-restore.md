@@ -6,9 +6,9 @@
 
 **Cause.** The first node's join began a failover, and the last node's, 9 ms later, upgraded the ledger. Another site asked for the names in between, and learnt the new epoch. The upgrade's review then heard that epoch back, and took it for one from lost entries (N6).
 
-**Fix.** While such a desktop has yet to boot, a node that has a ledger to upgrade answers no name sync, for up to 10 s.
+**Fix.** While such a desktop has yet to boot, a node that has a ledger to upgrade gives the epoch from before the failover. At first it put its answers off for 10 s, which [was too short](late-node-makes-upgrade-a-restore.md).
 I rejected believing an epoch that equals the ledger's own. A restored ledger takes the same one again, and its standby's later checkpoint would then be overwritten.
 
-**Cost.** If a node of that site stays down, other sites' name syncs wait until its desktops have booted, or for those 10 s.
+**Cost.** None.
 
 **Test.** `TestASiteOfVersion2ThatIsTheLastToStartOnThisReleaseIsNotTakenForRestored`. My first version only started a node late, and passed, since the others wait for it.

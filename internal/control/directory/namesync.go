@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -59,7 +58,6 @@ type nameSync struct {
 	round       uint64 // of the review
 	began       clock.Time
 	progressed  clock.Time                 // when it began, or a part of a roll last came for the first time
-	putOff      clock.Time                 // when an answer first waited for the upgrade
 	parts       map[cluster.Site]*rollCall // nil while there is no name sync
 }
 
@@ -110,7 +108,7 @@ func (m *nameSync) ask(site cluster.Site) {
 }
 
 func (m *nameSync) asked(from cluster.Node, q ListNames) {
-	if !m.node.Current() || m.awaitsUpgrade() {
+	if !m.node.Current() {
 		return
 	}
 	m.hearOfLosses(from, q.Lost)
@@ -127,18 +125,6 @@ func (m *nameSync) asked(from cluster.Node, q ListNames) {
 		answer.View = 0 // or the asker could take it for an empty roll, if its own view has changed meanwhile
 	}
 	m.node.Send(from, answer)
-}
-
-// upgradeWithin is the time for all the nodes of a site that start together to join it.
-const upgradeWithin = 10 * time.Second
-
-// awaitsUpgrade puts answers off while they would give away an epoch that the site's own review is about to take for a lost one.
-func (m *nameSync) awaitsUpgrade() bool {
-	if !m.node.State().RebootsBeforeUpgrade(m.node.Self.Node) {
-		return false
-	}
-	m.putOff = cmp.Or(m.putOff, m.node.Now())
-	return m.node.Now().Sub(m.putOff) < upgradeWithin
 }
 
 func (m *nameSync) hearOfLosses(from cluster.Node, lost []cluster.Site) {

@@ -223,10 +223,12 @@ func (t *txn) repeatFailover(d *Desktop) {
 	d.Overlap = d.Epoch
 }
 
-// RebootsBeforeUpgrade reports whether a node that speaks version 5 has a ledger that is not guarded yet, with a desktop that reviewUpgraded would hold.
-func (s *State) RebootsBeforeUpgrade(node cluster.Node) bool {
-	return !s.Guarded() && s.Nodes[node].Version >= Version5 &&
-		len(s.matching(func(d *Desktop) bool { return d.Presence == Resident && d.Outage.Rebooted && !d.Started })) > 0
+// beforeReboot takes the failover out of the epoch of a resident that has yet to boot after its host's restart. For any other it returns zero.
+func (d *Desktop) beforeReboot(epoch cluster.Epoch) cluster.Epoch {
+	if d.Started || !d.Outage.Rebooted {
+		return 0
+	}
+	return max(epoch, 2) - 1
 }
 
 // reviewUpgraded begins the review that a ledger could not hold if it was restored or forced in an earlier version.
@@ -235,9 +237,8 @@ func (s *State) RebootsBeforeUpgrade(node cluster.Node) bool {
 func (t *txn) reviewUpgraded() {
 	t.suspect()
 	t.editAll(func(d *Desktop) bool { return d.Held }, func(d *Desktop) {
-		if d.Unproven, d.Held = max(d.Unproven, 2)-1, t.Version >= Version5; d.Started || !d.Outage.Rebooted {
-			d.Unproven, d.Held = 0, false
-		}
+		d.Unproven = d.beforeReboot(d.Unproven)
+		d.Held = d.Unproven != 0 && t.Version >= Version5
 	})
 	t.Directory.Review.Vouched, t.Directory.Review.Wary = t.Version < Version5, true
 	t.startNameSync()

@@ -44,9 +44,9 @@ func TestNoFailureKillOrPowerCutLosesAnEntryThatWasWritten(t *testing.T) {
 }
 
 func TestEntriesForgetOnlyANodesOldestIncarnation(t *testing.T) {
-	other := Entry{cluster.Member{Node: "a/2", Incarnation: 1}, 5, 0, false, End{}}
+	other := Entry{cluster.Member{Node: "a/2", Incarnation: 1}, 5, 0, false, End{}, Takeover{}}
 	of := func(incarnation cluster.Incarnation, at clock.Time) Entry {
-		return Entry{cluster.Member{Node: self.Node, Incarnation: incarnation}, at, 0, false, End{}}
+		return Entry{cluster.Member{Node: self.Node, Incarnation: incarnation}, at, 0, false, End{}, Takeover{}}
 	}
 	var es Entries
 	for _, e := range []Entry{other, of(9, 1), of(3, 8), of(3, 2), of(5, 4)} {
@@ -56,7 +56,7 @@ func TestEntriesForgetOnlyANodesOldestIncarnation(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	whole := leaf{3, Entries{{self, 9, 4, true, End{}}}}
+	whole := leaf{3, Entries{{self, 9, 4, true, End{}, Takeover{[]cluster.Incarnation{2}, 7, 3}}}}
 	f.Add(whole.encode())
 	f.Add(whole.encode()[:40])
 	f.Fuzz(func(t *testing.T, content []byte) {

@@ -46,6 +46,8 @@ type Entry struct {
 
 	// After, in another node's entry, is where that node's logbook ended as the incarnation began.
 	After End `cbor:",omitzero"`
+
+	Takeover Takeover `cbor:",omitzero"`
 }
 
 // Entries have the last of each incarnation, in the order in which those were first heard of.
@@ -75,7 +77,10 @@ func (es Entries) ofNode(node cluster.Node) Entries {
 func (es *Entries) add(e Entry, kept int) {
 	if i := es.index(e.Member); i >= 0 {
 		was := (*es)[i]
-		(*es)[i] = Entry{e.Member, max(was.At, e.At), max(was.Filled, e.Filled), was.WentBack || e.WentBack, was.After}
+		if e.At < was.At || len(e.Takeover.From) == 0 {
+			e.Takeover = was.Takeover
+		}
+		(*es)[i] = Entry{e.Member, max(was.At, e.At), max(was.Filled, e.Filled), was.WentBack || e.WentBack, was.After, e.Takeover}
 		return
 	}
 	if known := es.ofNode(e.Member.Node); len(known) >= kept {
@@ -96,7 +101,9 @@ type (
 		// The sender's daemon found no entry of its incarnation after Found, and made none before Began.
 		Found, Began clock.Time `cbor:",omitempty"`
 
-		After End `cbor:",omitzero"` // as in an Entry
+		// These are as in an Entry.
+		After    End      `cbor:",omitzero"`
+		Takeover Takeover `cbor:",omitzero"`
 	}
 
 	// Recall asks a listener what it has heard from the sender's node.
@@ -137,6 +144,8 @@ type Book struct {
 	began  clock.Time                  // zero until the ledger is in a version that has logbooks
 	copied map[cluster.Node]clock.Time // the last entry of this node's that each of its site has synced
 
+	formers map[string]cluster.Incarnation // of this node, by the desktop that listed each as the daemon joined, until it lists this one
+
 	recalling, asked clock.Time               // when the listeners were first and last asked
 	recalled         map[cluster.Node]Entries // their answers
 }
@@ -150,7 +159,7 @@ func Open(node *port.Node, fs vfs.FS, dir string, host Host) *Book {
 // Follow is called after each change to the ledger, once the daemon has joined it and knows all its replicas.
 func (b *Book) Follow() {
 	if b.began == 0 && b.node.State().Version >= ledger.Version5 {
-		b.began = b.host.Steady()
+		b.began, b.formers = b.host.Steady(), b.listedFormers()
 		b.enter()
 	}
 }
@@ -188,7 +197,7 @@ func (b *Book) enter() {
 	if b.writing || b.node.Joined() == 0 {
 		return
 	}
-	entry := Entry{Member: b.node.Self, At: b.host.Steady()}
+	entry := Entry{Member: b.node.Self, At: b.host.Steady(), Takeover: b.takeover()}
 	if b.host.Filled() {
 		entry.Filled = b.node.State().Index
 	}
@@ -205,16 +214,19 @@ func (b *Book) enter() {
 
 // tell follows a sync. One node that keeps up is too few, since its disk may go back along with this one's.
 func (b *Book) tell(synced Entries) {
-	at, after, keepingUp := synced.Of(b.node.Self).At, synced.before(b.node.Self), 0
+	own, keepingUp := synced.Of(b.node.Self), 0
+	msg := Entered{At: own.At, Found: b.found, Began: b.began, After: synced.before(b.node.Self), Takeover: own.Takeover}
 	for _, node := range b.near() {
-		b.node.Send(node, Entered{at, synced.Of(b.node.State().Member(node)), b.found, b.began, after})
-		if at.Sub(max(b.copied[node], b.began)) < InTouchWithin {
+		receipt, copied := msg, synced.Of(b.node.State().Member(node))
+		receipt.Copied = Entry{Member: copied.Member, At: copied.At}
+		b.node.Send(node, receipt)
+		if own.At.Sub(max(b.copied[node], b.began)) < InTouchWithin {
 			keepingUp++
 		}
 	}
 	if keepingUp < 2 {
 		for _, node := range b.far() {
-			b.node.Send(node, Entered{At: at, Found: b.found, Began: b.began, After: after})
+			b.node.Send(node, msg)
 		}
 	}
 }
@@ -227,7 +239,7 @@ func (b *Book) Receive(from cluster.Member, msg Message) {
 		if heard.Sub(msg.At) > enterEvery { // it has been put back with its memory, or the message was overtaken
 			b.Receive(from, Recall{})
 		}
-		if b.entries.add(Entry{Member: from, At: msg.At, WentBack: msg.Found < heard && heard < msg.Began, After: msg.After}, keptOthers); msg.Copied.Member == b.node.Self {
+		if b.entries.add(Entry{Member: from, At: msg.At, WentBack: msg.Found < heard && heard < msg.Began, After: msg.After, Takeover: msg.Takeover}, keptOthers); msg.Copied.Member == b.node.Self {
 			b.copied[from.Node] = msg.Copied.At
 		}
 	case Recall:
@@ -290,7 +302,7 @@ func (b *Book) Account(replicas []cluster.Member) Account {
 	nodes := ledger.NodesOf(replicas)
 	for listener, entries := range b.recalled {
 		i := slices.Index(nodes, b.node.Self.Node)
-		a.Skipped = a.Skipped || i >= 0 && b.entries.skip(entries, replicas[i], b.node.Self)
+		a.Skipped = a.Skipped || i >= 0 && (b.entries.skip(entries, replicas[i], b.node.Self) || b.superseded(entries, replicas[i]))
 		if i >= 0 && !slices.Contains(nodes, listener) {
 			a.Recalled = max(a.Recalled, entries.Of(replicas[i]).At)
 			a.WentBack = a.WentBack || entries.Of(replicas[i]).WentBack
@@ -301,7 +313,7 @@ func (b *Book) Account(replicas []cluster.Member) Account {
 		case slices.Contains(nodes, listener) || b.began == 0 || b.bookless(listener):
 		case b.spokenFor(listener):
 			a.Answered = true
-		default:
+		case !most(b.group(listener), func(n cluster.Node) bool { return b.answered(n) || b.bookless(n) }):
 			a.Silent = append(a.Silent, listener)
 		}
 	}
@@ -314,9 +326,17 @@ func (b *Book) answered(listener cluster.Node) bool {
 }
 
 func (b *Book) spokenFor(listener cluster.Node) bool {
-	group := []cluster.Node{listener}
-	if listener.Site() != b.node.Site() {
-		group = slices.DeleteFunc(b.far(), func(n cluster.Node) bool { return n.Site() != listener.Site() || b.bookless(n) })
+	return most(slices.DeleteFunc(b.group(listener), b.bookless), b.answered)
+}
+
+// group returns the listeners of which most speak for this one.
+func (b *Book) group(listener cluster.Node) []cluster.Node {
+	if listener.Site() == b.node.Site() {
+		return []cluster.Node{listener}
 	}
-	return len(group) > 2*len(slices.DeleteFunc(slices.Clone(group), b.answered))
+	return slices.DeleteFunc(b.far(), func(n cluster.Node) bool { return n.Site() != listener.Site() })
+}
+
+func most(nodes []cluster.Node, pass func(cluster.Node) bool) bool {
+	return len(nodes) > 2*len(slices.DeleteFunc(slices.Clone(nodes), pass))
 }

@@ -23,7 +23,7 @@ func (es Entries) before(m cluster.Member) End {
 }
 
 // skip reports whether a node's own entries lack an incarnation between listed and present of which a listener has heard.
-// One that ran on an older copy of this disk, or on an empty one, does not count, so that the newer can be put back.
+// One that ran on an older copy of this disk, or on an empty one, does not count, so that the newer can be put back. Takeover is for those.
 func (es Entries) skip(heard Entries, listed, present cluster.Member) bool {
 	later, older := false, map[cluster.Member]bool{}
 	for _, e := range heard {

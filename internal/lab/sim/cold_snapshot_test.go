@@ -1,8 +1,14 @@
 package sim
 
 import (
+	"cmp"
+	"fmt"
+	"slices"
 	"testing"
+	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/logbook"
 )
 
@@ -36,4 +42,73 @@ func TestASnapshotFromAPlannedRebootCountsAsRestored(t *testing.T) {
 			})
 		})
 	}
+}
+
+// cycles cuts the nodes' power together, and mends no other fault.
+func (s stage) cycles(nodes ...*node) {
+	var cuts []*fault
+	for _, n := range nodes {
+		cuts = append(cuts, n.crash())
+	}
+	for _, cut := range cuts {
+		cut.heal()
+	}
+}
+
+func TestADiskWhoseSubstituteTookWritesCountsAsRestored(t *testing.T) {
+	for name, empty := range map[string]bool{"an empty one": true, "an older copy": false} {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, withListeners, *plays, func(s stage) {
+				s.stormy = true
+				swapped, substitute := s.node("a/1"), memfs.New()
+				if !empty {
+					substitute = s.snapshots()[swapped]
+				}
+				s.keepsWriting(soon)
+				third := s.node("a/3")
+				third.crash()
+				first, second := swapped.crash(), s.node("a/2").crash()
+				old, record := s.snapshots(), s.d.record
+				swapped.fs = substitute
+				first.heal()
+				second.heal()
+				s.run(2 * soon)
+				s.d.exposed = true // a/2 may have lagged
+				for end := s.now + restWithin; s.d.boots == 1 && s.now < end; s.run(soon) {
+					s.recoverWithout(third)
+				}
+				s.keepsWriting(3 * soon)
+				s.d.exposed = false
+				s.powerCut("a", func(n *node) { n.fs = old[n] })
+				s.d.record, s.d.epoch, s.d.index = record, 0, 0 // every ledger has gone back, and no other site was told of the boot
+				s.staysStopped(6 * soon)
+				s.acceptsLoss("a")
+				s.failsOver("a")
+
+				s.keepsWriting(2 * soon)
+				s.powerCut("a", func(*node) {})
+				s.failsOver("a")
+			})
+		})
+	}
+}
+
+// The other desktops go on, so the empty volumes take writes. The ledger has all of that.
+func TestLateVolumesWhoseSubstitutesServedOtherDesktopsNeedNoOperator(t *testing.T) {
+	playOn(t, config{sites: []int{5}, failoverAfter: time.Minute}, *plays, func(s stage) {
+		for i := range 5 {
+			s.create(fmt.Sprint("other", i), "a").idle = true
+		}
+		s.rest()
+		s.keepsWriting(soon)
+		late, volumes := ledger.NodesOf(s.d.record.Replicas)[1:], map[*node]*memfs.FS{}
+		s.powerCut("a", func(n *node) {
+			if slices.Contains(late, n.name) {
+				volumes[n], n.fs = n.fs, memfs.New()
+			}
+		})
+		s.staysStopped(3 * soon)
+		s.powerCut("a", func(n *node) { n.fs = cmp.Or(volumes[n], n.fs) })
+		s.failsOver("a")
+	})
 }

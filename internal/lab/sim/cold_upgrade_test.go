@@ -29,3 +29,24 @@ func TestASiteOfVersion2ThatIsTheLastToStartOnThisReleaseIsNotTakenForRestored(t
 		s.dropsStandbys()
 	})
 }
+
+// The voters have their quorum without it, and the desktop does not boot until it has upgraded the ledger.
+func TestAFourthNodeThatIsLateToStartOnThisReleaseMakesNoRestoreOfIt(t *testing.T) {
+	playOn(t, config{sites: []int{4, 3, 3}, failoverAfter: time.Minute, keepStandbys: true, version: 2}, *plays, func(s stage) {
+		s.tour("b", "a/1")
+		s.rest()
+		s.stormy = true
+		late := s.node("a/4")
+		late.crash()
+		for _, n := range s.nodes {
+			n.speaks = 0
+		}
+		s.cycles(others(s.nodes, late)...)
+		s.run(30 * time.Second)
+		s.heal()
+		s.runsOn("a", soon+failoverWithin)
+		s.rest()
+		require.Zero(s, s.record("a/1").Rewound)
+		s.dropsStandbys()
+	})
+}

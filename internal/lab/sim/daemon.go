@@ -74,7 +74,7 @@ func openDaemon(n *node) (*daemon, error) {
 		Intact:    n.witness, Adopted: adopted, Stragglers: n.stragglers,
 		Send: d.send, Boot: d.boot, Changed: d.changed, Failed: d.failed, Erase: d.erase,
 		Speaks: func(name cluster.Node) int {
-			if other := w.byName[name]; other != nil {
+			if other := w.byName[name]; other != nil && other.daemon != nil {
 				return other.speaks
 			}
 			return 0

@@ -68,6 +68,24 @@ func TestAPowerCutWaitsForNoListenerThatKeepsNoLogbook(t *testing.T) {
 	}
 }
 
+// Nobody can tell what the node that is down speaks.
+func TestAPowerCutWaitsForNoNodeOfASiteThatKeepsNoLogbooks(t *testing.T) {
+	for name, upgraded := range map[string]int{"an old site": 0, "a partly upgraded site": 1} {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, config{sites: []int{3, 3}, failoverAfter: time.Minute, version: ledger.Version4}, *plays, func(s stage) {
+				s.upgrades(s.site("a")...)
+				s.upgrades(s.site("b")[:upgraded]...)
+				lose[logbook.Recalled](s, func(p packet) bool { return s.node(p.from.Node).speaks != 0 })
+				s.stormy = true
+				s.node("b/3").crash()
+				s.keepsWriting(soon)
+				s.cycles(s.site("a")...)
+				s.failsOver("a")
+			})
+		})
+	}
+}
+
 func TestAListenerThatAnswersAfterTheFailoverStillShowsTwoSnapshots(t *testing.T) {
 	for _, lag := range []time.Duration{0, 5 * time.Second} {
 		t.Run(lag.String(), func(t *testing.T) {
