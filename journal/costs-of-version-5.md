@@ -22,7 +22,7 @@ Each bug's file has its own cost. These are the ones that a user or an operator 
 | [Signed calls](signed-calls.md) | About 0.2 ms and 800 bytes a call |
 | [Outward flows](guest-flows.md) | A process for each guest with flows, whose old ones cross the WAN twice |
 | [Revocation in a cut](bugs/revocation-misses-cut-off-site.md) | A site that is cut off for a minute keeps all its users out, as does either of two while the other is down, until an admin overrules that |
-| [Fenced losses](bugs/declared-lost-site-still-runs.md) | A loss of half the sites needs `--switched-off`, and [a lease more](bugs/switched-off-sites-lease-still-runs.md) if only some are off |
+| [Fenced losses](bugs/declared-lost-site-still-runs.md) | A loss of half the sites needs `--switched-off` [for each](bugs/true-word-wakes-fenced-site.md) |
 | [Two voters that reboot](bugs/two-old-ledgers-no-review.md) | Their site's desktops wait for other sites or an operator |
 | [Standbys that a snapshot may have forgotten](bugs/forgotten-standby-after-move.md) | A desktop that moves after a power cut lists each site that is still silent, for good |
 | [Guesses at a user](bugs/split-delete-keeps-leavers-token.md) | One whose old desktop is deleted behind a cut needs a new token |

@@ -2,7 +2,8 @@
  * The two sides of a cut, once the leases across it have run out (R10 and R12 of docs/ownership.md). sitelease_test.go lists the searches.
  *
  * Up to six sites are added in turn, each on either side. Side 0 runs a desktop whose standby is on side 1.
- * Each side may declare the other's sites lost, and none is switched off.
+ * Each side may declare the other's sites lost. Sites may be switched off, and the other side is told so at once.
+ * On each side one stays on that the other knows of, and a recovered desktop may have moved there.
  *
  * Flags
  *   PAIR   1 lets both sites of a cluster of two declare the other lost
@@ -24,12 +25,14 @@ byte known[2] = 1;           /* those of them that the other side knows of */
 byte met[2] = 1;             /* and has been in touch with */
 byte lost[2];                /* those that it has declared lost */
 byte fenced[2];              /* and no longer counts */
+byte off[2];                 /* those that it has met, and that are switched off */
 bit old;                     /* side 0 runs a release that has no leases */
 bit recovered;
 
-#define SILENT(s)   (known[s] - (BREAK == 4 -> lost[s] : fenced[s]))
-#define RUNS        (old || SILENT(1) == 0 || (BREAK == 1 -> size[0] : met[0]) > SILENT(1))
-#define HEEDED(s)   (s == 1 && old && BREAK != 5 -> 0 : (BREAK == 3 -> size[s] : met[s]))
+#define COUNTED(s)  (known[s] - (BREAK == 4 -> lost[s] : fenced[s]))
+#define SILENT(s)   (COUNTED(s) - (BREAK == 7 -> off[s] : 0))
+#define RUNS        (old || SILENT(1) == 0 || (BREAK == 1 -> size[0] : met[0]) - off[0] > SILENT(1) || BREAK == 9 && off[1] > 0)
+#define HEEDED(s)   (s == 1 && old && BREAK != 5 -> 0 : (BREAK == 3 -> size[s] : met[s]) - off[s])
 #define OUTNUMBERS(s, n) (HEEDED(s) > (n) || HEEDED(s) == (n) && ((n) == 1 || BREAK == 6) || BREAK == 2)
 #define CLAIM(c, p) assert(c && (p))
 #define STEP(guard, action) :: d_step { (guard) -> action; CLAIM(1, !(recovered && RUNS)) }
@@ -39,7 +42,8 @@ bit recovered;
   /* N2, before the cut */ \
   STEP(lost[0] + lost[1] == 0, known[s] = size[s]; met[s] = size[s]) \
   /* X5 */  STEP((PAIR || met[0] + met[1] > 2 || lost[s] == 0) && lost[other] < known[other], lost[other]++) \
-  /* R12 */ STEP(lost[other] == known[other] && OUTNUMBERS(s, lost[other] - fenced[other]), fenced[other] = lost[other])
+  STEP(off[s] + 1 < met[s], off[s]++) \
+  /* R12 */ STEP(lost[other] == known[other] && OUTNUMBERS(s, lost[other] - fenced[other] - (BREAK == 8 -> off[other] : 0)), fenced[other] = lost[other])
 
 active proctype world() {
   if

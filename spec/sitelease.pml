@@ -3,7 +3,8 @@
  *
  * Site 0 runs a desktop, is never switched off, and never hears that it is lost. Site 1 has the standby. There are four sites,
  * and any message may be lost or late. Site 0 is declared lost, and site 3 may be too, which then goes on granting leases. sides.pml has further losses.
- * Site 2 may be restored from before the loss. No witnesses or operator vouch for it then. It may also be lost and switched off.
+ * Site 2 may be restored from before the loss. No witnesses or operator vouch for it then. It may also be switched off.
+ * Site 1 grants shorter leases than the others.
  *
  * Flags
  *   BREAK  removes one rule; sitelease_test.go names each
@@ -17,6 +18,7 @@
 #endif
 
 #define LEASE 2
+#define LENGTH(i) (i == 1 -> LEASE - 1 : LEASE)
 
 byte asked;                  /* site 0: what a lease would have left that counts from its latest question */
 byte held[4];                /* site 0: its lease from each site */
@@ -26,7 +28,7 @@ bit knows[4], ended[4];      /* each ledger: site 0 is lost, and its lease has r
 bit lost[4];                 /* site 1 has lost these too */
 bit unheard[4];              /* a restored ledger: most sites have yet to answer its review */
 bit off;                     /* an operator has switched site 2 off, and said so */
-byte word;                   /* site 1: what is left of a lease since then */
+byte word;                   /* site 1: what is left of one of its leases since then */
 bit recovered;
 
 #define HOLDS(i)    (held[i] > 0)
@@ -38,10 +40,10 @@ bit recovered;
 #define TICK(t)     t = (t > 0 -> t - 1 : 0)
 
 #define SITE(i) \
-  /* R11 */ STEP((!knows[i] || BREAK == 4) && !unheard[i] && !(i == 2 && off), answer[i] = 1; wait[i] = LEASE) \
-  /* R10 */ STEP(answer[i], answer[i] = 0; held[i] = (BREAK == 5 -> LEASE : asked)) \
+  /* R11 */ STEP((!knows[i] || BREAK == 4) && !unheard[i] && !(i == 2 && off), answer[i] = 1; wait[i] = LENGTH(i)) \
+  /* R10 */ STEP(answer[i], answer[i] = 0; held[i] = (BREAK == 5 -> LENGTH(i) : (asked > 0 -> asked + LENGTH(i) - LEASE : 0))) \
   /* an election */ \
-            STEP(true, wait[i] = (BREAK == 6 -> 0 : LEASE)) \
+            STEP(true, wait[i] = (BREAK == 6 -> 0 : LENGTH(i))) \
   /* X5 */  STEP(!knows[i], knows[i] = 1) \
   /* R11 */ STEP(knows[i] && (wait[i] == 0 || BREAK == 7), ended[i] = 1)
 
@@ -59,9 +61,9 @@ end:
   /* N4: only a site that agrees on which there are can answer */
   STEP(knows[1] == knows[2] && knows[3] == knows[2], unheard[2] = 0)
   STEP(true, lost[3] = 1)
-  STEP(!off, off = 1; word = LEASE)
-  /* R12 */
-  STEP(off && (word == 0 || BREAK == 10), lost[2] = 1)
+  STEP(!off, off = 1; word = LENGTH(1))
+  /* R12: it would be one lost site too many, whatever is said of it */
+  STEP(off && word == 0 && BREAK == 10, lost[2] = 1)
   /* R3 */
   STEP(ended[1] && SYNCED(2) && SYNCED(3), recovered = 1)
   od

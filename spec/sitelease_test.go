@@ -22,7 +22,7 @@ func TestEachRuleOfTheLeaseBetweenSitesIsNeeded(t *testing.T) {
 		"no leader waits",
 		"a site that starts again has a lease",
 		"a restored site grants leases at once",
-		"the leases of a site that is switched off end with it",
+		"a lost site that is switched off counts only for a lease",
 	} {
 		t.Run(fmt.Sprint(i+1, " ", name), counterexample{name, fmt.Sprintf("BREAK=%d", i+1), "1"}.in(siteLease))
 	}
@@ -40,6 +40,9 @@ func TestEachRuleForTheSidesOfACutIsNeeded(t *testing.T) {
 		"a site stops counting another as soon as it has lost it",
 		"a site of an earlier release is waited out",
 		"half of the sites outnumber the other half",
+		"most sites are counted without those that are off",
+		"lost sites are outnumbered without those that are off",
+		"a standby's site that is off has passed nothing on",
 	} {
 		t.Run(fmt.Sprint(i+1, " ", name), counterexample{name, fmt.Sprintf("BREAK=%d", i+1), "1"}.in(sides))
 	}

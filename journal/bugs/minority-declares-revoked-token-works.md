@@ -6,7 +6,7 @@
 
 **Cause.** R13 counted no lost site, so a minority took itself for all.
 
-**Fix.** It counts each that has granted a lease, until that is fenced or off.
+**Fix.** It counts each that has granted a lease, until that is fenced.
 
 **Cost.** Users wait after a loss of half the sites, until `--switched-off`.
 

@@ -6,8 +6,8 @@
 
 **Cause.** The word left a as the only lost site that counted, and so fenced. The survivors waited only for their own leases, and not for those that b had granted.
 
-**Fix.** While another lost site may be on, that word counts only once a lease has passed (R12). `spec/sitelease.pml` has the step, and a counterexample without the wait. The lost sites' `site_lease` must be no longer than the survivors'.
+**Fix.** While another lost site may be on, that word takes no site out of the count (R12). At first it did so after a lease, which [was not enough](shorter-lease-fences-too-soon.md).
 
-**Cost.** Such a recovery waits a lease from the word. Nothing changes if all the lost sites are off.
+**Cost.** Such a recovery waits until all the lost sites are off.
 
 **Test.** `TestATrueWordAboutOneLostSiteLeavesNoOtherRunning`.

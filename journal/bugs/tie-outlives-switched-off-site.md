@@ -6,7 +6,7 @@
 
 **Cause.** A site stopped counting lost ones that were exactly as many as the rest, since those could not fence it. A true word about one of its own side changes that.
 
-**Fix.** That rule is gone. Every lost site counts until it is fenced or off.
+**Fix.** That rule is gone. Every lost site counts until it is fenced.
 
 **Cost.** The bug that the rule had fixed is open again in part.
 

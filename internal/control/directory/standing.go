@@ -66,8 +66,8 @@ type (
 		Strangers []cluster.Site `cbor:",omitempty"`
 
 		// Ended, if it is set too, asks for no lease, and is answered only once those granted to these lost sites have run out (R11).
-		// The answer says which of them are known to have Stopped, and which are Heedless: they may not count the site that answers (R12).
-		Ended, Stopped, Heedless []cluster.Site `cbor:",omitempty"`
+		// The answer says which of them are known to have Stopped, which of those were Fenced before, and which are Heedless: they may not count the site that answers (R12).
+		Ended, Stopped, Fenced, Heedless []cluster.Site `cbor:",omitempty"`
 
 		// Presumed are the losses that the site which asks has only taken over, as a new one does. For those, what the other presumes will do.
 		Presumed []cluster.Site `cbor:",omitempty"`

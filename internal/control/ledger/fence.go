@@ -38,7 +38,7 @@ func Except(sites []cluster.Site, some ...cluster.Site) (rest []cluster.Site) {
 // LostMayRun reports whether any lost site has yet to be fenced.
 func (s *State) LostMayRun() bool { return len(s.SiteLeases.Running) > 0 }
 
-// Contenders returns those of such sites that may be on, and so may have declared this one lost in turn.
+// Contenders returns those of such sites that may be on. The rest still count as silent ones, since they may have helped to fence this one before they went off.
 func (s *State) Contenders() []cluster.Site { return Except(s.SiteLeases.Running, s.SiteLeases.Off...) }
 
 // Heedless returns those of the sites that have not shown that they wait for a fence. They may run an earlier release.

@@ -29,23 +29,23 @@ type SiteLeases struct {
 	Waived bool `cbor:",omitempty"`
 }
 
-// Rivals returns those of a desktop's standbys whose sites could boot it, if they declared this one lost. With none it needs no site lease.
+// Rivals returns those of a desktop's standbys whose sites could boot it, or have, if they declared this one lost. With none it needs no site lease.
 func (s *State) Rivals(standbys []cluster.Site) []cluster.Site {
 	if s.Version < Version5 || s.SiteLeases.Waived {
 		return nil
 	}
-	contenders := s.Contenders()
-	if len(s.Directory.Sites)+len(contenders) <= 2 {
-		contenders = nil
+	unfenced := s.SiteLeases.Running
+	if len(s.Directory.Sites)+len(unfenced) <= 2 {
+		unfenced = nil
 	}
 	return slices.DeleteFunc(slices.Clone(standbys), func(site cluster.Site) bool {
-		return site == s.Site || s.LostSites[site] && !slices.Contains(contenders, site)
+		return site == s.Site || s.LostSites[site] && !slices.Contains(unfenced, site)
 	})
 }
 
 // Strangers returns the sites that may not know of this one. Those that have answered its first name sync do, and so do all that are added later.
 func (s *State) Strangers() []cluster.Site {
-	unaware := Except(s.Contenders(), s.SiteLeases.Heeding...)
+	unaware := Except(s.SiteLeases.Running, s.SiteLeases.Heeding...)
 	if !s.Directory.Founded {
 		unaware = append(unaware, s.Directory.Awaited...)
 	}

@@ -108,7 +108,7 @@ func PlanSiteLoss(state *ledger.State, lost cluster.Site, off bool) Plan {
 	p := newPlan()
 	p.Risks.Add("site")
 	p.Say("no other site hears from %s again", lost)
-	on, left := append(ledger.Except(state.Contenders(), lost), lost), ledger.Except(state.Directory.Sites, lost)
+	on, left := append(ledger.Except(state.SiteLeases.Running, lost), lost), ledger.Except(state.Directory.Sites, lost)
 	switch {
 	case off || slices.Contains(state.SiteLeases.Off, lost) || state.Version < ledger.Version5:
 		p.Say("%s must be switched off, and stay so, or its desktops may run twice", lost)

@@ -25,13 +25,12 @@ type Grantor struct {
 	since   clock.Time // when it began to
 	granted map[cluster.Site]clock.Time
 	lost    map[cluster.Site]clock.Time // when this node first saw each loss
-	off     map[cluster.Site]clock.Time // and each word that a lost site is off
 	poll    poll
 }
 
 // NewGrantor returns a grantor of leases of the given length.
 func NewGrantor(node *port.Node, p Port, length time.Duration) *Grantor {
-	return &Grantor{node: node, port: p, length: length, granted: map[cluster.Site]clock.Time{}, lost: map[cluster.Site]clock.Time{}, off: map[cluster.Site]clock.Time{}}
+	return &Grantor{node: node, port: p, length: length, granted: map[cluster.Site]clock.Time{}, lost: map[cluster.Site]clock.Time{}}
 }
 
 // Asked takes another site's request for a lease, or its poll. It goes to the leader and back through the node that was asked, since the leader may be off the WAN.
@@ -82,15 +81,12 @@ func (g *Grantor) over(asked clock.Time) bool {
 	return g.node.Now().Sub(asked) > longest+drift(longest)
 }
 
-// ended reports, at the leader, whether the sites are lost and hold no lease from this one, nor from one that has been switched off.
+// ended reports, at the leader, whether the sites are lost and hold no lease from this one.
 func (g *Grantor) ended(sites []cluster.Site) bool {
 	state := g.node.State()
 	return !slices.ContainsFunc(sites, func(site cluster.Site) bool {
 		if !slices.Contains(state.SiteLeases.Running, site) {
 			return !state.LostSites[site]
-		}
-		if off, seen := g.off[site]; slices.Contains(state.SiteLeases.Off, site) && len(state.Contenders()) > 0 && (!seen || !g.over(off)) {
-			return true
 		}
 		lost, seen := g.lost[site]
 		return !seen || !g.over(min(lost, max(g.since, g.granted[site])))
@@ -102,9 +98,6 @@ func (g *Grantor) Follow() {
 	leases := g.node.State().SiteLeases
 	for _, site := range leases.Running {
 		g.lost[site] = cmp.Or(g.lost[site], g.node.Now())
-	}
-	for _, site := range leases.Off {
-		g.off[site] = cmp.Or(g.off[site], g.node.Now())
 	}
 	if !g.leads() {
 		return

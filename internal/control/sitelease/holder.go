@@ -119,11 +119,11 @@ func (h *Holder) fresh(end clock.Time, part time.Duration) bool {
 
 // endWaiver takes leases of any length for contact, since a waiver is offered only once most sites' have run out.
 func (h *Holder) endWaiver() {
-	contenders := h.node.State().Contenders()
-	if h.inTouch++; h.against(h.ends, h.others(contenders), contenders) <= h.node.Now() {
+	state := h.node.State()
+	if h.inTouch++; h.against(h.ends, h.others(state.Contenders()), state.SiteLeases.Running) <= h.node.Now() {
 		h.inTouch = 0
 	}
-	if h.inTouch > waiverRounds && h.node.State().SiteLeases.Waived && h.node.Current() && h.node.Leading() {
+	if h.inTouch > waiverRounds && state.SiteLeases.Waived && h.node.Current() && h.node.Leading() {
 		port.ProposeOnce(h.node, ledger.WaiveSiteLease{End: true}, nil)
 	}
 }
@@ -183,15 +183,15 @@ func (h *Holder) take(nonce uint64, from cluster.Site, length, age time.Duration
 
 // End returns until when a desktop that has the given standbys may run.
 func (h *Holder) End(standbys []cluster.Site) clock.Time {
-	return h.against(h.ends, h.node.State().Rivals(standbys), h.node.State().Contenders())
+	return h.against(h.ends, h.node.State().Rivals(standbys), h.node.State().SiteLeases.Running)
 }
 
 // Informed reports whether the site has lately heard from enough of the others to have been told of any revocation that most of them have.
 // One that has never granted a lease is not waited for, and once it is lost does not count at all.
 func (h *Holder) Informed() bool {
 	if state := h.node.State(); h.informed <= h.node.Now() {
-		contenders := state.Contenders()
-		h.informed = h.against(h.told, state.Rivals(state.SiteLeases.Heeding), ledger.Except(contenders, state.Heedless(contenders...)...))
+		leases := state.SiteLeases
+		h.informed = h.against(h.told, state.Rivals(ledger.Except(leases.Heeding, leases.Off...)), ledger.Except(leases.Running, state.Heedless(leases.Running...)...))
 	}
 	return h.informed > h.node.Now()
 }
@@ -206,8 +206,20 @@ func (h *Holder) against(ends map[cluster.Site]clock.Time, rivals, lost []cluste
 		if h.fresh(ends[site], othersPart) { // which spares nearly every disk request the sorting
 			end = min(end, ends[site])
 		} else {
-			end = min(end, max(ends[site], h.ofMost(ends, site, lost)))
+			end = min(end, max(ends[site], h.ofMost(ends, site, lost), h.ofHeirs(ends, site)))
 		}
+	}
+	return end
+}
+
+// ofHeirs returns, for a rival that is off, until when this site has the lease of every other that may be on. Any of them may have had a desktop from it.
+func (h *Holder) ofHeirs(ends map[cluster.Site]clock.Time, rival cluster.Site) clock.Time {
+	state, end := h.node.State(), forever
+	if !slices.Contains(state.SiteLeases.Off, rival) {
+		return 0
+	}
+	for _, site := range h.others(state.Contenders()) {
+		end = min(end, ends[site])
 	}
 	return end
 }
@@ -220,6 +232,7 @@ func (h *Holder) others(lost []cluster.Site) []cluster.Site {
 
 // ofMost returns until when this site and those whose leases it holds outnumber the rest.
 // One that the rival may not know of counts only while it is silent, since the rival would not wait for it.
+// A lost one is silent, since the rival may have fenced it already.
 func (h *Holder) ofMost(ends map[cluster.Site]clock.Time, rival cluster.Site, lost []cluster.Site) clock.Time {
 	weight := func(strangers []cluster.Site) int {
 		if slices.Contains(strangers, rival) {
@@ -231,10 +244,16 @@ func (h *Holder) ofMost(ends map[cluster.Site]clock.Time, rival cluster.Site, lo
 	for _, site := range others {
 		lead += weight(h.strangers[site])
 	}
-	slices.SortFunc(others, func(a, b cluster.Site) int { return cmp.Compare(ends[a], ends[b]) })
+	end := func(site cluster.Site) clock.Time {
+		if slices.Contains(lost, site) {
+			return 0
+		}
+		return ends[site]
+	}
+	slices.SortFunc(others, func(a, b cluster.Site) int { return cmp.Compare(end(a), end(b)) })
 	for _, site := range others {
 		if lead -= 1 + weight(h.strangers[site]); lead <= 0 {
-			return ends[site]
+			return end(site)
 		}
 	}
 	return forever

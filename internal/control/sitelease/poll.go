@@ -26,22 +26,24 @@ func testimony(state *ledger.State, q directory.AmILost) directory.NotLost {
 	leases := state.SiteLeases
 	mayRun := slices.Concat(leases.Running, ledger.Except(leases.Presumed, q.Presumed...))
 	q.Stopped, q.Heedless = ledger.Except(q.Ended, ledger.Except(mayRun, leases.Off...)...), ledger.Except(q.Ended, leases.Heeding...)
+	q.Fenced = ledger.Except(q.Ended, mayRun...)
 	return directory.NotLost(q)
 }
 
 // fences reports whether the answers leave the lost sites too few to keep each other running (R12).
 // A tie would, but either side could then fence the other. It counts only in a cluster of two, which has no other way.
+// Sites that are off count unless all are: they may have fenced this side with the others, and have granted those leases of any length.
 func (p *poll) fences() bool {
-	on, against := p.about, 0
+	lost, on, against := p.about, p.about, 0
 	for _, a := range p.answers {
-		on = ledger.Except(on, a.Stopped...)
+		lost, on = ledger.Except(lost, a.Fenced...), ledger.Except(on, a.Stopped...)
 	}
 	for _, a := range p.answers {
 		if len(ledger.Except(on, a.Heedless...)) == len(on) {
 			against++
 		}
 	}
-	return against > len(on) || against == 1 && len(on) == 1
+	return len(on) == 0 || against > len(lost) || against == 1 && len(lost) == 1
 }
 
 func (g *Grantor) polled(by cluster.Site, answer directory.NotLost) {

@@ -61,7 +61,8 @@ func TestTwoLostSitesOfFourDoNotKeepEachOtherRunning(t *testing.T) {
 			s.command(site, ledger.LoseSite{Site: "b"})
 			s.command(site, ledger.LoseSite{Site: "d"})
 		}
-		s.command("a", ledger.SwitchedOff{Site: "d"}) // which is untrue, and only breaks the tie
+		s.command("a", ledger.SwitchedOff{Site: "b"}) // which is untrue, and only breaks the tie
+		s.command("a", ledger.SwitchedOff{Site: "d"})
 		d.recoverAt("c")
 		d.recovered()
 		s.rest()
