@@ -339,6 +339,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [default-guest-ruins-disk](bugs/default-guest-ruins-disk.md) | With no guest named, the stand-in wrote over a real image's disk |
 | [deleted-desktop-is-recovered](bugs/deleted-desktop-is-recovered.md) | A deleted desktop was recovered, and its ended token worked |
 | [deleted-desktop-still-listed](bugs/deleted-desktop-still-listed.md) | A desktop that was deleted at a site which then fell silent was still listed |
+| [deleted-in-doubt-has-no-checkpoint](bugs/deleted-in-doubt-has-no-checkpoint.md) | A desktop that was deleted while its source was in doubt had no checkpoint |
 | [deletion-dies-with-its-site](bugs/deletion-dies-with-its-site.md) | A desktop that was deleted at a site which was then lost could be recovered |
 | [demo-leaves-folder](bugs/demo-leaves-folder.md) | Closing the demo's terminal left 404 MB behind |
 | [discard-erases-absent-nodes-disk](bugs/discard-erases-absent-nodes-disk.md) | A discard erased the latest disk on a node that was off |
@@ -364,6 +365,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [drain-outruns-audit](bugs/drain-outruns-audit.md) | A drain was done before its node had verified the moves that left it |
 | [drain-waits-for-degraded-site](bugs/drain-waits-for-degraded-site.md) | One dead node at another site held up a site's drain |
 | [drained-sites-vouch-for-each-other](bugs/drained-sites-vouch-for-each-other.md) | Two drained sites counted each other's copies of an image |
+| [drained-twin-displaces-newer-disk](bugs/drained-twin-displaces-newer-disk.md) | A drained copy displaces a newer disk |
 | [dry-run-of-a-dead-desktop](bugs/dry-run-of-a-dead-desktop.md) | A dry run misled about a desktop that was not running |
 | [ejected-card-stays-gone](bugs/ejected-card-stays-gone.md) | A device that a guest ejected stayed gone through its restarts, and came back at a move |
 | [ejected-disk-misses-restart](bugs/ejected-disk-misses-restart.md) | A guest that ejected its disk and restarted at once never booted |
@@ -405,6 +407,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [far-guests-starved](bugs/far-guests-starved.md) | Moves of distant emulated guests were refused in CI |
 | [firewall-drops-move-reset](bugs/firewall-drops-move-reset.md) | A guest with a firewall was not told that a move had ended its connections |
 | [first-ailment-hides-full-disk](bugs/first-ailment-hides-full-disk.md) | A lossy port hid a full disk |
+| [first-site-restore-ends-tokens-elsewhere](bugs/first-site-restore-ends-tokens-elsewhere.md) | A restore of the first site ends tokens elsewhere |
 | [forbidden-tcp-gets-no-detour](bugs/forbidden-tcp-gets-no-detour.md) | A rule that forbids only TCP between two neighbours got no detour |
 | [forecast-ignores-cores](bugs/forecast-ignores-cores.md) | The forecast said 100% for sites that were short of cores |
 | [forecast-shown-stale](bugs/forecast-shown-stale.md) | The console showed an old forecast as live |
@@ -488,6 +491,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [late-guest-blames-wan](bugs/late-guest-blames-wan.md) | A guest that answered late was said to have been cut off |
 | [late-listener-boots-old-disks](bugs/late-listener-boots-old-disks.md) | Two snapshots booted if the nodes that had heard from them answered late |
 | [late-move-by-clock](bugs/late-move-by-clock.md) | A late move or stop undid a later move if clocks differed |
+| [late-node-makes-upgrade-a-restore](bugs/late-node-makes-upgrade-a-restore.md) | A late node made an upgrade from protocol version 2 look like a restore |
 | [late-orders-by-clock](bugs/late-orders-by-clock.md) | Clocks ranked two moves that saw one revision, and pauses at a silent site |
 | [late-purge-takes-later-standby](bugs/late-purge-takes-later-standby.md) | A late purge took a standby from after a restore |
 | [late-push-after-rm](bugs/late-push-after-rm.md) | A late `image push` brought back a removed image |
@@ -605,8 +609,10 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [pair-peer-fails](bugs/pair-peer-fails.md) | A desktop stands still if its only peer fails as it arrives |
 | [pair-slow-host-long-freeze](bugs/pair-slow-host-long-freeze.md) | A slow disk at the new host froze a cutover onto a pair |
 | [passphrase-file-keeps-bom](bugs/passphrase-file-keeps-bom.md) | A byte order mark became part of the key's passphrase |
+| [pause-checkpoint-hides-later-handover](bugs/pause-checkpoint-hides-later-handover.md) | The checkpoint of a pause hid a later change of user |
 | [pause-returns-early](bugs/pause-returns-early.md) | The lab's pause returned before it had taken effect |
 | [paused-desktop-cannot-move](bugs/paused-desktop-cannot-move.md) | A desktop that waited for its site lease could not be drained |
+| [phantom-standby-confirms-assign](bugs/phantom-standby-confirms-assign.md) | A site with no standby confirmed a change of user, which a recovery undid |
 | [piled-stalls-recorded-as-one](bugs/piled-stalls-recorded-as-one.md) | Stalls that piled up were recorded as one |
 | [pinned-recovery-says-lost](bugs/pinned-recovery-says-lost.md) | During an upgrade, a recovery was reported as failed though the desktop ran |
 | [plain-delete-erases-kept-desktop](bugs/plain-delete-erases-kept-desktop.md) | A plain delete erased a desktop that was to be kept |
@@ -622,12 +628,14 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [power-cut-holds-moves](bugs/power-cut-holds-moves.md) | A dry run did not say that a move would be held |
 | [power-cut-in-cutover-sets-aside](bugs/power-cut-in-cutover-sets-aside.md) | A recovery in the middle of a cutover set the source's copies aside |
 | [power-cut-in-upgrade-waits-for-old-site](bugs/power-cut-in-upgrade-waits-for-old-site.md) | A power cut during an upgrade waits for a site that cannot answer |
+| [power-cut-waits-for-one-old-node](bugs/power-cut-waits-for-one-old-node.md) | A power cut during an upgrade waited for one node of an old site |
 | [power-off-drops-last-output](bugs/power-off-drops-last-output.md) | A console's last output was lost when its guest powered off |
 | [pre-upgrade-backup-erases-desktop](bugs/pre-upgrade-backup-erases-desktop.md) | A backup from before the upgrade erased a desktop that had been brought back |
 | [pre-upgrade-backup-revives-tokens](bugs/pre-upgrade-backup-revives-tokens.md) | An only site's backup from before the upgrade revived revoked tokens |
 | [pre-upgrade-backup-runs-twice](bugs/pre-upgrade-backup-runs-twice.md) | A site restored from before its upgrade never reviewed its ledger |
 | [private-layer-left-on-one-node](bugs/private-layer-left-on-one-node.md) | An imported desktop was left with one copy of its layer |
 | [push-fills-site](bugs/push-fills-site.md) | One `image push` stopped every desktop's writes at a site |
+| [push-publishes-private-import](bugs/push-publishes-private-import.md) | A push published the disk that an interrupted import had left |
 | [put-back-before-first-start](bugs/put-back-before-first-start.md) | A host that was put back to before a desktop's first boot emptied its disk |
 | [put-back-with-memory](bugs/put-back-with-memory.md) | A node that is put back with its memory can cost acknowledged writes |
 | [qemu-outruns-its-lease](bugs/qemu-outruns-its-lease.md) | A stale QEMU computed beside the new owner |
@@ -685,6 +693,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [restore-after-site-removal-revives-tokens](bugs/restore-after-site-removal-revives-tokens.md) | An only site revived tokens if its backup had a second site |
 | [restore-forgets-newcomer](bugs/restore-forgets-newcomer.md) | A leaver's restored desktop went to the newcomer |
 | [restore-forgets-standby-needs-no-lease](bugs/restore-forgets-standby-needs-no-lease.md) | A restored site forgot a standby, so its desktop needed no lease |
+| [restore-in-cutover-strands-deleted-once](bugs/restore-in-cutover-strands-deleted-once.md) | A restore to the middle of a cutover stranded a desktop that had once been deleted |
 | [restore-revives-deleted-standby](bugs/restore-revives-deleted-standby.md) | A restored site brought back a deleted desktop's standby |
 | [restore-undoes-assign](bugs/restore-undoes-assign.md) | Restoring a site gave a desktop back to its former user |
 | [restore-within-an-epoch](bugs/restore-within-an-epoch.md) | A site's restore that changed no epoch went unnoticed |
@@ -746,6 +755,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [sheet-forms-misread](bugs/sheet-forms-misread.md) | A sheet lost a row, misread a size, and refused a title |
 | [shelving-removes-mark](bugs/shelving-removes-mark.md) | Setting a checkpoint aside made a later restart of the daemon reboot the desktop |
 | [shift-tab-dropped](bugs/shift-tab-dropped.md) | Shift+Tab never reached the guest |
+| [shorter-lease-fences-too-soon](bugs/shorter-lease-fences-too-soon.md) | A site with a shorter lease fenced others too soon |
 | [shrunk-standby-downs-site](bugs/shrunk-standby-downs-site.md) | A standby of a larger disk put its whole site out of use |
 | [sick-leader-keeps-its-vote](bugs/sick-leader-keeps-its-vote.md) | A leader whose disk had failed kept its vote |
 | [signer-readdress-never-spreads](bugs/signer-readdress-never-spreads.md) | A signer's own new address reached nobody |
@@ -780,6 +790,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [slow-supervisor-orphaned](bugs/slow-supervisor-orphaned.md) | A slow guest was rebooted, ran twice, and outlived its erasure |
 | [slow-warm-up-long-freeze](bugs/slow-warm-up-long-freeze.md) | An emulated guest that is slow to get going has a freeze of over 500 ms |
 | [sound-disk-doubted](bugs/sound-disk-doubted.md) | A disk of random bytes was taken for another type of file |
+| [source-crash-leaves-no-checkpoint](bugs/source-crash-leaves-no-checkpoint.md) | A source whose host had a power cut in the cutover kept no checkpoint |
 | [source-in-doubt-shows-held](bugs/source-in-doubt-shows-held.md) | A source in doubt showed its desktop as held |
 | [spared-replica-counted-current](bugs/spared-replica-counted-current.md) | A replica that fell behind at its floor was counted as current |
 | [spent-reserve-reboots](bugs/spent-reserve-reboots.md) | A ledger that had spent its reserve rebooted its node's desktops |
@@ -807,10 +818,12 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [stuck-read-blocks-rescue](bugs/stuck-read-blocks-rescue.md) | A read that was stuck on the host's disk held its desktop until a reboot |
 | [superseded-move-sent-nothing](bugs/superseded-move-sent-nothing.md) | A superseded move was said to have sent nothing |
 | [suspended-pair-vouches](bugs/suspended-pair-vouches.md) | Nodes that were suspended together vouched for each other |
+| [swapped-disk-boots-unnoticed](bugs/swapped-disk-boots-unnoticed.md) | A disk that had been swapped for an empty one did not count as restored |
 | [sweep-ends-replacement-token](bugs/sweep-ends-replacement-token.md) | A sweep revoked the replacement token of a desktop that had changed site |
 | [sweep-forgets-token-age](bugs/sweep-forgets-token-age.md) | A sweep revokes a replacement token whose age nobody can tell it |
 | [switched-off-sites-lease-still-runs](bugs/switched-off-sites-lease-still-runs.md) | A desktop ran on under the lease of a site that had been switched off |
 | [take-theirs-cannot-be-undone](bugs/take-theirs-cannot-be-undone.md) | One click destroyed the last copy of the notes |
+| [talking-server-loses-finished-upload](bugs/talking-server-loses-finished-upload.md) | A finished upload was lost if its server talked after the guest had gone |
 | [tcp-dns-cuts-long-answers](bugs/tcp-dns-cuts-long-answers.md) | A guest got only the first message of a zone transfer |
 | [tcp-dns-no-failover](bugs/tcp-dns-no-failover.md) | A guest's DNS over TCP stayed with a name server that failed |
 | [tcp-firewall-stops-moves](bugs/tcp-firewall-stops-moves.md) | A firewall that dropped only TCP between one node and another site stopped its moves |
@@ -823,6 +836,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [token-misses-replacement-desktop](bugs/token-misses-replacement-desktop.md) | A token does not open a later desktop if its user had none for a moment |
 | [token-races-assign](bugs/token-races-assign.md) | A token missed a desktop that was assigned as it was issued |
 | [tracker-test-expects-no-surplus](bugs/tracker-test-expects-no-surplus.md) | `TestTrackersAgree` failed now and then |
+| [true-word-wakes-fenced-site](bugs/true-word-wakes-fenced-site.md) | A true word about other sites woke a site that had been fenced |
 | [truncated-raw-imported](bugs/truncated-raw-imported.md) | A truncated raw disk was imported as if it were whole |
 | [ttl-255-swallows-input](bugs/ttl-255-swallows-input.md) | A loopback port swallowed the input of a client whose TTL was 255 |
 | [turns-fill-desktops-connections](bugs/turns-fill-desktops-connections.md) | Connections that waited for their turn filled the desktop |
@@ -840,6 +854,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [uefi-disk-shown-running](bugs/uefi-disk-shown-running.md) | A disk that only UEFI boots hung, and was listed as running |
 | [unix-socket-never-reset](bugs/unix-socket-never-reset.md) | A failed connection on a unix socket ended cleanly |
 | [unix-upload-hangs](bugs/unix-upload-hangs.md) | An upload through a unix socket hung if its client had a small send buffer |
+| [unknown-site-outlives-those-that-are-off](bugs/unknown-site-outlives-those-that-are-off.md) | A lost site goes on though a site that it does not know is on |
 | [unmarked-snapshots-boot](bugs/unmarked-snapshots-boot.md) | Two snapshots without their marks booted unnoticed |
 | [unread-answer-drops-input](bugs/unread-answer-drops-input.md) | A stopped connect dropped the input of a client that had left an answer unread |
 | [unread-greeting-cuts-upload](bugs/unread-greeting-cuts-upload.md) | An upload to a port was cut if its client had left the server's greeting unread |
@@ -849,6 +864,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [upgrade-erases-real-desktop](bugs/upgrade-erases-real-desktop.md) | An upgrade erased the real desktop if its twin had been erased |
 | [upgrade-forgets-undeletion](bugs/upgrade-forgets-undeletion.md) | A desktop that was brought back before the upgrade was erased by a later restore |
 | [upgrade-gaps](bugs/upgrade-gaps.md) | A guest that booted during an upgrade could not move to older nodes |
+| [upgrade-releases-unfenced-recovery](bugs/upgrade-releases-unfenced-recovery.md) | The upgrade of a second site released a recovery that waited for `--switched-off` |
 | [upgrade-surrenders-real-desktop](bugs/upgrade-surrenders-real-desktop.md) | An upgrade gave up the real desktop for a restored twin |
 | [upgrade-visit-zeroes-generation](bugs/upgrade-visit-zeroes-generation.md) | A move during an upgrade let a leaver's token open a newcomer's next desktop |
 | [user-remove-fails-in-upgrade](bugs/user-remove-fails-in-upgrade.md) | `user remove` failed during an upgrade |
