@@ -162,14 +162,14 @@ func (r *record) retryDrain(state string) {
 	r.Commands = append(r.Commands[:2], first, again)
 }
 
-// giveWay has a second move, to a, give way to a drain's that ends in a state. The site then asks for it again, to each of some places.
-func (r *record) giveWay(fault history.Kind, rescue string, again ...string) {
+// giveWay has a second move, to a, give way to a drain's. The site then asks for it again, to each of some places.
+func (r *record) giveWay(fault history.Kind, again ...string) {
 	r.fault(fault, "b/1", 50_000, 59_500)
 	m := history.Move{ID: "n", From: "b", To: "a", State: history.Superseded, Requested: date(54_000), Ended: date(55_000)}
 	m.Reason = "the desktop must first leave a node whose disk is out, and the site then asks for this move again"
 	asked := history.Command{Desktop: "d", Verb: history.Request, ID: m.ID, Outcome: history.Outcome{Answered: true}, Move: &m}
 	r.Commands = append(r.Commands[:2:2], asked, r.Commands[2])
-	r.shown().Moves = append(r.shown().Moves, m, history.Move{ID: "drain-1", From: "b", To: "b", State: rescue, Requested: m.Ended, Ended: date(56_000)})
+	r.shown().Moves = append(r.shown().Moves, m, history.Move{ID: "drain-1", From: "b", To: "b", State: history.Arrived, Requested: m.Ended, Ended: date(56_000)})
 	for _, to := range again {
 		r.shown().Moves = append(r.shown().Moves, history.Move{ID: "after-drain-1", From: "b", To: to, State: history.Skipped, Requested: date(56_000), Ended: date(57_000)})
 	}
@@ -177,7 +177,7 @@ func (r *record) giveWay(fault history.Kind, rescue string, again ...string) {
 
 // cancelResumed gives the first ID of that move to a cancellation, after which its second ends in a state.
 func (r *record) cancelResumed(state string) {
-	r.giveWay(history.DiskFull, history.Arrived, "a")
+	r.giveWay(history.DiskFull, "a")
 	r.Commands = slices.Insert(r.Commands, 3, history.Command{Desktop: "d", Verb: history.Cancel, ID: "n", Outcome: history.Outcome{Answered: true}})
 	r.shown().Moves[3].State = state
 }

@@ -98,7 +98,7 @@ func (t *trial) hear(r *request, m history.Move, at history.Instant) {
 	switch {
 	case !old.Requested.Equal(m.Requested):
 		t.violate(history.Requests, at, "%s was made twice: %+v, then %+v", m.ID, old, m)
-	case old.Over() && old.State != m.State && !(gaveWay(old) && m.State == history.Cancelled): // that one was still to be asked for again
+	case old.Over() && old.State != m.State && (!gaveWay(old) || m.State != history.Cancelled): // one that gave way can still be cancelled
 		t.violate(history.Requests, at, "%s changed after it had ended: %+v, then %+v", m.ID, old, m)
 	case r.cancelled != nil && (!m.Over() || r.cancelled.Granted() == (m.State == history.Arrived)):
 		t.violate(history.Requests, at, "its cancellation exited with %d, and then %s was %s", r.cancelled.Exit, m.ID, m.State)
