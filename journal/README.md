@@ -650,6 +650,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [ready-ignores-third-replica](bugs/ready-ignores-third-replica.md) | `desktop ready` and the dry run promised a move that would wait |
 | [reboot-awaits-absent-voter](bugs/reboot-awaits-absent-voter.md) | One voter reboots while another is down, and the site stops |
 | [reboot-crowd-stalls](bugs/reboot-crowd-stalls.md) | A crowd of reboots makes writes wait |
+| [reboot-hides-stop-before-it](bugs/reboot-hides-stop-before-it.md) | A reboot hid the stop that came before it |
 | [reboot-length-is-rough](bugs/reboot-length-is-rough.md) | A reboot's length can be 2 s too short |
 | [reboot-length-too-short](bugs/reboot-length-too-short.md) | A reboot's length left out the time without a quorum |
 | [recover-overwrites-checkpoint](bugs/recover-overwrites-checkpoint.md) | An old disk booted, and overwrote a later checkpoint |
@@ -809,6 +810,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [stilled-desktop-shown-running](bugs/stilled-desktop-shown-running.md) | A desktop that waited for a review was listed as running |
 | [stolen-node-writes-own-ledger](bugs/stolen-node-writes-own-ledger.md) | A stolen node can reach its own site's desktops |
 | [stop-cuts-power-in-upgrade](bugs/stop-cuts-power-in-upgrade.md) | desktop stop cut the power at a host of 5ede9da |
+| [stop-forgotten-by-restart](bugs/stop-forgotten-by-restart.md) | A stop was never listed if its daemon ended in the next second |
 | [stopped-connect-drops-input](bugs/stopped-connect-drops-input.md) | Stopping connect dropped a closed client's input, in silence |
 | [stopped-desktop-strands-without-layer](bugs/stopped-desktop-strands-without-layer.md) | A stopped desktop stayed on a node that could not store its layer |
 | [straggler-holds-reboots](bugs/straggler-holds-reboots.md) | One hung guest held up other desktops' reboots, and was then killed |

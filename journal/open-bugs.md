@@ -6,10 +6,11 @@ The [README](../README.md#known-issues) has those with a test.
 |---|---|
 | [kvm-unguarded](bugs/kvm-unguarded.md) | KVM is allowed, and has never been run. No test can show what fails under it, since no machine that runs the tests has it |
 | [first-site-restore-ends-tokens-elsewhere](bugs/first-site-restore-ends-tokens-elsewhere.md) | A site that is restored from when it was the only one can revoke tokens of desktops that now run elsewhere. Its test is not written yet |
+| [push-publishes-private-import](bugs/push-publishes-private-import.md) | `image stack` still takes an imported disk's layer by its hash. Its test is not written yet |
 
 ## Seen once, and not explained
 
-- A stop of 7.2 s, while two of three voters were down, was not listed.
+- Three of about 25 audits that shared their cores, on a host that took up to a third of some, had a user wait 514 to 589 ms with no fault on the path.
 - On crowded cores, a move stopped a busy emulated guest for 643 ms.
 - Under random faults, two stops were listed 0.6 and 1.4 s too short, and on crowded cores one move arrived 66 s after the last fault.
 - On crowded cores, a rotten block that `site recover` had given up was still under its alarm a minute later.

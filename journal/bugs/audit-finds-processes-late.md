@@ -1,6 +1,6 @@
 # The audit found desktops' processes late, and so saw stops that never were
 
-**Found by** repeating the audit, after it had failed once in CI with no word of the rule. It failed 6 of its first 16 runs at 77613513, three or four of which shared 19 cores.
+**Found by** repeating the audit, after it had failed once in CI with no word of the rule. It failed 6 of its first 17 runs at 77613513, three or four of which shared 19 cores.
 
 **How it showed.** In three runs, desktops "stopped" for 0.6 to 1.2 s in which they answered their users, all within two seconds of each other. In another, a desktop booted and moved on within 300 ms, and the audit never saw that process. It took the next one for the heir of a memory that a fault had ended.
 

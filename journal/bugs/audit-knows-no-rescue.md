@@ -1,6 +1,6 @@
 # The audit failed whenever a move gave way to a flight from a full disk
 
-**Found by** repeating the audit, after it had failed once in CI. This showed in 3 of about 27 runs, with 13 to 17 violations each.
+**Found by** repeating the audit, after it had failed once in CI. This showed in 4 of about 30 runs, with 13 to 17 violations each.
 
 **How it showed.** A desktop's host had a full disk while a move to another site was pending. The move ended as superseded, the desktop went to another node, and the site asked for the move again under a new ID. The audit knew nothing of that ID, and from then on took every history of the desktop for wrong.
 
@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** Six cases of `TestEachBreachIsFoundAndEachExceptionAllowed`, and `TestACancellationFollowsItsMoveToItsNewID`. The three records pass when they are judged again.
+**Test.** Six cases of `TestEachBreachIsFoundAndEachExceptionAllowed`, and `TestACancellationFollowsItsMoveToItsNewID`. The four records pass when they are judged again, and so did the next 36 runs, of which 12 had only full disks, slow disks and drains. CI had not said which rule failed, so that this was its cause is likely, and not known.

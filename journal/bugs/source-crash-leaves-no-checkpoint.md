@@ -10,4 +10,4 @@
 
 **Cost.** One more entry in the source's ledger for each move between sites, written during the freeze, and a checkpoint's description in each standby's record. Nothing waits for the entry, so it helps only if it has been committed, for which it has at least a round trip between the sites. A site in protocol version 4 relies on its host as before.
 
-**Test.** `TestASourceKeepsACheckpointThoughItsHostDoesNotHearTheVerdict`.
+**Test.** `TestASourceKeepsACheckpointThoughItsHostDoesNotHearTheVerdict`. `TestAVersion4SourceKeepsACheckpointThoughItsHostHasAPowerCut` is expected to fail. A power cut before the entry is committed has no test.

@@ -94,3 +94,17 @@ func TestTheCheckpointOfAPauseHasNoHandoverThatCameAfterIt(t *testing.T) {
 		})
 	}
 }
+
+func TestAVersion4SourceKeepsACheckpointThoughItsHostHasAPowerCut(t *testing.T) {
+	cfg := withStandbys
+	cfg.version = ledger.Version4
+	showsOn(t, cfg, "source-crash-leaves-no-checkpoint", "site a has its checkpoint", func(s stage, cut bool) {
+		pause, verdicts := s.leavesInDoubt()
+		if cut {
+			s.node("a/1").crash().heal()
+		}
+		verdicts.stop()
+		s.keeps(pause, 2)
+		s.dropsStandbys()
+	})
+}
