@@ -8,6 +8,9 @@ Each bug's file has its own cost. These are the ones that a user or an operator 
 | [One thread for an emulated guest](bugs/two-processors-run-stale-code.md) | One core for all its processors, and a slower catching up after a move |
 | [Keys that wait for the guest](bugs/slow-guest-loses-keys.md) | 8 keys a second for 2 s after an emulated guest's move |
 | [Two copies of each layer](layer-copies.md) | An image's first move to a site waits for a copy across the LAN, and is refused without one. A site's drain can wait for a silent site |
+| [Lost sites that are off count as silent](bugs/true-word-wakes-fenced-site.md) | With half of the sites silent, users, recoveries and desktops that have standbys wait until enough answer, or all are said to be off |
+| [A checkpoint without the source's host](bugs/source-crash-leaves-no-checkpoint.md) | One more entry in the source's ledger during each freeze, for which nothing waits |
+| [Swapped disks](bugs/swapped-disk-boots-unnoticed.md) | Two newer disks that are put back after a restored site's boot need `site recover` |
 | [Generations of users](user-generations.md) | One more round trip for a create or an assignment |
 | [Private loopback ports](bugs/loopback-open-to-all.md) | Up to 10 ms for a new connection, and none through NAT that changes the source |
 | [Deletions after a restore](bugs/restored-deletion-runs-out.md) | They wait for an operator, as they do after an only site's power cut |
