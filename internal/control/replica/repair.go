@@ -118,8 +118,13 @@ func (r *Replica) Lost() *store.RotError { return r.lost }
 
 // Mended reports whether a block that was Lost, perhaps to an earlier host or daemon, is known to be so no more. If not, it finds out.
 func (r *Replica) Mended(rot store.RotError) bool {
+	askAgain := func() { r.rereading = false; r.cfg.Changed() }
 	switch {
-	case !r.Usable() || r.repairs[rot.Number] != nil || r.rereading:
+	case !r.Usable() || r.rereading:
+		return false
+	case r.repairs[rot.Number] != nil: // which may end without a word
+		r.rereading = true
+		r.cfg.Loop.After(retryDisk, askAgain)
 		return false
 	case r.reread == rot:
 		return true
@@ -132,7 +137,7 @@ func (r *Replica) Mended(rot store.RotError) bool {
 		} else if !errors.Is(err, store.ErrClosed) {
 			r.reread = rot
 		}
-		r.cfg.Loop.After(retryDisk, func() { r.rereading = false; r.cfg.Changed() })
+		r.cfg.Loop.After(retryDisk, askAgain)
 	})
 	return false
 }
