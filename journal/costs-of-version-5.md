@@ -103,6 +103,19 @@ After the last fixes that touch writes or the freeze, they ran in turn with seed
 | A write of 4 KiB, µs | 218, 239, 170 | 335, 314, 421 |
 | A write of 1 MiB, µs | 3,004, 1,473, 1,167 | 1,610, 1,463, 1,928 |
 
+## With the ledger's entry in the freeze
+
+`rush-hour.toml` ran again in the same way, with seed 50401, after [that entry](bugs/source-crash-leaves-no-checkpoint.md) was added. All 120 moves were on time in each run.
+
+| Runs 1, 2 and 3 | 044f7a6 | a02f687b |
+|---|---|---|
+| Violations | 0, 2, 1 | 0, 0, 0 |
+| Median freeze, ms | 87, 81, 80 | 117, 109, 114 |
+| Longest freeze, ms | 155, 154, 145 | 225, 195, 183 |
+| A write of 4 KiB, µs | 202, 202, 182 | 348, 293, 348 |
+
+The first run of a02f687b missed the goal for the 99th percentile of freezes, with 212 ms against 200. The violations are waits for a disk while the lab's own was slow, so their absence proves no gain.
+
 ## The whole city
 
 `driftdesk lab run scenarios/northlake.toml --seed 8009` ran on each side in turn, on a virtual machine of 32 cores that did nothing else.
