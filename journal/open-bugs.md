@@ -20,3 +20,12 @@ The [README](../README.md#known-issues) has those with a test.
 - `node remove` of a node whose disk hung once waited for over a minute.
 - On a machine with two to five times as much work as cores, `TestCancelInEveryStateTwiceAndRacingTheRelease` had no cancel that won its race of 20 ms, and `TestACrowdOfRequestsArrivesAndRebootsNobody` had a freeze of 591 ms. That build still paused on busy cores.
 - In one run of five, on crowded cores, `status` hung in an emulated cluster whose clock had been two months ahead, also after its daemons' restart.
+
+## Leads that nobody has tried
+
+No tester has tried the fixes that followed 77613513. Readers of them left these, none of which is confirmed.
+
+- [A swapped disk](bugs/swapped-disk-boots-unnoticed.md) may still go unnoticed if the substitute's daemon restarts between being listed and its next logbook entry.
+- [A name sync](bugs/late-node-makes-upgrade-a-restore.md) gives the lower epoch until the upgrade ends, which may hide a real restore during an upgrade from protocol version 2.
+- [A failover](bugs/power-cut-waits-for-one-old-node.md) may not wait for the only node of a partly upgraded site that could show two restored disks.
+- [A collected handover](bugs/phantom-standby-confirms-assign.md) may be applied to a later desktop of the same name, and it is not known what 044f7a6 makes of a roll that has one.
