@@ -53,3 +53,15 @@ Another model made these repairs and the one above, after the reading.
 | release_test, upgrade_test | The last release is 044f7a6, and bd0bd81 is upgraded all at once | Follows |
 | `.ci/run`, the rest | A skip fails CI unless it is named. The race lane skipped the simulation's scripts before too | Stricter |
 | spec/*.pml | New flags and claims. `review.pml` suspends tokens until all have answered | Stricter, or follows |
+
+## Changes after 77613513
+
+Other models read these from their diffs alone.
+
+| Change | Verdict |
+|---|---|
+| The audit's search for processes, `TestANewSiteWaitsForNoLossThatWasFencedBeforeItWasAdded`, and the logbook's tests | As strict |
+| [The audit's rule for a move that gives way](bugs/audit-knows-no-rescue.md) | Not approved. A move that is dropped after a failed rescue, or after two drains, seems to pass |
+| `resumesAfter` | Slightly weaker for its old callers. It gives leave only if that is awaited, and allows 3 s more |
+| The random restores during an upgrade | It covers more, but an excused checkpoint stays excused |
+| The tests and models of [lost sites that are off](bugs/true-word-wakes-fenced-site.md) | Nobody has read them |
