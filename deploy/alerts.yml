@@ -44,6 +44,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} desktops at {{ $labels.site }} have fewer than three replicas. Bring a node back, or add one."
+      - alert: DriftdeskOffsiteCopiesOld
+        expr: sum by (site) (driftdesk_site_offsite_missing_desktops) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} desktops at {{ $labels.site }} have no recent copy at another site. Run 'driftdesk offsite list --missing'."
+      - alert: DriftdeskSnapshotsThinned
+        expr: driftdesk_snapshots_thinned > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} has dropped {{ $value }} copies of snapshots for lack of disk space. Free some."
       - alert: DriftdeskDesktopsStall
         expr: sum by (site, cause) (increase(driftdesk_stall_seconds_count[15m])) > 0
         labels: {severity: warning}

@@ -14,6 +14,30 @@ tests:
           - exp_labels: {site: a, severity: critical}
             exp_annotations:
               summary: "a has no quorum, so its desktops are held. Check its nodes and its network, and run 'driftdesk status'."
+  - name: off-site copies that miss their goal matter once that lasts
+    interval: 1m
+    input_series:
+      - {series: 'driftdesk_site_offsite_missing_desktops{site="a",node="a/1"}', values: 3x15}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: DriftdeskOffsiteCopiesOld}
+      - eval_time: 11m
+        alertname: DriftdeskOffsiteCopiesOld
+        exp_alerts:
+          - exp_labels: {site: a, severity: warning}
+            exp_annotations:
+              summary: "3 desktops at a have no recent copy at another site. Run 'driftdesk offsite list --missing'."
+  - name: one snapshot that is thinned matters
+    interval: 1m
+    input_series:
+      - {series: 'driftdesk_snapshots_thinned{site="a",node="a/1"}', values: 0 1}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: DriftdeskSnapshotsThinned}
+      - eval_time: 1m
+        alertname: DriftdeskSnapshotsThinned
+        exp_alerts:
+          - exp_labels: {site: a, node: a/1, severity: warning}
+            exp_annotations:
+              summary: "a/1 has dropped 1 copies of snapshots for lack of disk space. Free some."
   - name: a move may wait while moves are paused
     interval: 1m
     input_series:

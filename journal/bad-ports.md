@@ -50,3 +50,10 @@ In 50 s of 30% loss there were 5 waits of 0.5 to 1 s before, and none after. A r
 A move to a named node with a slow disk paused its desktop twenty times before it was refused. The receiver knows that it is ailing, so it now refuses at the greeting, which also serves the dry run.
 The ledger could have refused instead, but that changes what an entry means, and needs a new version. A move to a node with a bad port often works, so that gets one attempt.
 A lack of CPU refuses nothing: on a busy site that mark passes from node to node, and would turn late moves into refused ones.
+
+## What a node with a slow port does
+
+Desktops' writes cross their host's network port to reach the other replicas, so they wait behind anything else that it sends.
+A node with a slow port therefore copies nothing ahead, and puts off copying standbys to their heirs. It sends one move to another site at a time,
+and only as fast as adds under 30 ms to the port's round trip.
+After 30 s the site drains the node, one desktop at a time and at that same pace.

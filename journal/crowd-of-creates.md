@@ -124,7 +124,9 @@ Every other goal was met. I did not trace the p99 of 9.71 s, which is the worst 
 | All booted after, s | 101 | 144, which is 162 into the run |
 
 I read only the first three violations. They were waits for a disk, and by their times came during the boots. The machine's cores waited 512 s in all for its host, against 2 to 23 s in the three runs above.
-The new rule only ever delays a boot, so I suspect the machine. But the two commits did not take turns on one, and other changes lie between them, so none of those causes is ruled out. That comparison is the next thing to do.
+The new rule only ever delays a boot, so I suspect the machine. But the two commits did not take turns on one, and other changes lie between them, so none of those causes is ruled out. That comparison was not made.
+
+93bc1fe6 later played it on an idle machine, with seed 1 and the same limit of threads. 11,185 had booted 49 s into the run, and the rest within 5 s more. It had no violation, and all 3,000 moves arrived, with a p99 of 1.1 s.
 
 ## What the profiles show for the data path
 

@@ -86,3 +86,10 @@ Nothing was lost, but the answer was wrong. While an attempt is open a site cann
 ## Left out
 
 Files are unlinked and not overwritten, which on flash and on copy-on-write file systems would promise more than it does. If the site that deleted a desktop is declared lost, its erasures are lost with it.
+
+## Erasure's corner cases
+
+When it expires, its name is freed, and every copy is erased: replicas, standbys, snapshots and its private layer. That layer stays at any site where another desktop or an image uses an identical one.
+If such an image was pushed from there, its erasure waits while another site lacks it or does not answer.
+
+A node that starts on a restored data folder erases the desktops that have been erased since, with their private layers. A layer that was erased before protocol version 3, or is not among its site's last 4,096, is left to [collection](../docs/images.md#collection).

@@ -77,3 +77,26 @@ The runbooks' target was missed by far. Little of their text turned out to repea
 Moving those to ownership.md would have saved no words, and sent operators to a page of proofs. What is left of cli.md is likewise promises about late orders and listings, which no help text has.
 
 The wait after a power cut, which every operator will meet, had been in the middle of a section on restoring a whole site, which few will. It now has its own heading, at the top of its page.
+
+## A third cut: from 67,600 words to under 45,000
+
+The first two passes rewrote sentences and kept every fact on its page, and the manual went on growing. Nearly every sentence was true, so no pass that asked "is this true?" could remove one.
+This pass asked who would act on the sentence.
+
+| The sentence | Where it went |
+|---|---|
+| An operator acts on it, or is surprised without it | It stays, on one page |
+| A timer or threshold that nobody can set, such as the 16 MiB turns of a burst | The journal's entry for that decision, under a heading at its end |
+| How the lab plays and judges a run, and the simulator's model | [The lab's own page](../internal/lab/README.md), beside its code |
+| A run of an earlier commit | [earlier-figures](earlier-figures.md) |
+| What `--help`, a metric's `HELP` line or another page already says | Nowhere |
+
+So much of the gain is a move and not a deletion: the repository as a whole is little shorter. What changed is that an operator no longer reads past those sentences.
+
+**Performance** went from 6,800 words to 2,300, and took in the figures that four other pages had. Dropping the figures that were older than the last release would have dropped known misses too, so they stay, with a mark.
+
+**The limits in the guarantees** were a table whose cells had up to 70 words. As a list, each begins with its case, and the page lost a quarter with no limit or test left out.
+
+**The ownership rules** are unchanged, at 5,450 words, for the reason given above. Moving them to spec/ would have met a quarter of the goal at once, and helped no reader.
+
+No page was renamed, and nearly all headings were kept, since code, messages and some 1,400 links name them. Folders by reader were rejected for that reason, and docs/README.md is the way in instead. The new text has not had a fresh reader.

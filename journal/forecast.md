@@ -48,3 +48,28 @@ Seed 2 on the finished policy was to be the test. The forecasts were 98.4 and 10
 The link was not the limit: day.toml's evening carried 323 MB where 540 would have fitted, and its late moves sent a median of 2.3 MB in 7 s of having their turn.
 The machines were probably short of cores, but I did not profile them, and had no time for another run. In the crowded run the morning's failures also left many desktops at home, so its evening was not the one that the file means.
 The forecast knows nothing of what a node can serve. It could learn that from the time that past moves spent sending, against their bytes.
+
+## Weekdays, moves ahead and a patch night
+
+The forecast repeated last week's trips, and knew nothing of moving ahead. So it would have told a hybrid office to buy a link that it no longer needs.
+
+It now draws each user's days from the chances that the nodes themselves use. My first version drew everybody, and lost 5% of the trips of people who had never missed a day, since the policy never gives anybody a chance of 1.
+A forecast should err towards load, so 90% now counts as certain. Weighting every trip by its chance, in place of drawing, would hide the queues that the forecast is for.
+
+On a made-up site of 60 commuters and 20 Mbit/s, a supposed patch of 1.5 GB each took the day from 100% to 84% with moving ahead off, and left it at 100% with it on.
+Users who are drawn to stay at home are not played, so wrong guesses cost nothing here. None of this has been compared with a real cluster's report.
+
+## The forecast's inputs as they stand
+
+| Input | Where it comes from |
+|---|---|
+| Each desktop's trips | Drawn for each day by its user's [chance of coming](../docs/ahead.md), given bookings, usual days or a week of history. Otherwise its last day of trips, or else its [commute](../docs/desktops.md#creating-desktops-from-a-sheet), at 08:00 and 17:00 if that gives no times. A site named by `prepare` is visited next. Each time may shift by half an hour. |
+| What its standby lacks | Its host's latest scan, as bytes after encoding. |
+| How fast it changes | How fast its standby has lately fallen behind, and what its earlier stays at the same site cost. A desktop with neither gets the median of the others, and is counted as guessed. |
+| Each link's rate | Its `uplink_mbit`. If other traffic takes a part of the link, give what is left with `--link`. |
+
+Moves also queue for their sites' cores. What one costs a site is fitted to how busy its machines were in each quarter of an hour of the last day, which takes ten moves there and two hours of its daemons running. A what-if far beyond that load is a rough guide.
+Disks are not modelled. If ten or more of a site's moves were late in the last day with room on their links, it expects the same share of late moves between the same sites again, whatever `--link` and `--commuters` say.
+It takes a day to notice that nodes were added. Compare it with the report for a few days before you rely on it.
+The forecast includes the moves that are in flight, and not those that have ended, so ask the report what a past rush needed. Desktops move ahead in it, as they do on nodes. It does not foresee wrong guesses, first visits that nobody has announced, refusals, faults, paused moves, or the screens of users who wait.
+Above 1,000 commuters, those with the same trips and a similar cost are simulated in groups of up to 16, which share one outcome.

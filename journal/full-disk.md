@@ -32,3 +32,14 @@ QEMU's supervisor puts slow requests off by itself, and must not be given the er
 A follower acknowledges only what it has synced, and Raft limits what it sends unacknowledged. In the simulation, a node with a full disk lost its lease after 4,187 small entries, at the limit on messages in flight.
 After one lost message it took 218 entries of 8 KiB, because the leader then repeats one message of at most 1 MiB from the last acknowledgement. Both limits are gone. Compaction already bounds the log.
 The price is that such a leader repeats up to a few megabytes ten times a second, to one broken node.
+
+## The thresholds as they stand
+
+| Free space at the host, or at both peers | What happens |
+|---|---|
+| Less than a margin above the floor | [Snapshots are thinned](../docs/snapshots.md#when-disk-runs-short), under an alarm. |
+| Less than twice the floor | Replicas are compacted until they hold little garbage. |
+| Less than the floor | `status` has an alarm, and the node takes no new copies. Each desktop may write another sixteenth of the floor, so the one that is filling the disk is the first to wait. |
+| Less than half the floor | All writes wait. The rest is left for compaction. |
+
+A full disk stops neither the ledger nor a lease, so `desktop delete`, `node drain` and `token revoke` still work. The ledger alone may use the file `reserve` in `data_dir`, of 6 MiB plus three times its own size.

@@ -100,3 +100,31 @@ The packages are under `internal`, and each describes its packet format beside i
 | `net/users/access` | Makes a channel, by a Noise NK handshake with the key that `ListGateways` gives, and then the token. |
 | `host/gateway` | Relays packets, both as a gateway and as a host. It holds what crosses the WAN to [the uplink's schedule](../docs/moves.md#users-traffic), and tells each end its rate. |
 | `api/gateway/client` | Adds sockets, timers and `net.Conn`. |
+
+## What a connection survives, event by event
+
+| Event | What happens |
+|---|---|
+| A move | Input that arrives during the freeze is not acknowledged, and waits at both the old and the new host. The desktop sends a packet as soon as it resumes, which tells the gateway where it now is. A client whose gateway is the old host, and 10 ms away or more, is told of the new one beforehand and opens a channel there too, so no packet has to go by way of the old site. |
+| An abandoned attempt | The source resumes, and takes the input that waited. |
+| The client changes site | It opens a channel to a gateway there, and then drops the old one. |
+| The client's address changes | The gateway answers that it has no such channel, and the client opens another. |
+| A gateway crashes or hangs | The client turns to another node of the site: at once if the port is closed, and otherwise once three pings have gone unanswered, which takes 400 ms and two round trips. It stays if the gateway answers before the other has let it in. |
+| The gateway's whole site dies | The client turns to the desktop's own site, once each node of the first has failed or had 150 ms. It also enters there if the nearest site cannot let it in at the start. |
+| The host's daemon restarts | The desktop keeps its end, and the new daemon takes over its socket. |
+| A gateway cannot reach the desktop | After a second of that the client turns to another node of the site. While none can, it waits twice as long at each, up to 16 s. |
+| A previous host still sends packets | The gateway and the client each drop packets of an epoch lower than one that they have heard. |
+
+No byte is lost, repeated or reordered in any of these. When it hears nothing, the client retries after a quarter of the time for which it has been waiting, and at least every 400 ms,
+so a connection may go on up to a second after its path has healed.
+
+## Using it from Go
+
+`Open` in `internal/user/follow` does all that `connect` does. `internal/user/gateway` gives only the connections, and stays at one site until `Use` names another.
+
+```go
+c, err := client.Open(ctx, client.Config{Desktop: "alice", API: api, Token: token})
+conn, err := c.Dial(ctx, "kv") // a net.Conn, or ErrNoService or ErrFull
+```
+
+A connection fails with `ErrRebooted`, `ErrRevoked`, or after five minutes of silence `ErrForgotten`. `Close` still delivers what was written, also to a console or a screen that takes it slowly, and `CloseWrite` ends only the service's input.

@@ -37,3 +37,16 @@ to be hashed. `Patrol` reads through a file of its own and takes no lock. Only w
 A site's own ledger is not enough: push to a site with a busy link, remove the name at the origin, and the only copies are unneeded where they lie.
 A long wait alone makes that rare without preventing it. So before deleting, a node asks each other site which layers it needs and lacks,
 and takes silence to mean all of them. One dead site therefore stops collection everywhere until it is declared lost. Disk space was judged the lesser loss.
+
+## The finer rules of rollouts and collection
+
+- One node of each site fetches the layer, and the others copy it over the LAN. An interrupted fetch resumes, unless another node has to take over.
+- The fetch has the lowest priority on both uplinks. It goes before copying ahead if it may be a [patch](../docs/patch-day.md) for eight or more desktops that travel to or from the site: its image has the same bottom layer as theirs, or at most a quarter of their disks' size.
+
+`image rm` removes only the image's name, and the space is freed later. A node deletes its copy of a layer, or the part that it has fetched, when all of these hold:
+
+1. For `collect_after` (a day), no image or desktop at the site has used the layer. This includes desktops that are stopped, deleted but restorable, being created, arriving or kept as a standby.
+2. For as long, the node has not imported, fetched or served the layer, nor used it as an import's parent.
+3. No other site needs the layer and lacks it, as in the middle of a rollout. A copy that is known to be corrupt counts as none.
+
+A node that is out of touch with its site deletes nothing. The site that an image was pushed from keeps its layers until every other has answered once, or is declared lost.

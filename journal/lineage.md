@@ -45,4 +45,4 @@ A failover discounts a stray only if it is alone. If the ledgers were restored a
 
 **Cost.** Eight bytes in each record of a store. About 60 bytes for each branch in a desktop's record, its checkpoints and the answer to a search, and 32 branches at most. One ledger entry when a standby is made, and one for each new branch. A node that has rebooted replays its ledger twice.
 
-**For snapshots and off-site copies.** Label each with a `lineage.Copy`, as a checkpoint is, and ask `Desktop.Undid`. Going back to one is a fork from its position, as a recovery is.
+**Snapshots** are labelled with a branch and a position too. The guess here was that going back to one would be a fork, as a recovery is. [It is not](snapshots.md).

@@ -51,3 +51,10 @@ The API itself refuses only revoked tokens, not unlisted ones, so that a new cre
 
 Streams offer two ALPN names, and a last one on which each end sends its version, since TLS's own refusal says nothing about why. A datagram has no handshake.
 Sending it in the sender's older version would not do: the next release has dropped that one. So it carries the sender's own version, and the header may never change.
+
+## Whom a node talks to
+
+Nodes talk only to nodes that are in their roster and certified by their own cluster's key. Two clusters therefore cannot mix, even with the same names and addresses.
+There is one exception. A node may have been restored with an old roster. So until it hears from another site's node that it knew at its start, it asks the senders of unknown datagrams for the roster, one every 2 s. It listens only to a certified node that it does not know to be expelled, and takes only signed entries.
+A node passes a call on only to the holder of the keys of the very node that it means, while that is in the roster.
+`join` shows its token only to a node that proves to be of the token's cluster.

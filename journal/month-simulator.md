@@ -57,3 +57,36 @@ month.toml has too little work in a step to gain from this.
 
 A standby that is weeks stale was charged for each small write since, and for the whole page if that had been rewritten as well. The touches alone grew towards 8 GB. In one day the overlap is a few percent, so phases keep it, and their results stand.
 In a calendar a rewritten page now takes its small writes with it. That alone took month.toml from 83.0% to 84.1%.
+
+## Offers that stand
+
+With off-site copies, month.toml took 209 s and metro-month.toml never ended. An hour of the metro's morning took 19 s of one core, so its month was about 10,000.
+
+I looked for something that grew with the sites, and counted first. That hour had 220,000 sessions, 9 million grants, and 46 million flows visited by plans.
+A scheduler offers its link to eight waiting copies for each other site, withdraws the offers whenever a transfer fills it, and makes them again. Terse flows had stopped answering those, but still got them.
+
+With `Schedule.Terse`, such an offer stands until it is taken up, and plans do not visit the flow meanwhile. The flow then hears its true rate. Real nodes leave it off, since there a flow would send at the old rate for a round trip, and 25 grants a second cost a site little.
+
+The second figure is for two seeds of [the bad week](month-misses.md), on a busy machine.
+
+| Each with those above | The metro's hour | The bad week | Its share on time, % |
+|---|---|---|---|
+| Before | 19.0 s | 42 s | 96.97 |
+| Offers stand | 10.5 s, 2.1 million grants and 7 million visits | 38 s | 97.01 |
+| A copy reports its progress at each half, and not each tenth | | 37 s | 97.02 |
+| A limit above the offer is no news, and a correction goes to one scheduler | | 34 s | 97.08 |
+| The queue is stored from its tail, and a scan's inner loop is written out | | Within the noise | 97.05 |
+
+Three more changes were not measured by themselves. The queue keeps its keys beside its entries. Users' comings and goings are played by their shards, and no longer on one core between steps.
+A first off-site copy that waits is sized hourly: the metro's first days had 700,000 scans an hour, nearly all of those.
+
+To my surprise, steps also became truer. So they are now three times as long, which gives each core more to do between barriers. At 2 s, the test's crowded morning was 2.2 points too kind, where it allows two.
+
+| Step | 500 ms, before | 500 ms | 1 s | 1.5 s | 2 s |
+|---|---|---|---|---|---|
+| Points that it adds to the bad week | 0.47 | 0.06 | 0.12 | 0.11 | 0.18 |
+
+A day of an eighth of the metro had 99.47% with every demand played, 99.47% in steps of 500 ms and 99.43% in steps of 1 s. I feared that old offers would overfill the suburbs' links. A full one carried 95.6 Mbit/s, against 96.4.
+
+Two things were not kept. Confirming a standby less often while it is far from leaving saved 2 to 4%, since a full link makes its sessions rare anyway.
+Looking a half or a third as often at such desktops saved 14% or 21%, and was 0.11 or 0.17 points wrong. What is left of month.toml's time is spread thinly: no function has over 4%.

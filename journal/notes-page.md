@@ -32,3 +32,29 @@ removed the middle and put it back piece by piece, and the desktop saved each st
 
 The page talks only to the desktop, so it knows silence and nothing more. `connect` knows the reason, but it relays bytes, and teaching it one service's protocol seemed worse than naming both causes.
 A closed port does tell that `connect` has ended. The page asks with a plain request, because browsers delay WebSockets that keep failing.
+
+## How the page behaves now
+
+The notes hold 60 KiB of UTF-8. A save starts at most four times a second, and the page shows "Saved" only once the disk has
+acknowledged all that was typed. Saves use two checksummed slots in turn, so a crash in the middle of one leaves the one before.
+A page that stays open through a reboot sends again what was not saved. A desktop whose workload has `disk_off` keeps its notes in memory, and says so.
+
+The page never merges two texts. A tab sends only what was typed in it, and only on top of the text that it was typed into.
+Several tabs may be open, and each shows the others' edits as they are made. If two were edited apart, as during an outage, the first to reach the desktop is saved.
+The other shows both texts, and asks which to keep.
+So does a tab whose desktop comes back without text that it saw saved, as after `desktop recover` from an older checkpoint. The tab may then have the last copy.
+It keeps that through a reload, in the browser's session storage, and asks before it is closed while the desktop is silent.
+It can tell until the recovered desktop has been edited after 16 further moves or boots.
+Undo takes back what was typed in the tab since the last edit that came from another.
+An input method's draft stays in its tab until it is committed. It then counts as typed after the edits that other tabs made meanwhile.
+
+| The page says | When |
+|---|---|
+| The desktop does not answer | No frame has come for 1.5 s, because the desktop is stopped or out of reach. |
+| The connection has ended | `connect` has exited, as it does when the token expires or is revoked. |
+| This address now leads to another desktop | `connect` has been pointed at another desktop, even one of the same name. That desktop gets nothing from the tab. |
+
+In each case the tab keeps what is typed, and sends it once its own desktop answers again. A tab that is opened meanwhile gets the reason from `connect`, and tries again by itself.
+
+Other web pages cannot read or write the notes. The WebSocket needs an `Origin` that is the page's own, the page cannot be framed,
+and `Host` must be `localhost` or an IP address, which defeats DNS rebinding.

@@ -70,3 +70,26 @@ An overloaded system can make its own load worse, through retries, elections and
 | Every gateway of a site is slow | A client begins a handshake with another, and gives that up as soon as its own gateway answers. So it logs in again only at one that is quicker. |
 
 [moves.md](../docs/moves.md#the-schedule) says how many moves a node carries out at once, and [performance.md](../docs/performance.md) has the figures for a crowd of requests.
+
+## The limits in protocol version 4
+
+A node counts as busy when writes or syncs take 50 ms longer than they lately did, or the daemon waits 15 ms longer for a core. So a disk that is always slow does not count.
+
+| On a busy node | What you see |
+|---|---|
+| Moves and copying ahead | One or two transfers run at once in place of six, on as little as a sixteenth of a core. The last rounds of a move, and its freeze, are never slowed. |
+| Repairing and compacting replicas, and checking layers | They take longer. If a desktop writes faster than its replica is compacted, its writes wait. |
+| Creates | They wait their turn before anything is recorded. A node begins up to ten a second, and while it is busy one at a time. One that is stuck holds up the others for 5 s, or for 30 s while the node stays busy. |
+| Boots | A node starts about five a second. While its desktops write in bursts or its disk is slow, each waits for that to end, for 2 to 10 s at most. If the bursts were slow, it waits a random time of up to 5 s more. Desktops that reboot after a fault start eight at a time, and wait for nothing else. |
+| Erasures | A node removes four replicas at a time. |
+| Bursts of writes | Desktops with over 256 KiB in flight take turns, 16 MiB at a time. Other desktops' writes do not wait for a turn. |
+| Commands | They take turns. `status` does not wait. |
+| Users' screens | They skip frames if CPU is short. Typing is not held back. |
+| The history | Stalls are recorded late. Once 64 of one desktop are waiting, further ones are joined to the last, which then includes the time between them. |
+
+A daemon has at most 64 syncs, 32 reads and 16 writes of replicas under way, and one desktop's at most a quarter of those. Standbys' memory and layers have limits of their own, and the ledger waits behind none of them.
+
+Any node accepts 50 move requests a second after the first 32, and holds the others for up to 5 s. While many moves wait, the place in the queue that `move watch` shows may be 10 s old.
+
+A daemon that has waited over 80 ms for a core stops its background work and raises its priority to a nice value of -10, because its desktops' disks are waiting for it.
+The threads that finish a move always run at that priority, and so does an arriving virtual machine until it has got going, for a second at most. The package's service allows it with `LimitNICE=-10`.

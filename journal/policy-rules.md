@@ -2,6 +2,7 @@
 
 The manual gives an operator the outline of [how moves work](../docs/moves.md). This entry has every rule and threshold as they stood when that page was shortened, each with its reason.
 The constants are in `internal/policy/constants.go`. [crowded-day](crowded-day.md), [late-moves](late-moves.md), [link-scheduler](link-scheduler.md), [last-delta](last-delta.md) and [second-copy](second-copy.md) say how they were chosen.
+[moving-ahead](moving-ahead.md), [scattered-writes](scattered-writes.md) and [swamped-links](swamped-links.md) have since changed some.
 
 ## Dense encoding
 
@@ -62,6 +63,7 @@ The first in line gets all that it can use, and the next gets what remains. The 
 A move is due 15 minutes after its request, or as [`on_time`](../docs/node.md) says. The scheduler finds the largest set of moves that can all meet their deadlines on 90% of the link, and treats the others as late.
 Within that set the smallest move goes first, but a move counts as smaller as its deadline nears. When half of its time has gone, it counts as an eighth of its size, or a quarter while any waiting user has a screen.
 A new move counts as larger by what the link carries in about a second, which fades over its first 4 s. So it does not interrupt a move that is nearly as small.
+Unless the link is crowded, a move that it carries in a minute counts as smaller by the square of its wait, from 15 s to 5 minutes and at most 32 times. While one does, no longer move counts as under half of its size.
 
 One large move can make several small ones late, by delaying their copies ahead. So before it admits a move, the scheduler sets aside the rate that would finish, within an hour, the refreshes of the desktops that cost less than the move.
 
@@ -76,10 +78,11 @@ A move that will be late anyway normally waits behind copying ahead, because tha
 ## Short transfers
 
 A transfer needs a few round trips to reach its rate, and the link would be partly idle meanwhile. So short transfers run side by side: up to three when others are waiting, and up to eight in a long queue.
-A move is short if the link could carry it in two seconds, and a refresh if it could in four. A move that is nearly due gets a larger share.
+A move is short if the link could carry it in two seconds, and a refresh if it could in four. A move that is nearly due gets a larger share. A link has more than three lanes only if each gets 512 KiB/s.
 
 While moves are under way, copying ahead leaves half of the link free for them. That changes when the useful refreshes that are waiting would take longer than a move's deadline, because idle time then makes somebody late.
 On such a crowded link, copying ahead takes all that moves leave, and up to eight short transfers always run side by side. While no move or user is on it, transfers are granted 95.7% of its rate in place of 94.5%, which leaves little more than their headers take.
+There a refresh hands its lane on about 80 ms before its end. On any link, each direction keeps a 36th of what the other carries free of that 95.7%, for its acknowledgements.
 
 One node sends at most six transfers at once, and receives at most six. A busy node takes fewer, and each of those then gets more of the link. A waiting transfer holds no connection. It reports to the schedulers as seldom as every eight seconds, and they tell it when its turn is near.
 
@@ -151,3 +154,77 @@ The two nearest sites are probed every second, and the one in place r every (r/2
 moving probes four times more slowly. All sites are probed at the start, and again whenever the nearest has become much further away.
 Among 200 simulated sites, that is 1 to 2 probes a second at rest and under 4 on a commute. A probe is a packet of 38 bytes,
 which is repeated after 50 ms, and then more slowly, until the answer comes. `go test ./internal/user/follow/policy -bench . -benchtime 40x` prints these figures.
+
+## The finer rules in protocol version 4
+
+Each page of memory and each block of disk is sent in the cheapest of these forms. Batches of them are then compressed with zstd, at the highest level that still keeps the link full.
+
+| Form | When it is used |
+|---|---|
+| Nothing | The receiver's copy already has the same hash. |
+| Zeros | The page is all zeros. |
+| A reference | The same content is in the image, or elsewhere in the receiver's copy of this desktop's disk or memory. |
+| A diff | The sender still has the old version that the receiver holds. |
+| Partial matches | Parts of the page are found, at any offset, in the receiver's copy of the memory or the overlay, or in an [image](../docs/patch-day.md). Only the other parts are sent. This search is made only in long rounds. |
+| Word by word | The page is full of pointers, as most of a real guest's are. Long rounds do this on links of up to 200 Mbit/s, for a fifth fewer bytes. |
+| The whole page | None of the above applies. |
+
+Pages are never matched against those of another desktop. Encoding takes about [two cores](../docs/performance.md#what-a-node-spends) to fill 100 Mbit/s, and hashing or unpacking a whole memory up to twelve for a moment.
+
+On a **fast link**, of about 2 Gbit/s or more, zstd would hold the link up. Pages then go as the stores keep them, with no partial matches, and both ends use all spare cores.
+That holds inside a site too, unless the connection proves slower. One move carries at most `net.ipv4.tcp_wmem` in each round trip, so raise that on a long fast path.
+A move inside a site starts from its receiver's own copy of the memory, if most of that still holds and its disk is quick. A drain's first choice has one for any desktop that has a standby.
+
+Copying ahead can also use **dense encoding**, which makes a real guest's pages [smaller still](../docs/performance.md#a-real-desktops-refreshes) but is about 40 times as slow.
+It runs only while half of the cores at both ends are idle, and takes one core and up to 100 MB at each.
+
+A node whose replicas could not fill a sixteenth of the file system keeps only as much free as they could fill.
+
+A standby whose desktop cannot be found on a host gives up only its memory, since its disk may be the last copy. Nor is one deleted because something else has filled one node's disk, while its other two nodes have room. No requested move is refused for the sake of standbys or of the quota.
+
+| Site | Probability | For how long |
+|---|---|---|
+| One named by `driftdesk prepare NAME SITE` | 100% | 24 hours, or until the desktop gets there |
+| The other end of its [commute](../docs/desktops.md#creating-desktops-from-a-sheet) | 100% | Always |
+| One that is [booked](../docs/ahead.md) | 100% | From two days before the date |
+| The two likeliest, judging by its user's last trips | As learnt, if that is at least 20% | While that holds |
+| One that its user is [coming closer to](../docs/users.md#following) | 30% | 30 minutes, or until the desktop arrives anywhere |
+
+A desktop's priority also falls the longer it may stay. The host judges that by the days on which its user has come and stayed away, chiefly on the same day of the week, and forgets a habit in about a month.
+So the night goes to those who will probably come in the morning, and a user who is an hour or two overdue is no longer expected. A desktop that has never moved is expected every day, and one with a hint at once.
+
+A page that keeps changing would have to be sent twice, so it waits until the desktop is about to leave. A virtual machine tends to write again to pages that it has just written. So once the host knows when its user usually leaves,
+a page is copied ahead only when it has been unchanged for about as long as there is until then. A user who leaves hours early therefore has more to send. After `driftdesk prepare`, no page waits for this reason.
+Changes that are usual all over a desktop's memory hold no page back. The host scans a desktop at least every ten minutes.
+
+An idle desktop [goes ahead](../docs/ahead.md) to a site at which its user will next be with a chance of 60%, or of 30% if one of its recent trips from home took over a minute. Its standby is made fresh first, so the move takes seconds.
+It goes back if the chance falls below 20%, as when the user is overdue. One that was left at work goes home by the same rule, after five hours.
+
+It leaves at most nine hours before its user, not counting days of the week on which it is never used. It waits for a user who usually works at home first, and at least 20 minutes after any use.
+A desktop with no booking, no usual days and no connection on record never goes.
+
+A site repairs its standbys over its own LAN, so losing or draining any one node costs the uplink almost nothing. If the keeper is lost, its heir takes over, and only what the keeper had received most recently is sent again.
+That is the last 5 s, or for a large desktop one second for each 64 MiB of its memory. A standby is sent again in full only if both copies of its memory, or all three of its disk, are lost before they can be repaired.
+
+To save that time, a keeper **preloads** a standby of 512 MiB or more into a paused process, if `prepare` names the site or the desktop is at least 40% likely to come next.
+The node that such a desktop has left keeps its memory in RAM, even if that is smaller, and keeps it level with the standby. It checks every page again before the return.
+Both together use up to half of the node's free `memory`, and give that up within a second when a desktop needs it. Small memories also go when available RAM is under both 16 GiB and a third of the machine's. `no_preload = true` in a node's file turns both off.
+
+A move is due 15 minutes after its request, or as [`on_time`](../docs/node.md) says. One that will be late anyway waits behind copying ahead that does more for each byte, counting each hour of its own wait as one late trip.
+So a backlog drains, smallest first, once the rush is over. A move does not wait at all if the link could carry it in ten seconds, or if an hour of its user's screen would cost the link more.
+It waits at most two hours, and after four it gets a quarter of the link, so every move arrives in the end.
+While the late moves would together take over two hours, serving them all first would spoil the next rush. A day's wait then counts as one late trip, and brings that quarter.
+A move that needs under half a minute of the link counts as requested anew after 27 minutes, so it does not wait out a rush.
+
+On a LAN, both nodes hold their other bulk work back for the pause, for at most 100 ms at a time.
+
+A move waits, and says why, while the daemon at either end keeps standing still for over 250 ms at intervals of under 3 s.
+
+A move that can send nothing for 10 minutes fails. A wait for its turn on the link, or while an operator has [paused](../docs/upkeep.md#pausing-moves) it, does not count. A wait for a silent scheduler does, and so does one for a named node that is down,
+or for a site that knows of the desktop in a later epoch, as it may if the source has a [stale twin](../docs/data-folders.md#ledgers-of-protocol-version-2). The reason says what that site knows.
+A round that waited for the link does not count towards the 20 s, and while it waits its move's size grows with what the desktop changes.
+A move whose transfers break off five times, and leave the receiver lacking as much, asks for the site's other nodes in turn. It fails after 20 such breaks that span a minute.
+It also asks for another node if the one that keeps the standby has been out of its reach for 15 s.
+A transfer that waits for a layer, for a site that does not answer, or for over 10 s for a replica to catch up, holds no share of a link and none of a node's places.
+
+Repairs give way to moves. A disk that a move needs is copied first, and the dry run names any copy that the move would wait for. Where repairs fill a port or a disk, the others pause during cutovers, for at most half of the time.

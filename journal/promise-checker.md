@@ -52,3 +52,19 @@ ended. That no longer covers a freeze, unless the desktop rebooted.
 32-core Xeon VM that was busy with builds. Desktops are checked in parallel, so there is no shortcut for blocks with simple histories.
 Heartbeats are not stored. Against an in-memory cluster on a virtual clock, `northlake.toml` (12,000 desktops, 3,000 moves, no disk
 traffic) took the runner and the checker 2 s.
+
+## Which check covers which promise
+
+| Promise | Model | Simulation | Checker |
+|---|---|---|---|
+| One owner | C1, C2 | At every start of a process and every acknowledgement | `one-owner`, `epochs-rise`, `stale-write` |
+| No lost write | C3, for one write | At every read, and on every replica at the end | `linearizable` (Porcupine), `read-back` |
+| Same state | No stale image runs | No stale image runs. The transfer is a model | `same-state` (each side's own full hash), `continuity` |
+| Short freeze | No | In scripts and rounds with one fault | `freeze` |
+| Connections | No | No | `stream`, `stale-output`, `connection`, `user-wait`, in the lab's runs |
+| Saved notes, revocation | No | No | No. The audit checks them, and the other promises [with some gaps](final-check.md#promises-that-the-audit-does-not-reach). It sees a stale owner's write only by its effect |
+| Restorable, erasure | No | No desktop ends early, a restored disk is read back, and no copy is left unlisted | No. Tests on real nodes search their files |
+| Mixed versions | No | No | No. The ledger's tests run two versions on one log, and the audit two releases under faults |
+| A lost site | `recovery.pml`: 413,064 states, and a counterexample for each of nine removed rules | A quarter of the seeds end in a power cut, the loss of two voters or the loss of a site, with the three recovery commands given late and repeatedly under faults. Scripts add a site that returns | No. Tests on real nodes compare the disk |
+| Moves arrive | No | Within 8 s, while a node is off the WAN, has lost a neighbour or is being repaired. The scheduler is not simulated | No. Tests on real nodes have those cuts |
+| Recovery | C5, without time | All is repaired within 30 s of the last fault's end | `keeps-running` |

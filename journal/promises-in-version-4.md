@@ -1,6 +1,6 @@
 # What Driftdesk promises in protocol version 4
 
-A model that wrote none of the product took these from the customer's brief, the README, the changelog and docs/. Ids are those of [the list at cf2d4c0](promises-at-cf2d4c0.md), which says where each is documented. P91 to P108 are new.
+A model that wrote none of the product took these from the customer's brief, the README, the changelog and docs/. Ids are those of [the list at cf2d4c0](promises-at-cf2d4c0.md), which says where each is documented. P91 to P154 are new.
 Rows marked **brief** give the brief's own version of a promise that the documents weaken. "The assumptions" are those of [guarantees.md](../docs/guarantees.md#assumptions).
 
 The last column says how [the check](promise-check-in-version-4.md) reached each row. "Audit" is `tools/audit`, and "storm" and the names in code type are scenarios of the outside checker. "Cases only" means that just the known bugs' scripts touched it.
@@ -27,6 +27,73 @@ The last column says how [the check](promise-check-in-version-4.md) reached each
 | P106 | A crowd of creates waits its turn: each is made or refused as its exit code says, and no other desktop is stopped. | | `creates` |
 | P107 | A site goes on after a voter's planned reboot while another is down, and loses no write if that node's disk is an old one. | The daemon was stopped cleanly. | Storm, for safety only |
 | P108 | A guest's DNS works while any of its node's name servers does. | | Cases only |
+
+## Added since 044f7a6
+
+Their last column is of [the check of the new data path](promise-check-of-the-data-path.md).
+
+| Id | Promise | Conditions | Reached by |
+|---|---|---|---|
+| P109 | P7 to P9, P19 and P20 hold on links over 2 Gbit/s and in drains, also between two releases. | | Storm at 10,000 Mbit/s |
+| P110 | A desktop that returns to memory that it left has the source's, and never a stale page or a namesake's. | | Storm, by its effect |
+| P111 | A page that is sent as a reference to a published image, whole or in part, arrives right, though the image is removed or rots meanwhile. | | Storm with `-published`, for disks |
+| P112 | A desktop does not pause to move ahead while anybody is connected, while it is pinned, or if a connection of its own would break. | The host has heard that client in the last 20 minutes. | `ahead`, for connections, and `stays`, for pins |
+| P113 | A user who connects at any moment of a move ahead reaches the desktop, and can have it back. | The office's link is up. | `ahead` |
+| P114 | Nothing goes ahead to or from a site that is paused, drained, of version 3 or has turned it off, nor to one that is nearly full. | | `stays`, but for a full site |
+| P115 | Bookings travel with the desktop, a user books only their own, and an import changes nothing unless every row can be read. | A site of version 3 forgets them. | `bookings` |
+| P116 | A guest's own flows outlive moves and daemons' restarts, and only its present epoch sends on them. One that is lost is reset. | Their holder is not out of reach for 10 s. | `flows`, for TCP, with no stale epoch |
+| P117 | After a site's power cut its desktops can leave though another site is silent. | Four or more sites, and enough witnesses. | `witnesses` |
+| P118 | A restored site's stale copy cannot leave, though the real desktop's site is silent. | Its witnesses were not restored with it. | `witnesses` |
+| P119 | Rebalancing a site reboots nobody. | | `rebalance`, by command |
+| P120 | A silent site holds up only the layers, erasures and sheets that it may have a part in. | | `silent`, for erasures and sheets |
+| P121 | A client sends only signatures, which no node can turn into another order. | The token is a key. | `signed`, for calls |
+| P122 | Someone whom the provider has removed loses access within 15 minutes, and those who are signed in outlast its outage. | | **no** |
+| P123 | Each session is an event, and a connected user is told of an operator's within 3 s. | Host and gateway run this release. | `visits` |
+| P124 | P30 and P31 hold over WebSockets, and in the users' page. | | Storm with `-noudp`, but not the page |
+
+## Added since 7bebcf16
+
+Their last column is of [the check of snapshots and off-site copies](promise-check-of-snapshots.md).
+
+| Id | Promise | Conditions | Reached by |
+|---|---|---|---|
+| P125 | Every desktop's disk gets a copy at another site, with its layers, whether it is running, stopped or deleted. It gets a new one after a site is lost. | Two upgraded sites with room. Copying ahead is on. | `states` |
+| P126 | That copy is no older than the goal, or `status` names the desktop. | As P125, and the link has time. A standby's copy gives way if over an hour of copying ahead is queued. | `states`, but no miss was provoked |
+| P127 | A recovered disk is of one moment, and has every write from before the time that `offsite list` or the plan showed. | As P78. | `past`, `midway` |
+| P128 | A site's 150 desktops are back within a minute of the order. | | `many`, with desktops of 8 MiB |
+| P129 | A snapshot is the disk at one moment of the call, and always reads the same, as an export, over NBD or as a clone. It takes no write. | | `past` |
+| P130 | No snapshot goes before its time, through moves, resizes, deletions, upgrades and the loss of a node. | The nodes have room. | `past`, `far`, `oldsite`, `history`, `oneleft` |
+| P131 | Each snapshot reaches a second site, outlives either, and can be read and cloned while its desktop's site is lost. | The first off-site copy is whole. | `past`, `states` |
+| P132 | Snapshots stay at their two sites when the desktop moves on. | | `far` |
+| P133 | Taking one stalls no write for over 50 ms. | | `takes`, on a tmpfs |
+| P134 | A deleted snapshot does not come back. | | `past`, `states` |
+| P135 | No user can delete a scheduled snapshot or an operator's, or reach those of another's desktop. | | `states` |
+| P136 | No guest, export, move, snapshot or checkpoint sees a rollback half done, though its host or its site fails. | | `midway`, `past`, but no guest read the disk under faults |
+| P137 | A rollback keeps the disk that it replaces, so it can be undone. | | `past` |
+| P138 | P56 holds for snapshots and off-site copies. | As P56. | `past`, `states`, `far`, `oldsite` |
+| P139 | When disk runs short, history is thinned under an alarm before any write waits, and is fetched again once there is room. | Another node still has it. | `cramped`, but not the order |
+| P140 | A chain of exports reads as its last snapshot, in `qemu-img` and after `desktop import`. A wrong or missing backing file is refused. | | `past`, `far` |
+| P141 | Moves and users go round a cut between two sites, and P7, P19 and P30 hold. | A third site reaches both. | `parted`, for moves |
+| P142 | UEFI variables and the TPM's state go with the disk through snapshots, rollbacks, clones, growth and exports. | An export's disk has not grown since it last booted. | A Linux guest |
+| P143 | They outlive moves, failovers and a lost site. The guest cannot see them, and desktops of one image share none. | | **no**, beyond the project's own test |
+| P144 | P19 holds for a drain that starts from an heir's copy, and for a return to memory that has followed its standby. | | Storm and audit, by its effect |
+| P145 | P19 holds for pages that are coded as heaps, also between two releases. | | Not known: nothing shows from outside which coder ran |
+
+## Added since 2d975de8
+
+Their last column is of [the last check](final-promise-check.md), which also reached rows above that the others had not.
+
+| Id | Promise | Conditions | Reached by |
+|---|---|---|---|
+| P146 | A guest keeps its accelerator until it is stopped. A node that cannot run it refuses it before anything is sent. | | Audit, for emulation. KVM does not work here |
+| P147 | A guest that is slow to read its keyboard loses no key. | It is not starved of cores. | **no** |
+| P148 | A revocation does not take a slow site for one with no tokens. | | `operators`, for sites that are cut or paused |
+| P149 | P117 and P118 hold though the site's witnesses changed while it was off. | Few enough of all sites are silent or newly lost. | **no**: the rule was only read |
+| P150 | A site drops a scheduled snapshot only for later ones that it has too, or that two sites have. | | `past`, by its effect |
+| P151 | One guest's history does not stop a node's snapshots for good. | | `cramped` |
+| P152 | A rollback that is repeated succeeds again, though its desktop or its snapshot has been deleted since. | | **no** |
+| P153 | A lost desktop's snapshots keep its name until it is recovered or discarded, and an operator's `connect` waits for the recovery. | | **no** |
+| P154 | An off-site copy is renewed while a late move waits for the same site. | It is three hours old. | **no** |
 
 ## Ownership
 
@@ -86,7 +153,7 @@ The last column says how [the check](promise-check-in-version-4.md) reached each
 | P32 | A move adds at most 500 ms to a user's round trip. | P25, and no fault on the user's path. | audit |
 | P33 | `connect` leaves a dead gateway within a second, and goes on within a second of its path healing. | | audit |
 | P34 | `connect` asks for a move to a site that has been clearly nearer for 10 s; a pin refuses the user's moves and hints, cancels theirs, and travels with the desktop. | Not with `--follow=false`. | `link` |
-| P35 | A TCP connection to a virtual machine's port, console or screen survives moves; moves do not set its clock back. | Outward connections are reset. | audit, for the console |
+| P35 | A TCP connection to a virtual machine's port, console or screen survives moves; moves do not set its clock back. | For outward connections see P116. | audit, for the console |
 
 ## Recovery
 
@@ -167,7 +234,7 @@ The last column says how [the check](promise-check-in-version-4.md) reached each
 | P78 | A recovered desktop boots at one site, in a higher epoch, from a disk that it really had, with every write acknowledged before the time shown; revoked tokens stay revoked. | A sound checkpoint; the lost site is off or can reach another. | `lost-site`, audit |
 | P79 | A lost site that returns runs nothing and erases nothing. | It can reach another site. | `lost-site`, audit |
 | P80 | Nothing is recovered unasked; orphaned standbys and their names stay until an operator decides. | | `confirm` |
-| P81 | `declare-lost` refuses a node that is up or a site that answers, and lists every desktop there; it, `site recover`, `node remove`, `roster expel` and `desktop recover` act only with `--yes`. | | cases only |
+| P81 | `declare-lost` refuses a node that is up or a site that answers, and lists every desktop there; it, `site recover`, `node remove`, `roster expel` and `desktop recover` act only with `--yes`. | | `oneleft`, for the refusals and `site recover` |
 
 ## Answers that must be true
 

@@ -124,3 +124,26 @@ What a stale QEMU can do under each fault:
 | The daemon dies or hangs | Nothing. QEMU stops with the lease, and goes on if a daemon renews it. The guest sees its clock jump. |
 | A whole node is paused past its lease, and wakes | QEMU may wake before the supervisor, and run until that is scheduled. It changes only its own memory, which is thrown away if the desktop has booted elsewhere. |
 | The supervisor alone hangs | QEMU computes on past the lease, with no disk, console, screen or network, until the supervisor wakes or the daemon kills it. |
+
+## A move's stops and refusals, in full
+
+- The guest stops briefly when a move begins, and up to twice a second near its end, while QEMU saves its devices. That takes about a tenth of its time at most, and copying ahead makes no such stop.
+  These stops are not part of the freeze that a move reports. One that passes 500 ms is listed as a stall, and a second has the move refused. So do 20 s in which no save was quick enough for a freeze.
+- QEMU cannot stop until it has handed over every write in its disk's queues. A guest with over 192 MiB of them in flight is not stopped at all: its move waits, says so, and is refused after 20 s.
+- If QEMU does not answer for 15 s, the move is refused.
+- A new QEMU translates the guest's code afresh, which takes up to about 180 ms on a core of its own. For that **warm-up** it runs at a [higher priority](../docs/overload.md).
+  A cutover keeps 100 ms free for it, and more if the new QEMU has had to wait for cores while it loaded the devices. If that does not fit, the guest resumes at the source, and 20 such pauses have the move refused.
+  The reported freeze includes the warm-up, which counts until the guest writes to its console, or else until QEMU has all but stopped translating, which errs on the long side. The move's figures follow its arrival in a `move.measured` event.
+- A screen full of video may cost several abandoned pauses, and then a refusal, because what it draws cannot be sent ahead.
+- If the destination's QEMU cannot load the devices, the move is refused with QEMU's reason, and the guest runs on at the source.
+
+## The finer rules of a guest's move
+
+A virtual machine counts against its node's `memory` with [QEMU's own](../docs/sizing.md#ram). QEMU's cache of translated code is held to that share, so under emulation a guest whose working code outgrows it runs slower.
+
+- The guest stops briefly when a move begins, and up to twice a second near its end, while QEMU saves its devices. That takes about a tenth of its time at most, and is not part of the reported freeze. A stop of over 500 ms is listed as a stall, and a second one has the move refused.
+- Under emulation the new QEMU translates the guest's code afresh, which takes up to about 180 ms on a core of its own. The reported freeze includes this **warm-up**. If it would not fit, the guest resumes at the source and the move tries again, up to 20 times.
+- A move is also refused, with the reason, if QEMU hangs for 15 s or cannot load the devices, or if for 20 s its saves are too slow or the guest has over 192 MiB of writes in flight.
+- A screen full of video may cost several abandoned pauses, and then a refusal, because what it draws cannot be sent ahead.
+
+Moves do not set the guest's clock back. It lags by about one round trip after a move, and that does not accumulate. Time lost in a move that is cancelled or refused is made up by the next that arrives.

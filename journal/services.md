@@ -70,3 +70,28 @@ On loopback, a delay to the gateway alone would show the desktop as near as soon
 way from there to the desktop's site, for all but probes.
 
 The demo bears an operator's token, because a user's allows 12 moves and then one every two minutes, which would stall `--stay`.
+
+## The services' limits as they stand
+
+The desktop sends 50 frames a second, and the picture moves only when one arrives. The page shows the last freeze, which it measures as a gap between two frames, the usual 20 ms included.
+
+Several tabs may be open, and each shows the others' edits. The page never merges two texts. If two tabs were edited apart, or the desktop was recovered without text that a tab saw saved, that tab shows both texts and asks which to keep.
+It notices such a recovery until the desktop has been edited after 16 further moves or boots.
+
+| Commands | Limits |
+|---|---|
+| `GET`, `SET`, `MSET`, `DEL`, `EXISTS` | `SET` takes `NX` and `XX`. Keys do not expire. |
+| `INCR`, `DECR`, `INCRBY` | |
+| `DBSIZE`, `FLUSHALL`, `FLUSHDB`, `SELECT` | There is only database 0. |
+| `PING`, `ECHO`, `QUIT`, `CONFIG GET` | The only settings are `save` and `appendonly`. |
+
+The store takes a sixteenth of the desktop's memory, up to 16 MiB. That holds about 320,000 keys whose name and value are 36 bytes or less.
+When it is full, a write that needs more room fails with `OOM`, and changes nothing. A request of over 16,000 bytes gets an error and
+is skipped, and an inline one also ends the connection. So does an HTTP request, by which a web page could otherwise send commands.
+
+| Desktop's memory | Clients | Connections | Unacknowledged output of each client |
+|---|---|---|---|
+| Under 512 KiB | 0 | 0 | |
+| 1 MiB | 2 | 8 | 64 KiB |
+| 8 MiB | 8 | 64 | 128 KiB |
+| 128 MiB or more | 8 | 1,024 | 1 MiB |

@@ -77,3 +77,28 @@ Layers are now synced as they are written. I did not prove that this was the cau
 The same desktops then ran on seven 2-core machines, with an eighth for `lab drive`, and the faults were real. `docs/performance.md` has the figures. One finding there was not the product's:
 the machine whose port had 150 ms of delay also reported to the lab through it, so when the delay ended the lab's idea of its clock was off by as much, and it reported two overlaps of 86 and 132 ms. One of those stops was stamped 148 ms after the lab had received it.
 Each set-up also had waits of up to 1.1 s while all 34 desktops filled their disks through the machines' tunnels, with no fault.
+
+## The thresholds as they stand
+
+If the host's own disk takes over 20 ms to sync a write, the host keeps it in `run_dir` meanwhile. Writes wait once that holds 32 MiB for a desktop, or 256 MiB in all. Desktops that are moving away may add 128 MiB, so that even a disk which hangs can be drained.
+
+| When | What happens |
+|---|---|
+| At once | New desktops, standbys and replicas go to other nodes, unless none has room. A move that was heading for the node continues to another, and does not wait for the ailing node's copy. Unless the cause is its disk, the node stops leading the ledger. |
+| After 30 s, or at once for a full disk or one that requests wait for | Spare nodes take over its replicas and its vote. If the cause is its disk or a slow port, the site also [drains](../docs/upkeep.md#drains) it, so its desktops move without a reboot. |
+| 3 s after its last bad reading | The node counts as healthy again, and the drain ends. Desktops that have left do not move back. The 3 s double with each relapse, up to 48 s. |
+
+A move that names a node with a slow disk is refused. One that names a node with a bad port, or for which only an ailing node has room, gets one attempt.
+
+Trouble that most nodes share moves nothing. It raises an alarm once a reading has been 2.5 times its limit for 10 s. For `starved`, passing the limit is enough.
+
+Each node compares these readings with those of other nodes in its site. It is ailing if, for a second, one of its readings is both over the limit and four times theirs.
+Twice theirs is enough just after a cutover to the node has failed.
+
+| Cause | Reading | Limit |
+|---|---|---|
+| `slow-disk` | The time to sync one block in `data_dir`, unless a lack of CPU explains it | 80 ms |
+| `lossy-port` | Separate losses among the last 40 pings on the LAN | 2 |
+| `slow-port` | The round trip of pings on the LAN (25th percentile), less the time that they waited for this node's CPU | 50 ms |
+| `starved` | How late the daemon's timers fire for lack of CPU (70th percentile) | 100 ms |
+| `full-disk` | Free space | The [floor](../docs/sick-nodes.md#a-full-disk) |

@@ -31,3 +31,16 @@ A refused request is turned away before it enters the log.
 
 **Found while reading the result.** Two `connect` processes for one desktop, one for each service, would each have replaced the other's move
 and spent the allowance doing it. A user's request for the site that their move already leads to now returns that move.
+
+## Who has heard of a revocation
+
+| Who has heard of the revocation | Effect |
+|---|---|
+| The desktop's site | The token no longer opens it, through any gateway, and wherever it goes later. |
+| Only the gateway's site | The token is refused at that site, and its connections are cut. If you revoked all of a user's tokens, this covers only those that some reachable desktop lists. |
+| Neither of the two | **The token still works**, until a site that has heard can reach the desktop's site, or until it expires. An operator who can reach that site directly can revoke it there. |
+
+The last row is the price of letting a site that is cut off keep serving its users. Tokens with short lives limit the risk.
+
+A site that hears late that all a user's tokens were revoked ends each one that it cannot prove to be younger. It trusts no date for that, since a clock that was ahead would undo the revocation.
+So a new token from a site that had not heard is ended too if all that site's machines have rebooted since, or if it was issued in the first tenth of the time that the news took. Issue a replacement while the desktop is at a site that has heard.

@@ -44,3 +44,26 @@ A virtio tablet was chosen over a USB one. Debian's cloud kernel has its driver 
 The release before refuses a guest that has a tablet, and hangs up on a viewer that sends positions. The first version left that to the upgrade's notes, but a guest that failed over in an upgrade could then not commute until it ended.
 So each new supervisor is told whether an older node still answers, and then withholds both. An earlier guard of this kind went by the version last heard, and so counted lost nodes for ever. This one asks, and counts only answers. It misses an older site that is silent, to which a move is then refused with the reason.
 `TestAVirtualMachineGainsNewDevicesOnlyByBootingAfterAnUpgrade` moves one guest and its viewer both ways between the releases.
+
+## What the guest sees of locks and releases
+
+Caps Lock and Num Lock stay in step with the user's, through moves too. A viewer that asks for the lights is told of them, and for any other the guest's locks are turned to suit what it types.
+
+| Event | What the guest sees released |
+|---|---|
+| A pause, a change of pixel format, or another viewer's coming or leaving | Keys other than modifiers. The viewer's next repeat presses the key again |
+| The user has been out of touch for 0.4 s, or the viewer has not asked for the screen for 2 s | The same, so that no key repeats through an outage |
+| The user has been out of touch for 2 s | Modifiers too, until the user's next input, and mouse buttons, which ends a drag |
+
+## The limits on input as they stand
+
+One user's paste is never mixed with another's typing, so an outage in the middle of it holds the others up, for five minutes at most.
+
+- Text that pours past is held to 2.5 Mbit/s by skipping frames, except for a second after a key or a click.
+- The guest gets at most 100 key events and 200 mouse events a second. Further motion is merged.
+
+The clipboard carries text, up to 100 KiB. What the guest copies goes to every viewer. A viewer without the Extended Clipboard has only Latin-1. Screens range from 640×480 to as many pixels as 1920×1080, and are scaled to any other window. The last viewer to ask decides.
+
+For a viewer that sends only characters, name the guest's layout, as in `--service vnc-de`. Plain `vnc` takes it to be American. A character is typed with a dead key where the layout needs one, and is dropped if the layout cannot make it. With `ru` and `ua`, Latin letters are typed as on an American keyboard.
+
+Caps Lock and Num Lock stay in step with the user's. So that no key repeats through an outage, keys are released at a pause, or once the user has been out of touch for 0.4 s. After 2 s, modifiers and mouse buttons are too.

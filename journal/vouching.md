@@ -14,3 +14,10 @@ It fails only if the answering node was suspended too, in a site large enough to
 One round at a time serves all of a node's guests. An answer covers all that a guest had written to its stream when the question was asked, and not one chunk, so an upload goes at a socket buffer for each round.
 
 A suspension between the answer and the write sends bytes that the guest made while it was the owner. That is a packet in flight.
+
+## Why a stale guest can send nothing
+
+A stale copy of a guest cannot send anything. QEMU has no socket to the network, and each packet passes two checks of the node's lease, one in QEMU's [supervisor](../docs/qemu.md#one-owner) and one in the daemon.
+Since the node's clock may have stood still, the daemon also waits until another node of the site has vouched for that lease. That costs a round trip of the LAN, or up to 100 ms if none answers.
+A holder takes packets only from its own desktop, in the latest epoch that it has heard of.
+Bytes that were sent under the lease may still arrive after it, like any packet in flight.

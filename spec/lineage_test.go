@@ -24,6 +24,24 @@ func TestEachRuleOfASetbackIsNeeded(t *testing.T) {
 	})
 }
 
+// The claims are C6, that a deletion which was confirmed outlives its site, C7, that it takes neither the off-site copy
+// nor one from after a restore, and C9, that such a one is not recovered as deleted.
+const deletion = "deletion.pml"
+
+func TestADeletionSparesTheOffsiteCopyAndOutlivesItsSite(t *testing.T) { holds(t, deletion, "") }
+
+func TestEachRuleOfADeletionIsNeeded(t *testing.T) {
+	eachRuleIsNeeded(t, deletion, []counterexample{
+		{"a sighting carries no deletion", "", "6"},
+		{"a purge spares no disk", "", "7"},
+		{"a late purge takes what came after a restore", "", "7"},
+		{"a recovery goes by one site's sighting", "", "6"},
+		{"a grant brings no deletion", "", "6"},
+		{"a checkpoint does not say that its desktop was deleted", "", "6"},
+		{"any deletion counts, however old", "", "9"},
+	})
+}
+
 // The claim is C3, that the copy which is chosen has all that was acknowledged since the restore.
 const stray = "stray.pml"
 

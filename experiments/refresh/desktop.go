@@ -20,11 +20,23 @@ type version struct {
 
 var zeros = &version{page.Zero, make([]byte, page.Size)}
 
-func versionOf(content []byte) *version {
+// versionOf shares the content of any block that the disk has had, since much of a memory is copies of those.
+func (d *desktop) versionOf(volume codec.Source, content []byte) *version {
 	if page.IsZero(content) {
 		return zeros
 	}
-	return &version{page.Sum(content), bytes.Clone(content)}
+	hash := page.Sum(content)
+	if n, ok := d.based[hash]; ok {
+		return d.image[n]
+	}
+	v := d.written[hash]
+	if v == nil {
+		v = &version{hash, bytes.Clone(content)}
+	}
+	if volume == codec.Disk {
+		d.written[hash] = v
+	}
+	return v
 }
 
 // volumes has the pages of the memory and of the disk.
@@ -33,9 +45,10 @@ type volumes [codec.Memory + 1][]*version
 // A desktop plays a recording.
 type desktop struct {
 	volumes
-	image []*version
-	based map[page.Hash]page.Number
-	uses  []byte
+	image   []*version
+	based   map[page.Hash]page.Number
+	written map[page.Hash]*version
+	uses    []byte
 
 	// Pages with this use or a higher one become zeros, as if the guest had reported them.
 	reported trace.Use
@@ -48,7 +61,7 @@ func openDesktop(dir string, reported trace.Use) (*desktop, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &desktop{based: map[page.Hash]page.Number{}, uses: make([]byte, trace.UseMapPages(t.Pages())*page.Size), reported: reported}
+	d := &desktop{written: map[page.Hash]*version{}, based: map[page.Hash]page.Number{}, uses: make([]byte, trace.UseMapPages(t.Pages())*page.Size), reported: reported}
 	if err := d.mapImage(filepath.Join(dir, trace.BaseFile)); err != nil {
 		return nil, err
 	}
@@ -57,7 +70,7 @@ func openDesktop(dir string, reported trace.Use) (*desktop, error) {
 		d.volumes[codec.Memory] = append(d.volumes[codec.Memory], zeros)
 	}
 	into := func(volume codec.Source) func(trace.Step) {
-		return func(s trace.Step) { d.volumes[volume][s.Page] = versionOf(s.Content) }
+		return func(s trace.Step) { d.volumes[volume][s.Page] = d.versionOf(volume, s.Content) }
 	}
 	d.follow(t.Memory(), into(codec.Memory))
 	d.follow(t.DiskSteps(), into(codec.Disk))

@@ -62,6 +62,7 @@ func watch(s *standby) *watcher {
 
 func (w *watcher) scan(now time.Time) {
 	for _, volume := range order {
+		w.heat[volume].Pages = len(w.seen[volume])
 		w.heat[volume].Note(now, 1, slices.Values(differing(w.of.volumes[volume], w.seen[volume])))
 		copy(w.seen[volume], w.of.volumes[volume])
 	}

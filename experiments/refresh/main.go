@@ -40,6 +40,7 @@ func main() {
 	var how sender
 	flag.BoolVar(&how.noDiskSplices, "no-disk-splices", false, "take no splices from the disk's overlay")
 	flag.BoolVar(&how.diskDiffs, "disk-diffs", false, "let the sender know the receiver's old version of each block")
+	flag.BoolVar(&how.noHeaps, "no-heaps", false, "leave pages of heaps to zstd")
 	if flag.Parse(); *tick <= 0 || *workers < 1 || *from >= *to || *freeOrder < -1 || *freeOrder > math.MaxInt8 {
 		log.Fatal("-tick and -workers must be above zero, -from before -to, and -free-order from -1")
 	}

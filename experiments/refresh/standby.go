@@ -42,8 +42,9 @@ type standby struct {
 	index *codec.Index            // from the first round
 }
 
-// A sender's fields are the ways in which it differs from the product's.
-type sender struct{ noDiskSplices, diskDiffs bool }
+// A sender's fields are the ways in which it differs from the product's, so each is off but to measure what that difference is worth.
+// journal/dense-coder.md and journal/heap-coder.md have the results.
+type sender struct{ noDiskSplices, diskDiffs, noHeaps bool }
 
 // newStandby returns the one that a desktop leaves behind, or else that of a site which has only the image.
 func newStandby(d *desktop, how sender, firstVisit bool) *standby {
@@ -140,6 +141,9 @@ func (s *standby) take(volume codec.Source, numbers []page.Number) *batch {
 		b.held[ref] = v.content
 		copy(dst, v.content)
 		return ref.Source != codec.Disk || v.hash == s.of.volumes[codec.Disk][ref.Number].hash // a sender keeps no old blocks
+	}
+	if !s.noHeaps {
+		codec.AllowHeaps(b.pages)
 	}
 	anchors := make([]codec.Anchors, len(numbers))
 	for i := range b.pages {

@@ -73,6 +73,8 @@ func (t *table) column(s sim.Scale, f sim.Figures) {
 	t.add("search, round trips: median, p99, longest", "%.2f, %.2f, %.2f", f.Search.Median, f.Search.P99, f.Search.Longest)
 	t.add("the same with a site cut off", "%.2f, %.2f, %.2f", f.CutOff.Median, f.CutOff.P99, f.CutOff.Longest)
 	t.add("a dead node's desktops: how many, s after failover_after", "%d, %.1f", f.Orphans, f.Failover.Seconds())
+	t.add("a bad day's moves: how many, p99 and longest in s", "%d, %.1f, %.1f", f.BadDay.Moves, f.BadDay.P99.Seconds(), f.BadDay.Longest.Seconds())
+	t.add("s after a power cut until all run, and have left", "%.1f, %.1f", f.BadDay.Run.Seconds(), f.BadDay.Left.Seconds())
 }
 
 func (t *table) group(kind string, g sim.Group) {

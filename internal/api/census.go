@@ -24,7 +24,7 @@ func (s *server) ListDesktops(ctx context.Context, q *apiv1.ListDesktopsRequest)
 		answer.Departed = nil
 	}
 	if len(answer.GetDesktops())+len(answer.GetTokens()) == 0 {
-		err = s.errIfMisspelt(ctx, q.GetUser())
+		err = s.errIfMisspelt(ctx, s.sites(), q.GetUser())
 	}
 	return answer, err
 }
@@ -193,4 +193,12 @@ func (s *server) residents(ctx context.Context, q *apiv1.ListDesktopsRequest) ([
 		desktops = append(desktops, s.describe(v))
 	}
 	return desktops, err
+}
+
+// censusOf is census for a caller that asks for desktops alone.
+func censusOf(sites []cluster.Site, q *apiv1.ListDesktopsRequest, ask func([]cluster.Site, *apiv1.ListDesktopsRequest) ([]*apiv1.Desktop, []string)) ([]*apiv1.Desktop, []string) {
+	return census(sites, q, func(sites []cluster.Site, q *apiv1.ListDesktopsRequest) *apiv1.ListDesktopsResponse {
+		desktops, unreachable := ask(sites, q)
+		return &apiv1.ListDesktopsResponse{Desktops: desktops, UnreachableSites: unreachable}
+	})
 }

@@ -66,6 +66,7 @@ func (s *server) CreateDesktop(ctx context.Context, q *apiv1.CreateDesktopReques
 			return nil, err
 		}
 		defer end()
+		defer s.outlastCaller(ctx, q.GetName(), id)
 		if err := s.create(ctx, caller.Err, spec, q); errors.Is(err, ledger.ErrExists) {
 			return nil, cmp.Or(s.nameKept(ctx, q.GetName()), err)
 		} else if err != nil {
@@ -84,6 +85,17 @@ func (s *server) CreateDesktop(ctx context.Context, q *apiv1.CreateDesktopReques
 		d, err := s.booted(ctx, q.GetName())
 		return &apiv1.CreateDesktopResponse{Desktop: d, Notice: strings.Trim(notice(q, d)+"; "+ofUser, "; ")}, err
 	})
+}
+
+// handOver gives a new desktop to its user, if it has one, and waits for its boot.
+func (s *server) handOver(ctx context.Context, name, id, user string) (*apiv1.Desktop, error) {
+	if user != "" {
+		first := &apiv1.AssignDesktopRequest{Name: name, User: user, Seen: revisionOf(&ledger.Desktop{Spec: ledger.Spec{ID: id}})}
+		if _, err := s.assignCreated(ctx, first); err != nil {
+			return nil, err
+		}
+	}
+	return s.booted(ctx, name)
 }
 
 // createElsewhere passes the request to a node that may be able to run its kind of guest, since this one cannot.
@@ -186,8 +198,6 @@ func (s *server) specify(ctx context.Context, id string, q *apiv1.CreateDesktopR
 		}
 		if spec.Guest == "" {
 			spec.Guest, spec.Args, err = choice.Choose(content, spec.Args)
-		} else {
-			err = content.CheckFirmware()
 		}
 		if err != nil {
 			return spec, invalid("image %s %w", spec.Image, err)
@@ -195,6 +205,11 @@ func (s *server) specify(ctx context.Context, id string, q *apiv1.CreateDesktopR
 	}
 	if spec.Guest == qemu.Command {
 		q.Guest, spec.MemoryBytes = spec.Guest, qemu.RoundMemory(spec.MemoryBytes)
+	}
+	if spec.Guest == qemu.Command {
+		if err := s.fitBoard(ctx, &spec, q.GetMemoryBytes() != 0); err != nil {
+			return spec, err
+		}
 	}
 	driver, ok := s.Guests[spec.Guest]
 	if !ok {
@@ -207,7 +222,7 @@ func (s *server) specify(ctx context.Context, id string, q *apiv1.CreateDesktopR
 }
 
 func notice(q *apiv1.CreateDesktopRequest, d *apiv1.Desktop) string {
-	if d == nil || d.GetGuestArgsDigest() == guest.ArgsDigest(q.GetGuestArgs()) {
+	if d.GetGuest() != standin.Command || d.GetGuestArgsDigest() == guest.ArgsDigest(q.GetGuestArgs()) {
 		return ""
 	}
 	return choice.Notice(q.GetImage(), d.GetName())

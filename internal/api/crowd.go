@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/driftdesk/driftdesk/internal/base/pace"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
 const (
@@ -60,6 +61,24 @@ func (c *crowd) admit(ctx context.Context, fit func() error) error {
 		return err
 	}
 	return fit()
+}
+
+// outlastCaller waits for the boot of a new desktop whose caller has hung up. The work goes on regardless, so its turn must too.
+// Otherwise a crowd of callers with deadlines would each begin a create at their last instant, and make way for the next.
+func (s *server) outlastCaller(call context.Context, name, id string) {
+	if call.Err() == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(s.serving, pace.LongestIntake)
+	defer cancel()
+	_ = s.catchUp(ctx) // after an error of either, the next create has its turn
+	_ = s.until(ctx, name, func() (over bool, err error) {
+		err = s.read(func(state *ledger.State) {
+			d := state.Desktop(name)
+			over = state.Claims[name].ID != id && (d.Spec.ID != id || !d.InUse() || d.Started || d.Stopped)
+		})
+		return over, err
+	})
 }
 
 // watch counts a watch of a move, until end is called.

@@ -100,12 +100,12 @@ func (s *server) erasedSince(ctx context.Context, q client.DesktopOrder, err err
 		r, _ := parseRevision(now.GetRevision())
 		return err == nil && id != "" && r != nil && !slices.Contains(slices.Collect(maps.Keys(r.counts)), id)
 	}
-	return q.GetSeen() != "" && errors.Is(err, directory.ErrNotFound) && !errors.Is(err, ledger.ErrLost)
+	return q.GetSeen() != "" && errors.Is(err, directory.ErrNotFound) && !errors.Is(err, directory.ErrRecoverable)
 }
 
 // erasureOf returns the copies of an erased desktop that are left. A site that does not answer may have some.
 func (s *server) erasureOf(ctx context.Context, name string) (*apiv1.EraseDesktopResponse, error) {
-	all, err := s.ListDeleted(ctx, new(apiv1.ListDeletedRequest))
+	all, err := s.listDeleted(ctx, new(apiv1.ListDeletedRequest), name)
 	left := &apiv1.Erasure{Desktop: name, Sites: all.GetUnreachableSites()}
 	var unheard []string
 	for _, e := range all.GetWaiting() {
@@ -178,17 +178,25 @@ func (s *server) nameKept(ctx context.Context, name string) error {
 }
 
 func (s *server) ListDeleted(ctx context.Context, q *apiv1.ListDeletedRequest) (*apiv1.ListDeletedResponse, error) {
+	return s.listDeleted(ctx, q, "")
+}
+
+// listDeleted may leave out the sites that have nothing of a name, unless that is empty.
+func (s *server) listDeleted(ctx context.Context, q *apiv1.ListDeletedRequest, name string) (*apiv1.ListDeletedResponse, error) {
 	sites, err := s.chooseSites(q.GetSite())
 	if err != nil {
 		return nil, err
 	}
 	all := new(apiv1.ListDeletedResponse)
-	for i, r := range gather(ctx, sites, answerWithin, func(ctx context.Context, site cluster.Site) (*apiv1.ListDeletedResponse, error) {
+	for i, r := range gather(ctx, sites, answerWithin, unlessDown(s, func(ctx context.Context, site cluster.Site) (*apiv1.ListDeletedResponse, error) {
 		if site == s.self.Site() {
 			return s.deleted(ctx)
 		}
+		if has, err := s.poll(ctx, site, directory.Poll{Name: name}); err != nil || has.None {
+			return nil, err
+		}
 		return listAt(ctx, s, site, peer.ListDeleted, &apiv1.ListDeletedRequest{Site: string(site)})
-	}) {
+	})) {
 		all.Desktops, all.Waiting = append(all.Desktops, r.value.GetDesktops()...), append(all.Waiting, r.value.GetWaiting()...)
 		if r.err != nil {
 			all.UnreachableSites = append(all.UnreachableSites, string(sites[i]))

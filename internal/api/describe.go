@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -74,18 +75,24 @@ func (v view) describe(p send.Progress) *apiv1.Desktop {
 		MemoryBytes: uint64(v.Spec.MemoryBytes), DiskBytes: uint64(v.Spec.DiskBytes), Image: v.Spec.Image, Layers: texts(v.Spec.Layers), Guest: v.Spec.Guest,
 		User: v.User, HomeSite: string(v.Commute.Home), WorkSite: string(v.Commute.Work),
 		LeavesHome: describeTimeOfDay(v.Commute.LeavesHome), LeavesWork: describeTimeOfDay(v.Commute.LeavesWork), Deletion: describeDeletion(v.Deletion),
-		PoweredOff: v.PoweredOff, DiskWaitsFor: v.HeldUp(), Trouble: v.trouble(),
+		PoweredOff: v.PoweredOff, DiskWaitsFor: v.HeldUp(), Trouble: v.trouble(), Pin: describePin(v.Pin), Offsite: v.describeOffsite(),
 		Revision: describedRevision(v.Desktop), UserGeneration: v.Generation, EarlierUserGeneration: v.Earlier, UserLapsed: v.Lapsed, IntendedUser: v.Intended,
+		UsualDays: describeWeekdays(v.Commute.Days), Bookings: describeBookings(v.Bookings, time.Now()), ExpectedReboot: v.describeReboot(),
+	}
+	if v.Awaits {
+		d.CameAhead = timestamppb.New(v.Came)
 	}
 	d.GuestAtFault = d.GetTrouble() != "" && d.GetTrouble() == v.GuestTrouble()
 	if !v.failover.IsZero() && d.GetTrouble() != "" {
 		d.FailsOver = timestamppb.New(v.failover)
 	}
 	if d.GuestArgsDigest = guest.ArgsDigest(v.Spec.Args); v.Spec.Guest == qemu.Command {
-		d.Cpus = uint32(qemu.CPUs(v.Spec.Args))
-	}
-	if pin := v.Pin; pin != nil {
-		d.Pin = &apiv1.Pin{Operator: pin.By, Reason: pin.Reason, Since: timestamppb.New(pin.Since)}
+		settings, _ := qemu.ParseSettings(v.Spec.Args) // which have passed a check
+		d.Cpus, d.Firmware, d.Processor = uint32(settings.CPUs), string(cmp.Or(settings.Firmware, qemu.BIOS)), string(cmp.Or(settings.Processor, qemu.V2))
+		if settings.Firmware != "" || settings.Processor != "" {
+			settings.Board = qemu.Board{}
+			d.GuestArgsDigest = guest.ArgsDigest(settings.Args())
+		}
 	}
 	for _, t := range v.Tokens {
 		t.Generation = v.Generation
@@ -105,6 +112,13 @@ func (v view) describe(p send.Progress) *apiv1.Desktop {
 	return d
 }
 
+func describePin(pin *ledger.Pin) *apiv1.Pin {
+	if pin == nil {
+		return nil
+	}
+	return &apiv1.Pin{Operator: pin.By, Reason: pin.Reason, Since: timestamppb.New(pin.Since)}
+}
+
 func describeStall(s ledger.Stall) *apiv1.Stall {
 	stall := &apiv1.Stall{Ended: timestamppb.New(s.Ended), Length: durationpb.New(s.Length), Cause: s.Cause, Rebooted: s.Rebooted}
 	if s.Slack > 0 {
@@ -115,7 +129,7 @@ func describeStall(s ledger.Stall) *apiv1.Stall {
 
 // describeMove ignores the progress unless it is of this move, and the move is pending.
 func (v view) describeMove(m *ledger.Move, p send.Progress) *apiv1.Move {
-	out := &apiv1.Move{Id: m.ID, Desktop: v.Name, From: string(m.From), To: string(m.To), ToNode: string(m.ToNode), Requested: timestamppb.New(m.Requested), ByUser: m.ByUser, User: v.User}
+	out := &apiv1.Move{Id: m.ID, Desktop: v.Name, From: string(m.From), To: string(m.To), ToNode: string(m.ToNode), Requested: timestamppb.New(m.Requested), ByUser: m.ByUser, User: v.User, Kind: apiv1.MoveKind(m.Kind)}
 	if s, ok := v.RebootDuring(m); ok {
 		out.Reboot = describeStall(s)
 	}
@@ -127,7 +141,7 @@ func (v view) describeMove(m *ledger.Move, p send.Progress) *apiv1.Move {
 		out.FullyHashed = m.Verified
 		out.SourceReplicas, out.DestinationReplicas = texts(r.FromReplicas), texts(r.ToReplicas)
 		out.Rounds, out.WholeBytes, out.LastDeltaBytes = describeRounds(r.Curve), uint64(r.Whole), uint64(r.LastDelta)
-		if r.Freeze > 0 {
+		if out.BytesSaved = uint64(r.Published); r.Freeze > 0 {
 			out.Freeze = durationpb.New(r.Freeze)
 		}
 		return out
@@ -166,7 +180,7 @@ func (v view) describeMove(m *ledger.Move, p send.Progress) *apiv1.Move {
 
 func describeToken(user string, t ledger.Token, desktops ...string) *apiv1.Token {
 	return &apiv1.Token{
-		Id: t.ID.String(), User: user, UserGeneration: t.Generation, State: tokenState(t.Revoked, t.ID.Expires()), Desktops: desktops,
+		Id: t.ID.String(), User: user, UserGeneration: t.Generation, State: tokenState(t.Revoked, t.ID.Expires()), Desktops: desktops, SignedIn: t.SignedIn(),
 		Issued: timestamppb.New(t.Issued), IssuedBy: t.IssuedBy, Expires: timestamppb.New(t.ID.Expires()), Endorsement: t.Endorsement,
 	}
 }

@@ -23,6 +23,9 @@ func (s *server) GetDesktop(ctx context.Context, q *apiv1.GetDesktopRequest) (*a
 			return nil, err
 		}
 		d := forCaller(ctx, s.describe(v))
+		if d.Outlook = s.outlook(v); callerOf(ctx).isUser() {
+			d.Outlook.StaysBecause = "" // which may name operators and nodes
+		}
 		s.Site.Do(func() {
 			if r := s.Site.Agent.Replica(v.Name); r != nil {
 				d.OverlayBytes = uint64(r.Store().Bytes())
@@ -53,6 +56,16 @@ func (s *server) StartDesktop(ctx context.Context, q *apiv1.StartDesktopRequest)
 		}
 		d, err := s.booted(ctx, q.GetName())
 		return &apiv1.StartDesktopResponse{Desktop: forCaller(ctx, d)}, err
+	})
+}
+
+func (s *server) RestartDesktop(ctx context.Context, q *apiv1.RestartDesktopRequest) (*apiv1.RestartDesktopResponse, error) {
+	return atDesktop(ctx, s, peer.RestartDesktop, q, func() (*apiv1.RestartDesktopResponse, error) {
+		if err := s.change(ctx, q, ledger.PowerCycle{Name: q.GetName(), Token: callerOf(ctx).id}); err != nil {
+			return nil, err
+		}
+		d, err := s.booted(ctx, q.GetName())
+		return &apiv1.RestartDesktopResponse{Desktop: forCaller(ctx, d)}, err
 	})
 }
 

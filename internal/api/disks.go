@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -19,7 +20,7 @@ import (
 type download = connect.ServerStream[apiv1.ExportDiskResponse]
 
 func (s *server) ExportDisk(ctx context.Context, q *apiv1.ExportDiskRequest, out *download) error {
-	return s.route(ctx, q.GetName(), func() error { return s.export(ctx, q.GetName(), out) }, func(ctx context.Context, p peer) error {
+	there := func(ctx context.Context, p peer) error {
 		in, err := p.ExportDisk(ctx, q)
 		if err != nil {
 			return err
@@ -31,7 +32,13 @@ func (s *server) ExportDisk(ctx context.Context, q *apiv1.ExportDiskRequest, out
 			}
 		}
 		return in.Err()
-	})
+	}
+	if name, snapshot, ok := strings.Cut(q.GetName(), "@"); ok {
+		return s.exportSnapshot(ctx, name, snapshot, q.GetSince(), out, there)
+	} else if q.GetSince() != "" {
+		return invalid("only a snapshot can be exported as its changes since another: give NAME@SNAPSHOT")
+	}
+	return s.route(ctx, q.GetName(), func() error { return s.export(ctx, q.GetName(), out) }, there)
 }
 
 // hostedDisk is hosted, and refuses a disk whose requests would wait for other sites to confirm the desktop.
@@ -77,13 +84,17 @@ func (s *server) OpenDisk(ctx context.Context, stream *connect.BidiStream[apiv1.
 		return err
 	}
 	defer conn.Close()
-	return s.route(ctx, q.GetName(), func() error { return s.attach(ctx, q, conn) }, func(ctx context.Context, p peer) error {
+	there := func(ctx context.Context, p peer) error {
 		host, err := tunnel.Dial(ctx, p, q, conn.SetBookmark)
 		if err != nil {
 			return err
 		}
 		return tunnel.Splice(conn, host)
-	})
+	}
+	if name, snapshot, ok := strings.Cut(q.GetName(), "@"); ok {
+		return s.serveSnapshot(ctx, name, snapshot, conn, there)
+	}
+	return s.route(ctx, q.GetName(), func() error { return s.attach(ctx, q, conn) }, there)
 }
 
 func (s *server) attach(ctx context.Context, q *apiv1.OpenDiskRequest, conn tunnel.Caller) error {
@@ -101,7 +112,7 @@ func (s *server) attach(ctx context.Context, q *apiv1.OpenDiskRequest, conn tunn
 	}
 	_, seen, _ := seenDesktop(q)
 	if v.Discontinued(seen) || v.DoubtedSince(seen, time.Now()) || v.Presence == ledger.Resident && v.Lacks(written) { // its client may have cached writes that a recovery has undone
-		return fmt.Errorf("desktop %s %w: it has been restored or recovered since its disk was opened", name, ledger.ErrOvertaken)
+		return fmt.Errorf("desktop %s %w: it has been restored, recovered or rolled back since its disk was opened", name, ledger.ErrOvertaken)
 	}
 	s.Log.Info("an operator opened a disk", "operator", callerOf(ctx).Name, "desktop", name)
 	s.note(ctx, ledger.ActionOpenDisk, name, "")

@@ -107,7 +107,9 @@ func (s *server) ListDrains(ctx context.Context, q *apiv1.ListDrainsRequest) (*a
 				err = errorf(connect.CodeFailedPrecondition, "%s has yet to tell its site which disks it has set aside", s.self)
 			}
 		})
-		return &apiv1.ListDrainsResponse{UnsafeCopies: uint32(s.UnsafeCopies()), Flows: uint32(s.Exchange.Holding()), Verifying: verifying}, err
+		var unsafe int
+		s.Site.Do(func() { unsafe = s.Site.Agent.Snapshots().Unsafe() })
+		return &apiv1.ListDrainsResponse{UnsafeSnapshots: uint32(unsafe), UnsafeCopies: uint32(s.UnsafeCopies()), Flows: uint32(s.Exchange.Holding()), Verifying: verifying}, err
 	}
 	sites, err := s.chooseSites(q.GetSite())
 	if err != nil {
@@ -173,6 +175,9 @@ func (s *server) awaitCopies(ctx context.Context, node cluster.Node, drain *apiv
 		drain.Obstacles = append(drain.Obstacles, client.Message(err))
 	} else if !drain.GetDone() {
 		drain.Obstacles = append(drain.Obstacles, "its copies of desktops' memory are being passed to other nodes")
+	}
+	if drain.GetRemoving() && answer.GetUnsafeSnapshots() > 0 {
+		drain.Done, drain.Obstacles = false, append(drain.Obstacles, "its snapshots are being passed to other nodes, which need the disk space for them")
 	}
 }
 

@@ -13,10 +13,12 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
+	"github.com/driftdesk/driftdesk/internal/base/travel"
 	"github.com/driftdesk/driftdesk/internal/control/copies"
 	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/recovery"
+	"github.com/driftdesk/driftdesk/internal/control/snapshots"
 	"github.com/driftdesk/driftdesk/internal/host/machine"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/roster"
@@ -51,6 +53,7 @@ var codes = []struct {
 	{ledger.ErrOtherUser, connect.CodeFailedPrecondition},
 	{ledger.ErrOccupied, connect.CodeFailedPrecondition},
 	{ledger.ErrTooManyMoves, connect.CodeResourceExhausted},
+	{travel.ErrTooManyBookings, connect.CodeResourceExhausted},
 	{ledger.ErrTooManyTokens, connect.CodeResourceExhausted},
 	{roster.ErrBadToken, connect.CodeUnauthenticated},
 	{roster.ErrInvalid, connect.CodeInvalidArgument},
@@ -61,6 +64,11 @@ var codes = []struct {
 	{pki.ErrRevoked, connect.CodeUnauthenticated},
 	{machine.ErrDiskInUse, connect.CodeFailedPrecondition},
 	{image.ErrWrongParent, connect.CodeInvalidArgument},
+	{snapshots.ErrNameTaken, connect.CodeAlreadyExists},
+	{snapshots.ErrTooMany, connect.CodeResourceExhausted},
+	{snapshots.ErrNoRoom, connect.CodeResourceExhausted},
+	{snapshots.ErrUnsteady, connect.CodeUnavailable},
+	{ledger.ErrRollingBack, connect.CodeUnavailable},
 	{ledger.ErrNotHere, connect.CodeUnavailable},
 	{ledger.ErrBusy, connect.CodeUnavailable},
 	{ledger.ErrStale, connect.CodeUnavailable},
@@ -99,6 +107,9 @@ func coded(err error) error {
 	}
 	if errors.Is(err, ledger.ErrOvertaken) || errors.Is(err, roster.ErrChanged) {
 		return detailed(connect.CodeFailedPrecondition, err, new(apiv1.Overtaken))
+	}
+	if errors.Is(err, directory.ErrRecoverable) {
+		return detailed(connect.CodeNotFound, err, new(apiv1.LostDesktop))
 	}
 	if errors.Is(err, directory.ErrUnreachable) {
 		return tryAnother(detailed(connect.CodeUnavailable, err, new(apiv1.SiteSilent)))

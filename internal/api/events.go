@@ -35,13 +35,13 @@ func (s *server) ListEvents(ctx context.Context, q *apiv1.ListEventsRequest) (*a
 		return nil, invalid("a call lists at most %d events, not %d", maxEvents, q.GetLimit())
 	}
 	answer := new(apiv1.ListEventsResponse)
-	for i, r := range gather(ctx, sites, answerWithin, func(ctx context.Context, site cluster.Site) (*apiv1.ListEventsResponse, error) {
+	for i, r := range gather(ctx, sites, answerWithin, unlessDown(s, func(ctx context.Context, site cluster.Site) (*apiv1.ListEventsResponse, error) {
 		if site == s.self.Site() {
 			s.Site.Refresh(ctx)
 			return s.eventsHere(q, callerOf(ctx).Role), nil
 		}
 		return s.eventsAt(ctx, site, q)
-	}) {
+	})) {
 		if r.err != nil {
 			answer.UnreachableSites = append(answer.UnreachableSites, string(sites[i]))
 		}

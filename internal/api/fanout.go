@@ -61,12 +61,12 @@ func collectOrder[T any](ctx context.Context, sites []cluster.Site, ask func(con
 func list[T any](ctx context.Context, s *server, sites []cluster.Site, here func(context.Context) ([]T, error),
 	there func(context.Context, cluster.Site) ([]T, error),
 ) (all []T, unreachable []string) {
-	return collect(ctx, sites, func(ctx context.Context, site cluster.Site) ([]T, error) {
+	return collect(ctx, sites, unlessDown(s, func(ctx context.Context, site cluster.Site) ([]T, error) {
 		if site == s.self.Site() {
 			return here(ctx)
 		}
 		return there(ctx, site)
-	})
+	}))
 }
 
 // race returns the first result that is not UNAVAILABLE, or else the last. It tries each node

@@ -18,6 +18,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/roster"
+	"github.com/driftdesk/driftdesk/internal/net/sso"
 )
 
 // The headers of a call that a node has passed on. They give no right that the token does not.
@@ -41,6 +42,9 @@ type right struct {
 
 	// invited makes the call one for bearers of join tokens alone. The handler checks the token.
 	invited bool
+
+	// signsIn lets in anyone for whom the provider vouches, as a user.
+	signsIn bool
 
 	// anytime lets a node answer although its site has no quorum, or is still forming.
 	anytime bool
@@ -81,14 +85,24 @@ var rights = map[string]right{
 	apiv1.DriftdeskServiceWatchMoveProcedure:        {role: pki.Viewer, users: true},
 	apiv1.DriftdeskServiceGetFullHashProcedure:      {role: pki.Viewer, users: true, anytime: true},
 	apiv1.DriftdeskServiceStartDesktopProcedure:     {role: pki.Helpdesk, users: true},
+	apiv1.DriftdeskServiceRestartDesktopProcedure:   {role: pki.Helpdesk, users: true},
+	apiv1.DriftdeskServiceListOwnDesktopsProcedure:  {role: pki.Viewer, users: true},
 	apiv1.DriftdeskServiceStopDesktopProcedure:      {role: pki.Helpdesk},
 	apiv1.DriftdeskServiceRequestMoveProcedure:      {role: pki.Helpdesk, users: true},
 	apiv1.DriftdeskServiceCancelMoveProcedure:       {role: pki.Helpdesk},
 	apiv1.DriftdeskServicePrepareMoveProcedure:      {role: pki.Helpdesk, users: true},
+	apiv1.DriftdeskServiceBookProcedure:             {role: pki.Helpdesk, users: true},
+	apiv1.DriftdeskServiceExpectRebootProcedure:     {role: pki.Helpdesk},
 	apiv1.DriftdeskServiceListGatewaysProcedure:     {role: pki.Admin, users: true, opens: true},
 	apiv1.DriftdeskServicePinDesktopProcedure:       {role: pki.Helpdesk},
 	apiv1.DriftdeskServiceRevokeTokensProcedure:     {role: pki.Helpdesk},
 	apiv1.DriftdeskServiceRecordRevocationProcedure: {role: pki.Helpdesk},
+
+	apiv1.DriftdeskServiceListSnapshotsProcedure:   {role: pki.Viewer, users: true},
+	apiv1.DriftdeskServiceTakeSnapshotProcedure:    {role: pki.Helpdesk, users: true},
+	apiv1.DriftdeskServiceRollBackDesktopProcedure: {role: pki.Helpdesk, users: true},
+	apiv1.DriftdeskServiceDeleteSnapshotProcedure:  {role: pki.Admin, users: true},
+	apiv1.DriftdeskServiceCloneSnapshotProcedure:   {opens: true},
 
 	apiv1.DriftdeskServiceImportImageProcedure:       {uploads: true},
 	apiv1.DriftdeskServiceOpenDiskProcedure:          {uploads: true, opens: true},
@@ -103,6 +117,9 @@ var rights = map[string]right{
 	apiv1.DriftdeskServiceReaddressNodeProcedure:     {anytime: true},
 	apiv1.DriftdeskServiceExpelNodeProcedure:         {anytime: true},
 	apiv1.DriftdeskServiceIssueCredentialProcedure:   {anytime: true, opens: true},
+	apiv1.DriftdeskServiceGetCapabilitiesProcedure:   {anytime: true},
+	apiv1.DriftdeskServiceSetProviderProcedure:       {anytime: true, opens: true},
+	apiv1.DriftdeskServiceSignInProcedure:            {signsIn: true},
 	apiv1.DriftdeskServiceListCredentialsProcedure:   {anytime: true},
 	apiv1.DriftdeskServiceRevokeCredentialsProcedure: {anytime: true},
 }
@@ -111,11 +128,14 @@ var rights = map[string]right{
 type caller struct {
 	pki.Operator // empty for a user, and for a node that is joining
 	id           pki.TokenID
-	address      string    // the host that the call came from
-	token        string    // if the caller has handed it over
-	signature    string    // otherwise
-	signed       *pki.Call // what that says
+	address      string      // the host that the call came from
+	token        string      // if the caller has handed it over
+	signature    string      // otherwise
+	signed       *pki.Call   // what that says
+	identity     string      // of that person
+	person       *sso.Person // if the caller has signed in at the provider
 	via          []cluster.Node
+	fromNode     bool // as its TLS has shown
 	fetch        bool
 	sign         bool
 	found        *directory.Located // where the check of a user's token found the desktop, until route has used that
@@ -132,7 +152,7 @@ func callerOf(ctx context.Context) caller { return ctx.Value(callerKey{}).(calle
 func (s *server) guard(next http.Handler) http.Handler {
 	refusals := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		c, err := admit(s.Identity.Trust(), r)
+		c, err := s.admitAnyone(r)
 		if err = cmp.Or(err, c.checkSignature(r, s.self, s.Members.View(), s.freshness), s.unrevoked(c), s.unexpired(c)); err == nil && c.Role != "" {
 			err = prove(r.Context(), c.id)
 		}
@@ -208,14 +228,21 @@ func admit(trust *pki.Trust, r *http.Request) (caller, error) {
 	if _, malformed := pki.ParseInvitation(token); right.invited && malformed == nil {
 		c, err = caller{token: token}, nil
 	}
+	if err != nil {
+		return caller{}, connect.NewError(connect.CodeUnauthenticated, err)
+	}
+	return authorize(c, r)
+}
+
+func authorize(c caller, r *http.Request) (caller, error) {
+	right := rights[r.URL.Path]
 	c.fetch, c.sign = r.Header.Get(fetchHeader) != "", r.Header.Get(signHeader) != ""
+	c.fromNode = pki.Caller(r.TLS) != ""
 	c.address, _, _ = net.SplitHostPort(r.RemoteAddr)
 	switch needed := cmp.Or(right.role, pki.Admin); {
-	case err != nil:
-		return caller{}, connect.NewError(connect.CodeUnauthenticated, err)
 	case right.invited && c.id != pki.TokenID{}:
 		return caller{}, errorf(connect.CodePermissionDenied, "this call needs a join token")
-	case right.invited:
+	case right.invited, right.signsIn && c.person != nil:
 	case c.isUser() && !right.users:
 		return caller{}, errorf(connect.CodePermissionDenied, "this call is for operators, and the token is a user's")
 	case !c.isUser() && !c.Role.Allows(needed):

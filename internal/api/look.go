@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -11,6 +12,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/net/roster"
 )
@@ -31,7 +33,7 @@ func (s *server) GetRevision(ctx context.Context, q *apiv1.GetRevisionRequest) (
 	case *apiv1.GetRevisionRequest_DesktopName:
 		return s.nameRevision(ctx, q)
 	case *apiv1.GetRevisionRequest_User:
-		return s.tokensRevision(ctx, subject.User)
+		return s.tokensRevision(ctx, s.sites(), subject.User)
 	case *apiv1.GetRevisionRequest_Recovery:
 		return s.recoveryRevision(ctx)
 	case *apiv1.GetRevisionRequest_Roster:
@@ -89,31 +91,57 @@ func (s *server) nameRevision(ctx context.Context, q *apiv1.GetRevisionRequest) 
 		return nil, err
 	}
 	s.Site.Do(func() { registrar = cmp.Or(s.Site.Agent.State().Registrar(name), s.self.Site()) })
-	answer, err := s.countAt(ctx, registrar, q, name, func(state *ledger.State) (uint64, error) {
-		if !state.Grants(name) {
-			return 0, unavailable("it has yet to hear from every other site which names are taken: see 'driftdesk status'")
-		}
-		return uint64(state.Desktop(name).Highest), nil
-	})
+	answer, err := s.epochsAt(ctx, registrar, q)
 	if connect.CodeOf(coded(err)) == connect.CodeUnavailable && len(callerOf(ctx).via) == 0 {
 		err = unavailable("desktop %s cannot be created until site %s can grant its name: %s", name, registrar, client.Message(err))
 	}
 	return answer, err
 }
 
+func (s *server) epochsAt(ctx context.Context, registrar cluster.Site, q *apiv1.GetRevisionRequest) (*apiv1.GetRevisionResponse, error) {
+	name := q.GetDesktopName()
+	if told, err := s.poll(ctx, registrar, directory.Poll{Name: name}); err != nil {
+		return nil, err
+	} else if told.Grants {
+		return revision{map[string]uint64{name: uint64(told.Highest)}, time.Now()}.answer(), nil
+	}
+	return s.countAt(ctx, registrar, q, name, func(state *ledger.State) (uint64, error) {
+		if !state.Grants(name) {
+			return 0, unavailable("it has yet to hear from every other site which names are taken: see 'driftdesk status'")
+		}
+		return uint64(state.Desktop(name).Highest), nil
+	})
+}
+
 // tokensRevision is a time that is no earlier than any of the user's tokens, whatever the clock of the node that issued it.
-func (s *server) tokensRevision(ctx context.Context, user string) (*apiv1.GetRevisionResponse, error) {
+// If some site has not answered, that holds only for the desktops that were found, so it names them.
+func (s *server) tokensRevision(ctx context.Context, sites []cluster.Site, user string) (*apiv1.GetRevisionResponse, error) {
 	if err := requireUser(user); err != nil {
 		return nil, err
 	}
-	r := revision{at: time.Now()}
+	r := revision{map[string]uint64{}, time.Now()}
 	ctx, cancel := context.WithTimeout(ctx, lookWithin)
 	defer cancel()
-	found := s.listUser(ctx, s.sites(), user)
+	found := s.listUser(ctx, sites, user)
 	for _, t := range tokensOf(found.GetDesktops(), found.GetTokens()...) {
 		if issued := t.GetIssued().AsTime(); issued.After(r.at) {
 			r.at = issued
 		}
 	}
+	if silent := len(found.GetUnreachableSites()); silent > 0 {
+		r.counts[silentSites] = uint64(silent)
+		for _, d := range found.GetDesktops() {
+			r.counts[d.GetName()] = 1
+		}
+	}
 	return r.answer(), nil
+}
+
+// silentSites is a key in a revision that no desktop can have.
+const silentSites = "?"
+
+// precedes reports whether a tokensRevision is surely older than a token.
+func (r *revision) precedes(t *apiv1.Token) bool {
+	return t.GetIssued().AsTime().After(r.at) &&
+		(r.counts[silentSites] == 0 || len(t.GetDesktops()) > 0 && !slices.ContainsFunc(t.GetDesktops(), func(name string) bool { return r.counts[name] == 0 }))
 }

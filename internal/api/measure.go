@@ -13,6 +13,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/rush"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/parallel"
 	"github.com/driftdesk/driftdesk/internal/base/wire"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/policy"
@@ -28,7 +29,8 @@ const encodedPart = 4
 func (s *server) MeasureRush(ctx context.Context, q *apiv1.MeasureRushRequest) (*apiv1.MeasureRushResponse, error) {
 	switch {
 	case q.GetThisNode():
-		return &apiv1.MeasureRushResponse{Desktops: s.measure(func(d *ledger.Desktop) bool { return d.Host.Node == s.self })}, nil
+		hosted := s.measure(func(d *ledger.Desktop) bool { return d.Host.Node == s.self })
+		return &apiv1.MeasureRushResponse{Desktops: hosted, Sites: []*apiv1.SiteMeasures{{CoreUse: coreUse()}}}, nil
 	case q.GetThisSite():
 		return s.measureSite(ctx)
 	}
@@ -36,13 +38,17 @@ func (s *server) MeasureRush(ctx context.Context, q *apiv1.MeasureRushRequest) (
 	answer := &apiv1.MeasureRushResponse{Time: timestamppb.Now(), TimeScale: float64(s.Scale), DueWithin: durationpb.New(s.DueWithin), LostSites: texts(without(s.lostSites(), []string{string(ledger.Nowhere)}))}
 	var history sync.WaitGroup
 	var failed error
-	history.Go(func() { answer.SlowRoutes, failed = s.slowRoutes(ctx) })
-	for i, r := range gather(ctx, sites, answerWithin, func(ctx context.Context, site cluster.Site) (*apiv1.MeasureRushResponse, error) {
+	var lastDay *apiv1.ListMovesResponse
+	var traffic map[string][]*apiv1.Traffic
+	history.Go(func() {
+		lastDay, traffic, failed = s.movesEverywhere(ctx, &apiv1.ListMovesRequest{Since: timestamppb.New(time.Now().Add(-s.Scale.Clock(policy.Day))), WithTraffic: true})
+	})
+	for i, r := range gather(ctx, sites, answerWithin, unlessDown(s, func(ctx context.Context, site cluster.Site) (*apiv1.MeasureRushResponse, error) {
 		if site == s.self.Site() {
 			return s.measureSite(ctx)
 		}
 		return atSite(ctx, s, site, measureHedge, peer.MeasureRush, &apiv1.MeasureRushRequest{ThisSite: true})
-	}) {
+	})) {
 		if r.err != nil {
 			answer.UnreachableSites = append(answer.UnreachableSites, string(sites[i]))
 		}
@@ -50,12 +56,18 @@ func (s *server) MeasureRush(ctx context.Context, q *apiv1.MeasureRushRequest) (
 	}
 	answer.Desktops = latestOfEach(answer.GetDesktops())
 	history.Wait()
+	answer.SlowRoutes = rush.SlowRoutes(lastDay.GetMoves(), traffic)
+	for _, site := range answer.GetSites() {
+		site.MoveCost = durationpb.New(rush.MoveCost(site, lastDay.GetMoves()))
+	}
 	return answer, failed
 }
 
-func (s *server) slowRoutes(ctx context.Context) ([]*apiv1.SlowRoute, error) {
-	all, traffic, err := s.movesEverywhere(ctx, &apiv1.ListMovesRequest{Since: timestamppb.New(time.Now().Add(-s.Scale.Clock(policy.Day))), WithTraffic: true})
-	return rush.SlowRoutes(all.GetMoves(), traffic), err
+func coreUse() (uses []*apiv1.CoreUse) {
+	for _, p := range parallel.Cores.Periods() {
+		uses = append(uses, &apiv1.CoreUse{Start: timestamppb.New(p.Start), Length: durationpb.New(p.Length), Busy: p.Busy})
+	}
+	return uses
 }
 
 // measureSite has each host's word for its desktops, and the ledger's for those whose host is silent.
@@ -64,16 +76,19 @@ func (s *server) measureSite(ctx context.Context) (*apiv1.MeasureRushResponse, e
 	if err := s.read(func(state *ledger.State) { closed = state.Draining(ledger.WholeSite) || state.Pause.On }); err != nil {
 		return nil, err
 	}
-	nodes, uplink := s.Roster.Nodes(s.self.Site()), s.Uplink()
+	nodes, uplink, cores := s.Roster.Nodes(s.self.Site()), s.Uplink(), coreUse()
 	var desktops []*apiv1.DesktopMeasures
 	others := slices.DeleteFunc(slices.Clone(nodes), func(node cluster.Node) bool { return node == s.self })
 	for _, r := range gather(ctx, others, hostsWithin, func(ctx context.Context, node cluster.Node) (*apiv1.MeasureRushResponse, error) {
 		return atNode(ctx, s, node, peer.MeasureRush, &apiv1.MeasureRushRequest{ThisNode: true})
 	}) {
 		desktops = append(desktops, r.value.GetDesktops()...)
+		for _, part := range r.value.GetSites() {
+			cores = append(cores, part.GetCoreUse()...)
+		}
 	}
 	return &apiv1.MeasureRushResponse{
-		Sites:    []*apiv1.SiteMeasures{{Name: string(s.self.Site()), Nodes: uint32(len(nodes)), Mbit: float64(uplink.Rate) / policy.Mbit, CopyAhead: uplink.CopyAhead, Closed: closed}},
+		Sites:    []*apiv1.SiteMeasures{{Name: string(s.self.Site()), Nodes: uint32(len(nodes)), Mbit: float64(uplink.Rate) / policy.Mbit, DownlinkMbit: float64(uplink.Inwards().Rate) / policy.Mbit, CopyAhead: uplink.CopyAhead, Closed: closed, CoreUse: rush.MeanCoreUse(cores)}},
 		Desktops: latestOfEach(append(desktops, s.measure(func(*ledger.Desktop) bool { return true })...)),
 	}, nil
 }
@@ -88,8 +103,10 @@ func latestOfEach(desktops []*apiv1.DesktopMeasures) []*apiv1.DesktopMeasures {
 
 func (s *server) measure(match func(*ledger.Desktop) bool) (all []*apiv1.DesktopMeasures) {
 	views, overlays := s.residentViews(func(d *ledger.Desktop) bool { return d.InUse() && match(d) }), map[string]int64{}
+	free := map[string]bool{}
 	s.Site.Do(func() {
 		for _, v := range views {
+			free[v.Name] = s.Site.Agent.State().ErrIfBound(v.Desktop) == nil
 			if r := s.Site.Agent.Replica(v.Name); r != nil {
 				overlays[v.Name] = r.Store().Bytes()
 			}
@@ -99,7 +116,7 @@ func (s *server) measure(match func(*ledger.Desktop) bool) (all []*apiv1.Desktop
 	for _, v := range views {
 		usage := s.Usage(v.Name)
 		m := &apiv1.DesktopMeasures{
-			Name: v.Name, User: v.User, Epoch: uint64(v.Epoch), Pinned: v.Pin != nil, Routine: wire.Append(nil, v.Travels()),
+			Name: v.Name, User: v.User, Epoch: uint64(v.Epoch), Pinned: v.Pin != nil, MayGoAhead: free[v.Name], Routine: wire.Append(nil, v.Travels()),
 			MemoryBytes: uint64(v.Spec.MemoryBytes), WholeBytes: uint64(overlays[v.Name] + v.Spec.MemoryBytes/encodedPart), HotBytes: uint64(leastReturn(v.Moves)),
 			ChurnBytesPerSecond: usage.Churn, StandbySites: texts(standbySites(v.Desktop, lost)), LackingBytes: map[string]uint64{},
 		}

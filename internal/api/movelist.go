@@ -75,12 +75,12 @@ func (s *server) movesEverywhere(ctx context.Context, q *apiv1.ListMovesRequest)
 	q = proto.CloneOf(q)
 	q.ThisSite = true
 	sites, all, traffic := s.sites(), new(apiv1.ListMovesResponse), map[string][]*apiv1.Traffic{}
-	for i, r := range gather(ctx, sites, answerWithin, func(ctx context.Context, site cluster.Site) (*apiv1.ListMovesResponse, error) {
+	for i, r := range gather(ctx, sites, answerWithin, unlessDown(s, func(ctx context.Context, site cluster.Site) (*apiv1.ListMovesResponse, error) {
 		if site == s.self.Site() {
 			return s.movesHere(ctx, q)
 		}
 		return atSite(ctx, s, site, hedgeAfter, peer.ListMoves, q)
-	}) {
+	})) {
 		if site := string(sites[i]); r.err != nil {
 			all.UnreachableSites = append(all.UnreachableSites, site)
 		} else {

@@ -17,6 +17,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu"
 	"github.com/driftdesk/driftdesk/internal/move/send"
+	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
 // reportWithin is how long an arrival waits for its figures. They come in a later entry when a poll gave the verdict, and for a virtual machine.
@@ -49,7 +50,10 @@ func (s *server) RequestMove(ctx context.Context, q *apiv1.RequestMoveRequest) (
 			q.Id = m.ID // or two of a user's clients would keep replacing each other's move
 		}
 		if record.Move(q.GetId()) == nil {
-			if err := s.change(ctx, q, ledger.RequestMove{Name: q.GetName(), ID: q.GetId(), To: site, ToNode: node, Token: callerOf(ctx).id, Following: q.GetFollowing()}); err != nil {
+			if err := s.change(ctx, q, ledger.RequestMove{
+				Name: q.GetName(), ID: q.GetId(), To: site, ToNode: node, Token: callerOf(ctx).id, Following: q.GetFollowing(),
+				Gap: s.Scale.Clock(policy.UseGap), Waited: s.Scale.Waited(q.GetWaited().AsDuration()),
+			}); err != nil {
 				return nil, err
 			}
 		} else if err := s.awaitVerdict(ctx, q.GetName()); err != nil {

@@ -140,7 +140,8 @@ func (s *server) WatchSites(ctx context.Context, _ *apiv1.WatchSitesRequest, str
 	defer cancel()
 	heard := make(chan *apiv1.ObserveSiteResponse)
 	due := map[cluster.Site]time.Time{} // when to ask again, which is never while a site is being asked
-	for batches := time.Tick(batchFor); ; {
+	// Only the first look gives up early on a silent site. Nobody waits for the later ones.
+	for batches, observe := time.Tick(batchFor), unlessDown(s, s.observe); ; observe = s.observe {
 		sites := append(s.sites(), s.Members.View().Forming()...)
 		slices.Sort(sites)
 		sites = slices.Compact(sites)
@@ -149,7 +150,7 @@ func (s *server) WatchSites(ctx context.Context, _ *apiv1.WatchSitesRequest, str
 				due[site] = who.Expires
 				observers.Go(func() {
 					select {
-					case heard <- s.observation(ctx, site):
+					case heard <- s.observation(ctx, site, observe):
 					case <-ctx.Done():
 					}
 				})
@@ -174,11 +175,14 @@ func (s *server) WatchSites(ctx context.Context, _ *apiv1.WatchSitesRequest, str
 	}
 }
 
-// observation is ObserveSite that has what the roster says in place of an error.
-func (s *server) observation(ctx context.Context, site cluster.Site) *apiv1.ObserveSiteResponse {
-	r := gather(ctx, []cluster.Site{site}, answerWithin, func(ctx context.Context, site cluster.Site) (*apiv1.ObserveSiteResponse, error) {
-		return s.ObserveSite(ctx, &apiv1.ObserveSiteRequest{Site: string(site)})
-	})[0]
+func (s *server) observe(ctx context.Context, site cluster.Site) (*apiv1.ObserveSiteResponse, error) {
+	return s.ObserveSite(ctx, &apiv1.ObserveSiteRequest{Site: string(site)})
+}
+
+// observation is observe that has what the roster says in place of an error.
+func (s *server) observation(ctx context.Context, site cluster.Site, observe func(context.Context, cluster.Site) (*apiv1.ObserveSiteResponse, error),
+) *apiv1.ObserveSiteResponse {
+	r := gather(ctx, []cluster.Site{site}, answerWithin, observe)[0]
 	if r.err == nil {
 		return r.value
 	}

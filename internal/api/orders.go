@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"regexp"
 	"strings"
+	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -38,6 +39,10 @@ func describeOrder(c ledger.Command) ledger.Event {
 		return event("desktop.set", describeHardware(c))
 	case ledger.Wake:
 		return event("desktop.start", "after it had powered off")
+	case ledger.PowerCycle:
+		return event("desktop.restart", "")
+	case ledger.RollBack:
+		return event("desktop.rollback", "to "+c.ToName)
 	case ledger.Trash:
 		return event("desktop.delete", fmt.Sprint("to be kept for ", c.For))
 	case ledger.Undelete:
@@ -50,6 +55,18 @@ func describeOrder(c ledger.Command) ledger.Event {
 		return event(prose.Either(c.Pinned, "desktop.pin", "desktop.unpin"), c.Reason)
 	case ledger.SetCommute:
 		return event("commute.set", fmt.Sprintf("between %s and %s", c.Commute.Home, c.Commute.Work))
+	case ledger.Book:
+		var dates []string
+		for _, b := range c.Made {
+			dates = append(dates, b.Date+" at "+cmp.Or(string(b.Site), "home"))
+		}
+		for _, b := range c.Cancelled {
+			dates = append(dates, b.Date+" cancelled")
+		}
+		return event("booking.set", strings.Join(dates, ", "))
+	case ledger.ExpectReboot:
+		from, until := c.Reboot.From.UTC().Format(time.RFC3339), c.Reboot.Until.UTC().Format(time.RFC3339)
+		return event("reboot.expect", prose.Either(c.Reboot.From.IsZero(), "no longer", "between "+from+" and "+until))
 	case ledger.RequestMove:
 		return ledger.Event{Action: ledger.ActionRequest, Detail: "to " + cmp.Or(string(c.ToNode), string(c.To)), Move: c.ID}
 	case ledger.EndMove:
@@ -60,6 +77,8 @@ func describeOrder(c ledger.Command) ledger.Event {
 		return c.Pause.Event()
 	case ledger.AddToken:
 		return event("token.issue", fmt.Sprintf("%v, for %s", c.ID, c.User))
+	case ledger.SignIn:
+		return event("user.sign-in", "at the provider")
 	case ledger.Revoke:
 		return event("token.revoke", "")
 	case ledger.StartDrain:
@@ -72,8 +91,17 @@ func describeOrder(c ledger.Command) ledger.Event {
 		if c.Mbit != nil {
 			settings = append(settings, fmt.Sprint("mbit=", *c.Mbit))
 		}
+		if c.DownMbit != nil {
+			settings = append(settings, fmt.Sprint("downlink-mbit=", *c.DownMbit))
+		}
 		if c.CopyAhead != nil {
 			settings = append(settings, fmt.Sprint("copy-ahead=", *c.CopyAhead))
+		}
+		if c.MoveAhead != nil {
+			settings = append(settings, fmt.Sprint("move-ahead=", *c.MoveAhead))
+		}
+		if c.OffsiteGoal != nil {
+			settings = append(settings, fmt.Sprint("offsite-goal=", *c.OffsiteGoal))
 		}
 		return event("site.uplink", strings.Join(settings, " "))
 	case ledger.NameImage:
@@ -96,6 +124,8 @@ func describeOrder(c ledger.Command) ledger.Event {
 		return event("site.recover", "said that the site was not restored from a backup")
 	case ledger.WaiveSiteLease:
 		return event("site.recover", "desktops run without word from the other sites")
+	case ledger.StartRebalance:
+		return event("site.rebalance", "")
 	case ledger.Salvage, ledger.Permit:
 		return event("site.recover", "stuck failovers may use any disk")
 	}

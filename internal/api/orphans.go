@@ -18,6 +18,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/recovery"
+	"github.com/driftdesk/driftdesk/internal/control/snapshots"
 )
 
 // lostSites returns where desktops have been lost.
@@ -54,7 +55,7 @@ func (s *server) ListLostDesktops(ctx context.Context, q *apiv1.ListLostDesktops
 	return answer, nil
 }
 
-// errIfRecoverable refuses a new desktop the name of a lost one that has a standby, which it would displace (R2).
+// errIfRecoverable refuses a new desktop the name of a lost one that has a standby, which it would displace (R2), or snapshots, which it would hide.
 // Only a name that its registrar has at a lost site costs a question to every site.
 func (s *server) errIfRecoverable(ctx context.Context, name string) error {
 	lost := s.lostSites()
@@ -72,11 +73,32 @@ func (s *server) errIfRecoverable(ctx context.Context, name string) error {
 	}) {
 		return nil
 	}
-	err = s.sightingsAt(ctx, lost, []string{name}).ErrIfRecoverable()
+	known := s.sightingsAt(ctx, lost, []string{name})
+	err = known.ErrIfRecoverable()
 	if refusal, ok := errors.AsType[*recovery.RefusalError](err); ok && !refusal.Unheard {
 		return connect.NewError(connect.CodeAlreadyExists, err)
+	} else if err != nil || len(known.Lost()) == 0 {
+		return coded(err)
 	}
-	return coded(err)
+	keepers, err := s.snapshotKeepers(ctx, name, known.Lost()[0].ID)
+	if len(keepers) > 0 {
+		return errorf(connect.CodeAlreadyExists, "the name is taken: desktop %s was lost, and has snapshots at %s: see 'driftdesk snapshot list %[1]s', "+
+			"clone or export any that you want, and then run 'driftdesk desktop recover %[1]s --discard'", name, prose.Enumerate(keepers))
+	}
+	return err
+}
+
+// snapshotKeepers returns the sites that have snapshots of a lost desktop. No ledger that is left knows them.
+func (s *server) snapshotKeepers(ctx context.Context, name, id string) ([]cluster.Site, error) {
+	return loop.Await(ctx, s.Site.Real, func(done func([]cluster.Site, error)) {
+		s.Site.Agent.Snapshots().Keepers(snapshots.Desktop{Name: name, ID: id}, func(keepers, silent []cluster.Site) {
+			if len(silent) > 0 {
+				done(nil, unavailable("%s, which did not answer, may have snapshots of desktop %s", prose.Enumerate(silent), name))
+			} else {
+				done(keepers, nil)
+			}
+		})
+	})
 }
 
 // RecoverDesktop goes to a node that has the checkpoint, and to the next that has the same if that one's is unsound or it is away.
@@ -90,16 +112,8 @@ func (s *server) RecoverDesktop(ctx context.Context, q *apiv1.RecoverDesktopRequ
 		return nil, err
 	}
 	switch {
-	case q.GetDiscard() && len(d.GetStandbySites()) == 0:
-		return nil, errorf(connect.CodeFailedPrecondition, "desktop %s has no standby, and its name is free already", d.GetName())
-	case q.GetDiscard() && slices.Contains(d.GetStandbySites(), string(s.self.Site())):
-		return new(apiv1.RecoverDesktopResponse), s.discard(ctx, d)
 	case q.GetDiscard():
-		site, err := s.chooseSite(d.GetStandbySites()[0])
-		if err != nil {
-			return nil, err
-		}
-		return atSite(ctx, s, site, noHedge, peer.RecoverDesktop, q)
+		return s.discardAtKeeper(ctx, q)
 	case len(d.GetCheckpoints()) == 0:
 		return nil, errorf(connect.CodeFailedPrecondition, "desktop %s has no checkpoint to be recovered from", d.GetName())
 	}
@@ -173,6 +187,29 @@ func (s *server) recoverHere(ctx context.Context, lost *apiv1.LostDesktop, c *ap
 	}
 	desktop, err := s.booted(ctx, d.Name)
 	return &apiv1.RecoverDesktopResponse{Desktop: desktop}, err
+}
+
+// discardAtKeeper goes to a site that has a standby, or else snapshots. That has every other such site erase its own.
+func (s *server) discardAtKeeper(ctx context.Context, q *apiv1.RecoverDesktopRequest) (*apiv1.RecoverDesktopResponse, error) {
+	d := proto.CloneOf(q.GetDesktop())
+	keepers, err := s.snapshotKeepers(ctx, d.GetName(), d.GetId())
+	able := d.GetStandbySites()
+	if d.StandbySites = slices.Concat(able, texts(keepers)); len(able) == 0 {
+		able = texts(keepers)
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case len(able) == 0:
+		return nil, errorf(connect.CodeFailedPrecondition, "desktop %s has no standby, and its name is free already", d.GetName())
+	case slices.Contains(able, string(s.self.Site())):
+		return new(apiv1.RecoverDesktopResponse), s.discard(ctx, d)
+	}
+	site, err := s.chooseSite(able[0])
+	if err != nil {
+		return nil, err
+	}
+	return atSite(ctx, s, site, noHedge, peer.RecoverDesktop, q)
 }
 
 func (s *server) discard(ctx context.Context, lost *apiv1.LostDesktop) error {

@@ -24,7 +24,7 @@ func describeLost(d recovery.Lost) *apiv1.LostDesktop {
 		StandbySites: texts(d.Standbys), AsideNodes: texts(d.Aside), AbsentNodes: texts(d.Absent),
 		Checkpoints: convert(d.Checkpoints, func(c recovery.Checkpoint) *apiv1.Checkpoint {
 			return &apiv1.Checkpoint{
-				Desktop: d.Name, Node: string(c.Node), AsOf: timestamppb.New(c.At), Epoch: uint64(c.Epoch), Root: c.Root, User: c.User, Layers: c.Layers, Keeper: c.Keeper,
+				Desktop: d.Name, Node: string(c.Node), AsOf: timestamppb.New(c.At), Epoch: uint64(c.Epoch), Root: c.Root, User: c.User, Layers: c.Layers, Keeper: c.Keeper, Deleted: c.Deleted,
 			}
 		}),
 	}
@@ -37,7 +37,7 @@ func lostOf(d *apiv1.LostDesktop) recovery.Lost {
 		Checkpoints: convert(d.GetCheckpoints(), func(c *apiv1.Checkpoint) recovery.Checkpoint {
 			return recovery.Checkpoint{
 				Node: cluster.Node(c.GetNode()), At: c.GetAsOf().AsTime(), Epoch: cluster.Epoch(c.GetEpoch()),
-				Root: c.GetRoot(), User: c.GetUser(), Layers: c.GetLayers(), Keeper: c.GetKeeper(),
+				Root: c.GetRoot(), User: c.GetUser(), Layers: c.GetLayers(), Keeper: c.GetKeeper(), Deleted: c.GetDeleted(),
 			}
 		}),
 	}

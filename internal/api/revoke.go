@@ -31,11 +31,16 @@ const catchUpWithin = hedgeAfter / 3
 // For all of a user's tokens that news is a sweep, by which a silent site finds the rest.
 // It returns once each node of the sites that answered has heard, or has no lease to act under.
 func (s *server) RevokeTokens(ctx context.Context, q *apiv1.RevokeTokensRequest) (*apiv1.RevokeTokensResponse, error) {
-	began := time.Now()
-	given, err := givenAt(q)
+	return s.revokeAt(ctx, s.sites(), q)
+}
+
+func (s *server) revokeAt(ctx context.Context, sites []cluster.Site, q *apiv1.RevokeTokensRequest) (*apiv1.RevokeTokensResponse, error) {
+	ctx, began := patiently(ctx), time.Now()
+	seen, err := parseRevision(q.GetSeen())
 	if err = cmp.Or(requireUser(q.GetUser()), err); err != nil {
 		return nil, err
 	}
+	given := cmp.Or(seen, &revision{at: began}).at
 	// An order that was held up spares the tokens that have been issued since. A prompt one trusts no clock, and spares none.
 	all, late := q.GetTokenId() == "", time.Since(given) > bindWithin
 	record := &apiv1.RecordRevocationRequest{User: q.GetUser()}
@@ -46,7 +51,6 @@ func (s *server) RevokeTokens(ctx context.Context, q *apiv1.RevokeTokensRequest)
 	} else {
 		record.TokenIds = []string{q.GetTokenId()}
 	}
-	sites := s.sites()
 	found, unreachable, err := s.recordAt(ctx, sites, record)
 	if err != nil {
 		return nil, err
@@ -54,21 +58,22 @@ func (s *server) RevokeTokens(ctx context.Context, q *apiv1.RevokeTokensRequest)
 	inForce := time.Now().Add(found.GetLeaseLeft().AsDuration())
 	other := func(t *apiv1.Token) bool {
 		if all {
-			return late && t.GetIssued().AsTime().After(given)
+			return late && seen.precedes(t)
 		}
 		return t.GetId() != q.GetTokenId()
 	}
 	tokens := slices.DeleteFunc(tokensOf(found.GetDesktops(), found.GetTokens()...), other)
 	if all || len(tokens) == 0 { // a desktop that was moving may have been in no site's answer
 		later := s.listUser(ctx, without(sites, unreachable), q.GetUser())
+		unreachable = append(unreachable, later.GetUnreachableSites()...)
 		tokens = slices.DeleteFunc(tokensOf(slices.Concat(found.GetDesktops(), later.GetDesktops()), slices.Concat(found.GetTokens(), later.GetTokens())...), other)
 	}
-	if all && len(tokens) == 0 {
-		if err := s.errIfMisspelt(ctx, q.GetUser()); err != nil {
+	if all && len(tokens)+len(unreachable) == 0 {
+		if err := s.errIfMisspelt(ctx, sites, q.GetUser()); err != nil {
 			return nil, err
 		}
 	}
-	known := len(tokens) > 0 || len(unreachable) > 0 || all && s.hasDesktop(ctx, q.GetUser())
+	known := len(tokens) > 0 || len(unreachable) > 0 || all && s.mayHaveDesktop(ctx, sites, q.GetUser())
 	if all {
 		record.Endorsements = map[string][]byte{}
 		for _, t := range tokens[max(len(tokens)-maxRevokedIDs, 0):] {
@@ -106,18 +111,23 @@ func (s *server) RevokeTokens(ctx context.Context, q *apiv1.RevokeTokensRequest)
 	return &apiv1.RevokeTokensResponse{Tokens: tokens, UnreachableSites: unreachable, Removed: removed}, pause(ctx, time.Until(inForce), nil)
 }
 
-// hasDesktop counts deleted desktops too.
-func (s *server) hasDesktop(ctx context.Context, user string) bool {
-	return len(s.listOnce(ctx, s.sites(), &apiv1.ListDesktopsRequest{User: user, NamesOnly: true, WithDeleted: true}).GetDesktops()) > 0
+// mayHaveDesktop counts deleted desktops too.
+func (s *server) mayHaveDesktop(ctx context.Context, sites []cluster.Site, user string) bool {
+	found := s.listAs(ctx, sites, &apiv1.ListDesktopsRequest{User: user, NamesOnly: true, WithDeleted: true})
+	return len(found.GetDesktops())+len(found.GetUnreachableSites()) > 0
 }
 
 // recordAt joins the sites' answers, and fails only if none confirms.
 func (s *server) recordAt(ctx context.Context, sites []cluster.Site, q *apiv1.RecordRevocationRequest,
 ) (all *apiv1.RecordRevocationResponse, unreachable []string, err error) {
-	answers, unreachable := collect(ctx, sites, func(ctx context.Context, site cluster.Site) ([]*apiv1.RecordRevocationResponse, error) {
+	answers, unreachable := collect(ctx, sites, func(ctx context.Context, site cluster.Site) (_ []*apiv1.RecordRevocationResponse, err error) {
+		var answer *apiv1.RecordRevocationResponse
 		q := proto.CloneOf(q)
-		q.Site = string(site)
-		answer, err := s.RecordRevocation(ctx, q)
+		if q.Site = string(site); site == s.self.Site() {
+			answer, err = s.RecordRevocation(ctx, q)
+		} else {
+			answer, err = atSite(ctx, s, site, hedgeAfter, peer.RecordRevocation, q)
+		}
 		return []*apiv1.RecordRevocationResponse{answer}, err
 	})
 	if len(unreachable) == len(sites) {

@@ -6,12 +6,14 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/recovery"
 )
 
 const (
@@ -33,22 +35,28 @@ func (s *server) SearchDesktops(ctx context.Context, q *apiv1.SearchDesktopsRequ
 	if err != nil {
 		return nil, err
 	}
+	return s.searchAmong(ctx, wanted, slices.DeleteFunc(slices.Clone(wanted), s.Members.Answers), q), nil
+}
+
+// searchAmong asks at once for hearsay of the sites that will probably be silent again, which spares a round if they are.
+func (s *server) searchAmong(ctx context.Context, wanted, doubted []cluster.Site, q *apiv1.SearchDesktopsRequest) *apiv1.SearchDesktopsResponse {
 	isSilent := func(site cluster.Site) bool { return slices.Contains(q.GetSilentSites(), string(site)) }
 	answer := fillPage(q, func(round *apiv1.SearchDesktopsRequest) []*apiv1.SearchDesktopsResponse {
 		for again := true; ; again = false {
 			sites := wanted
-			if slices.ContainsFunc(wanted, isSilent) {
-				sites = slices.DeleteFunc(s.sites(), isSilent)
+			if q.GetSite() != "" && isSilent(wanted[0]) {
+				sites = s.sites()
 			}
-			round.SilentSites = q.GetSilentSites()
-			pages, failed := s.searchSites(ctx, sites, round)
-			if q.SilentSites = append(q.SilentSites, failed...); len(failed) == 0 || !again {
+			expected := texts(slices.DeleteFunc(doubted, isSilent))
+			round.SilentSites, doubted = slices.Concat(q.GetSilentSites(), expected), nil
+			pages, failed := s.searchSites(ctx, without(sites, q.GetSilentSites()), round)
+			if q.SilentSites = append(q.SilentSites, failed...); len(pages) > 0 && slices.Equal(failed, expected) || !again {
 				return pages
 			}
 		}
 	})
-	answer.UnreachableSites = texts(slices.DeleteFunc(wanted, func(site cluster.Site) bool { return !isSilent(site) }))
-	return answer, nil
+	answer.UnreachableSites = texts(slices.DeleteFunc(slices.Clone(wanted), func(site cluster.Site) bool { return !isSilent(site) }))
+	return answer
 }
 
 // fillPage leaves out hearsay that some site knows to be old. That site's own record need not match the search, so it is asked for by name.
@@ -117,8 +125,14 @@ func (s *server) searchHere(ctx context.Context, q *apiv1.SearchDesktopsRequest)
 	}
 	var records []record
 	stuck := s.ledgerStuck(ctx)
-	if err := s.readLatest(ctx, func(state *ledger.State) { records = candidates(state, q) }); err != nil {
+	var goal recovery.Goal
+	if err := s.readLatest(ctx, func(state *ledger.State) {
+		records, goal = candidates(state, q), recovery.GoalOf(state, s.Roster, s.Scale)
+	}); err != nil {
 		return nil, err
+	}
+	if now := time.Now(); q.GetFilter() == apiv1.DesktopFilter_DESKTOP_FILTER_EXPOSED {
+		records = slices.DeleteFunc(records, func(r record) bool { return !goal.MissedBy(r.Desktop, now) })
 	}
 	page, matches, more := search(records, q)
 	views := make([]view, len(page))
@@ -138,7 +152,7 @@ func (s *server) searchHere(ctx context.Context, q *apiv1.SearchDesktopsRequest)
 		if answer.Desktops = append(answer.Desktops, d); !d.GetHearsay() {
 			d.State, d.Host, d.User, d.Image, d.MemoryBytes = v.state(), string(v.Host.Node), v.User, v.Spec.Image, uint64(v.Spec.MemoryBytes)
 			d.StandbySites, d.Move, d.Degraded, d.Pinned = texts(standbySites(v.Desktop, lost)), s.outline(v), page[i].degraded, v.Pin != nil
-			d.Deletion, d.Trouble = describeDeletion(v.Deletion), v.trouble()
+			d.Deletion, d.Trouble, d.Offsite = describeDeletion(v.Deletion), v.trouble(), v.describeOffsite()
 		} else if slices.Contains(lost, v.Site) {
 			d.Trouble = "its site was lost: see 'driftdesk desktop recover'"
 		}
@@ -198,6 +212,9 @@ func (r record) mentions(word string) bool {
 
 func (r record) passes(filter apiv1.DesktopFilter) bool {
 	resident := r.Presence == ledger.Resident
+	if filter == apiv1.DesktopFilter_DESKTOP_FILTER_EXPOSED { // which only the site's goal can say
+		return true
+	}
 	if deleted := r.Deletion != nil; deleted || filter == apiv1.DesktopFilter_DESKTOP_FILTER_DELETED {
 		return deleted && filter == apiv1.DesktopFilter_DESKTOP_FILTER_DELETED
 	}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -140,4 +141,36 @@ func BenchmarkSearch(b *testing.B) {
 			candidates(state, new(apiv1.SearchDesktopsRequest))
 		}
 	})
+}
+
+func (f *fakeSite) SearchDesktops(_ context.Context, q *apiv1.SearchDesktopsRequest) (*apiv1.SearchDesktopsResponse, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.searches = append(f.searches, q.GetSilentSites()); f.noLists {
+		return nil, invalid("it has failed")
+	}
+	return new(apiv1.SearchDesktopsResponse), nil
+}
+
+func TestASearchAsksAgainOnlyIfItMisjudgedWhichSitesAreSilent(t *testing.T) {
+	for _, c := range []struct {
+		doubted []cluster.Site
+		silent  bool
+		rounds  [][]string
+	}{
+		{nil, false, [][]string{nil}},
+		{nil, true, [][]string{nil, {"slow"}}},
+		{[]cluster.Site{"slow"}, true, [][]string{{"slow"}}},
+		{[]cluster.Site{"slow"}, false, [][]string{{"slow"}, nil}},
+	} {
+		quick := new(fakeSite)
+		s, ctx := facingSites(t, quick, &fakeSite{noLists: c.silent}, nil)
+		answer := s.searchAmong(ctx, fakeSites, c.doubted, &apiv1.SearchDesktopsRequest{Limit: 1})
+		require.Equal(t, c.rounds[len(c.rounds)-1], answer.GetUnreachableSites())
+		quick.mu.Lock()
+		asked := quick.searches // with repeats, if a node was slow
+		quick.mu.Unlock()
+		require.Subset(t, asked, c.rounds)
+		require.Subset(t, c.rounds, asked)
+	}
 }

@@ -54,18 +54,31 @@ func (s *server) sites() []cluster.Site {
 	return sites
 }
 
-func without(sites []cluster.Site, names []string) []cluster.Site {
-	return slices.DeleteFunc(slices.Clone(sites), func(site cluster.Site) bool { return slices.Contains(names, string(site)) })
+func without[T ~string](places []T, names []string) []T {
+	return slices.DeleteFunc(slices.Clone(places), func(place T) bool { return slices.Contains(names, string(place)) })
 }
 
-// atSite passes a call on to the nodes of another site, in random order, until one of them answers.
+// nodesToAsk returns a site's, the call's answerer first and then in random order.
+func (s *server) nodesToAsk(ctx context.Context, site cluster.Site) []cluster.Node {
+	nodes := slices.Clone(s.Roster.Nodes(site))
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	answerer, _ := answerersOf(ctx).Load(site)
+	if i := slices.IndexFunc(nodes, func(n cluster.Node) bool { return n == answerer }); i > 0 {
+		nodes[0], nodes[i] = nodes[i], nodes[0]
+	}
+	return nodes
+}
+
+// atSite passes a call on to the nodes of another site, until one of them answers.
 func atSite[Request, Response any](ctx context.Context, s *server, site cluster.Site, hedge time.Duration,
 	call method[Request, Response], request Request,
 ) (Response, error) {
-	nodes := slices.Clone(s.Roster.Nodes(site))
-	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-	response, err := race(ctx, nodes, hedge, func(ctx context.Context, node cluster.Node) (Response, error) {
-		return atNode(ctx, s, node, call, request)
+	response, err := race(ctx, s.nodesToAsk(ctx, site), hedge, func(ctx context.Context, node cluster.Node) (Response, error) {
+		response, err := atNode(ctx, s, node, call, request)
+		if err == nil {
+			answerersOf(ctx).Store(site, node)
+		}
+		return response, err
 	})
 	if connect.CodeOf(err) == connect.CodeUnavailable && !connect.IsWireError(err) { // the site may be silent only from here
 		err = tryAnother(connect.NewError(connect.CodeUnavailable, errors.New(client.Message(err))))

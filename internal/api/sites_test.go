@@ -35,7 +35,7 @@ func (steady) ListDesktops(context.Context, *apiv1.ListDesktopsRequest) (*apiv1.
 }
 
 // facing returns a server at another site than that of three nodes, and the context of a call to it.
-func facing(t *testing.T, nodes map[cluster.Node]apiv1.DriftdeskServiceHandler) (*server, context.Context) {
+func facing(t testing.TB, nodes map[cluster.Node]apiv1.DriftdeskServiceHandler) (*server, context.Context) {
 	far := apitest.NewCluster(t)
 	var contacts []cluster.Contact
 	for node, handler := range nodes {

@@ -18,9 +18,9 @@ const layersWithin = 1500 * time.Millisecond
 func (s *server) GetImageSkew(ctx context.Context, _ *apiv1.GetImageSkewRequest) (*apiv1.GetImageSkewResponse, error) {
 	sites, stocks := s.sites(), map[string]*apiv1.ListLayersResponse{}
 	answer := new(apiv1.GetImageSkewResponse)
-	for i, r := range gather(ctx, sites, answerWithin, func(ctx context.Context, site cluster.Site) (*apiv1.ListLayersResponse, error) {
+	for i, r := range gather(ctx, sites, answerWithin, unlessDown(s, func(ctx context.Context, site cluster.Site) (*apiv1.ListLayersResponse, error) {
 		return s.ListLayers(ctx, &apiv1.ListLayersRequest{Site: string(site)})
-	}) {
+	})) {
 		if r.err != nil {
 			answer.UnreachableSites = append(answer.UnreachableSites, string(sites[i]))
 			continue

@@ -165,9 +165,13 @@ func (s *server) SetCommute(ctx context.Context, q *apiv1.SetCommuteRequest) (*a
 	if err := errors.Join(errHome, errWork); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
+	days, err := parseWeekdays(q.GetUsualDays())
+	if err != nil {
+		return nil, err
+	}
 	return atDesktop(ctx, s, peer.SetCommute, q, func() (*apiv1.SetCommuteResponse, error) {
-		c := ledger.SetCommute{Name: q.GetName(), Commute: ledger.Commute{Home: home, Work: work, LeavesHome: leavesHome, LeavesWork: leavesWork}}
-		return &apiv1.SetCommuteResponse{}, s.change(ctx, q, c)
+		c := ledger.SetCommute{Name: q.GetName(), Commute: ledger.Commute{Home: home, Work: work, LeavesHome: leavesHome, LeavesWork: leavesWork, Days: days}}
+		return &apiv1.SetCommuteResponse{UsualDays: describeWeekdays(days)}, s.change(ctx, q, c)
 	})
 }
 

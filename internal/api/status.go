@@ -17,7 +17,7 @@ func (s *server) Status(ctx context.Context, q *apiv1.StatusRequest) (*apiv1.Sta
 	} else if err != nil {
 		return nil, err
 	}
-	for i, r := range gather(ctx, sites, answerWithin, s.statusOf) {
+	for i, r := range gather(ctx, sites, answerWithin, unlessDown(s, s.statusOf)) {
 		if r.err != nil {
 			r.value = &apiv1.Site{Name: string(sites[i]), Error: client.Message(r.err)}
 		}

@@ -29,6 +29,7 @@ func (s *server) survey(ctx context.Context, status *apiv1.Site) {
 	refreshing.Wait()
 	s.Site.Do(func() { s.surveyLedger(status, silent) })
 	status.Alarms = append(status.Alarms, s.lookupAlarm()...)
+	status.Alarms = append(status.Alarms, s.providerAlarm()...)
 }
 
 // surveyLedger is called on the loop.
@@ -75,6 +76,7 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 		if len(n.Narrow) > 0 && n.Health == ledger.Up {
 			alarm("the path between %s and %s drops large packets, so it is sent small ones; check its MTU with 'driftdesk doctor'", node, enumerate(n.Narrow))
 		}
+		status.Alarms = append(status.Alarms, shortageAlarms(node, n)...)
 		if n.Space.Short() {
 			alarm("%s has only %s of disk free, so desktops' writes to it are rationed and then wait; free some space, or erase or move desktops", node, humanize.IBytes(uint64(n.Space.Free)))
 		}
@@ -82,6 +84,7 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 	status.Alarms = append(status.Alarms, owedAlarms(state)...)
 	status.Alarms = append(status.Alarms, reviewAlarms(state, agent.Directory())...)
 	surveyOrders(state, status)
+	s.surveyOffsite(state, status)
 	troubles := prose.Findings{}
 	for _, d := range state.Desktops {
 		if trouble := stuckOn(state, d, silent); trouble != "" && agent.Unsettled(d.Name) > recovery.StuckAfter {
@@ -114,6 +117,9 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 		if d.Deletion.Reprieved() {
 			troubles.Add("these deleted desktops do not expire, since the site's ledger may have lost an order that restored them "+
 				"(decide with 'driftdesk desktop restore', 'erase' or 'delete --keep')", d.Name)
+		}
+		if d.RollingBack() && time.Since(d.Rollback.Since) > rollbackWithin {
+			troubles.Add("these have long been stopped for a rollback, which waits for disk space or a sound copy of its snapshot; another rollback takes its place", d.Name)
 		}
 		if d.InUse() {
 			status.Desktops++
@@ -234,7 +240,8 @@ func owedAlarms(state *ledger.State) (alarms []string) {
 
 // surveyOrders adds to a site's status the orders that keep desktops from it, so that none is forgotten.
 func surveyOrders(state *ledger.State, status *apiv1.Site) {
-	status.CopyAheadOff, status.UplinkMbit = state.Uplink.NoCopyAhead, state.Uplink.Mbit
+	status.Rebalancing = state.Rebalancing.On()
+	status.CopyAheadOff, status.UplinkMbit, status.DownlinkMbit = state.Uplink.NoCopyAhead, state.Uplink.Mbit, state.Uplink.DownMbit
 	if err := state.Pause.Err(state.Site); err != nil {
 		status.MovesPaused, status.Alarms = true, append(status.Alarms, fmt.Sprintf("%v; to go on, run 'driftdesk moves resume'", err))
 	}

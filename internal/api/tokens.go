@@ -45,7 +45,7 @@ func (s *server) IssueToken(ctx context.Context, q *apiv1.IssueTokenRequest) (*a
 	}
 	for _, d := range desktops { // so that a refusal leaves the token on none of them
 		others := slices.DeleteFunc(d.GetTokens(), func(t *apiv1.Token) bool {
-			return t.GetState() != apiv1.TokenState_TOKEN_STATE_LIVE || t.GetId() == q.GetTokenId()
+			return t.GetState() != apiv1.TokenState_TOKEN_STATE_LIVE || t.GetSignedIn() || t.GetId() == q.GetTokenId()
 		})
 		if len(others) >= ledger.MaxTokens {
 			return nil, fmt.Errorf("desktop %s %w", d.GetName(), ledger.ErrTooManyTokens)
@@ -83,7 +83,7 @@ func (s *server) addToken(ctx context.Context, q *apiv1.IssueTokenRequest, id pk
 	}
 	for _, t := range d.GetTokens() {
 		if t.GetId() == q.GetTokenId() {
-			return &apiv1.IssueTokenResponse{Token: t, Addresses: s.contacts()}, nil
+			return &apiv1.IssueTokenResponse{Token: t, Addresses: s.contacts(), Page: s.pageAddress()}, nil
 		}
 	}
 	return nil, ledger.ErrStale
@@ -111,8 +111,8 @@ func (s *server) ListTokens(ctx context.Context, q *apiv1.ListTokensRequest) (*a
 		return nil, err
 	}
 	found := s.listUser(ctx, s.sites(), q.GetUser())
-	if len(found.GetDesktops())+len(found.GetTokens()) == 0 {
-		if err := s.errIfMisspelt(ctx, q.GetUser()); err != nil {
+	if len(found.GetDesktops())+len(found.GetTokens())+len(found.GetUnreachableSites()) == 0 {
+		if err := s.errIfMisspelt(ctx, s.sites(), q.GetUser()); err != nil {
 			return nil, err
 		}
 	}

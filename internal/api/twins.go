@@ -34,7 +34,7 @@ func (s *server) reserveNames(ctx context.Context, q *apiv1.CreateDesktopRequest
 	checks.Go(func() error { return s.reserveUser(ctx, q.GetUser()) })
 	checks.Go(func() error {
 		contested := s.hold(ctx, "desktop", q.GetName())
-		like := s.listAlike(ctx, &apiv1.ListDesktopsRequest{Name: q.GetName(), WithDeleted: true})
+		like := s.listAlike(ctx, s.sites(), &apiv1.ListDesktopsRequest{Name: q.GetName(), WithDeleted: true}).GetDesktops()
 		return cmp.Or(errIfTwin("desktop", q.GetName(), cluster.Twin(q.GetName(), each(like, (*apiv1.Desktop).GetName))), contested)
 	})
 	return checks.Wait()
@@ -76,26 +76,31 @@ func (s *server) twinUser(ctx context.Context, user string) string {
 	if user == "" {
 		return ""
 	}
-	return cluster.Twin(user, each(s.listAlike(ctx, &apiv1.ListDesktopsRequest{User: user}), (*apiv1.Desktop).GetUser))
+	return twinAmong(user, s.listAlike(ctx, s.sites(), &apiv1.ListDesktopsRequest{User: user}))
+}
+
+func twinAmong(user string, like *apiv1.ListDesktopsResponse) string {
+	return cluster.Twin(user, each(like.GetDesktops(), (*apiv1.Desktop).GetUser))
 }
 
 // errIfMisspelt explains an empty answer about a user, if the cause is the name's letter case.
 // A call that another node has passed on is one site's part of an answer, and may well be empty.
-func (s *server) errIfMisspelt(ctx context.Context, user string) error {
-	if len(callerOf(ctx).via) > 0 {
+func (s *server) errIfMisspelt(ctx context.Context, sites []cluster.Site, user string) error {
+	if user == "" || len(callerOf(ctx).via) > 0 {
 		return nil
 	}
-	if twin := s.twinUser(ctx, user); twin != "" {
+	like := s.listAlike(ctx, sites, &apiv1.ListDesktopsRequest{User: user})
+	if twin := twinAmong(user, like); twin != "" && len(like.GetUnreachableSites()) == 0 {
 		return errorf(connect.CodeNotFound, "there is no user %s, but there is %s: letter case matters", user, twin)
 	}
 	return nil
 }
 
-func (s *server) listAlike(ctx context.Context, q *apiv1.ListDesktopsRequest) []*apiv1.Desktop {
+func (s *server) listAlike(ctx context.Context, sites []cluster.Site, q *apiv1.ListDesktopsRequest) *apiv1.ListDesktopsResponse {
 	ctx, cancel := context.WithTimeout(ctx, twinsWithin)
 	defer cancel()
 	q.AnyCase, q.NamesOnly = true, true
-	return s.listOnce(ctx, s.sites(), q).GetDesktops()
+	return s.listOnce(ctx, sites, q)
 }
 
 func each[T, Part any](all []T, name func(T) Part) []Part {

@@ -9,6 +9,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/recovery"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/move/send"
 	"github.com/driftdesk/driftdesk/internal/policy"
@@ -29,10 +30,12 @@ type view struct {
 	unproven error // see ledger.State.ErrIfMayBeStale
 	stuck    bool  // the ledger may lack its host's latest word
 	lost     []cluster.Site
+
+	offsiteGoal recovery.Goal
 }
 
 func (s *server) viewOf(state *ledger.State, d *ledger.Desktop) view {
-	return view{d, state.Live(d.Host), failsOver(state, d, s.Site.Agent.FailoverAfter()), s.Site.Agent.InDoubt(d.Name, verdictWithin), s.Site.Agent.Hosting(d.Name), s.DueWithin, s.Scale, state.ErrIfMayBeStale(d), false, state.Lost()}
+	return view{d, state.Live(d.Host), failsOver(state, d, s.Site.Agent.FailoverAfter()), s.Site.Agent.InDoubt(d.Name, verdictWithin), s.Site.Agent.Hosting(d.Name), s.DueWithin, s.Scale, state.ErrIfMayBeStale(d), false, state.Lost(), recovery.GoalOf(state, s.Roster, s.Scale)}
 }
 
 // HeldUp falls back on the host's own word, since the ledger may be waiting for the same disks as the desktop.
@@ -71,6 +74,8 @@ func (s *server) hosted(name string) (view, error) {
 	v, err := s.view(name)
 	if err == nil && v.hosting.Epoch == 0 {
 		err = unavailable("desktop %s has no host that is up", name)
+	} else if err == nil {
+		err = v.ErrIfRollingBack()
 	}
 	return v, err
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/console"
 	"github.com/driftdesk/driftdesk/internal/base/show"
+	"github.com/driftdesk/driftdesk/internal/cli/portable"
 	"github.com/driftdesk/driftdesk/internal/lab/forecast"
 )
 
@@ -24,7 +25,7 @@ A link works once, and another is printed when it has been used.`,
 	}
 	address := cmd.Flags().String("listen", "127.0.0.1:0", "a loopback `HOST:PORT`; port 0 takes any that is free")
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, _ []string) error {
-		listener, err := listenLocally(cmd, *address)
+		listener, err := portable.Listen(cmd, *address)
 		if err != nil {
 			return err
 		}

@@ -36,6 +36,7 @@ func newDesktopCommand() *cobra.Command {
 		newDesktopAssignCommand(),
 		newDesktopPinCommand(),
 		newDesktopUnpinCommand(),
+		newDesktopExpectRebootCommand(),
 		newDesktopExportCommand(),
 		newDesktopImportCommand(),
 		newDesktopDeleteCommand(),
@@ -79,7 +80,7 @@ func newDesktopListCommand() *cobra.Command {
 	}
 	site, user, output := siteFilter(cmd), userFilter(cmd), jsonFlag(cmd)
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, _ []string) error {
-		list, err := api.ListDesktops(cmd.Context(), &apiv1.ListDesktopsRequest{Site: *site, User: *user})
+		list, err := api.ListDesktops(cmd.Context(), &apiv1.ListDesktopsRequest{Site: *site, User: *user, Brief: !cmd.Flags().Changed("json")})
 		if err != nil {
 			return err
 		}
@@ -117,6 +118,9 @@ func printDesktops(w io.Writer, desktops []*apiv1.Desktop) {
 
 // describeAsker names who asked for a move, as far as that is known.
 func describeAsker(m *apiv1.Move) string {
+	if m.GetKind() == apiv1.MoveKind_MOVE_KIND_AHEAD || m.GetKind() == apiv1.MoveKind_MOVE_KIND_RETREAT {
+		return "(ahead)"
+	}
 	if m.GetByUser() {
 		return strings.TrimSpace("user " + m.GetBy())
 	}
@@ -148,19 +152,30 @@ func printDesktop(w io.Writer, d *apiv1.Desktop) {
 		{"epoch", fmt.Sprint(d.GetEpoch())},
 		{"guest", d.GetGuest()},
 		{"cpus", either(d.GetCpus() == 0, "", fmt.Sprint(d.GetCpus()))},
+		{"processor", d.GetProcessor()},
+		{"firmware", d.GetFirmware()},
 		{"memory", show.Bytes(d.GetMemoryBytes())},
 		{"disk", show.Bytes(d.GetDiskBytes())},
 		{"overlay", show.Bytes(d.GetOverlayBytes())},
 		{"replicas", strings.Join(d.GetReplicas(), " ")},
+		{"off-site copy", describeOffsite(d.GetOffsite())},
 		{"image", d.GetImage()},
 	}
-	show.Table(w, append(facts, layerRows(d.GetLayers())...))
+	var saved uint64
+	for _, m := range d.GetMoves() {
+		if m.GetState() == apiv1.MoveState_MOVE_STATE_ARRIVED { // which counts what the tries before it saved
+			saved += m.GetBytesSaved()
+		}
+	}
+	show.Table(w, slices.Concat(facts, layerRows(d.GetLayers()), progress.Saved(saved), outlookFacts(d)))
+	show.Section(w, bookingRows(d))
+	show.Section(w, expectedRows(d.GetOutlook().GetTrips()))
 
 	moves := [][]string{{"MOVE", "REQUESTED", "BY", "FROM", "TO", "STATE", "FREEZE", "SENT", "REASON"}}
 	for _, m := range d.GetMoves() {
 		moves = append(moves, []string{
 			m.GetId(), show.Time(m.GetRequested()), describeAsker(m), m.GetFrom(), progress.Destination(m), show.State(m.GetState()),
-			show.Duration(m.GetFreeze()), show.Bytes(m.GetBytesSent()), cmp.Or(m.GetReason(), progress.Reboot(m)),
+			show.Duration(m.GetFreeze()), show.Bytes(m.GetBytesSent()), cmp.Or(m.GetReason(), progress.Reboot(m), kindWords[m.GetKind()]),
 		})
 	}
 	show.Section(w, moves)

@@ -20,7 +20,7 @@ func newDesktopBulkCommand() *cobra.Command {
 		Short: "Create the desktops that a CSV file lists, and copy them ahead to work",
 		Long: `Create the desktops that a CSV file lists, each at its home site, and keep each copied ahead between home and work.
 
-The columns are name, home and work, and optionally user, image, memory, guest and cpus. The flags fill empty cells.
+The columns are name, home and work, and optionally user, image, memory, guest, cpus and ssh key. The flags fill empty cells.
 With no guest, a bootable image gets a virtual machine.
 The columns "leaves home" and "leaves work" may give a user's usual times, in this machine's time zone.
 Nothing is changed unless the whole file is right. A desktop that exists only has its sites and times brought up to date,
@@ -93,7 +93,7 @@ func printSteps(w io.Writer, steps []step) {
 			cpus = fmt.Sprint(cmp.Or(int(d.GetCpus()), s.wish.cpus, qemu.DefaultCPUs))
 		}
 		table = append(table, []string{
-			s.Name, s.Home, s.Work, cmp.Or(s.User, d.GetUser()), cmp.Or(d.GetImage(), s.Image), show.Bytes(cmp.Or(d.GetMemoryBytes(), g.memory)), g.kind, cpus, s.effect(),
+			s.Name, s.Home, s.Work, cmp.Or(s.User, d.GetUser()), cmp.Or(d.GetImage(), s.Image), show.Bytes(cmp.Or(d.GetMemoryBytes(), g.memory, usualMemory)), g.kind, cpus, s.effect(),
 		})
 	}
 	show.Table(w, table)

@@ -36,6 +36,8 @@ type inventory struct {
 	lost     map[string]bool // the names that are kept for desktops which may be recovered
 	content  func(*apiv1.Image) (choice.Content, error)
 
+	directory ledger.State // with only the sites
+
 	siteNames, imageNames, desktopNames, userNames spelling
 }
 
@@ -170,8 +172,11 @@ func (v *inventory) plan(rows []sheet.Row, image string, flags guestWish, respel
 			s.wish.kind = s.chosen.kind
 		}
 		if s.wish.kind == qemu.Command {
-			s.wish.cpus, s.wish.sshKeys = cmp.Or(row.CPUs, flags.cpus), flags.sshKeys
 			s.wish.memory = config.Size(qemu.RoundMemory(int64(s.wish.memory)))
+			s.wish.cpus, s.wish.sshKeys, s.wish.board = cmp.Or(row.CPUs, flags.cpus), flags.sshKeys, flags.board
+			if s.wish.userData = flags.userData; row.SSHKeys != "" {
+				s.wish.sshKeys = append(strings.Split(row.SSHKeys, "\n"), flags.sshKeys...)
+			}
 		} else {
 			s.wish.profile = flags.profile
 		}
@@ -210,6 +215,8 @@ func (v *inventory) check(s step) error {
 	switch g := s.wish.choose(); {
 	case s.CPUs != 0 && g.kind == standin.Command:
 		return fmt.Errorf("desktop %s is a %s, which has no CPUs to set: make its guest qemu, or empty the cell", s.Name, standin.Command)
+	case s.SSHKeys != "" && g.kind == standin.Command:
+		return fmt.Errorf("desktop %s is a %s, which takes no SSH key: make its guest qemu, or empty the cell", s.Name, standin.Command)
 	case s.existing != nil:
 		return s.checkExisting()
 	case v.lost[s.Name]:
@@ -221,7 +228,7 @@ func (v *inventory) check(s step) error {
 	case v.image(s.Home, s.Image) == nil && !slices.Contains(v.silent, s.Home):
 		return fmt.Errorf("site %s has no image %s: see 'image list' and 'image push'", s.Home, s.Image)
 	case g.kind == qemu.Command:
-		return qemu.CheckHardware(int64(g.memory), g.args)
+		return qemu.CheckHardware(int64(cmp.Or(g.memory, usualMemory)), g.args)
 	}
 	return nil
 }
@@ -245,8 +252,12 @@ func (s step) checkExisting() error {
 		return fmt.Errorf("desktop %s exists, and site %s must be upgraded before its CPUs or workload can be compared", s.Name, d.GetSite())
 	case w.cpus != 0 && w.cpus != int(d.GetCpus()):
 		return differs(fmt.Sprint(d.GetCpus(), " CPUs"), fmt.Sprint(w.cpus))
-	case w.sshKeys != nil && guest.ArgsDigest(qemu.Settings{CPUs: int(d.GetCpus()), SSHKeys: w.sshKeys}.Args()) != d.GetGuestArgsDigest():
-		return differs("other SSH keys", "these")
+	case w.board.Firmware != "" && string(w.board.Firmware) != d.GetFirmware():
+		return differs("firmware "+d.GetFirmware(), string(w.board.Firmware))
+	case w.board.Processor != "" && string(w.board.Processor) != d.GetProcessor():
+		return differs("processor "+d.GetProcessor(), string(w.board.Processor))
+	case (w.sshKeys != nil || w.userData != "") && guest.ArgsDigest(qemu.Settings{CPUs: int(d.GetCpus()), SSHKeys: w.sshKeys, UserData: w.userData}.Args()) != d.GetGuestArgsDigest():
+		return differs("other SSH keys or user data", "these")
 	case w.profile != nil && guest.ArgsDigest(*w.profile) != d.GetGuestArgsDigest():
 		return differs("another workload", "this one")
 	case s.User != "" && s.User != d.GetUser() && !s.halfMade():
@@ -265,7 +276,7 @@ const (
 	leftForLater = "left for another run"
 )
 
-// commute takes the row's times in this machine's zone. An empty cell leaves a time as it is.
+// commute takes the row's times and days in this machine's zone. An empty cell leaves either as it is.
 func (s step) commute() *apiv1.SetCommuteRequest {
 	leaves := func(t sheet.TimeOfDay, was *durationpb.Duration) *durationpb.Duration {
 		if !t.Known {
@@ -273,10 +284,12 @@ func (s step) commute() *apiv1.SetCommuteRequest {
 		}
 		return durationpb.New(t.SinceMidnightUTC(time.Now()))
 	}
-	return &apiv1.SetCommuteRequest{
+	q := &apiv1.SetCommuteRequest{
 		Name: s.Name, HomeSite: s.Home, WorkSite: s.Work,
 		LeavesHome: leaves(s.LeavesHome, s.existing.GetLeavesHome()), LeavesWork: leaves(s.LeavesWork, s.existing.GetLeavesWork()),
 	}
+	q.UsualDays = daysInUTC(cmp.Or(s.Days, localDays(s.existing, time.Now())), q.GetLeavesHome(), time.Now())
+	return q
 }
 
 func (s step) effect() string {
@@ -285,7 +298,8 @@ func (s step) effect() string {
 		return leftForLater
 	case d == nil:
 		return created
-	case s.halfMade(), d.GetHomeSite() != s.Home || d.GetWorkSite() != s.Work || !proto.Equal(d.GetLeavesHome(), c.GetLeavesHome()) || !proto.Equal(d.GetLeavesWork(), c.GetLeavesWork()):
+	case s.halfMade(), d.GetHomeSite() != s.Home || d.GetWorkSite() != s.Work || !proto.Equal(d.GetLeavesHome(), c.GetLeavesHome()) || !proto.Equal(d.GetLeavesWork(), c.GetLeavesWork()),
+		!proto.Equal(d.GetUsualDays(), c.GetUsualDays()):
 		return updated
 	}
 	return unchanged
@@ -312,6 +326,10 @@ func (s step) apply(ctx context.Context, api *client.Client, same bool, notify f
 	}
 	if err != nil {
 		return err
+	}
+	set, err := api.SetCommute(ctx, s.commute())
+	if err == nil && s.Days != 0 && set.GetUsualDays() == nil {
+		return fmt.Errorf("desktop %s can have no usual days until its site is upgraded", s.Name)
 	}
 	commute := s.commute()
 	commute.Seen = last.GetDesktop().GetRevision()

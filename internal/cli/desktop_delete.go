@@ -21,7 +21,7 @@ func newDesktopDeleteCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "delete NAME",
 		Short: "Delete a desktop, and keep its disk for a time",
-		Long: `Stop a desktop, close it to all tokens and erase its standbys. If its user has left, also run 'user remove'.
+		Long: `Stop a desktop, close it to all tokens and erase its standbys, but for its off-site copy. If its user has left, also run 'user remove'.
 
 Its disk and its name are kept for a time, in which 'desktop restore' brings it back. After that every copy is erased.
 

@@ -19,10 +19,12 @@ func summarize(trips []*apiv1.Readiness_Trip) (sites []*apiv1.Readiness_Site) {
 	for _, name := range slices.Sorted(maps.Keys(toward)) {
 		site, reasons := &apiv1.Readiness_Site{Name: name}, map[string]uint32{}
 		for _, t := range toward[name] {
+			site.Expected += t.GetExpected().GetChance()
 			if site.BytesBehind += t.GetStandby().GetBytesBehind(); t.GetReady() {
 				site.Ready++
 			} else {
 				site.NotReady++
+				site.ExpectedNotReady += t.GetExpected().GetChance()
 				reasons[t.GetReason()]++
 			}
 		}
@@ -38,14 +40,15 @@ func summarize(trips []*apiv1.Readiness_Trip) (sites []*apiv1.Readiness_Site) {
 }
 
 func summaryRows(sites []*apiv1.Readiness_Site) [][]string {
-	rows := [][]string{{"NEXT SITE", "DESKTOPS", "READY", "NOT READY", "STANDBYS LACK", "COMMONEST REASON"}}
+	rows := [][]string{{"NEXT SITE", "DESKTOPS", "READY", "NOT READY", "STANDBYS LACK", "USERS EXPECTED", "OF THOSE NOT READY", "COMMONEST REASON"}}
 	for _, s := range sites {
 		var reason string
 		if all := s.GetReasons(); len(all) > 0 {
 			reason = fmt.Sprintf("%s (%d)", all[0].GetReason(), all[0].GetDesktops())
 		}
 		rows = append(rows, []string{
-			s.GetName(), fmt.Sprint(s.GetReady() + s.GetNotReady()), fmt.Sprint(s.GetReady()), fmt.Sprint(s.GetNotReady()), show.Bytes(s.GetBytesBehind()), reason,
+			s.GetName(), fmt.Sprint(s.GetReady() + s.GetNotReady()), fmt.Sprint(s.GetReady()), fmt.Sprint(s.GetNotReady()), show.Bytes(s.GetBytesBehind()),
+			fmt.Sprintf("%.1f", s.GetExpected()), fmt.Sprintf("%.1f", s.GetExpectedNotReady()), reason,
 		})
 	}
 	return rows

@@ -37,7 +37,7 @@ With --yes, it changes nothing if a desktop would lose more than you last read.`
 	}
 	site := cmd.Flags().String("site", "", "only the desktops that were lost with this `SITE`")
 	from := cmd.Flags().String("from", "", "use only the checkpoints at this `SITE` or node, even if others are later")
-	discard := cmd.Flags().Bool("discard", false, "erase the named desktops' standbys instead, and free their names")
+	discard := cmd.Flags().Bool("discard", false, "erase the named desktops' standbys and snapshots instead, and free their names")
 	cmd.MarkFlagsMutuallyExclusive("from", "discard")
 	yes, output := yesFlag(cmd), jsonFlag(cmd)
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, names []string) error {
@@ -136,7 +136,7 @@ func printLostDesktops(w io.Writer, desktops []*apiv1.LostDesktop) {
 }
 
 func comesBackDeleted(d *apiv1.LostDesktop) bool {
-	return bestCheckpoint(d).GetEpoch() < d.GetDeletedEpoch()
+	return bestCheckpoint(d).GetDeleted() || bestCheckpoint(d).GetEpoch() < d.GetDeletedEpoch()
 }
 
 func bestCheckpoint(d *apiv1.LostDesktop) *apiv1.Checkpoint {
@@ -162,7 +162,7 @@ func printRecoveryPlan(w io.Writer, lost []*apiv1.LostDesktop, discard bool) {
 	printLostDesktops(w, lost)
 	able := slices.DeleteFunc(slices.Clone(lost), func(d *apiv1.LostDesktop) bool { return bestCheckpoint(d) == nil || d.GetLacksLayers() })
 	if show.Line(w, ""); discard {
-		show.Line(w, "Every standby of these would be erased, for good.")
+		show.Line(w, "Every standby and snapshot of these would be erased, for good.")
 	} else {
 		show.Line(w, "%d of %d can be recovered. Each loses its memory, and what it wrote since the time shown.", len(able), len(lost))
 	}

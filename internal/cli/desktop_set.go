@@ -17,6 +17,7 @@ func newDesktopSetCommand() *cobra.Command {
 	var cmd *cobra.Command
 	var memory, disk string
 	var cpus uint32
+	var processor string
 	size := func(flag, text string) (uint64, error) {
 		if !cmd.Flags().Changed(flag) {
 			return 0, nil
@@ -29,7 +30,7 @@ func newDesktopSetCommand() *cobra.Command {
 	}
 	cmd = desktopCommand("set", "Change a stopped desktop's memory or CPUs, or grow its disk", printHardware,
 		func(ctx context.Context, api *client.Client, name string) (_ desktopAnswer, err error) {
-			request := &apiv1.SetHardwareRequest{Name: name, Cpus: cpus}
+			request := &apiv1.SetHardwareRequest{Name: name, Cpus: cpus, Processor: processor}
 			if cpus == 0 && cmd.Flags().Changed("cpus") {
 				return nil, exitf(exitUsage, "--cpus must be 1 or more")
 			}
@@ -48,7 +49,8 @@ A disk never shrinks. The new space reads as zeros, and cloud-init grows the roo
 	cmd.Flags().StringVar(&memory, "memory", "", "the new `SIZE` of its memory")
 	cmd.Flags().StringVar(&disk, "disk", "", "the new `SIZE` of its disk")
 	cmd.Flags().Uint32Var(&cpus, "cpus", 0, "a qemu guest's new `NUMBER` of processors")
-	cmd.MarkFlagsOneRequired("memory", "disk", "cpus")
+	cmd.Flags().StringVar(&processor, "processor", "", "a qemu guest's new `LEVEL` of processor: x86-64-v2 or x86-64-v3")
+	cmd.MarkFlagsOneRequired("memory", "disk", "cpus", "processor")
 	return cmd
 }
 

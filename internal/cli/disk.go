@@ -14,6 +14,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/accept"
 	"github.com/driftdesk/driftdesk/internal/base/show"
+	"github.com/driftdesk/driftdesk/internal/cli/portable"
 	"github.com/driftdesk/driftdesk/internal/guest/nbd"
 )
 
@@ -33,6 +34,8 @@ The endpoint follows the desktop: during a move or a fault, requests wait instea
 The desktop must be stopped, or be one that never uses its disk, such as one made with
 --workload off. Starting any other desktop ends the command.
 
+NAME@SNAPSHOT serves one of its snapshots, read-only, whether or not the desktop runs.
+
 The address is open only to you, and not to other users of this machine.`,
 		Example: `  driftdesk disk serve alice --listen ./alice.sock &
   qemu-img compare reference.raw 'nbd+unix:///?socket=alice.sock'`,
@@ -48,7 +51,7 @@ The address is open only to you, and not to other users of this machine.`,
 			defer os.RemoveAll(dir)
 			*address = filepath.Join(dir, "nbd.sock")
 		}
-		listener, err := listenLocally(cmd, *address)
+		listener, err := portable.Listen(cmd, *address)
 		if err != nil {
 			return err
 		}
@@ -59,6 +62,9 @@ The address is open only to you, and not to other users of this machine.`,
 		}
 		defer disk.Close()
 		show.Line(cmd.OutOrStdout(), "%s", nbdURI(listener.Addr()))
+		if strings.Contains(args[0], "@") {
+			return serveDisk(cmd, listener, nbd.ReadOnly{Client: disk})
+		}
 		return serveDisk(cmd, listener, disk)
 	})
 }
@@ -70,8 +76,14 @@ func nbdURI(address net.Addr) string {
 	return "nbd+unix:///?socket=" + strings.NewReplacer("%2F", "/", "+", "%20").Replace(url.QueryEscape(address.String()))
 }
 
+type remoteDisk interface {
+	nbd.Device
+	Done() <-chan struct{}
+	Err() error
+}
+
 // serveDisk runs until it is interrupted, which is not an error, or the cluster refuses the disk.
-func serveDisk(cmd *cobra.Command, listener net.Listener, disk *nbd.Client) error {
+func serveDisk(cmd *cobra.Command, listener net.Listener, disk remoteDisk) error {
 	group, ctx := errgroup.WithContext(cmd.Context())
 	group.Go(func() error {
 		defer listener.Close()

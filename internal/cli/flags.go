@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -10,22 +9,6 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/net/config"
 )
-
-// takes checks that a command has exactly the named arguments.
-func takes(names ...string) cobra.PositionalArgs {
-	return func(_ *cobra.Command, args []string) error {
-		switch {
-		case len(args) < len(names):
-			return fmt.Errorf("%s is missing", names[len(args)])
-		case len(args) > len(names):
-			return fmt.Errorf("unexpected argument %q", args[len(names)])
-		}
-		if i := slices.Index(args, ""); i >= 0 {
-			return fmt.Errorf("%s is empty", names[i])
-		}
-		return nil
-	}
-}
 
 // refuseEmptyFlags keeps a variable that is not set from meaning every site, another cluster or a workload that writes.
 func refuseEmptyFlags(cmd *cobra.Command) error {
@@ -35,12 +18,6 @@ func refuseEmptyFlags(cmd *cobra.Command) error {
 		}
 	}
 	return nil
-}
-
-func requiredFlag(cmd *cobra.Command, name, usage string) *string {
-	value := cmd.Flags().String(name, "", usage+" (required)")
-	cobra.CheckErr(cmd.MarkFlagRequired(name))
-	return value
 }
 
 // lifeFlag adds --for, which unlike the usual flag for a duration takes days.

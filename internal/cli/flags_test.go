@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/lab/openbug"
+	"github.com/driftdesk/driftdesk/internal/storage/image/source"
 )
 
 func TestAnEmptyFlagIsNotTakenForItsDefault(t *testing.T) {
@@ -30,7 +31,7 @@ func TestSixMonthsAreNotTakenForSixMinutes(t *testing.T) {
 
 func TestAFileThatEndsInsideASectorIsImportedOnlyAsRaw(t *testing.T) {
 	cmd, path := new(cobra.Command), writeFile(t, make([]byte, 300_001))
-	open := diskFileFlag(cmd)
+	open := diskFileFlag(cmd, source.Open)
 	_, err := open(path)
 	require.ErrorContains(t, err, "truncated")
 	require.NoError(t, cmd.Flags().Set("format", "raw"))
@@ -40,7 +41,7 @@ func TestAFileThatEndsInsideASectorIsImportedOnlyAsRaw(t *testing.T) {
 }
 
 func TestUnstructuredDataThatIsCutBetweenSectorsIsRefused(t *testing.T) {
-	disk, err := diskFileFlag(new(cobra.Command))(writeFile(t, make([]byte, 1<<20)[:300<<10]))
+	disk, err := diskFileFlag(new(cobra.Command), source.Open)(writeFile(t, make([]byte, 1<<20)[:300<<10]))
 	if err == nil {
 		defer disk.Close()
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/show"
+	"github.com/driftdesk/driftdesk/internal/storage/image/source"
 )
 
 func newImageCommand() *cobra.Command {
@@ -36,7 +37,7 @@ from the parent. Other sites fetch layers when a desktop needs them.`,
 		Args: takes("FILE"),
 	}
 	name, site, output := nameFlag(cmd), siteChoice(cmd), jsonFlag(cmd)
-	parent, open := cmd.Flags().String("on", "", "the `PARENT` image to stack the new layer on"), diskFileFlag(cmd)
+	parent, open := cmd.Flags().String("on", "", "the `PARENT` image to stack the new layer on"), diskFileFlag(cmd, source.Open)
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
 		source, err := open(args[0])
 		if err != nil {

@@ -21,6 +21,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/show"
+	"github.com/driftdesk/driftdesk/internal/cli/portable"
 	"github.com/driftdesk/driftdesk/internal/net/config"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/roster"
@@ -36,11 +37,12 @@ func newcomerFlags(cmd *cobra.Command) (path *string, prepare func(cluster.Node)
 	flags.StringVar(&n.DataDir, "data-dir", config.DefaultDataDir, "the `FOLDER` for disks and the ledger")
 	flags.StringVar(&n.RunDir, "run-dir", config.DefaultRunDir, "a `FOLDER` that a reboot empties")
 	flags.TextVar(&n.UplinkMbit, "uplink-mbit", config.Mbit(config.DefaultUplinkMbit), "the `RATE` of the site's uplink, each way")
+	flags.TextVar(&n.DownlinkMbit, "downlink-mbit", config.Mbit(0), "its `RATE` into the site, if that differs")
 	return path, func(name cluster.Node) (_ *config.Newcomer, err error) {
 		n.Name = name
 		n.Address, n.API = addresses()
-		if err := cmp.Or(roster.CheckContact(cluster.Contact{Node: name, Address: n.Address, API: n.API}), config.CheckUplink(n.UplinkMbit)); err != nil {
-			return nil, exitError{exitUsage, err}
+		if err := cmp.Or(roster.CheckContact(cluster.Contact{Node: name, Address: n.Address, API: n.API}), config.CheckUplink(n.UplinkMbit), config.CheckDownlink(n.DownlinkMbit)); err != nil {
+			return nil, exitf(exitUsage, "%w", err)
 		}
 		_, port := splitAddress(n.Address, config.DefaultPort)
 		_, apiPort := splitAddress(n.API, config.DefaultAPIPort)
@@ -96,7 +98,7 @@ Then start the node, and add others with 'driftdesk invite'. A site can run desk
 		}
 		out := cmp.Or(*clientPath, os.Getenv(clientVariable))
 		if out == "" {
-			if out, err = defaultClientPath(); err != nil {
+			if out, err = portable.DefaultClientPath(); err != nil {
 				return err
 			}
 		}
@@ -174,7 +176,7 @@ If it fails, it can be repeated.`,
 		token = strings.TrimSpace(token)
 		invitation, err := pki.ParseInvitation(token)
 		if err != nil {
-			return exitError{exitUsage, err}
+			return exitf(exitUsage, "%w", err)
 		}
 		node, err := prepare(invitation.Node)
 		if err != nil {

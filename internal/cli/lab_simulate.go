@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -29,6 +30,9 @@ links are byte counts. It shows who would be on time, and checks no promise. See
 	flags.Float64Var(&o.RecurringPercent, "recurring-percent", 0, "make `PERCENT` of the churn recur, in phases without moves")
 	flags.Float64Var(&o.WrongHints, "wrong-hints", 0, "give a mean of `N` wrong hints before each move")
 	flags.Float64Var(&o.ScreenKbitS, "screen-kbit-s", 0, "send a screen of `RATE` to each user who waits")
+	flags.BoolVar(&o.NoMovingAhead, "no-moving-ahead", false, "leave each desktop of a calendar where it is until its user asks for it")
+	flags.BoolVar(&o.NoOffsiteCopies, "no-offsite-copies", false, "leave off-site copies out, to see what they cost")
+	flags.StringToInt64Var(&o.NodeGiB, "node-gib", nil, "give each node of a calendar's site so much memory, as `SITE=GIB`")
 	step := flags.Duration("step", 0, fmt.Sprintf("plan a calendar's links every `TIME`, on many cores, or with 0 at every demand (default %v for large calendars)", day.DefaultStep))
 	return reporting(cmd, func(cmd *cobra.Command, s *scenario.Scenario) (*labreport.Report, error) {
 		if flags.Changed("step") {
@@ -37,6 +41,7 @@ links are byte counts. It shows who would be on time, and checks no promise. See
 		if o.Days < 1 || o.Commuters <= 0 || o.Churn <= 0 {
 			return nil, exitf(exitUsage, "--days, --commuters and --churn must be above zero")
 		}
+		defer debug.SetGCPercent(debug.SetGCPercent(400)) // the collector holds up all of a run's cores
 		result, err := day.Run(cmd.Context(), s, o)
 		if err != nil {
 			return nil, fmt.Errorf("simulate %s: %w", s.Name, err)

@@ -61,12 +61,21 @@ A move's time is queued (waiting for its turn on a link), sending, or held by so
 
 var punctualityWords = map[apiv1.Punctuality]string{apiv1.Punctuality_PUNCTUALITY_ON_TIME: "yes", apiv1.Punctuality_PUNCTUALITY_LATE: "no"}
 
+var kindWords = map[apiv1.MoveKind]string{
+	apiv1.MoveKind_MOVE_KIND_AHEAD:      "ahead of its user",
+	apiv1.MoveKind_MOVE_KIND_CORRECTION: "after a wrong guess",
+	apiv1.MoveKind_MOVE_KIND_RETREAT:    "its user had not come",
+}
+
 func moveRows(moves []*apiv1.Move) [][]string {
 	rows := [][]string{{"REQUESTED", "DESKTOP", "USER", "FROM", "TO", "STATE", "ON TIME", "TOOK", "FREEZE", "SENT", "WHERE THE TIME WENT"}}
 	for _, m := range moves {
 		story := slices.DeleteFunc([]string{progress.TimeSpent(m.GetTimeSpent()), m.GetReason()}, func(text string) bool { return text == "" })
 		if len(story) == 2 && strings.HasSuffix(story[0], story[1]) {
 			story = story[:1]
+		}
+		if words := kindWords[m.GetKind()]; words != "" {
+			story = slices.Insert(story, 0, words)
 		}
 		state := cmp.Or(m.GetState(), apiv1.MoveState_MOVE_STATE_WAITING)
 		rows = append(rows, []string{

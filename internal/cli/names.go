@@ -14,6 +14,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/cli/portable"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
@@ -69,7 +70,7 @@ func valueOf(flag *pflag.Flag) placeholder {
 // names asks the command's cluster what the placeholder may stand for, sorted. It returns what it can get soon, which may be nothing.
 func (p placeholder) names(cmd *cobra.Command) (names []string) {
 	path, _ := cmd.Flags().GetString("client") // without the flag, the default file
-	settings, err := loadClient(cmp.Or(path, os.Getenv(clientVariable)))
+	settings, err := portable.LoadClient(cmp.Or(path, os.Getenv(clientVariable)))
 	if err != nil {
 		return nil
 	}

@@ -33,7 +33,7 @@ A node that has been removed or declared lost exits with 3, and need not be star
 			defer flush()
 			err = node.Run(cmd.Context(), cfg, log, nil)
 			if errors.Is(err, site.ErrRemoved) || errors.Is(err, site.ErrLost) {
-				return exitError{exitRefused, err}
+				return exitf(exitRefused, "%w", err)
 			}
 			return err
 		},

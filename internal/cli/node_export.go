@@ -76,6 +76,6 @@ It needs no cluster, and changes nothing there. Of a damaged copy it saves what 
 	cmd.Flags().StringVar(&imageFile, "image", "", "the `FILE` that the desktop's image was imported from, in place of its layer")
 	cmd.Flags().TextVar((*config.Size)(&export.Size), "size", config.Size(0), "the `SIZE` of a disk that had been grown, if the folder has no label")
 	cmd.Flags().BoolVar(&export.Unchecked, "unchecked", false, "build on --image although the folder has no label to check it by")
-	open = diskFileFlag(cmd)
+	open = diskFileFlag(cmd, source.Open)
 	return cmd
 }

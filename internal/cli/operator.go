@@ -44,7 +44,7 @@ func credentialFlags(cmd *cobra.Command) (issue func(api *client.Client, name st
 	write := clientOutFlag(cmd)
 	return func(api *client.Client, name string, role pki.Role) error {
 		if err := (pki.Operator{Name: name, Role: role}).Check(); err != nil {
-			return exitError{exitUsage, err}
+			return exitf(exitUsage, "%w", err)
 		}
 		var c *apiv1.Credential
 		report, err := write(func() (settings config.Client, err error) {
@@ -101,6 +101,9 @@ If a site has not heard within 4 s, the command ends with code 4. They work ther
 		return cmp.Or(output(answer, func(w io.Writer) {
 			for _, c := range answer.GetCredentials() {
 				show.Line(w, "credential %s of %s is revoked", c.GetId(), c.GetOperator())
+			}
+			if answer.GetSignedOut() {
+				show.Line(w, "any sign-ins of %s so far have lost their role; only the provider can refuse the next", args[0])
 			}
 		}), unheard("revocation", answer.GetUnreachableSites()))
 	})

@@ -5,13 +5,12 @@ import (
 	"cmp"
 	"context"
 	"io"
-	"os/signal"
 	"strings"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"github.com/driftdesk/driftdesk/internal/base/release"
+	"github.com/driftdesk/driftdesk/internal/cli/portable"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu/holder"
 	"github.com/driftdesk/driftdesk/internal/guest/standin"
@@ -20,19 +19,10 @@ import (
 // Run carries out a command line, without the program's name, and returns its exit code.
 // Commands take the end of ctx as an interrupt.
 func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
-	if !signal.Ignored(syscall.SIGHUP) { // a terminal that closes ends the command as Ctrl-C does, unless under nohup
-		var stop func()
-		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
-		defer stop()
-	}
 	root := newRootCommand()
-	root.SetArgs(append([]string{}, args...)) // for nil, Cobra would read os.Args
-	root.SetOut(stdout)
-	root.SetErr(stderr)
 	root.SetFlagErrorFunc(suggestFlag)
 	prepare(root)
-	cmd, err := root.ExecuteContextC(ctx)
-	return report(ctx, cmd, err)
+	return portable.Execute(ctx, root, args, stdout, stderr)
 }
 
 func newRootCommand() *cobra.Command {
@@ -41,7 +31,7 @@ func newRootCommand() *cobra.Command {
 		Short: "Move running desktops between edge sites",
 		Long: `Driftdesk moves a running desktop to another site with less than half a second of freeze.
 
-Exit codes: 0 done, 1 failed, 2 bad usage, 3 refused, 4 cluster unreachable, 130 interrupted.`,
+` + portable.ExitCodes,
 		Example: `  driftdesk image import debian.qcow2 --name debian
   driftdesk desktop create alice --image debian
   driftdesk move alice downtown`,
@@ -49,8 +39,9 @@ Exit codes: 0 done, 1 failed, 2 bad usage, 3 refused, 4 cluster unreachable, 130
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
+	root.AddCommand(portable.Commands()...)
 	root.AddCommand(
-		newConnectCommand(),
+		newBookingCommand(),
 		newConsoleCommand(),
 		newDemoCommand(),
 		newDesktopCommand(),
@@ -69,11 +60,14 @@ Exit codes: 0 done, 1 failed, 2 bad usage, 3 refused, 4 cluster unreachable, 130
 		newMoveCommand(),
 		newMovesCommand(),
 		newNodeCommand(),
+		newOffsiteCommand(),
 		newOperatorCommand(),
 		newPrepareCommand(),
 		newRosterCommand(),
 		newRushCommand(),
 		newSiteCommand(),
+		newSnapshotCommand(),
+		newSSOCommand(),
 		newStatusCommand(),
 		newTokenCommand(),
 		newUserCommand(),
@@ -91,7 +85,7 @@ func prepare(cmd *cobra.Command) {
 				return err
 			}
 			if err := run(cmd, args); err != nil {
-				return runError{suggestNames(cmd, args, err)}
+				return portable.Ran(suggestNames(cmd, args, err))
 			}
 			return nil
 		}

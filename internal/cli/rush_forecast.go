@@ -31,6 +31,7 @@ For each site it gives the expected share on time, the bytes that are due agains
 and the rate that would reach 97%. It changes nothing in the cluster.`,
 		Example: `  driftdesk rush forecast
   driftdesk rush forecast --link downtown=200 --commuters 1.25
+  driftdesk rush forecast --patch 400MB
   driftdesk rush forecast --for 3d --json`,
 		Args: takes(),
 	}
@@ -49,6 +50,12 @@ and the rate that would reach 97%. It changes nothing in the cluster.`,
 		var mbit config.Mbit
 		err := mbit.UnmarshalText([]byte(rate))
 		q.LinkMbit[site] = float64(mbit)
+		return err
+	})
+	flags.Func("patch", "suppose that a patch gives each desktop `SIZE` more to send, between 01:00 and 07:00 next night", func(text string) error {
+		var size config.Size
+		err := size.UnmarshalText([]byte(text))
+		q.PatchBytes = uint64(size)
 		return err
 	})
 	flags.Float64Var(&q.Commuters, "commuters", 1, "suppose that there are `FACTOR` times as many commuters, like today's")
@@ -78,7 +85,7 @@ func printRushForecast(w io.Writer, f *apiv1.ForecastRushResponse) {
 		ends += s.GetLateWithRoom()
 	}
 	if ends > 0 {
-		rows = append(rows, []string{"slow nodes", fmt.Sprintf("%d of the late moves, since such moves were late in the last day while their links had room", ends/2)})
+		rows = append(rows, []string{"slow nodes", fmt.Sprintf("%d of the late moves, which their links would carry in time", ends/2)})
 	}
 	if n := f.GetUnmeasured(); n > 0 {
 		rows = append(rows, []string{"guessed", fmt.Sprintf("the churn of %d of the desktops, which has not been measured yet", n)})
@@ -98,7 +105,7 @@ func printRushForecast(w io.Writer, f *apiv1.ForecastRushResponse) {
 	for _, s := range f.GetSites() {
 		if s.GetMoves() > 0 {
 			sites = append(sites, []string{
-				s.GetSite(), fmt.Sprint(s.GetMoves()), percent(s.OnTimePercent), demandText(s.GetIn()), demandText(s.GetOut()), fmt.Sprintf("%g Mbit/s", s.GetMbit()), needText(s),
+				s.GetSite(), fmt.Sprint(s.GetMoves()), percent(s.OnTimePercent), demandText(s.GetIn()), demandText(s.GetOut()), ratesText(s.GetInMbit(), s.GetOutMbit()) + " Mbit/s", needText(s),
 			})
 		}
 	}

@@ -68,6 +68,13 @@ func printRush(w io.Writer, r *apiv1.ReportRushResponse) {
 			{"freeze", spreadText(total.GetFreeze())},
 		}...)
 	}
+	if total.GetMovedAhead()+total.GetFound()+total.GetWrongGuesses() > 0 {
+		rows = append(rows, [][]string{
+			{"moved ahead", fmt.Sprint(total.GetMovedAhead())},
+			{"already there", fmt.Sprintf("%d, counted as on time", total.GetFound())},
+			{"wrong guesses", fmt.Sprintf("%d, counted only if the desktop was then late", total.GetWrongGuesses())},
+		}...)
+	}
 	if spent := total.GetTimeSpent(); spent != nil {
 		rows = append(rows, []string{"time in all", progress.TimeSpent(&apiv1.TimeSpent{Queued: spent.GetQueued(), Sending: spent.GetSending(), Held: spent.GetHeld()})})
 		if spent.GetHeldBy() != "" {
@@ -77,7 +84,7 @@ func printRush(w io.Writer, r *apiv1.ReportRushResponse) {
 	if n := total.GetUncounted(); n > 0 {
 		rows = append(rows, []string{"not counted", fmt.Sprintf("%d: not yet due, withdrawn, inside a site or for a drain", n)})
 	}
-	show.Table(w, rows)
+	show.Table(w, append(rows, progress.Saved(total.GetBytesSaved())...))
 	show.Section(w, linkRows(r.GetLinks()))
 	gap := "\n"
 	for _, l := range r.GetLinks() {

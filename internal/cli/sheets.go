@@ -81,7 +81,7 @@ func runRows(cmd *cobra.Command, jobs []rowJob, effects ...string) error {
 	}
 	err = fmt.Errorf("%d of %d rows are left for another run, such as %w", left, len(jobs), err)
 	if client.Refused(err) { // a refusal would say that nothing has changed
-		return exitError{exitFailed, err}
+		return exitf(exitFailed, "%w", err)
 	}
 	return err
 }

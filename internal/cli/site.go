@@ -14,8 +14,8 @@ import (
 )
 
 func newSiteCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "site", Short: "Drain a site, set its uplink, or get past nodes and sites that will not come back"}
-	cmd.AddCommand(newUplinkCommand(), newSiteDrainCommand(), newUndrainCommand("site"), newSiteRecoverCommand(), newDeclareLostCommand())
+	cmd := &cobra.Command{Use: "site", Short: "Drain or rebalance a site, set its uplink, or get past nodes and sites that will not come back"}
+	cmd.AddCommand(newUplinkCommand(), newRebalanceCommand(), newSiteDrainCommand(), newUndrainCommand("site"), newSiteRecoverCommand(), newDeclareLostCommand())
 	return cmd
 }
 
@@ -24,27 +24,51 @@ func newUplinkCommand() *cobra.Command {
 		Use:   "uplink SITE",
 		Short: "Show or change how much of a site's uplink moves may use",
 		Example: `  driftdesk site uplink downtown --mbit 60
-  driftdesk site uplink downtown --copy-ahead=false`,
+  driftdesk site uplink harbor --mbit 30 --downlink-mbit 300
+  driftdesk site uplink downtown --copy-ahead=false
+  driftdesk site uplink downtown --move-ahead=false`,
 		Args: takes("SITE"),
 	}
-	var mbit config.Mbit
+	var mbit, down config.Mbit
 	cmd.Flags().TextVar(&mbit, "mbit", mbit, "the highest `RATE` to use each way, in Mbit/s unless it has a unit; 0 goes back to uplink_mbit in the nodes' files")
+	cmd.Flags().TextVar(&down, "downlink-mbit", down, "another `RATE` for the way into the site; 0 removes it")
 	ahead := cmd.Flags().Bool("copy-ahead", true, "use idle time to refresh standbys")
+	moveAhead := cmd.Flags().Bool("move-ahead", true, "let idle desktops move ahead of their users, from the site and to it")
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
 		request := &apiv1.SetUplinkRequest{Site: args[0]}
 		if cmd.Flags().Changed("mbit") {
 			request.Mbit = new(float64(mbit))
 		}
+		if cmd.Flags().Changed("downlink-mbit") {
+			request.DownlinkMbit = new(float64(down))
+		}
 		if cmd.Flags().Changed("copy-ahead") {
 			request.CopyAhead = ahead
+		}
+		if cmd.Flags().Changed("move-ahead") {
+			request.MoveAhead = moveAhead
 		}
 		now, err := api.SetUplink(cmd.Context(), request)
 		if err != nil {
 			return err
 		}
-		show.Table(cmd.OutOrStdout(), [][]string{{"Mbit/s", fmt.Sprint(now.GetMbit())}, {"copy ahead", fmt.Sprint(now.GetCopyAhead())}})
+		if request.DownlinkMbit != nil && now.GetDownlinkMbit() == 0 {
+			return fmt.Errorf("%s has one rate for both directions until its nodes are upgraded", args[0])
+		}
+		if request.MoveAhead != nil && now.MoveAhead == nil {
+			return fmt.Errorf("%s moves nothing ahead, and has no setting for that, until its nodes are upgraded", args[0])
+		}
+		show.Table(cmd.OutOrStdout(), [][]string{
+			{"Mbit/s", ratesText(cmp.Or(now.GetDownlinkMbit(), now.GetMbit()), now.GetMbit())},
+			{"copy ahead", fmt.Sprint(now.GetCopyAhead())},
+			{"move ahead", fmt.Sprint(now.GetMoveAhead() && now.GetCopyAhead())},
+		})
 		return nil
 	})
+}
+
+func ratesText(in, out float64) string {
+	return either(in == out, fmt.Sprint(out), fmt.Sprint(in, " in, ", out, " out"))
 }
 
 func newSiteRecoverCommand() *cobra.Command {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -61,8 +62,18 @@ func printSites(w io.Writer, sites []*apiv1.Site) {
 			alarms = append(alarms, s.GetName()+": "+alarm)
 		}
 	}
+	if slices.ContainsFunc(sites, func(s *apiv1.Site) bool { return s.GetOffsite() != nil }) {
+		siteRows[0] = append(siteRows[0], "OFF-SITE COPIES")
+		for i, s := range sites {
+			siteRows[i+1] = append(siteRows[i+1], offsiteSummary(s.GetOffsite()))
+		}
+	}
 	show.Table(w, siteRows)
 	show.Section(w, nodeRows)
+	if slices.ContainsFunc(sites, func(s *apiv1.Site) bool { return s.GetOffsite().GetNoOtherSite() }) {
+		fmt.Fprintln(w)
+		show.Line(w, noOtherSite)
+	}
 	if len(alarms) > 0 {
 		fmt.Fprintln(w)
 	}

@@ -11,6 +11,8 @@ import (
 	"github.com/agnivade/levenshtein"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/driftdesk/driftdesk/internal/api/client"
 )
 
 const maxSuggestions = 3
@@ -91,7 +93,7 @@ func suggestFlag(cmd *cobra.Command, err error) error {
 
 // suggestNames looks for what was meant by the names in a command line, if the cluster did not find one of them.
 func suggestNames(cmd *cobra.Command, args []string, err error) error {
-	if connect.CodeOf(err) != connect.CodeNotFound {
+	if connect.CodeOf(err) != connect.CodeNotFound || client.Recoverable(err) {
 		return err
 	}
 	for i, arg := range args {

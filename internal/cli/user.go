@@ -91,5 +91,5 @@ func errIfAnyIsLost(ctx context.Context, api *client.Client, user string) error 
 	if len(names) == 0 {
 		return err
 	}
-	return exitError{exitUnreachable, fmt.Errorf("the tokens are revoked, but user %s still has %s at a lost site: repeat the command after 'driftdesk desktop recover'", user, prose.Enumerate(names))}
+	return exitf(exitUnreachable, "the tokens are revoked, but user %s still has %s at a lost site: repeat the command after 'driftdesk desktop recover'", user, prose.Enumerate(names))
 }

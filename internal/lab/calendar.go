@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/lab/calendar"
 	"github.com/driftdesk/driftdesk/internal/lab/report"
 	"github.com/driftdesk/driftdesk/internal/lab/scenario"
@@ -18,6 +17,7 @@ import (
 
 const (
 	calendarPhase = "calendar" // the one that its report has
+	aheadPhase    = "ahead"    // marks the moves that nobody asked for
 
 	// The sheet names times of day, so the beginning is chosen before it is given. It is given this long.
 	sheetTime, sheetTimeEach = time.Second, 5 * time.Millisecond
@@ -27,11 +27,7 @@ const (
 )
 
 // A stage is a calendar that is being played.
-type stage struct {
-	*run
-	start clock.Time
-	holds nodeHolds
-}
+type stage struct{ stretch }
 
 // playCalendar plays the timeline on one unbroken clock.
 func (r *run) playCalendar(ctx context.Context) error {
@@ -44,7 +40,7 @@ func (r *run) playCalendar(ctx context.Context) error {
 			people[step.Person.Index].steps = append(people[step.Person.Index].steps, step)
 		}
 	}
-	s := &stage{run: r}
+	s := &stage{stretch{run: r, name: calendarPhase}}
 	if err := s.setUp(ctx, people); err != nil {
 		return err
 	}
@@ -119,7 +115,7 @@ func (r *run) trueTime(d time.Duration) time.Duration {
 
 // score gives a report its trips, from where the desktops themselves said that they ran.
 func (r *run) score(result *report.Report) {
-	start := r.starts[0]
+	start, movedAway := r.starts[0], 0
 	runs := make([][]calendar.Run, len(r.desktops))
 	for i, d := range r.desktops {
 		for _, ran := range d.history.Runs() {
@@ -129,10 +125,28 @@ func (r *run) score(result *report.Report) {
 			}
 			// A desktop that moves while it is stopped first runs after its move has ended.
 			run.Asked = slices.ContainsFunc(d.moves, func(m *move) bool {
-				return m.to == run.Site && m.due <= ran.From && ran.From <= m.ended.Add(time.Second)
+				return m.entry.Phase != aheadPhase && m.to == run.Site && m.due <= ran.From && ran.From <= m.ended.Add(time.Second)
 			})
+			if n := len(runs[i]); n > 0 && !run.Asked && runs[i][n-1].Site != run.Site {
+				r.addMoveAhead(d, runs[i][n-1], run)
+				if at := d.user.enteredAt(start.Add(runs[i][n-1].Until)); at != "" && at != run.Site {
+					movedAway++
+				}
+			}
 			runs[i] = append(runs[i], run)
 		}
 	}
 	r.timeline.Score(result, runs)
+	result.MovedWhileConnected = &movedAway // by when clients were really in, and not by when the timeline sent them
+}
+
+// addMoveAhead gives the report a move that nobody asked for, so that its freeze counts. The lab knows of it only from its pause on.
+func (r *run) addMoveAhead(d *desktop, before, after calendar.Run) {
+	paused, landed := r.starts[0].Add(before.Until), r.starts[0].Add(after.From)
+	m := &move{desktop: d, to: after.Site, due: paused, landed: landed, ended: landed, entry: report.Move{
+		Desktop: d.Name, Group: d.Group.Name, Phase: aheadPhase, Measured: before.Until >= r.timeline.MeasuredAfter, From: string(before.Site), To: string(after.Site),
+		Expect: "arrive", At: report.Millis(before.Until), Outcome: report.Arrived, Took: report.Millis(landed.Sub(paused)), SpeedPercent: 100,
+	}}
+	r.moves, d.moves = append(r.moves, m), append(d.moves, m)
+	slices.SortStableFunc(d.moves, func(a, b *move) int { return cmp.Compare(a.due, b.due) })
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/probe"
 	"github.com/driftdesk/driftdesk/internal/lab/report"
+	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
 // An hour takes ten seconds. The desktop is too small to serve a user.
@@ -38,6 +39,17 @@ sheet_percent = 100
 func (f *fake) SetCommute(_ context.Context, r *apiv1.SetCommuteRequest) (*apiv1.SetCommuteResponse, error) {
 	f.locked(func() { f.commute = r })
 	return nil, nil
+}
+
+// Book has the desktop go ahead at once.
+func (f *fake) Book(ctx context.Context, r *apiv1.BookRequest) (*apiv1.BookResponse, error) {
+	b := r.GetBookings()[0]
+	_, _ = f.RequestMove(ctx, &apiv1.RequestMoveRequest{Id: "ahead", Name: r.GetName(), To: b.GetSite()})
+	return nil, f.order("book ", b.GetSite(), " from ", time.Until(b.GetBegins().AsTime()), " until ", time.Until(b.GetEnds().AsTime()))
+}
+
+func (f *fake) ExpectReboot(context.Context, *apiv1.ExpectRebootRequest) (*apiv1.ExpectRebootResponse, error) {
+	return nil, f.order("expect a reboot")
 }
 
 func (f *fake) PushImage(_ context.Context, r *apiv1.PushImageRequest) (*apiv1.PushImageResponse, error) {
@@ -94,6 +106,28 @@ published = "0s"`, 0)
 		const day = 240 * time.Second
 		asked := f.run.wall.Add(f.run.starts[0].Sub(f.run.began) + 80*time.Second)
 		require.Equal(t, time.Duration(asked.UnixNano())%day, f.commute.GetLeavesHome().AsDuration()/360, "the sheet's time is that of the request")
+	})
+}
+
+func TestNodesAreToldOfBookingsUsualDaysAndReboots(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		result, f := playFake(t, strings.Replace(commuter, "100, 100, 100, 100, 100", "100, 0, 0, 0, 0", 1)+`office = "b"
+books_percent = 100
+wrong_booking_percent = 0
+[[event]]
+kind = "patch"
+target = ["user"]
+at = "3h"
+mib = 1
+published = "0s"`, 0)
+		require.ElementsMatch(t, []string{"book b from 0s until 4m0s", "expect a reboot"}, f.ordered("book", "expect"))
+		leaves := f.run.wall.Add(f.run.starts[0].Sub(f.run.began) + 80*time.Second)
+		require.Equal(t, []uint32{uint32(policy.Scale(360).Weekday(leaves))}, f.commute.GetUsualDays().GetDays())
+
+		require.Equal(t, new(report.Millis(0)), result.Trips[0].Wait)
+		require.Len(t, result.Moves, 2)
+		require.Equal(t, aheadPhase, result.Moves[1].Phase)
+		require.Len(t, result.Moves[1].Pauses, 1, "its freeze counts")
 	})
 }
 

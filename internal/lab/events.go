@@ -9,13 +9,34 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/lab/calendar"
 	"github.com/driftdesk/driftdesk/internal/lab/scenario"
 )
 
+// A stretch is a phase or a calendar that is being played, as its events see it.
+type stretch struct {
+	*run
+	name  string
+	start clock.Time
+	holds nodeHolds
+}
+
+// playEvents plays a phase's events. Those that are still in force end when over is closed.
+func (r *run) playEvents(ctx context.Context, phase *scenario.Phase, repeat int, start clock.Time, over <-chan struct{}) error {
+	s := &stretch{run: r, name: phase.Name, start: start}
+	var all errgroup.Group
+	for i, f := range phase.Events {
+		e := &calendar.Event{Event: &scenario.Event{Fault: *f}, From: f.At, Until: f.At + f.For}
+		e.Hit(r.plan.Scenario, f.Nodes[r.plan.Rand("event", slices.Index(r.plan.Phases, phase), repeat, i).IntN(len(f.Nodes))])
+		all.Go(func() error { return s.playFailure(ctx, e, over) })
+	}
+	return all.Wait()
+}
+
 // playFailure has an event in force for its time, or until over is closed.
-func (s *stage) playFailure(ctx context.Context, e *calendar.Event, over <-chan struct{}) error {
+func (s *stretch) playFailure(ctx context.Context, e *calendar.Event, over <-chan struct{}) error {
 	await := func(at time.Duration) bool {
 		select {
 		case <-time.After(s.start.Add(at).Sub(s.now())):
@@ -34,7 +55,7 @@ func (s *stage) playFailure(ctx context.Context, e *calendar.Event, over <-chan 
 	}
 	fault.For = e.Until - e.From
 	if len(e.HitNodes) == 0 {
-		end, err := s.strike(strike{Fault: &fault, sites: e.HitSites}, calendarPhase, s.start)
+		end, err := s.strike(strike{Fault: &fault, sites: e.HitSites}, s.name, s.start)
 		if err != nil {
 			return err
 		}
@@ -72,7 +93,7 @@ var byGravity = []scenario.Kind{
 	scenario.Kill, scenario.PowerLoss, scenario.Rollback, scenario.Wipe,
 }
 
-func (n *nodeHolds) change(s *stage, node cluster.Node, edit func([]strike) []strike) (err error) {
+func (n *nodeHolds) change(s *stretch, node cluster.Node, edit func([]strike) []strike) (err error) {
 	held, _ := n.byNode.LoadOrStore(node, new(hold))
 	h := held.(*hold)
 	h.mu.Lock()
@@ -90,7 +111,7 @@ func (n *nodeHolds) change(s *stage, node cluster.Node, edit func([]strike) []st
 		err = h.end(true)
 	}
 	if h.applied, h.end = gravest, nil; err == nil && gravest.Fault != nil {
-		h.end, err = s.strike(gravest, calendarPhase, s.start)
+		h.end, err = s.strike(gravest, s.name, s.start)
 	}
 	return err
 }

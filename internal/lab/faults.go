@@ -130,7 +130,7 @@ func (s *schedule) inject(ctx context.Context, f *pendingFault, target strike, a
 // snapshot keeps the old disks that a phase's rollbacks may need.
 func (r *run) snapshot(phase *scenario.Phase) error {
 	var nodes []cluster.Node
-	for _, f := range phase.Faults {
+	for _, f := range slices.Concat(phase.Faults, phase.Events) {
 		if f.Kind == scenario.Rollback && f.Role != "" {
 			nodes = append(nodes, r.bed.Nodes("")...)
 		} else if f.Kind == scenario.Rollback {

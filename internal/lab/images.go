@@ -18,6 +18,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/guest/standin/probe"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/workload"
 	"github.com/driftdesk/driftdesk/internal/lab/scenario"
+	"github.com/driftdesk/driftdesk/internal/move/catalog"
 	"github.com/driftdesk/driftdesk/internal/storage/image"
 )
 
@@ -89,6 +90,9 @@ func buildImages(ctx context.Context, plan *scenario.Plan, traces recordings, di
 		}
 		for _, b := range traces.bases(plan, site, plan.Desktops) {
 			if m.layers[b], err = b.build(ctx, library); err != nil {
+				return nil, err
+			}
+			if err := catalog.Sketch(ctx, library, m.layers[b], folder); err != nil { // or each node would
 				return nil, err
 			}
 			if site.Images == scenario.CorruptImages {

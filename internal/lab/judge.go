@@ -22,6 +22,9 @@ func (r *run) when(t clock.Time) string { return r.wall.Add(t.Sub(r.began)).Form
 // judge checks every desktop's history, and fills in the report. failure is why the run broke off, if it did.
 func (r *run) judge(result *report.Report, end clock.Time, failure error) {
 	r.say("checking the promises")
+	if r.timeline != nil && len(r.starts) > 0 {
+		r.score(result) // which adds the moves that nobody asked for
+	}
 	verdicts := make([]check.Verdict, len(r.desktops))
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
@@ -30,7 +33,7 @@ func (r *run) judge(result *report.Report, end clock.Time, failure error) {
 			if d.later {
 				return nil
 			}
-			verdicts[i] = d.history.Check(check.World{Faults: r.faults.facts, End: cmp.Or(d.removed, end), When: r.when, BrokeOff: failure != nil})
+			verdicts[i] = d.history.Check(check.World{Faults: r.faults.facts, End: cmp.Or(d.removed, end), When: r.when, BrokeOff: failure != nil, Hush: r.hush})
 			d.assign(verdicts[i].Pauses)
 			d.rateService(verdicts[i].Pauses)
 			return nil
@@ -42,9 +45,6 @@ func (r *run) judge(result *report.Report, end clock.Time, failure error) {
 	result.Phases, result.Faults, result.Violations = r.phases, r.faults.entries, r.violations
 	if failure != nil {
 		result.Invalidate(fmt.Sprintf("it broke off: %v", failure))
-	}
-	if r.timeline != nil && len(r.starts) > 0 {
-		r.score(result)
 	}
 	var all served
 	for _, m := range r.moves {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
@@ -31,6 +32,7 @@ type move struct {
 	id       string
 	to       cluster.Site
 	due      clock.Time
+	wanted   clock.Time // in a calendar, since the trip that it is for
 	deadline clock.Time
 	turn     <-chan struct{} // closed once the desktop's request before this one has been taken; may be nil
 	taken    chan struct{}
@@ -121,7 +123,13 @@ func (r *run) request(ctx context.Context, m *move) error {
 			return context.Cause(ctx)
 		}
 	}
-	answer, err := ask(ctx, r, m.desktop.where, api.RequestMove, &apiv1.RequestMoveRequest{Id: m.id, Name: m.desktop.ID, To: string(m.to)})
+	send := func(node api, ctx context.Context, q *apiv1.RequestMoveRequest) (*apiv1.RequestMoveResponse, error) {
+		if m.wanted != 0 {
+			q.Waited = durationpb.New(r.now().Sub(m.wanted))
+		}
+		return node.RequestMove(ctx, q)
+	}
+	answer, err := ask(ctx, r, m.desktop.where, send, &apiv1.RequestMoveRequest{Id: m.id, Name: m.desktop.ID, To: string(m.to)})
 	if err == nil {
 		r.update(m, answer.GetMove())
 	}

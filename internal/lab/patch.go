@@ -51,6 +51,7 @@ func (s *stage) publish(ctx context.Context, step calendar.Step) error {
 	if err := s.sleepUntil(ctx, s.start.Add(step.At)); err != nil {
 		return err
 	}
+	defer s.announceReboots(ctx, step.Event)
 	content := patchImage{s.plan.Key("content", false), s.patchOf(step.Event)}
 	if content.Common == 0 {
 		return nil

@@ -40,6 +40,9 @@ func (s *stage) playPerson(ctx context.Context, p *person) error {
 		hangUp, giveUp := func() {}, func() {}
 		defer func() { hangUp() }()
 		for _, step := range p.steps {
+			if step.At >= s.timeline.Length { // a deletion, which the run's end makes anyway
+				break
+			}
 			if err := s.sleepUntil(ctx, s.start.Add(step.At)); err != nil {
 				return err
 			}
@@ -54,15 +57,20 @@ func (s *stage) playPerson(ctx context.Context, p *person) error {
 				return s.remove(ctx, p.desktop)
 			case calendar.Patch:
 				chores.Go(func() error { return s.patch(ctx, p, step.Event) })
-			case calendar.Book: // nodes take no bookings
+			case calendar.Book:
+				trips.Go(func() { s.book(ctx, p.desktop, step) })
 			default:
 				hangUp()
+				seated, rise := context.WithCancel(ctx)
 				if step.Action.Asks() {
 					giveUp()
-					giveUp = s.askFor(ctx, p.desktop, step, &trips)
+					giveUp = s.askFor(ctx, seated, p.desktop, step, &trips)
 				}
 				if step.Action == calendar.Arrive || step.Action == calendar.Sit {
-					hangUp = s.sitDown(ctx, p.desktop, step.Site)
+					leave := s.sitDown(ctx, p.desktop, step.Site)
+					hangUp = func() { rise(); leave() }
+				} else {
+					rise()
 				}
 			}
 		}
@@ -72,7 +80,8 @@ func (s *stage) playPerson(ctx context.Context, p *person) error {
 }
 
 // askFor asks for a desktop that is elsewhere or leaving, and again if that comes to nothing, until giveUp is called. That cancels no move.
-func (s *stage) askFor(ctx context.Context, d *desktop, step calendar.Step, trips *sync.WaitGroup) (giveUp func()) {
+// Until seated ends it also asks for one that goes away, as one can whose pause came just before its user did.
+func (s *stage) askFor(ctx, seated context.Context, d *desktop, step calendar.Step, trips *sync.WaitGroup) (giveUp func()) {
 	phase := &scenario.Phase{Name: calendarPhase, Measured: step.At >= s.timeline.MeasuredAfter}
 	last := s.timeline.Length + max(s.plan.LabTime(overtime), leastOvertime)
 	open := func(at time.Duration) *move {
@@ -81,14 +90,23 @@ func (s *stage) askFor(ctx context.Context, d *desktop, step calendar.Step, trip
 		if phase.Deadline = last - at; there || at >= last {
 			return nil
 		}
-		return s.open(phase, s.start, scenario.Request{Desktop: d.Desktop, At: at, To: step.Site, Expect: "arrive"})
+		m := s.open(phase, s.start, scenario.Request{Desktop: d.Desktop, At: at, To: step.Site, Expect: "arrive"})
+		m.wanted = s.start.Add(step.At)
+		return m
 	}
 	var turn sync.Mutex // keeps a repeat from following a later step's request
 	wanted, stop := context.WithCancel(ctx)
 	m := open(step.At)
 	trips.Go(func() {
-		for m != nil {
-			if s.pursue(ctx, m); d.where() == step.Site || clock.Sleep(wanted, max(s.plan.LabTime(askAgain), leastAskAgain)) != nil {
+		for wanted.Err() == nil || m != nil {
+			if m != nil {
+				s.pursue(ctx, m)
+			}
+			if d.where() == step.Site {
+				if d.await(seated, func() bool { return d.site != step.Site }) != nil {
+					return
+				}
+			} else if s.now().Sub(s.start) >= last || m != nil && clock.Sleep(wanted, max(s.plan.LabTime(askAgain), leastAskAgain)) != nil {
 				return
 			}
 			turn.Lock()
@@ -149,22 +167,6 @@ func (s *stage) remove(ctx context.Context, d *desktop) error {
 	d.locked(func() { d.deaf, d.removed = true, s.now() })
 	_, err := ask(ctx, s.run, d.where, api.DeleteDesktop, &apiv1.DeleteDesktopRequest{Name: d.ID, Keep: durationpb.New(0)})
 	return err
-}
-
-// giveRow gives nodes what the operator's sheet says of a regular.
-func (s *stage) giveRow(ctx context.Context, p *person) error {
-	q := &apiv1.SetCommuteRequest{Name: p.desktop.ID, HomeSite: string(p.Sheet.Home), WorkSite: string(p.Sheet.Office)}
-	if usual := p.Sheet.Usual; usual != nil {
-		q.LeavesHome, q.LeavesWork = s.timeOfDay(usual.Arrive), s.timeOfDay(usual.Leave)
-	}
-	_, err := ask(ctx, s.run, p.desktop.where, api.SetCommute, q)
-	return err
-}
-
-// timeOfDay returns the name that nodes have for one of the calendar's. Their days, however short, count from midnight in UTC of 1970.
-func (s *stage) timeOfDay(sinceMidnight time.Duration) *durationpb.Duration {
-	at := s.wall.Add(s.start.Sub(s.began) + s.timeline.Midnight(0) + s.plan.LabTime(sinceMidnight))
-	return durationpb.New(s.trueTime(time.Duration(at.UnixNano())%s.plan.LabTime(scenario.Day)) % scenario.Day)
 }
 
 // leaveStandbys has nodes copy ahead until each standby that the calendar begins with is fresh. A move there and back would pass for a habit.

@@ -43,6 +43,7 @@ func (r *run) playPhase(ctx context.Context, phase *scenario.Phase, repeat int) 
 		}
 		group, playing := errgroup.WithContext(ctx)
 		group.Go(func() error { return s.play(playing) })
+		group.Go(func() error { return r.playEvents(playing, phase, repeat, start, s.over) })
 		group.Go(func() error { return r.giveHints(playing, start, requests) })
 		group.Go(func() error {
 			defer close(s.over)

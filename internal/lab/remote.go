@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
@@ -33,6 +34,9 @@ type Remote struct {
 	Faults string         // the operator's log of faults; may be empty
 }
 
+// mostBeats is how many heartbeats other machines may report a second. Each is a packet of its own, and the lab has one machine to take them.
+const mostBeats = 5000
+
 var errNotOurs = errors.New("the lab cannot do that to a cluster that it did not start")
 
 // check refuses a scenario that needs the lab's own machines.
@@ -54,14 +58,17 @@ type remote struct {
 	*run
 	Remote
 	ctx     context.Context
+	probe   *probe.Observer
 	nodes   map[cluster.Site][]cluster.Node
 	clients map[cluster.Node]*client.Client
 	links   string   // as last told
 	undos   sync.Map // of every fault that has begun
 }
 
-func (r *remote) listen(ctx context.Context) (*probe.Observer, error) {
-	return probe.ListenTCP(ctx, r.Listen, r.hear)
+func (r *remote) listen(ctx context.Context) (_ *probe.Observer, err error) {
+	r.hush = time.Duration(len(r.desktops)/mostBeats) * time.Second
+	r.probe, err = probe.ListenTCP(ctx, r.Listen, r.hear)
+	return r.probe, err
 }
 
 func (r *remote) start(ctx context.Context, _ context.CancelCauseFunc) (bed, func(*report.Report) error, error) {
@@ -114,14 +121,17 @@ func (r *remote) leave(result *report.Report) error {
 	if err := r.takeFaultLog(r.Faults); err != nil {
 		result.Invalidate(err.Error())
 	}
+	if err := r.probe.Doubt(); err != nil {
+		result.Invalidate(err.Error())
+	}
 	var mended error
 	for _, undo := range r.undos.Range {
 		mended = errors.Join(mended, undo.(func() error)())
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.ctx), repairLimit)
 	defer cancel()
-	return errors.Join(mended, r.setUplinks(ctx, true, true), r.each(ctx, "deleting", r.desktops, func(ctx context.Context, d *desktop) error {
-		if _, err := r.API.DeleteDesktop(ctx, &apiv1.DeleteDesktopRequest{Name: d.ID, Keep: durationpb.New(0)}); connect.CodeOf(err) != connect.CodeNotFound {
+	return errors.Join(mended, r.setUplinks(ctx, true, true), r.together(ctx, "deleting", r.desktops, func(ctx context.Context, d *desktop) error {
+		if _, err := ask(ctx, r.run, d.where, api.DeleteDesktop, &apiv1.DeleteDesktopRequest{Name: d.ID, Keep: durationpb.New(0)}); connect.CodeOf(err) != connect.CodeNotFound {
 			return err
 		}
 		return nil

@@ -45,6 +45,7 @@ type run struct {
 	images   *images
 	bed      bed
 	observer observer
+	hush     time.Duration // see probe.Setup
 	desktops []*desktop
 	byID     map[string]*desktop
 
@@ -134,7 +135,9 @@ func (r *run) play(ctx context.Context) error {
 		return err
 	}
 	r.awaitRepair(ctx)
-	return r.each(ctx, "reading back", r.existing(), r.readBack)
+	// In the scenario's order, all that the whole cluster can take at once would fall on one site.
+	mixed := slices.SortedFunc(slices.Values(r.existing()), func(a, b *desktop) int { return cmp.Compare(a.ID, b.ID) })
+	return r.each(ctx, "reading back", mixed, r.readBack)
 }
 
 // bootAll creates every desktop at once, as an operator might. It is for the nodes to keep the running ones served meanwhile.
@@ -142,7 +145,7 @@ func (r *run) bootAll(ctx context.Context) error {
 	var patience time.Duration
 	for _, d := range r.desktops {
 		patience += d.patience()
-		setup := probe.Setup{Profile: d.Profile, Key: d.base.key, Seed: r.plan.Rand("workload", d.Name).Uint64()}
+		setup := probe.Setup{Profile: d.Profile, Key: d.base.key, Seed: r.plan.Rand("workload", d.Name).Uint64(), Hush: r.hush}
 		if t := d.base.recording; t != nil {
 			setup.Tape = t.tape
 		}

@@ -2,6 +2,7 @@ package lab
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"os"
 	"testing"
@@ -137,6 +138,22 @@ fault = [{target = "any", when = "0s", for = "1s", every = "10s"}, {kind = "paus
 			got = append(got, time.Duration(f.At))
 		}
 		require.Equal(t, []time.Duration{0, time.Second + fakeRepair, 10 * time.Second, 20 * time.Second}, got)
+	})
+}
+
+func TestAPhasesEventsOverlapAndEndWithIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		result, _ := playFake(t, world+`[[phase]]
+name = "rush"
+length = "25s"
+event = [{kind = "isolate-site", target = "c-1", for = "1h"}, {kind = "power-cut", target = "b", at = "10s"}, {kind = "kill", target = "c-2/3", at = "12s", for = "1h"}]`, 0)
+		var got []string
+		for _, f := range result.Faults {
+			got = append(got, fmt.Sprint(f.Phase, " ", f.Kind, " ", f.Target, " ", time.Duration(f.At), " ", time.Duration(f.For)))
+		}
+		require.ElementsMatch(t, []string{
+			"rush isolate-site c-1 0s 25s", "rush power-loss b/1 10s 5s", "rush power-loss b/2 10s 5s", "rush power-loss b/3 10s 5s", "rush kill c-2/3 12s 13s",
+		}, got)
 	})
 }
 

@@ -97,7 +97,7 @@ func (r *run) snapshotNodes(nodes []cluster.Node) error {
 // faultKinds returns the kind of each fault that a scenario has.
 func faultKinds(s *scenario.Scenario) (kinds []scenario.Kind) {
 	for _, phase := range s.Phases {
-		for _, f := range phase.Faults {
+		for _, f := range slices.Concat(phase.Faults, phase.Events) {
 			kinds = append(kinds, f.Kind)
 		}
 	}

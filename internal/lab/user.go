@@ -41,11 +41,27 @@ type user struct {
 	typed   uint32
 	resting bool // the run is about to end
 
+	passages []passage
+
 	travelled, hurried chan struct{}
+}
+
+// A passage is a user's client being let in at a site, or with no site its closing.
+type passage struct {
+	at   clock.Time
+	site cluster.Site
 }
 
 func newUser(home cluster.Site) *user {
 	return &user{site: home, travelled: make(chan struct{}, 1), hurried: make(chan struct{}, 1)}
+}
+
+// enteredAt returns where the user's client had been let in at a time, if it had. The user may be nil.
+func (u *user) enteredAt(t clock.Time) (site cluster.Site) {
+	for i := 0; u != nil && i < len(u.passages) && u.passages[i].at <= t; i++ {
+		site = u.passages[i].site
+	}
+	return site
 }
 
 func signal(c chan<- struct{}) {
@@ -116,10 +132,12 @@ func (r *run) attend(ctx context.Context, d *desktop) {
 			return
 		}
 	}
+	d.locked(func() { d.user.passages = append(d.user.passages, passage{r.now(), d.user.site}) })
 	var parts sync.WaitGroup
 	parts.Go(func() { r.watch(ctx, d, t) })
 	parts.Go(func() { r.travel(ctx, d, t) })
 	r.typeKeys(ctx, d, t)
+	d.locked(func() { d.user.passages = append(d.user.passages, passage{at: r.now()}) })
 	t.Close()
 	parts.Wait()
 }

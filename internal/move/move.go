@@ -18,6 +18,8 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/host/depot"
 	"github.com/driftdesk/driftdesk/internal/host/machine"
+	"github.com/driftdesk/driftdesk/internal/host/presence"
+	"github.com/driftdesk/driftdesk/internal/move/catalog"
 	"github.com/driftdesk/driftdesk/internal/move/standby"
 	"github.com/driftdesk/driftdesk/internal/net/uplink"
 	"github.com/driftdesk/driftdesk/internal/net/wan"
@@ -32,8 +34,10 @@ type Config struct {
 	Transport *wan.Transport
 	Link      *uplink.Link
 	Depot     *depot.Depot
+	Catalog   *catalog.Catalog
 	Shelf     *standby.Shelf
 	Machines  *machine.Pool
+	Presence  *presence.Tracker
 	Log       *slog.Logger
 
 	// Scale speeds up the user's day, in the lab.
@@ -41,6 +45,9 @@ type Config struct {
 
 	// Express carries a message to another node's Receiver.Express, paced and with parity.
 	Express func(ctx context.Context, to cluster.Node, payload []byte, pacing wan.Pacing) error
+
+	// Tethered reports whether a move to a site would now break a connection that a guest has opened. It does not block.
+	Tethered func(guestID string, to cluster.Site) bool
 
 	// Checking is called just before the receiver hashes the memory that it has loaded.
 	Checking func(*machine.Machine)

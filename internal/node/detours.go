@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
@@ -29,3 +30,5 @@ func (n *node) watchDetours(ctx context.Context) error {
 	}
 	return nil
 }
+
+func (n *node) afar(to cluster.Node) cluster.Node { return n.mail.transport.Afar(to) }

@@ -11,6 +11,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/node/metrics"
+	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
 // answerWithin is how long the site's loop may be busy before the daemon counts as stuck.
@@ -21,7 +22,7 @@ func (n *node) monitor() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET "+api.MetricsPath, metrics.Handler(metrics.Node{
 		Started: n.started, Identity: n.identity, DataDir: n.cfg.DataDir, Disk: n.disk, DueWithin: n.cfg.DueWithin(),
-		Site: n.site, Link: n.mail.link, Shelf: n.shelf, Gateway: n.mail.gateway,
+		Site: n.site, Link: n.mail.link, Shelf: n.shelf, Gateway: n.mail.gateway, Roster: n.roster, Scale: policy.Scale(n.cfg.TimeScale),
 	}))
 	mux.Handle("GET "+api.LivePath, n.probe(func() error { return nil }))
 	mux.Handle("GET "+api.ReadyPath, n.probe(n.unready))

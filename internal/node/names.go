@@ -30,7 +30,7 @@ func (n *node) loadAddresses(ctx context.Context) (err error) {
 // keepAddresses sees to it, until ctx ends, that every host name in the roster has addresses, and that they are on disk.
 func (n *node) keepAddresses(ctx context.Context) error {
 	var failed error
-	for ended := error(nil); ended == nil; ended = clock.Sleep(ctx, time.Second) {
+	for ended := error(nil); ended == nil; ended = clock.Sleep(ctx, clock.UntilBeat(time.Second)) {
 		resolve.System.Learn(n.rosterAddresses()...)
 		err := resolve.System.Save(vfs.OS, n.addressesPath())
 		if err != nil && failed == nil {

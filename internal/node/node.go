@@ -23,6 +23,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/base/parallel"
 	"github.com/driftdesk/driftdesk/internal/base/release"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -35,8 +36,10 @@ import (
 	"github.com/driftdesk/driftdesk/internal/host/depot"
 	"github.com/driftdesk/driftdesk/internal/host/gateway"
 	"github.com/driftdesk/driftdesk/internal/host/machine"
+	"github.com/driftdesk/driftdesk/internal/host/presence"
 	"github.com/driftdesk/driftdesk/internal/move"
 	"github.com/driftdesk/driftdesk/internal/move/dryrun"
+	"github.com/driftdesk/driftdesk/internal/move/ferry"
 	"github.com/driftdesk/driftdesk/internal/move/receive"
 	"github.com/driftdesk/driftdesk/internal/move/send"
 	"github.com/driftdesk/driftdesk/internal/move/session"
@@ -44,6 +47,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/net/config"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/roster"
+	"github.com/driftdesk/driftdesk/internal/net/sso"
 	"github.com/driftdesk/driftdesk/internal/net/uplink"
 	"github.com/driftdesk/driftdesk/internal/net/wan"
 	"github.com/driftdesk/driftdesk/internal/node/metrics"
@@ -57,6 +61,7 @@ type node struct {
 	log      *slog.Logger
 	hook     Hook
 	book     *roster.Book
+	signIns  *sso.Watch
 	roster   *cluster.Roster // the book's
 	identity *pki.Identity
 	witness  *witness
@@ -76,6 +81,8 @@ type node struct {
 	machines   *machine.Pool
 	site       *site.Handle
 	mover      *send.Mover
+	ferry      *ferry.Ferry
+	presence   *presence.Tracker
 	serving    atomic.Pointer[site.Handle] // site, once it has started
 }
 
@@ -170,6 +177,7 @@ func (n *node) run(ctx context.Context) error {
 			Program: n.cfg.QEMU, Accelerator: n.cfg.QEMUAccel, Tracker: n.cfg.Tracker, Log: n.log,
 		}),
 	}
+	n.presence = presence.NewTracker(policy.Scale(n.cfg.TimeScale).Clock(policy.UseGap))
 	opened := make(chan struct{})
 	n.machines = machine.NewPool(n.drivers, n.log, func(name string) {
 		if <-opened; n.site != nil {
@@ -182,6 +190,7 @@ func (n *node) run(ctx context.Context) error {
 	})
 	defer n.machines.Close()
 	if err = n.open(ctx); err == nil {
+		n.signIns = n.watchProvider()
 		n.mail.exchange = n.newExchange(outwardSocket)
 		n.mail.gateway = n.newGateway(users)
 	}
@@ -191,11 +200,14 @@ func (n *node) run(ctx context.Context) error {
 	}
 
 	transfers := move.Config{
-		Self: n.cfg.Name, Roster: n.roster, Site: n.site, Transport: n.mail.transport, Depot: n.depot, Machines: n.machines, Log: n.log,
-		Link: n.mail.link, Shelf: n.shelf, Express: n.mail.express, Checking: n.hook.checking, Scale: policy.Scale(n.cfg.TimeScale),
+		Self: n.cfg.Name, Roster: n.roster, Site: n.site, Transport: n.mail.transport, Depot: n.depot, Machines: n.machines, Presence: n.presence, Log: n.log,
+		Link: n.mail.link, Shelf: n.shelf, Express: n.mail.express, Checking: n.hook.checking, Scale: policy.Scale(n.cfg.TimeScale), Catalog: n.newCatalog(),
+		Tethered: func(string, cluster.Site) bool { return false },
 	}
 	streams := session.NewStreams(transfers)
 	defer streams.Close()
+	n.ferry = ferry.Listen(transfers)
+	defer n.ferry.Close()
 	n.mover = send.NewMover(transfers, streams)
 	n.mail.receiver = receive.Listen(transfers, n.mover.Arrived)
 	defer n.shelf.Close()
@@ -208,6 +220,7 @@ func (n *node) run(ctx context.Context) error {
 	g.Go(func() error { return n.mail.transport.Run(ctx) })
 	g.Go(func() error { return n.mail.members.Run(ctx) })
 	g.Go(func() error { return n.mover.Run(ctx) })
+	g.Go(func() error { return n.signIns.Run(ctx) })
 	g.Go(func() error { return n.followRoster(ctx) })
 	g.Go(func() error { return n.keepAddresses(ctx) })
 	g.Go(func() error { return n.watchSpace(ctx) })
@@ -217,10 +230,12 @@ func (n *node) run(ctx context.Context) error {
 	g.Go(func() error { return n.watchDetours(ctx) })
 	g.Go(func() error { return n.awaitStragglers(ctx) })
 	g.Go(func() error { return n.recordTraffic(ctx) })
+	g.Go(func() error { return parallel.Cores.Run(ctx, transfers.Scale.Clock(policy.Day)) })
 	g.Go(func() error { return n.mail.link.Run(ctx) })
 	g.Go(func() error { return n.mail.gateway.Run(ctx) })
 	g.Go(func() error { return n.stock.Run(ctx) })
 	g.Go(func() error { return n.maintainer.Run(ctx) })
+	g.Go(func() error { return transfers.Catalog.Run(ctx) })
 	g.Go(func() error { return n.noteAbsences(ctx) })
 	g.Go(func() error { return n.shelf.Run(ctx) })
 	g.Go(func() error { return pace.Narrow(ctx) })
@@ -240,11 +255,11 @@ func (n *node) run(ctx context.Context) error {
 	g.Go(func() error { return n.serveOutward(ctx, outward) })
 	g.Go(func() error {
 		return api.Serve(ctx, clients, api.Config{
-			Notes: filepath.Join(n.cfg.DataDir, "events"), RunDir: n.cfg.RunDir,
+			Notes: filepath.Join(n.cfg.DataDir, "events"), RunDir: n.cfg.RunDir, SignIns: n.signIns, BesideOlder: n.mail.transport.AnyOlder, Speaks: n.mail.transport.Speaks, Gateway: n.mail.gateway, Page: n.cfg.Page,
 			Site: n.site.At(loop.Low), Roster: n.roster, Members: n.mail.members, Identity: n.identity, Depot: n.depot, Guests: n.drivers, Log: n.log,
 			Progress: n.mover.Progress, FullHash: n.mover.FullHash, DryRun: dryrun.Forecaster{Config: transfers, Streams: streams, Read: n.mover.Read, FlowTo: n.mover.FlowTo}.Run, AttachDisk: disks.Attach, Uplink: n.mail.link.Settings,
 			Maintainer: n.maintainer, Monitor: monitor, DueWithin: n.cfg.DueWithin(), Scale: transfers.Scale, KeepDeleted: time.Duration(n.cfg.KeepDeleted),
-			Exchange: n.mail.exchange, Lags: n.mover.Lags, Usage: n.mover.Usage, Holding: n.mail.receiver.Holding, UnsafeCopies: n.shelf.Unsafe, Load: n.mail.link.Load, Dial: n.mail.transport.DialAPI,
+			Exchange: n.mail.exchange, Lags: n.mover.Lags, Usage: n.mover.Usage, Advance: n.mover.Advance, Holding: n.mail.receiver.Holding, UnsafeCopies: n.shelf.Unsafe, Load: n.mail.link.Load, Dial: n.mail.transport.DialAPI,
 		})
 	})
 	if _, err := daemon.SdNotify(true, daemon.SdNotifyReady); err != nil {
@@ -287,15 +302,16 @@ func (n *node) open(ctx context.Context) error {
 		SpillFS: vfs.Unsynced, SpillDir: filepath.Join(n.cfg.RunDir, "spills"), MarkDir: filepath.Join(n.cfg.RunDir, "marks"),
 		Intact: n.witness.intact, Adopted: adopted, Stragglers: n.machines.Stragglers(), Send: n.mail.send, Changed: n.changed, Failed: n.fail,
 		Boot:    func(d *ledger.Desktop, done func(guest.Control, error)) { n.boot(ctx, d, done) },
-		PutBack: n.witness.putBack, Served: n.hasServed(), Admitted: n.admitted, Rest: pace.RestAfter, Remaining: n.remaining, Stuck: n.stuck,
+		PutBack: n.witness.putBack, Served: n.hasServed(), Admitted: n.admitted, Rest: pace.RestAfter, Remaining: n.remaining, Stuck: n.stuck, Lull: n.cfg.Lull(), Schedule: n.schedule(), Ship: n.ship,
 		Erase:     func(e ledger.Erasure) error { return n.erase(ctx, e) },
+		Stays:     func(d *ledger.Desktop, to cluster.Site) error { return n.mover.ErrIfStays(d, to) },
 		Speaks:    func(node cluster.Node) int { return n.mail.transport.Speaks(node) },
 		HasLayers: func(layers []page.Hash) bool { return n.maintainer.Holds(layers) },
 	})
 	if err != nil {
 		return err
 	}
-	n.mail.site, n.mail.link = handle, uplink.New(uplink.Config{Self: n.cfg.Name, Send: n.mail.schedule, Site: n.uplink})
+	n.mail.site, n.mail.link = handle, uplink.New(uplink.Config{Self: n.cfg.Name, Send: n.mail.schedule, Afar: n.afar, Site: n.uplink})
 	if n.shelf, err = standby.OpenShelf(standby.Config{
 		Self: n.cfg.Name, Dir: filepath.Join(n.cfg.DataDir, memoriesDir), Quota: int64(n.cfg.StandbyQuota), Site: handle, Log: n.log,
 		FS: vfs.ForCache(handle.SlowDisk),
@@ -319,7 +335,7 @@ func (n *node) open(ctx context.Context) error {
 	n.site, n.depot = handle, depot.New(library, n.cfg.Name, n.roster, n.mail.transport, n.mail.link)
 	n.stock = depot.NewStock(n.depot, handle.Read, n.log)
 	n.maintainer = depot.NewMaintainer(n.depot, depot.Care{
-		Read: handle.Read, Aside: handle.Agent.Copies().AsideLayers, Intact: n.witness.intact,
+		Read: handle.Read, Aside: n.unlistedLayers, Intact: n.witness.intact,
 		ScrubEvery: time.Duration(n.cfg.ScrubEvery), CollectAfter: time.Duration(n.cfg.CollectAfter), Log: n.log,
 	})
 	return nil
@@ -367,6 +383,7 @@ func (n *node) uplink() (scheduler cluster.Node, _ policy.Uplink) {
 	set := n.site.Agent.Uplink()
 	return n.site.Agent.Leader(), policy.Uplink{
 		Rate: int64(cmp.Or(set.Mbit, float64(n.cfg.UplinkMbit)) * policy.Mbit), CopyAhead: !set.NoCopyAhead,
-		OnTime: n.cfg.DueWithin(), Scale: policy.Scale(n.cfg.TimeScale),
+		DownRate: int64(cmp.Or(set.DownMbit, set.Mbit, float64(n.cfg.DownlinkMbit)) * policy.Mbit),
+		OnTime:   n.cfg.DueWithin(), Scale: policy.Scale(n.cfg.TimeScale),
 	}
 }

@@ -37,6 +37,7 @@ func (n *node) followRoster(ctx context.Context) error {
 			n.log.Info("waiting for this site to have three nodes", "nodes", view.Nodes(n.cfg.Name.Site()))
 		}
 		n.site.Do(n.site.Agent.RosterChanged)
+		n.mover.ReviewAll()
 		select {
 		case <-view.Stale:
 		case <-ctx.Done():

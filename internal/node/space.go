@@ -5,6 +5,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
@@ -21,8 +22,6 @@ const (
 
 // watchSpace keeps room for the ledger, and keeps the agent told how full the data folder's file system is. It fails if that folder is replaced.
 func (n *node) watchSpace(ctx context.Context) error {
-	ticker := time.NewTicker(measureSpaceEvery)
-	defer ticker.Stop()
 	for reserved := true; ; {
 		if err := n.witness.check(); err != nil {
 			return err
@@ -38,7 +37,7 @@ func (n *node) watchSpace(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-ticker.C:
+		case <-time.After(clock.UntilBeat(measureSpaceEvery)):
 		}
 	}
 }

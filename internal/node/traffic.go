@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/policy"
 )
@@ -25,12 +26,7 @@ func (n *node) recordTraffic(ctx context.Context) error {
 	period := max(time.Duration(float64(trafficPeriod)/n.cfg.TimeScale), leastTrafficPeriod)
 	var part ledger.Traffic
 	var recorded time.Time
-	for ticks := time.Tick(sampleTrafficEvery); ; {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-ticks:
-		}
+	for clock.Sleep(ctx, clock.UntilBeat(sampleTrafficEvery)) == nil {
 		now := time.Now()
 		if start := now.Truncate(period).UnixMilli(); start != part.Start || now.Sub(recorded) >= recordTrafficEvery {
 			if !idle(part.In) || !idle(part.Out) {
@@ -43,6 +39,7 @@ func (n *node) recordTraffic(ctx context.Context) error {
 			part.In.Add(carried(in))
 		}
 	}
+	return nil
 }
 
 func idle(c ledger.Carried) bool { return c == ledger.Carried{Capacity: c.Capacity} }

@@ -40,7 +40,7 @@ func trimMemory(ctx context.Context, moving func() bool) error {
 	}
 	growth, next, allocated := 0, time.Now(), uint64(0)
 	var moved, busied time.Time
-	for clock.Sleep(ctx, time.Second) == nil {
+	for clock.Sleep(ctx, clock.UntilBeat(time.Second)) == nil {
 		metrics.Read(heap)
 		live := max(heap[3].Value.Uint64(), trimAbove)
 		if moving() {

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"testing"
@@ -23,16 +24,40 @@ func anyDemand(t *rapid.T) Demand {
 	return d
 }
 
+func lastFirst(a, b queued) int {
+	return cmp.Or(cmp.Compare(truth(b.Spare), truth(a.Spare)), cmp.Compare(a.Worth, b.Worth), cmp.Compare(b.Flow.Number, a.Flow.Number))
+}
+
+func TestOnlyATerseScheduleLetsAnOfferStandUntilItIsTakenUp(t *testing.T) {
+	for _, terse := range []bool{false, true} {
+		b := newBench(usual)
+		b.Reliable, b.Terse = true, terse
+		held := demand(1, AheadClass, 100*mib)
+		held.Limit = 0
+		b.after(0, held)
+		require.Positive(t, b.rate(1))
+		b.after(time.Second, demand(0, MoveClass, 100*mib))
+		require.Equal(t, terse, b.rate(1) > 0, "once a move has filled the link")
+		held.Limit = unlimited
+		b.after(time.Second, held)
+		require.Zero(t, b.rate(1))
+		require.Equal(t, b.whole(), b.rate(0))
+	}
+}
+
 func TestABacklogsSumsAreThoseOfItsFlows(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		b := newBench(usual)
+		b.Terse = rapid.Bool().Draw(t, "terse")
 		for _, batch := range rapid.SliceOf(rapid.SliceOfN(rapid.Custom(anyDemand), 0, 40)).Draw(t, "demands") {
 			b.policy.Rate = rapid.SampledFrom([]int64{10, 100, 1000}).Draw(t, "mbit") * Mbit
 			b.after(rapid.SampledFrom([]time.Duration{activeRepeat, 5 * time.Second}).Draw(t, "gap"), batch...)
-			want, held := backlog{flows: b.ahead.flows, total: b.ahead.total}, map[cluster.Site]int64{}
+			want, held := backlog{flows: b.ahead.flows, awake: b.ahead.awake, total: b.ahead.total}, map[cluster.Site]int64{}
 			for _, e := range b.flows {
-				if e.Done || e.Class != AheadClass {
-					require.False(t, slices.Contains(want.flows, e))
+				listed := !e.Done && e.Class == AheadClass
+				require.Equal(t, listed, slices.Contains(want.flows, queuedAs(e)))
+				require.Equal(t, listed && !b.parks(&e.Demand, e.grant), slices.Contains(want.awake, queuedAs(e)))
+				if !listed {
 					continue
 				}
 				if !e.Spare {
@@ -48,7 +73,7 @@ func TestABacklogsSumsAreThoseOfItsFlows(t *testing.T) {
 				}
 			}
 			require.Equal(t, want, b.ahead)
-			require.True(t, slices.IsSortedFunc(b.ahead.flows, compareAhead))
+			require.True(t, slices.IsSortedFunc(want.flows, lastFirst) && slices.IsSortedFunc(want.awake, lastFirst))
 			for site, p := range b.peers {
 				require.Equal(t, held[site], p.heldAhead)
 			}

@@ -1,9 +1,17 @@
 package policy
 
 import (
+	"slices"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+)
+
+// A flow that is slower than leastTelling speaks for its link only if no other does, as when the link has lost most of its rate.
+const (
+	leastSampled = 16 << 10              // more than a session's small frames
+	delayedAcks  = 15 * time.Millisecond // about the most that they add to its mean round trip
 )
 
 // A Sample is what a flow has seen of its path in the last moments.
@@ -34,7 +42,9 @@ func (c *capacity) update(now clock.Time, ceiling int64, flows []*entry) int64 {
 		*c = capacity{ceiling: ceiling, found: ceiling, proven: ceiling}
 	}
 	if now.Sub(c.adjusted) >= AdjustEvery {
-		if seen, ok := combine(now, flows); ok {
+		if seen, ok := combine(now, flows, leastTelling); ok {
+			c.adjust(seen)
+		} else if seen, ok = combineSlow(now, flows); ok && c.heeds(seen, flows) {
 			c.adjust(seen)
 		} else {
 			c.blocked, c.drain = 0, 0
@@ -45,11 +55,11 @@ func (c *capacity) update(now clock.Time, ceiling int64, flows []*entry) int64 {
 	return max(int64(float64(c.found)*(1-c.drain)), 1)
 }
 
-func combine(now clock.Time, flows []*entry) (all Sample, ok bool) {
+func combine(now clock.Time, flows []*entry, least int64) (all Sample, ok bool) {
 	for _, e := range flows {
 		if e.Class == UserClass && !e.Done {
 			all.Delivered += min(e.use(), e.grant.Rate)
-		} else if s := e.Sample; s != nil && now.Sub(e.heard) < sampleLife {
+		} else if s := e.Sample; e.sampled(now) && s.Delivered >= least {
 			if !ok || s.Queue < all.Queue {
 				all.Queue = s.Queue
 			}
@@ -58,6 +68,49 @@ func combine(now clock.Time, flows []*entry) (all Sample, ok bool) {
 	}
 	return all, ok
 }
+
+// heeds reports whether to act on the word of slow flows. It takes a plain failure to bring a link into doubt,
+// and only flows that nearly fill it can show that it has more to give.
+// Flows that their other ends hold to much less than it has say nothing of it: their queue is there.
+func (c *capacity) heeds(slow Sample, flows []*entry) bool {
+	var allowed int64
+	for _, e := range flows {
+		allowed += min(e.use(), e.grant.Rate)
+	}
+	if allowed <= c.found/2 {
+		return false
+	}
+	queued, filled := slow.Queue > targetQueue, slow.Delivered > c.found*3/4
+	if c.proven == c.ceiling {
+		return queued && slow.Blocked && slow.Delivered < min(allowed, c.found)/2
+	}
+	return queued || filled
+}
+
+// combineSlow judges the way to each other site by the median of its flows. Each by itself says little,
+// and one whose connection began behind a queue takes that for the path's own delay.
+func combineSlow(now clock.Time, flows []*entry) (all Sample, ok bool) {
+	if all, ok = combine(now, flows, 0); !ok {
+		return all, false
+	}
+	queues := map[cluster.Site][]time.Duration{}
+	for _, e := range flows {
+		if e.Class == CutoverClass && !e.Done { // its sprints are datagrams, which no connection counts
+			all.Delivered += min(e.use(), e.grant.Rate)
+		}
+		if e.sampled(now) {
+			queues[e.Peer] = append(queues[e.Peer], e.Sample.Queue)
+		}
+	}
+	all.Queue = never
+	for _, seen := range queues {
+		slices.Sort(seen)
+		all.Queue = min(all.Queue, seen[len(seen)/2])
+	}
+	return all, true
+}
+
+func (e *entry) sampled(now clock.Time) bool { return e.Sample != nil && now.Sub(e.heard) < sampleLife }
 
 // raise adds a part of the ceiling.
 func (c *capacity) raise(part float64) {

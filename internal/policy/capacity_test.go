@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
 const (
@@ -100,4 +101,35 @@ func TestAQueueAtOneFlowsOtherEndCostsTheLinkNothing(t *testing.T) {
 		}
 		require.EqualValues(t, ceiling, c.update(now, ceiling, flows))
 	}
+}
+
+// slowFlows has eight flows from two sites share a rate, where their other ends allow them another. It returns what the link is found to have after a second.
+// The first from each site began behind the queue, and so sees none.
+func slowFlows(rate, allowed int64, queues map[cluster.Site]time.Duration) int64 {
+	const small = 3 * mib
+	var c capacity
+	pacers := make([]Pacer, 8)
+	for since := time.Duration(0); since < time.Second; since += AdjustEvery {
+		now := clock.Time(time.Hour + since)
+		var flows []*entry
+		for i := range pacers {
+			peer := []cluster.Site{"a", "b"}[i%2]
+			path := Path{Delivered: carried(rate/8, since), RTT: buffer + queues[peer], MinRTT: buffer, Unsent: 4 * leastChunk}
+			if i < 2 {
+				path.MinRTT = path.RTT
+			}
+			flows = append(flows, &entry{Demand: Demand{Need: Need{Class: AheadClass, Bytes: mib}, Peer: peer, Sample: pacers[i].Usage(now, Status{Rate: small / 8}, path).Sample, Limit: allowed / 8}, grant: Grant{Rate: small / 8}, heard: now})
+		}
+		c.update(now, small, flows)
+	}
+	return c.found
+}
+
+func TestALinkThatLeavesEveryFlowSlowIsStillMeasured(t *testing.T) {
+	both := map[cluster.Site]time.Duration{"a": buffer / 2, "b": buffer / 2}
+	require.InEpsilon(t, mib, slowFlows(mib, 3*mib, both), 0.2)
+	require.EqualValues(t, 3*mib, slowFlows(mib, mib, both), "they are held to that by a link that is known to be slower")
+	require.EqualValues(t, 3*mib, slowFlows(3*mib, 3*mib, both), "it carries all that it should")
+	require.EqualValues(t, 3*mib, slowFlows(mib, 3*mib, map[cluster.Site]time.Duration{"a": buffer / 2}), "the queue is at one far end")
+	require.EqualValues(t, 3*mib, slowFlows(mib, 3*mib, map[cluster.Site]time.Duration{"a": delayedAcks, "b": delayedAcks}))
 }

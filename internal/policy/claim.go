@@ -65,9 +65,6 @@ func (s Status) Opens(open int64, share float64) bool {
 // A longer one would gain little by that, and might then hold the session through a long wait.
 func OpensEarly(bytes, capacity int64) bool { return bytes < carried(capacity, shortMove) }
 
-// InsideSite is the standing of a flow between two nodes of a site, which needs no grant.
-var InsideSite = Status{Known: true, Rate: LANRate, Capacity: LANRate, Ceiling: LANRate}
-
 // Reset forgets the need and the grants of a flow that has told its schedulers that it is done.
 func (c *Claim) Reset() { c.need, c.told, c.grants = nil, Need{}, [2]heldGrant{} }
 
@@ -128,10 +125,14 @@ func (c *Claim) Status(now clock.Time) Status {
 	if !c.alive(now, up) || !c.alive(now, down) {
 		return Status{}
 	}
+	far := down.Rate < up.Rate || down.Rate == up.Rate && down.Place > up.Place
+	if c.told.Class == AheadClass { // in a crowd of those, even an idle end offers most of them nothing
+		far = up.Wait == 0 && down.Wait > 0
+	}
 	return Status{
 		Known: true, Rate: min(up.Rate, down.Rate), Capacity: min(up.Capacity, down.Capacity), Ceiling: min(up.Ceiling, down.Ceiling),
 		Place: max(up.Place, down.Place), Wait: max(up.Wait, down.Wait), Bytes: c.told.Bytes,
-		Far: down.Rate < up.Rate || down.Rate == up.Rate && down.Place > up.Place,
+		Far: far,
 	}
 }
 

@@ -11,12 +11,23 @@ const (
 	// or if its user's screen takes as much in the rest of a rush.
 	smallMove, restOfRush = Minute / 6, Hour
 
-	// So does one that has waited out a whole rush. After twice that, the oldest even gets a part of the link before moves that can be on time.
+	// One that the link carries in secondChanceMove counts as requested anew, once it has waited secondChanceAfter times as long as it should have.
+	secondChanceMove, secondChanceAfter = Minute / 2, 1.8
+
+	// A late move also goes before copying ahead once it has waited out a whole rush. After twice that, the oldest even gets a part of the link before moves that can be on time.
 	overdueAfter, starvedAfter = 2 * Hour, 4 * Hour
 
 	// Before that, a late move is worth a trip for each hour that it has waited, and passes the copies ahead that are worth less for each byte.
 	// It is held against the copy that is so far back in their queue, since the first are often inquiries and remnants.
 	waitOfATrip, rivalDepth = Hour, Minute
+
+	// A link cannot catch up if its late moves would take swampedAfter, and its useful copies swampedCopies. It stays swamped until the copies would not,
+	// since late moves also dwindle as their users go home. To serve those first would leave tomorrow's standbys stale, and make more users wait.
+	swampedAfter, swampedCopies = 2 * Hour, 12 * Hour
+
+	// Each late move then has only its bid, at a trip for each swampedWait, and is starved only after that long.
+	// One that could be on time must leave room for the better copies to go within swampedRush, since nothing that is put off is made up later.
+	swampedWait, swampedRush = Day, 12 * Minute
 
 	// A new move counts as longer by a part of what is left of newFor.
 	newFor, newPart = Minute / 15, 4
@@ -37,10 +48,40 @@ const (
 	// A desktop with no precedent is expected to stay for guessedStay, a long night, and always for guessedLeft more.
 	guessedStay, guessedLeft = 12 * Hour, 2 * Hour
 
+	// A site that is booked gets a standby from bookedAhead before the date. Its user is expected guessedStart into that, if nothing else is known.
+	bookedAhead, guessedStart = 2 * Day, 8 * Hour
+
+	goneHomeAfter = 5 * Hour  // for which a desktop has been left alone, since it was used at work
+	rebootNear    = 16 * Hour // from when memory is no longer copied ahead, before a reboot that is scheduled
+
 	leastLeft    = 10 * Minute // that a desktop is expected to stay, even when it is due to leave
 	leastWatched = Hour        // over which a desktop's changes are spread, so that its first minutes do not stand for a day
+	churnFades   = 2 * Hour    // the time in which they come to count for 1/e, so that an idle night does not stand for a day's work
 	longestLook  = 10 * Minute // between two scans; a regular's changes in that time take the link about a second
 	heatFades    = 8 * Hour    // the time in which a page's change comes to count for 1/e; about a workday
+)
+
+// Moving ahead of the user.
+const (
+	// UseGap is the longest break within one use.
+	UseGap = 20 * Minute
+
+	// AheadDeclinedFor is how long a site is left alone, once it has refused or failed a desktop's move ahead.
+	AheadDeclinedFor = Hour
+
+	// A desktop goes to a site at which its user will next be with aheadChance, and leaves it again once that is below backChance.
+	aheadChance, backChance = 0.6, 0.2
+
+	// A chance of queuedChance is enough, if one of its trips from there has taken over queuedTrip.
+	queuedChance, queuedTrip = 0.3, Minute
+
+	// It goes at most so long before its user, and only once it has been idle for a part of that time.
+	aheadBy, restPart = 9 * Hour, 6
+
+	leastHabit    = 2   // trips, since one may have been a visit
+	aheadLackPart = 256 // of its memory, that its standby may still lack as the move is requested
+	rightWorth    = 0.3 // of a copy back home, if the guess proves right, against one that undoes a wrong guess
+	keptRoomPart  = 5   // of a site, for those who ask
 )
 
 // Where a desktop goes next, and when. These are counts and chances.
@@ -51,17 +92,25 @@ const (
 	// A trip out of this site counts for this share of the next one. The last trip counts for this much towards going back.
 	tripFading, goingBack = 0.8, 0.75
 
-	weekdayWeight = 8   // of a precedent on the same day of the week, which must outvote the six other days
-	earlyShare    = 0.4 // of precedents that left before the time for which a standby is made ready
-	passingChance = 0.3 // that a user stops at a site that they are coming closer to
-	usefulChance  = 0.5 // below which a copy goes only if the link has nothing better to do
+	weekdayWeight = 8    // of a precedent on the same day of the week, which must outvote the six other days
+	earlyShare    = 0.4  // of precedents that left before the time for which a standby is made ready
+	readyChance   = 0.4  // that a user has left by the day for which it is, once their days are known
+	leastExpected = 0.01 // of a trip that is shown
+	passingChance = 0.3  // that a user stops at a site that they are coming closer to
+	usefulChance  = 0.5  // below which a copy goes only if the link has nothing better to do
 
 	// Whether a user comes on some day of the week is judged by that day in earlier weeks, and this much by each other day.
 	// A guess counts as one of those, so a user of whom nothing is known is expected daily.
 	otherDayWeight, guessedChance = 1.0 / 32, 0.9
 
-	// Each late trip in a row makes a desktop's copies worth a little more, so that users who cost about the same take turns, which is free.
-	missedWeight = 1.1
+	sheetWeight     = 2    // the weeks for which the sheet's usual days count
+	bookingsGuessed = 10   // that count as kept with guessedChance, besides a user's own
+	leastDoubt      = 0.12 // that is left of any habit, on a day that has been booked
+
+	missedAmong = 8 // of its last trips from a site, that count towards missedWeights
+
+	// What a desktop will change counts for more than what it lacks already: some of that is sent twice, and it does the same on its next stay.
+	churnWeight = 1.6
 
 	// A much dearer user's turn makes several others late. It comes after turnAfter trips and up to turnSpread more,
 	// so that not all have theirs on one day. From then on each late trip makes the copies worth turnWeight times as much.
@@ -71,9 +120,18 @@ const (
 	// One that has been copied ahead whole has no such allowance: sending it twice is dear, and a small write to it can wait.
 	chanceRepeats = 1.5
 
+	// Over days, scattered writes reach every page many times. So a page is also let off what is usual in its volume,
+	// and so many times the root of that, up to mostScattered. What is usual is judged by a sample, less its hottest part.
+	scatteredSpread, mostScattered = 2.5, 6
+	scatteredSample, hottestPart   = 120, 5
+
 	// A page's chance of lasting counts to this power. Above 1, a page that is likely to be sent twice also pays for the link's time that it wastes.
 	lastingWeight = 3
 )
+
+// missedWeights is what a desktop's copies count for, by how many of its trips were late.
+// After one, users who cost about the same take turns, which is free. After two, a heavy user goes before ordinary ones.
+var missedWeights = [...]float64{1, 1.2, 2.6, 3.3}
 
 // lasting is the least chance, for each tier, that its pages stay as they are until the desktop leaves.
 var lasting = [...]float64{0.8, 0.5, 0.2}
@@ -89,7 +147,7 @@ const (
 	// fullPerMille takes most of that room, on a crowded link where nobody waits and so nobody feels a queue.
 	fullPerMille = 957
 
-	// LANRate stands for the link inside a site, where a gigabit port or the encoder sets the pace.
+	// LANRate stands for the link inside a site, until that has shown more than a gigabit port carries.
 	LANRate = 128 << 20
 )
 
@@ -244,6 +302,11 @@ const (
 	// A refresh of less than this, or than this part of the memory's size, is worth that much less for each byte: a session costs
 	// round trips and work, and sends some pages twice. Larger ones all count in full, so that only cost decides who is given up.
 	fullRefresh, fullRefreshPart = 1 << 20, 512
+
+	burstPart = 32 // of the memory's size; more than that between two looks is not churn
+
+	// A rollout repays its bytes even if only one of so many desktops installs it. It is then worth as much as a copy that costs a mebibyte in all.
+	repayingTravellers, rolloutWorth = 8, 1
 )
 
 // The pause.

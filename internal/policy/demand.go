@@ -11,11 +11,23 @@ const Mbit = 1e6 / 8
 
 // An Uplink is what an operator has said about a site's link.
 type Uplink struct {
-	Rate      int64 // bytes a second that it may carry each way, headers included
+	Rate      int64 // bytes a second that it may carry outwards, headers included. A Schedule shares out this one
+	DownRate  int64 // and inwards; zero if that is the same
 	CopyAhead bool
+
+	// Reverse is no setting, but what the other direction's schedule has in use. This one carries its acknowledgements.
+	Reverse int64
 
 	OnTime time.Duration // from a request until its move is late
 	Scale  Scale
+}
+
+// Inwards returns the link as the schedule of what enters the site sees it.
+func (u Uplink) Inwards() Uplink {
+	if u.DownRate > 0 {
+		u.Rate = u.DownRate
+	}
+	return u
 }
 
 // Goodput returns the most that flows are granted.
@@ -54,7 +66,10 @@ type Need struct {
 	// Replaces is the number of its node's copy ahead that a forecast move would take over, and so would not wait for. It changes no grant's rate.
 	Replaces uint64 `cbor:",omitempty"`
 
-	// Blocks says that moves or boots, whose deadlines it does not know, are waiting for the flow. It then never waits for copying ahead.
+	// Unasked says that a move is ahead of its user. It goes after those that were asked for.
+	Unasked bool `cbor:",omitempty"`
+
+	// Blocks says that moves or boots, whose deadlines it does not know, are waiting for the flow, or that it undoes a wrong guess. It then never waits for copying ahead.
 	Blocks bool `cbor:",omitempty"`
 }
 
@@ -128,11 +143,11 @@ type Grant struct {
 	Down bool
 	Seq  uint64 // rises with time, for one scheduler
 
-	Rate     int64 // bytes a second
-	Capacity int64 // of the uplink, as it is now thought to be
-	Ceiling  int64 // and as the operator has it
-	Place    int   // how many moves are ahead
-	Wait     time.Duration
+	Rate     int64         // bytes a second
+	Capacity int64         // of the uplink, as it is now thought to be
+	Ceiling  int64         // and as the operator has it
+	Place    int           // how many moves are ahead
+	Wait     time.Duration // for those. A copy ahead is told of all the useful copies too, and of nothing unless the link is full
 
 	// Quiet is how much longer than usual the flow may stay silent while it waits. The scheduler tells it when its turn comes.
 	Quiet time.Duration `cbor:",omitempty"`

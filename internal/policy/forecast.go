@@ -149,6 +149,10 @@ func (f *forecast) lull(waited time.Duration) bool {
 	return f.ready() <= readyBudget && f.extra() <= bar(waited)
 }
 
+// Near reports whether the receiver is so near, on so fast a link, that a freeze is nearly all work.
+// The sender then lets each sprint be applied before it plans the next, which would only queue behind it.
+func (f *forecast) Near() bool { return f.Link.Capacity >= LANRate && f.Path.MinRTT < slightWork }
+
 // spent reports whether sprints have done what they can, given the work of the one just before, or else zero.
 func (f *forecast) spent(before time.Duration) bool {
 	return f.work() <= slightWork || before > 0 && f.work() > before*3/4

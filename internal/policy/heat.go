@@ -3,6 +3,7 @@ package policy
 import (
 	"iter"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
@@ -10,7 +11,10 @@ import (
 
 // Heat remembers how each page of a volume has changed. Its zero value has seen no change.
 type Heat struct {
-	pages map[page.Number]Warmth
+	Pages int // in the volume; if zero, no changes are taken for scattered ones
+
+	pages     map[page.Number]Warmth
+	scattered uint8
 }
 
 // Note takes the pages that a scan has found changed.
@@ -21,7 +25,29 @@ func (h *Heat) Note(now time.Time, scale Scale, changed iter.Seq[page.Number]) {
 	for n := range changed {
 		h.pages[n] = h.pages[n].Changed(now, scale)
 	}
+	if h.scattered = 0; h.Pages == 0 || len(h.pages) <= h.Pages/hottestPart {
+		return
+	}
+	var sample [scatteredSample]float64
+	for i := range sample {
+		sample[i] = h.pages[page.Number(i*h.Pages/len(sample))].Repeats(now, scale)
+	}
+	slices.Sort(sample[:])
+	cooler, sum := sample[:len(sample)-len(sample)/hottestPart], 0.0
+	for _, repeats := range cooler {
+		sum += repeats
+	}
+	h.scattered = uint8(Scattered(sum/float64(len(cooler))) * scatteredUnit)
 }
+
+// Scattered returns the repeats that say nothing of a page, in a volume whose cooler pages have so many on average.
+// Writes that reach most of a volume are small, or no link could keep up. A page that they touch loses little of what was sent.
+func Scattered(usual float64) float64 {
+	return min(usual+scatteredSpread*math.Sqrt(usual), mostScattered)
+}
+
+// scatteredUnit makes Scattered fit a byte that a Warmth has to spare.
+const scatteredUnit = math.MaxUint8 / mostScattered
 
 // SentWhole takes a page that has been copied ahead, and not as a small difference.
 func (h *Heat) SentWhole(n page.Number) {
@@ -32,7 +58,11 @@ func (h *Heat) SentWhole(n page.Number) {
 }
 
 // Of returns a page's history.
-func (h *Heat) Of(n page.Number) Warmth { return h.pages[n] }
+func (h *Heat) Of(n page.Number) Warmth {
+	w := h.pages[n]
+	w.scattered = h.scattered
+	return w
+}
 
 // A Warmth is the history of one page. Its zero value has never been seen to change.
 type Warmth struct {
@@ -40,6 +70,8 @@ type Warmth struct {
 	repeats float32 // as of then
 	streak  uint8   // changes since the first, in different seconds and none long after the last
 	whole   bool    // it has been copied ahead whole since it first changed
+
+	scattered uint8 // its volume's
 }
 
 func seconds(t time.Time) uint32 { return uint32(t.Unix()) }

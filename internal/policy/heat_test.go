@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -43,4 +44,29 @@ func TestTheLongerAStreakTheLongerAPageStaysHot(t *testing.T) {
 func TestAStreakIsForgotten(t *testing.T) {
 	later := coolAfter + 10*time.Second
 	require.False(t, changedAt(0, time.Second, 2*time.Second, later).Of(1).Hot(morning.Add(later)))
+}
+
+func TestWritesThatAreScatteredOverAllMemoryHoldNoPageBack(t *testing.T) {
+	const pages, recurring = 2000, 100
+	random, h, r := rand.New(rand.NewPCG(1, 2)), Heat{Pages: pages}, Refresh{}
+	for now := monday; now.Before(monday.Add(2 * day)); now = now.Add(10 * time.Minute) {
+		h.Note(now, 1, func(yield func(page.Number) bool) {
+			for n := range page.Number(pages) {
+				if n < recurring || random.IntN(60) == 0 {
+					yield(n)
+					h.SentWhole(n)
+				}
+			}
+		})
+		r.Look(now, Prospect{Leaves: now.Add(day)})
+	}
+	var first int
+	for n := range page.Number(pages) {
+		if tier := r.TierOf(h.Of(n)); n < recurring {
+			require.Equal(t, Fleeting, tier)
+		} else if tier == 0 {
+			first++
+		}
+	}
+	require.Greater(t, first, (pages-recurring)*95/100)
 }

@@ -8,7 +8,7 @@ func (e *entry) short(total int64) bool { return e.Bytes < carried(total, shortF
 
 // able reports whether the flow is a transfer that could use a share of the link.
 func (e *entry) able(total int64) bool {
-	return e.Class >= MoveClass && e.use() >= total/smallestSharePart
+	return e.Class >= MoveClass && e.use() >= max(total/smallestSharePart, 1)
 }
 
 // lanes says how many of a class's short flows should send at once.
@@ -49,7 +49,7 @@ func (p *plan) countLanes() {
 	p.ahead.judge(l.total)
 	all := l.able + p.ahead.able
 	for i := 0; l.able < all && l.atOnce < mostLanes; i++ {
-		if e := p.ahead.flows[i]; e.able(l.total) {
+		if e := p.ahead.awake.at(i); e.able(l.total) {
 			note(e)
 		}
 	}
@@ -59,6 +59,7 @@ func (p *plan) countLanes() {
 // lanesOf returns half of the queue that a flow is in. That includes the flows that wait on its own route, since both ends may be holding them for it.
 // There are a few lanes as soon as any other transfer could use the rest of the link, and on a crowded link one for each.
 // There are never more than can send at once, which on busy nodes is few.
+// A slow link has few too: its flows are long anyway, and narrower ones would hardly outrun their desktops, or show what it carries.
 func (p *plan) lanesOf(e *entry) int64 {
 	l := &p.lanes
 	if !l.counted {
@@ -72,5 +73,5 @@ func (p *plan) lanesOf(e *entry) int64 {
 	if p.crowded {
 		lanes = max(lanes, l.able)
 	}
-	return max(min(max(lanes, min(l.able, leastLanes)), l.atOnce+held, mostLanes), 1)
+	return max(min(max(lanes, min(l.able, leastLanes)), l.atOnce+held, mostLanes, max(l.total/leastTelling, leastLanes)), 1)
 }

@@ -45,6 +45,9 @@ const (
 
 // A Move decides when to send, when to pause and when to refuse, for one session. Its zero value is Copying.
 type Move struct {
+	Ahead  bool // of its user, so that nobody waits for it
+	Undoes bool // a move ahead, as Routine.Unclaimed says. It then never waits for copies ahead
+
 	forecast
 	phase  Phase
 	begun  bool // something has been sent
@@ -68,6 +71,8 @@ type sprints struct {
 	changed int64         // bytes, since then
 	calm    bool          // the path allowed a lull as the last one left
 	before  time.Duration // the work of the last, if the next follows at once
+
+	warns, warned bool // the last one was as Move.Warns says, and any was
 
 	prepared bool // both sites had opened the attempt as the last one left
 	between  bool // that has closed, and the next is yet to be opened
@@ -140,7 +145,11 @@ func (m *Move) sprint(now time.Time, prepared bool, waited time.Duration) Action
 		m.phase, *s = Sprinting, sprints{began: now}
 	}
 	s.prepared = prepared
-	if s.calm = prepared && m.calm(waited); s.calm && m.lull(waited) && m.spent(s.before) {
+	s.calm = prepared && m.calm(waited)
+	due := s.calm && m.lull(waited) && (s.warns || m.spent(s.before))
+	if s.warns = due && !s.warned && m.Near(); s.warns {
+		s.warned = true
+	} else if due {
 		m.phase = Paused
 		return Pause
 	}
@@ -150,6 +159,9 @@ func (m *Move) sprint(now time.Time, prepared bool, waited time.Duration) Action
 	return SendSprint
 }
 
+// Warns reports whether the sprint that Next has asked for could have been the pause. It gives two nodes that are Near the time to put bulk work aside.
+func (m *Move) Warns() bool { return m.sprints.warns }
+
 // Sprinted returns when to scan for the next sprint. The last took busy to encode, and will have left by gone.
 func (m *Move) Sprinted(now, gone time.Time, busy time.Duration) time.Time {
 	next := gone.Add(-busy) // so that the next is encoded as this one leaves
@@ -158,6 +170,9 @@ func (m *Move) Sprinted(now, gone time.Time, busy time.Duration) time.Time {
 	}
 	return next
 }
+
+// AnswerBy returns until when the sender waits for a sprint to be applied, if its receiver is Near.
+func AnswerBy(sent time.Time) time.Time { return sent.Add(sprintGap) }
 
 // Stayed says that the attempt has closed with the desktop still at its source. Pauses counts those
 // of the whole move. It returns the reason for which the move is refused, if it is.
@@ -183,7 +198,7 @@ func (m *Move) Stayed(now time.Time, pauses int, cause error) error {
 
 // Need returns what to ask of the link, with so many bytes left.
 func (m *Move) Need(bytes int64) Need {
-	need := Need{Class: MoveClass, Bytes: bytes, Floor: m.floor(), Session: true}
+	need := Need{Class: MoveClass, Bytes: bytes, Floor: m.floor(), Session: true, Unasked: m.Ahead, Blocks: m.Undoes}
 	switch whole := m.Link.Capacity; m.phase {
 	case Sprinting:
 		need.Class, need.Floor = CutoverClass, max(need.Floor, min(m.had/2, whole/cutoverPart))

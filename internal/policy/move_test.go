@@ -173,3 +173,23 @@ func TestAnIdleMoveMeasuresALongRoundTripAgain(t *testing.T) {
 	require.False(t, probes(0, short, 2*short), "its sprints will measure it")
 	require.False(t, probes(mib, short, long), "its pages will")
 }
+
+func TestANearReceiverIsWarnedOfThePause(t *testing.T) {
+	actions := func(trip time.Duration, pages ...int64) (all []Action) {
+		var m Move
+		for _, left := range pages {
+			o := outlookOf(left*4096, trip)
+			o.Link, o.Echo, o.Answered = Line{perByte: 1e-9}.InsideSite(), trip, true
+			m.Observe(o)
+			action, err := m.Next(o.At, true, true)
+			require.NoError(t, err)
+			all = append(all, action)
+		}
+		return all[2:] // after the attempt and the first sprint
+	}
+	const near, far = 200 * time.Microsecond, 20 * time.Millisecond
+	require.Equal(t, []Action{Pause}, actions(far, 150, 150, 150))
+	require.Equal(t, []Action{SendSprint, Pause}, actions(near, 1, 1, 1, 1))
+	require.Equal(t, []Action{SendSprint, SendSprint, Pause}, actions(near, 900, 900, 900, 100, 400))
+	require.Equal(t, []Action{SendSprint, SendSprint, Pause}, actions(near, 1, 1, 1, 5000, 1), "a second lull is not spent on a warning")
+}

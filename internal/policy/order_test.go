@@ -94,6 +94,24 @@ func TestAMovePassesShorterOnesOnlyAsItFallsDue(t *testing.T) {
 	require.EqualValues(t, 1, first(t, waiting(0, heavyDay, 14*time.Minute), waiting(1, 2*commuter, 0)), "it is too late for that")
 }
 
+func TestARegularWaitsLongNeitherForLighterOnesNorForAFirstVisit(t *testing.T) {
+	require.EqualValues(t, 1, first(t, waiting(0, 8*commuter, 10*time.Second), waiting(1, commuter, 5*time.Second)))
+	require.EqualValues(t, 0, first(t, waiting(0, 8*commuter, time.Minute), waiting(1, commuter, 5*time.Second)))
+	require.EqualValues(t, 1, first(t, waiting(0, heavyDay, 12*time.Minute), waiting(1, 8*commuter, 20*time.Second)))
+
+	b := newBench(usual)
+	b.after(0, waiting(0, 16*commuter, 4*time.Minute), waiting(1, mib, 5*time.Second))
+	require.Zero(t, b.granted[1].Place, "a far shorter move still passes")
+}
+
+func TestALongQueueOfRegularsGoesShortestFirst(t *testing.T) {
+	demands := []Demand{waiting(0, 8*commuter, time.Minute), waiting(1, commuter, 5*time.Second)}
+	for flow := range uint64(carried(usual.Goodput(), usual.OnTime) * 3 / 4 / (9 * commuter)) {
+		demands = append(demands, waiting(2+flow, 9*commuter, 0))
+	}
+	require.EqualValues(t, 1, first(t, demands...))
+}
+
 func TestANewMoveInterruptsOnlyOneThatIsMuchLonger(t *testing.T) {
 	require.EqualValues(t, 0, first(t, waiting(0, commuter+4*mib, 3*time.Second), waiting(1, commuter, 0)))
 	require.EqualValues(t, 1, first(t, waiting(0, 2*commuter, 3*time.Second), waiting(1, commuter, 0)))
@@ -140,6 +158,7 @@ func TestAsManyMovesAreAdmittedAsCanAllBeOnTime(t *testing.T) {
 		for flow := range rapid.IntRange(0, 8).Draw(t, "moves") {
 			e := &entry{Demand: demand(uint64(flow), MoveClass, rapid.Int64Range(1, 5000).Draw(t, "MiB")*mib)}
 			e.waited = time.Duration(rapid.IntRange(0, 1000).Draw(t, "waited")) * time.Second
+			e.slack = usual.OnTime - e.waited - cutoverTime
 			moves = append(moves, e)
 		}
 		rankMoves(moves, usual, rate)
@@ -148,7 +167,7 @@ func TestAsManyMovesAreAdmittedAsCanAllBeOnTime(t *testing.T) {
 			var bytes int64
 			for i, e := range moves {
 				if set>>i&1 == 1 {
-					if bytes += e.Bytes; OnLink(bytes, rate) > e.slack(usual) {
+					if bytes += e.Bytes; OnLink(bytes, rate) > e.slack {
 						return false
 					}
 				}
@@ -166,4 +185,81 @@ func TestAsManyMovesAreAdmittedAsCanAllBeOnTime(t *testing.T) {
 			require.False(t, fits(set) && bits.OnesCount(set) > bits.OnesCount(admitted), "%b beats %b", set, admitted)
 		}
 	})
+}
+
+func TestALinkThatCannotCatchUpStillServesTomorrowAndItsSmallerLateMoves(t *testing.T) {
+	copies := demand(0, AheadClass, 1<<40)
+	copies.Worth = 1.0 / 5000
+	demands := []Demand{copies}
+	for flow := range uint64(50) {
+		demands = append(demands, waiting(1+flow, firstVisit, 5*time.Hour))
+	}
+	require.EqualValues(t, 1, first(t, demands[:2]...))
+	require.EqualValues(t, 0, first(t, demands...))
+	require.EqualValues(t, 51, first(t, append(demands, waiting(51, 500*mib, 3*time.Hour))...))
+	b := newBench(usual)
+	b.after(0, append(demands, waiting(51, firstVisit, 25*time.Hour))...)
+	require.Equal(t, b.whole()/starvedPart, b.rate(51), "every move arrives in the end")
+	demands[0].Bytes = 25000 * mib
+	require.NotZero(t, first(t, demands...), "a link whose copies are not far behind can make up a bad morning")
+}
+
+func TestALinkStaysSwampedUntilItsCopiesHaveNearlyCaughtUp(t *testing.T) {
+	cheap, dear := demand(0, AheadClass, 10000*mib), demand(1, AheadClass, 1<<40)
+	cheap.Worth, dear.Worth = 1.0/1000, 1.0/20000
+	for _, visit := range []Demand{waiting(2, firstVisit, 0), waiting(2, firstVisit, 3*time.Hour)} {
+		b := newBench(usual)
+		b.after(0, cheap, dear, visit)
+		require.Positive(t, b.rate(2), "copies alone, such as a new site's first, swamp no link")
+		for _, gaveUp := range []bool{false, true} {
+			for flow := range uint64(50) {
+				d := waiting(3+flow, firstVisit, 5*time.Hour)
+				d.Done = gaveUp
+				b.after(0, d)
+			}
+		}
+		require.Zero(t, b.rate(2))
+		sent := dear
+		sent.Done = true
+		b.after(0, sent)
+		require.Positive(t, b.rate(2))
+	}
+}
+
+func TestASmallLateMoveDoesNotWaitOutARush(t *testing.T) {
+	const small = 200 * mib
+	timely := waiting(1, heavyDay, 5*time.Minute)
+	require.EqualValues(t, 1, first(t, waiting(0, small, 20*time.Minute), timely))
+	require.EqualValues(t, 0, first(t, waiting(0, small, 35*time.Minute), timely))
+	require.EqualValues(t, 1, first(t, waiting(0, heavyDay, 35*time.Minute), timely), "it would make another as late")
+}
+
+func TestAMoveThatHasSentEverythingKeepsItsPlaceUntilItIsDue(t *testing.T) {
+	b := newBench(usual)
+	b.after(0, waiting(0, 1000, usual.OnTime-cutoverTime/2), waiting(1, heavyDay, 0))
+	require.Positive(t, b.rate(0))
+}
+
+func TestACopyLearnsWhichOfItsLinksIsFull(t *testing.T) {
+	crowd := func(limit int64, down bool) Grant {
+		b, demands := newBench(usual), make([]Demand, 2*mostLanes)
+		for i := range demands {
+			demands[i] = demand(uint64(i), AheadClass, heavyDay)
+			demands[i].Limit, demands[i].Down = limit, down
+		}
+		b.after(0, demands...)
+		return b.granted[2*mostLanes-1]
+	}
+	for _, c := range []struct {
+		up, down int64 // what the crowd could use of each
+		far      bool
+	}{{0, unlimited, true}, {unlimited, 0, false}, {unlimited, unlimited, false}} {
+		var claim Claim
+		claim.Want(1, Need{Class: AheadClass}, 1)
+		claim.Tell(1, Unhindered, false)
+		claim.Granted(1, "a/1", crowd(c.up, false))
+		claim.Granted(1, "b/1", crowd(c.down, true))
+		require.Equal(t, c.far, claim.Status(1).Far)
+		require.InEpsilon(t, OnLink(2*mostLanes*heavyDay, usual.Goodput()), claim.Status(1).Wait, 0.02)
+	}
 }

@@ -10,6 +10,7 @@ import (
 type Path struct {
 	Delivered   int64 // bytes, in all
 	RTT, MinRTT time.Duration
+	Unsent      int64 // bytes that wait in the kernel
 }
 
 // A Pacer spaces the writes to one connection, and watches how they fare.
@@ -87,6 +88,8 @@ func (p *Pacer) Usage(now clock.Time, status Status, path Path) Usage {
 	}
 	if delivered >= leastTelling && (p.writing != 0 || now.Sub(p.wrote) <= activeRepeat) {
 		usage.Sample = &Sample{Queue: path.RTT - path.MinRTT, Delivered: delivered, Blocked: m.blocked-first.blocked > span/2}
+	} else if delivered >= leastSampled && delivered < leastTelling { // its writes may all fit into the socket
+		usage.Sample = &Sample{Queue: max(path.RTT-path.MinRTT-delayedAcks, 0), Delivered: delivered, Blocked: path.Unsent > leastChunk}
 	}
 	return usage
 }

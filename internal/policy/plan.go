@@ -26,18 +26,32 @@ type plan struct {
 
 	place  int   // moves so far
 	before int64 // and their bytes
+	filled bool  // some copy ahead has found no room
 	behind bool  // before now includes the useful copies ahead
 }
 
 func newPlan(s *Schedule, now clock.Time, uplink Uplink, total int64) plan {
 	p := plan{Schedule: s, now: now, uplink: uplink, total: total, users: newShare(s.waiting, total, s.scratch.uses[:0]), lanes: lanes{total: total}}
 	s.scratch.uses = p.users.uses
-	p.crowded = uplink.CopyAhead && s.ahead.usefulBytes > carried(total, uplink.OnTime)
+	p.crowded = s.isCrowded(uplink, total)
 	if p.crowded && len(s.waiting) == 0 {
 		p.total = total * fullPerMille / goodputPerMille
 	}
+	p.total = min(p.total, uplink.besideAcknowledgements())
 	p.left = p.total - p.users.kept(total)
 	return p
+}
+
+func (s *Schedule) isCrowded(uplink Uplink, total int64) bool {
+	return uplink.CopyAhead && s.ahead.usefulBytes > carried(total, uplink.OnTime)
+}
+
+// Acknowledgements and grants take this part of a flow's rate, the other way.
+const acknowledgingPart = 36
+
+// besideAcknowledgements returns the most that fits. A queue in either direction is in every flow's round trip, so it would slow both.
+func (u Uplink) besideAcknowledgements() int64 {
+	return max(u.Rate*fullPerMille/1000-min(u.Reverse, u.Rate)/acknowledgingPart, 1)
 }
 
 func (p *plan) full() bool { return p.left < p.total/smallestSharePart }
@@ -57,17 +71,18 @@ func (p *plan) offerLate(flows []*entry) {
 }
 
 // offerAhead deals with copies ahead until the link is full.
-func (p *plan) offerAhead(flows []*entry) {
+func (p *plan) offerAhead(flows queue) {
 	if p.place > 0 && !p.crowded {
 		held := max(p.left-p.total/2, 0) // room for the moves' last deltas, which come too suddenly to make way for
 		p.left -= held
 		defer func() { p.left += held }()
 	}
-	for _, e := range flows {
+	for place := range flows {
 		if p.full() || !p.uplink.CopyAhead {
+			p.filled = true
 			return
 		}
-		if e.attended || !p.uncalled(e) { // most of a long queue has nothing, and gets nothing
+		if e := flows.at(place); e.attended || !p.uncalled(e) { // most of a long queue has nothing, and gets nothing
 			p.offer(e)
 		}
 	}
@@ -81,12 +96,22 @@ func (p *plan) offer(e *entry) {
 	case e.Limit == 0:
 		*e.peer.called.in(p.seq)++
 	default:
-		p.left -= min(rate, e.use())
+		p.left -= min(rate, p.useOf(e))
 		takeSession(e.end.sessions.in(p.seq), e)
 	}
 	if e.Class == CutoverClass || e.Class == MoveClass {
 		p.place, p.before = p.place+1, p.before+e.Bytes
 	}
+}
+
+// handOver is the lookahead of a copy ahead on a crowded link. The next begins about half of that before its end, which hides its greeting too.
+const handOver = 160 * time.Millisecond
+
+func (p *plan) useOf(e *entry) int64 {
+	if p.crowded && e.Class == AheadClass {
+		return min(e.use(), int64(float64(e.Bytes)/handOver.Seconds()))
+	}
+	return e.use()
 }
 
 // takeSession counts the flow against its node's sessions if it needs one, and reports false if none is left.
@@ -99,7 +124,9 @@ func takeSession(taken *int64, e *entry) bool {
 }
 
 // uncalled reports whether the flow's other end will take enough earlier flows first.
-func (p *plan) uncalled(e *entry) bool { return e.Limit == 0 && *e.peer.called.in(p.seq) >= mostLanes }
+func (p *plan) uncalled(e *entry) bool {
+	return e.Limit == 0 && (!p.Terse || e.Class != AheadClass) && *e.peer.called.in(p.seq) >= mostLanes
+}
 
 func (p *plan) rateFor(e *entry) int64 {
 	queued := e.Class >= MoveClass
@@ -130,12 +157,12 @@ func (p *plan) rateFor(e *entry) int64 {
 func (p *plan) lane(e *entry) (rate int64, narrow bool) {
 	move := e.Class == MoveClass
 	switch {
-	case move && e.rank.standing == starved && slices.ContainsFunc(p.waiting, func(e *entry) bool { return e.rank.standing == timely }):
+	case move && e.rank.standing == starved && (p.swamped && p.crowded || slices.ContainsFunc(p.waiting, func(e *entry) bool { return e.rank.standing == timely || e.rank.standing == pressing })):
 		return p.total / starvedPart, true
 	case !e.short(p.total):
 		return 0, false
 	case move && e.rank.standing == timely:
-		return max(p.total/p.lanesOf(e), int64(dueMargin*float64(e.Bytes)/max(e.slack(p.uplink), lookahead).Seconds())), true
+		return max(p.total/p.lanesOf(e), int64(dueMargin*float64(e.Bytes)/max(e.slack, lookahead).Seconds())), true
 	}
 	return p.total / p.lanesOf(e), true
 }
@@ -164,6 +191,13 @@ func (p *plan) answer(e *entry, rate int64) {
 // wait returns how long the link would take for all that comes before a flow.
 func (p *plan) wait(e *entry) time.Duration {
 	before := p.before
+	switch {
+	case e.Class != AheadClass:
+	case !p.filled:
+		return 0
+	case !p.behind: // a copy's place among the others is not worked out
+		before += max(p.ahead.usefulBytes, e.Bytes)
+	}
 	if p.behind && e.Replaces != 0 {
 		if own := p.flows[FlowID{e.Flow.Node, e.Replaces}]; own != nil && !own.Done && own.Class == AheadClass && !own.Spare {
 			before -= own.Bytes

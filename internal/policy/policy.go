@@ -41,7 +41,9 @@ func OnLink(bytes, rate int64) time.Duration {
 }
 
 // carried returns how many bytes a rate carries in a time.
-func carried(rate int64, d time.Duration) int64 { return int64(float64(rate) * d.Seconds()) }
+func carried(rate int64, d time.Duration) int64 {
+	return int64(float64(rate) * (float64(d) / float64(time.Second)))
+}
 
 // differs reports whether two rates are far enough apart to be worth a message.
 func differs(a, b int64) bool { return max(a, b)-min(a, b) > max(a, b)/rateStepPart }

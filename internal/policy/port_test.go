@@ -37,6 +37,6 @@ func TestAnIdleFlowEarnsNoRateFromItsPort(t *testing.T) {
 	for i := range 100 {
 		port.Observe(clock.Time(1).Add(time.Duration(i)*time.Second), Path{RTT: time.Millisecond, MinRTT: time.Millisecond})
 	}
-	require.EqualValues(t, leastPortRate, port.Limit(InsideSite).Capacity)
+	require.EqualValues(t, leastPortRate, port.Limit(Line{}.InsideSite()).Capacity)
 	require.Zero(t, port.Limit(Status{Known: true}).Rate, "nor does the port grant anything")
 }

@@ -54,6 +54,7 @@ type Refresh struct {
 
 	sent      int64 // bytes, since it began
 	confirmed time.Time
+	churn     churn
 }
 
 // Look begins a look at the desktop.
@@ -78,7 +79,7 @@ func (r *Refresh) TierOf(w Warmth) Tier {
 	if r.AtFirstLooks() && w.recent(r.now) {
 		return Fleeting
 	}
-	return r.Tier(w.Repeats(r.now, r.Scale), w.whole)
+	return r.Tier(w.Repeats(r.now, r.Scale)-float64(w.scattered)/scatteredUnit, w.whole)
 }
 
 // Tier sorts a page that has changed again so many times, as Warmth.Repeats counts them. Whole says that it has been copied ahead whole.
@@ -109,6 +110,7 @@ func (r *Refresh) Bid(lack Lack) (bid Bid, due bool) {
 			bid, due = Bid{Tier(t), Need{Class: AheadClass, Bytes: sum.Bytes, Worth: share, Spare: spare, Session: true}}, enough
 		}
 	}
+	r.churn.note(r.now, r.sent+sum.Bytes, r.Memory/burstPart, r.Scale)
 	bid.Need.Worth *= r.worth(r.cost(sum.Bytes))
 	if due = due || r.now.Sub(r.confirmed) >= confirmEvery; r.phase != Sending {
 		if r.phase = Resting; due {
@@ -128,16 +130,19 @@ func (r *Refresh) least() int64 {
 // One that has been late trip after trip counts for more each time, so that the same heavy users do not lose every day.
 func (r *Refresh) worth(cost float64) float64 {
 	p := r.prospect
-	owed := math.Pow(missedWeight, float64(min(p.Missed, turnAfter))) * math.Pow(turnWeight, float64(min(p.Turns, turnAfter)))
+	owed := missedWeights[min(p.Missed, len(missedWeights)-1)] * math.Pow(turnWeight, float64(min(p.Turns, turnAfter)))
 	return p.Chance * (1 - p.Later) * owed * worthUnit / cost
 }
 
 // cost returns the bytes that it should still take to have the desktop arrive: what the standby
-// lacks, and what will change until it leaves, at the rate of this stay and the usual one together.
+// lacks, and what will change until it leaves, at its recent rate. Until that is known, this stay and the usual one together stand for it.
 func (r *Refresh) cost(lacking int64) float64 {
 	p := r.prospect
 	rate := float64(r.sent+lacking+p.UsualBytes) / max(r.now.Sub(r.began)+p.UsualStay, r.Scale.Clock(leastWatched)).Seconds()
-	return float64(lacking+leastRefresh) + rate*r.left.Seconds()
+	if c := &r.churn; c.seconds > r.Scale.Clock(leastWatched/2).Seconds() {
+		rate = c.bytes / c.seconds
+	}
+	return float64(lacking+leastRefresh) + churnWeight*rate*r.left.Seconds()
 }
 
 // Thin reports whether pages have each changed so little that they take the nodes longer than the link.

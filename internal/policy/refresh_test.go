@@ -57,6 +57,8 @@ func TestAUserWhoIsAlwaysLateGetsATurn(t *testing.T) {
 	}
 	require.Less(t, worth(230, 0, 0), light)
 	require.Greater(t, worth(230, 2, 0), light, "users who cost about the same soon change places")
+	require.Less(t, worth(460, 1, 0), light)
+	require.Greater(t, worth(460, 2, 0), light, "a heavy user is not given up a third time")
 	require.Less(t, worth(1000, turnAfter+1, 0), light)
 	require.Greater(t, worth(1000, turnAfter+1, 2), light)
 }
@@ -127,4 +129,16 @@ func TestOnlyPagesThatHaveHardlyChangedAreThin(t *testing.T) {
 	require.False(t, Thin(Amount{Pages: 5000, Bytes: 5000 * 1000}, link))
 	require.False(t, Thin(Amount{Pages: 5000, Bytes: 5000 * 40}, link/10), "a slower link is worth the work")
 	require.False(t, Thin(Amount{}, link))
+}
+
+func TestARebootIsNotTakenForChurn(t *testing.T) {
+	worth := func(hourly, rebooted int64) (worth float64) {
+		r := &Refresh{Memory: 8 << 30}
+		for hour := range int64(4) {
+			r.Look(morning.Add(time.Duration(hour)*time.Hour), Prospect{Chance: 1, Leaves: morning.Add(12 * time.Hour)})
+			worth = worthOf(t, r, lacking(100+hour*hourly+hour/3*rebooted))
+		}
+		return worth
+	}
+	require.Greater(t, worth(40, 1000), worth(200, 0))
 }

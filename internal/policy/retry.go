@@ -79,3 +79,8 @@ func (r *Retries) Refresh(now time.Time, failure Failure, sent int64) time.Durat
 	}
 	return min(now.Sub(r.since)/4, declinedFor) + retryAtMost
 }
+
+// Waited returns how much of the wait that a request claims should count. No claim makes a move starved.
+func (s Scale) Waited(claimed time.Duration) time.Duration {
+	return min(max(claimed, 0), s.Clock(overdueAfter))
+}

@@ -26,9 +26,15 @@ type Round struct {
 	Long     bool  // it leaves out the pages that keep changing
 	Dense    bool  // its batches take that effort, if they repay it
 	Short    bool  // as Move.Short says
+	Stored   bool  // its pages go as they are stored: see Line.Outruns
 
 	size int // pages, of the next batch
 }
+
+const (
+	storedBatch = 256      // pages, which stay in a core's own cache from their reading to their packing
+	mostReserve = 16 << 20 // bytes
+)
 
 // LongRound reports whether a move's round of so many bytes is worth holding the hot pages back from.
 func LongRound(bytes, capacity int64) bool { return bytes >= carried(capacity, holdHotFor) }
@@ -41,6 +47,9 @@ func NearEnd(left, memory, capacity int64) bool {
 // Batch returns how many pages to send next, if each takes so many bytes on the link.
 // A long round's first batch is small, so that the link starts at once.
 func (r *Round) Batch(perPage float64) int {
+	if r.Stored {
+		return storedBatch
+	}
 	fitting := int(float64(carried(r.Capacity, batchTime)) / max(perPage, 1))
 	if !r.Long {
 		return min(max(fitting, leastBatch), MostBatch)
@@ -59,7 +68,7 @@ func (r *Round) Reserve(rate int64) int64 {
 	if !r.Long {
 		return 0
 	}
-	return carried(rate, reserveTime)
+	return min(carried(rate, reserveTime), mostReserve)
 }
 
 // Effort returns the most for the next batch. The higher ones take long to start, and save a move too little near its end.

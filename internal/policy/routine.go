@@ -32,6 +32,12 @@ type Prospect struct {
 	Announced bool      // by an operator's hint
 	Leaves    time.Time // when the desktop is expected to
 
+	// Goes is the time from which the desktop should move there ahead of its user. It is zero if it should wait to be asked for.
+	Goes time.Time
+
+	// Reboots says that the desktop will be restarted before it leaves, so that only its disk is worth copying.
+	Reboots bool
+
 	// Later is the share of a copy's worth that is lost because the desktop may not leave for a while, or on that day at all.
 	Later float64
 
@@ -39,7 +45,7 @@ type Prospect struct {
 	UsualBytes int64
 	UsualStay  time.Duration
 
-	// Missed counts the trips from this site that have been late in a row, and Turns those since the desktop was due a turn.
+	// Missed counts the recent trips from this site that were late, and Turns those in a row since the desktop was due a turn.
 	Missed, Turns int
 }
 
@@ -50,11 +56,41 @@ func (p Prospect) Surprises(last Prospect, now time.Time) bool {
 
 // Prospects returns where a desktop is likely to go next: the sites that an operator has announced, and then the likeliest first.
 func (r *Routine) Prospects(now time.Time, scale Scale, onTime time.Duration) []Prospect {
-	precedents := r.precedents(now, scale)
-	like := Prospect{Leaves: r.leaves(now, scale, precedents), Later: 1 - r.attendance(now, scale).soon()}
+	return r.Plan(now, scale, onTime, Situation{})
+}
+
+// Plan returns where a desktop should be copied, as Prospects does, and says whether and when it should move there ahead of its user.
+// Its host asks again every ReviewEvery, and whenever the routine or the situation changes.
+func (r *Routine) Plan(now time.Time, scale Scale, onTime time.Duration, s Situation) []Prospect {
+	idleUntil := now
+	if s.Connected {
+		idleUntil = time.Time{}
+	}
+	user := r.User(idleUntil, scale)
+	precedents, a := user.precedents(now, scale), user.attendance(now, scale)
+	days := a.expect()
+	like := Prospect{Later: 1 - days.soon()}
+	if a.informed() {
+		like.Leaves = a.time(days.likely(readyChance).in)
+	} else {
+		like.Leaves = user.leaves(now, scale, precedents)
+	}
 	like.UsualBytes, like.UsualStay = r.usualStay()
 	like.Missed, like.Turns = r.missed(onTime)
-	var prospects []Prospect
+	prospects := r.destinations(like, precedents, a, &days)
+	if s.Free && !s.Connected {
+		r.advance(a, &days, prospects, s.Declined)
+	}
+	for i := range prospects {
+		prospects[i].Reboots = r.rebootsBefore(prospects[i].Leaves, now, s.Booted, scale)
+	}
+	return prospects
+}
+
+// destinations returns a prospect like the given one for each site that habit, commute, bookings or hints point to.
+func (r *Routine) destinations(like Prospect, precedents []precedent, a *attendance, days *expectations) []Prospect {
+	user, now, scale := a.Routine, a.now, a.scale
+	prospects := make([]Prospect, 0, mostLearned+1)
 	at := func(site cluster.Site) *Prospect {
 		i := slices.IndexFunc(prospects, func(p Prospect) bool { return p.Site == site })
 		if i < 0 {
@@ -63,25 +99,49 @@ func (r *Routine) Prospects(now time.Time, scale Scale, onTime time.Duration) []
 		}
 		return &prospects[i]
 	}
-	r.vote(precedents, func(site cluster.Site, chance float64) { at(site).Chance += chance })
+	user.vote(precedents, func(site cluster.Site, chance float64) { at(site).Chance += chance })
 	slices.SortFunc(prospects, compareProspects)
 	prospects = slices.DeleteFunc(prospects[:min(len(prospects), mostLearned)], func(p Prospect) bool { return p.Chance < leastChance })
 	if r.Commute.Home != "" {
-		at(r.Commute.Home).Chance = 1 // before the next call can move the slice
+		at(r.Commute.Home).Chance = 1
 		at(r.Commute.Work).Chance = 1
+	}
+	if booked := days.likely(readyChance).booked; booked != "" {
+		for i := range prospects {
+			prospects[i].Chance = min(prospects[i].Chance, leastChance)
+		}
+		at(booked).Chance = 1
+	}
+	near, travelled := travel.UseOf("", now, now.Add(scale.Clock(bookedAhead))), travel.Millis(user.since().UnixMilli())
+	for _, b := range r.Bookings {
+		if site := r.office(b); site != "" && b.From < near.Until && b.Until > near.From && max(b.From, b.Given) > travelled {
+			at(site).Chance = 1
+		}
+	}
+	if r.isAhead(user) {
+		a.awaitUser(at(user.Site), days)
 	}
 	for _, h := range r.Hints {
 		switch age := now.Sub(h.Given); {
 		case !h.Passing && age < scale.Clock(announcedLife):
 			p := at(h.Site)
 			p.Chance, p.Announced, p.Later = 1, true, 0
-		case h.Passing && age < scale.Clock(passingLife) && h.Given.After(r.since()):
+		case h.Passing && age < scale.Clock(passingLife) && h.Given.After(user.since()):
 			p := at(h.Site)
 			p.Chance, p.Leaves, p.Later = max(p.Chance, passingChance), now, 0
 		}
 	}
 	slices.SortFunc(prospects, compareProspects)
 	return slices.DeleteFunc(prospects, func(p Prospect) bool { return p.Site == r.Site })
+}
+
+// rebootsBefore reports whether a scheduled reboot is near, and will probably come before a time.
+func (r *Routine) rebootsBefore(leaves, now, booted time.Time, scale Scale) bool {
+	from, until := r.Reboot.From, r.Reboot.Until
+	if !until.After(now) || !booted.Before(from) || from.Sub(now) > scale.Clock(rebootNear) || r.since().After(from) || r.Came.After(from) {
+		return false
+	}
+	return leaves.Sub(now) > (max(from.Sub(now), 0)+until.Sub(now))/2
 }
 
 func compareProspects(a, b Prospect) int {
@@ -96,15 +156,17 @@ func compareProspects(a, b Prospect) int {
 
 // missed returns a Prospect's Missed and Turns. The milliseconds of the first late request draw the day of the turn.
 func (r *Routine) missed(onTime time.Duration) (missed, turns int) {
-	for _, t := range slices.Backward(r.Trips) {
+	for i, trips := len(r.Trips)-1, 0; i >= 0 && (trips < missedAmong || missed == trips); i-- {
+		t := &r.Trips[i]
 		if t.From != r.Site {
 			continue
 		}
-		if t.Took <= onTime {
-			break
+		if trips++; t.Took > onTime {
+			missed++
 		}
-		missed++
-		turns = max(missed+1-turnAfter-t.Asked.Nanosecond()/1e6%turnSpread, 0)
+		if missed == trips {
+			turns = max(missed+1-turnAfter-t.Asked.Nanosecond()/1e6%turnSpread, 0)
+		}
 	}
 	return missed, turns
 }
@@ -120,9 +182,9 @@ func (r *Routine) since() time.Time {
 // vote shares out the chances. Each earlier trip out of this site votes for where it led, recent ones
 // the most, the last trip votes for going back, and each precedent votes again with its weight.
 func (r *Routine) vote(precedents []precedent, add func(cluster.Site, float64)) {
-	votes, weight := slices.Clone(precedents), 1.0
-	for i, t := range slices.Backward(r.Trips) {
-		if i == len(r.Trips)-1 {
+	votes, weight := append(make([]precedent, 0, travel.KeptUses), precedents...), 1.0
+	for i := len(r.Trips) - 1; i >= 0; i-- {
+		if t := &r.Trips[i]; i == len(r.Trips)-1 {
 			votes = append(votes, precedent{to: t.From, weight: goingBack})
 		} else if t.From == r.Site {
 			votes, weight = append(votes, precedent{to: t.To, weight: weight}), weight*tripFading
@@ -191,20 +253,40 @@ func (r *Routine) leaves(now time.Time, scale Scale, precedents []precedent) tim
 
 // guess returns when the desktop is expected to leave, if its trips are left aside.
 func (r *Routine) guess(now time.Time, scale Scale) time.Time {
-	given := map[cluster.Site]DayTime{r.Commute.Home: r.Commute.LeavesHome, r.Commute.Work: r.Commute.LeavesWork}[r.Site]
+	var given DayTime
+	switch c := r.Commute; {
+	case r.Site == c.Work:
+		given = c.LeavesWork
+	case r.Site == c.Home && c.Days != 0:
+		given = cmp.Or(c.LeavesHome, guessedStart)
+	case r.Site == c.Home:
+		given = c.LeavesHome
+	}
 	if given > 0 {
 		day := scale.Clock(Day)
 		early := now.Add(-scale.Clock(lateBy))
 		return early.Add(((scale.Clock(given)-time.Duration(early.UnixNano()))%day + day) % day)
 	}
+	for _, b := range r.Bookings {
+		if at := b.From.Time().Add(scale.Clock(guessedStart)); r.office(b) != "" && r.atHome() && b.Until.Time().After(now) {
+			return later(at, b.Given.Time())
+		}
+	}
 	return now.Add(max(r.since().Add(scale.Clock(guessedStay)).Sub(now), scale.Clock(guessedLeft)))
+}
+
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
 }
 
 // usualStay returns the means of the stays at this site whose beginning is known.
 func (r *Routine) usualStay() (bytes int64, length time.Duration) {
 	var stays int64
 	for i := 1; i < len(r.Trips); i++ {
-		if t := &r.Trips[i]; t.From == r.Site {
+		if t := &r.Trips[i]; t.From == r.Site && r.Trips[i-1].To == r.Site {
 			stays, bytes, length = stays+1, bytes+t.Bytes, length+t.Asked.Sub(r.Trips[i-1].Arrived())
 		}
 	}

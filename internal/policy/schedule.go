@@ -21,6 +21,11 @@ type Schedule struct {
 	// Reliable says that no message is lost and no flow dies, as in the simulator. Nothing then expires or is repeated.
 	Reliable bool
 
+	// Terse lets an offer stand to a copy ahead that its other end holds back, so that plans need not visit it. The flow learns its true rate as it takes the offer up.
+	// That saves most grants. It is off on real nodes, where the flow would send at the old rate for a round trip. Set it before the first demand,
+	// and only if grants take no time, as in a simulated month. See journal/month-simulator.md.
+	Terse bool
+
 	flows    map[FlowID]*entry
 	waiting  []*entry // that someone waits for: cutovers, users and moves
 	ahead    backlog
@@ -28,11 +33,13 @@ type Schedule struct {
 	peers    map[cluster.Site]*peer
 	ends     map[cluster.Node]*end
 	scratch  scratch
+	swamped  bool // see swampedAfter
 	swept    clock.Time
 
 	capacity capacity
 	carried  map[traffic]average
 	seq      uint64
+	inUse    int64
 }
 
 // scratch is memory that each plan uses again.
@@ -75,17 +82,20 @@ func lookUp[K comparable, V any](m *map[K]*V, key K) *V {
 
 type entry struct {
 	Demand
-	peer     *peer
-	end      *end
-	attended bool
-	asked    bool   // it has yet to be answered
-	planned  uint64 // the latest plan that has dealt with it
-	rank     rank
-	waited   time.Duration // as of the latest plan
-	heard    clock.Time
-	grant    Grant      // the last sent
-	sent     clock.Time // when that was
-	offered  clock.Time // when it last rose from nothing
+	peer       *peer
+	end        *end
+	attended   bool
+	parked     bool   // see Schedule.Terse
+	asked      bool   // it has yet to be answered
+	planned    uint64 // the latest plan that has dealt with it
+	rank       rank
+	impatience float64
+	waited     time.Duration // as of the latest plan
+	slack      time.Duration // and what was then left for a move's rounds, if it is to be in time
+	heard      clock.Time
+	grant      Grant      // the last sent
+	sent       clock.Time // when that was
+	offered    clock.Time // when it last rose from nothing
 }
 
 // Take notes a demand, unless it is out of date or makes no sense.
@@ -102,18 +112,21 @@ func (s *Schedule) Take(now clock.Time, d Demand) {
 	case d.Sent != e.Sent: // but not at first, or a new scheduler would count all that the flow has ever sent
 		s.count(now, traffic{d.Class, d.Flow.Node.Site()}, d.Sent-e.Sent)
 	}
-	e.heard, e.asked = now, !d.Done
+	parked := s.parks(&d, e.grant)
+	e.heard, e.asked = now, !d.Done && !parked
 	switch same := d.Done == e.Done && d.Class == e.Class && d.Worth == e.Worth && d.Spare == e.Spare; {
 	case !same:
 		s.unlist(e)
-		s.update(e, d)
+		s.update(e, &d)
+		e.parked = parked
 		s.list(e)
 	case !d.Done && d.Class == AheadClass:
 		s.ahead.count(e, -1)
-		s.update(e, d)
+		s.update(e, &d)
 		s.ahead.count(e, 1)
+		s.ahead.park(e, parked)
 	default:
-		s.update(e, d)
+		s.update(e, &d)
 	}
 	if d.Done {
 		e.grant = Grant{}
@@ -121,11 +134,16 @@ func (s *Schedule) Take(now clock.Time, d Demand) {
 	s.attend(e)
 }
 
-func (s *Schedule) update(e *entry, d Demand) {
+// parks reports whether a flow's offer may stand, with no plan's attention.
+func (s *Schedule) parks(d *Demand, offer Grant) bool {
+	return s.Terse && d.Class == AheadClass && !d.Done && d.Limit == 0 && offer.Rate > 0
+}
+
+func (s *Schedule) update(e *entry, d *Demand) {
 	if e.peer == nil || d.Peer != e.Peer || d.node() != e.node() {
 		e.peer, e.end = lookUp(&s.peers, d.Peer), lookUp(&s.ends, d.node())
 	}
-	e.Demand = d
+	e.Demand = *d
 }
 
 func (s *Schedule) list(e *entry) {
@@ -159,7 +177,7 @@ func (s *Schedule) attend(e *entry) {
 func (s *Schedule) Idle() bool { return len(s.flows) == 0 }
 
 // appetite returns the rate that the flow would use, if nothing held it back.
-func (e *entry) appetite() int64 { return int64(float64(e.Bytes)/lookahead.Seconds()) + e.Floor }
+func (e *entry) appetite() int64 { return e.Bytes*int64(time.Second/lookahead) + e.Floor }
 
 func (e *entry) use() int64 { return min(e.Limit, e.appetite()) }
 
@@ -200,22 +218,29 @@ func (s *Schedule) AppendPlan(grants []Grant, now clock.Time, uplink Uplink) []G
 	s.seq = max(s.seq+1, uint64(now))
 	total := s.capacity.update(now, uplink.Goodput(), s.attended)
 	urgent := s.rankWaiting(now, uplink, total)
-	useful := s.ahead.useful()
+	useful, spare := s.ahead.awake.split()
 	p := newPlan(s, now, uplink, total)
 	p.grants = grants
 	p.offerAll(s.waiting[:urgent])
 	p.offerAhead(useful)
 	p.offerLate(s.waiting[urgent:])
-	p.offerAhead(s.ahead.flows[len(useful):])
+	p.offerAhead(spare)
 	s.attended = slices.DeleteFunc(s.attended, func(e *entry) bool {
-		if !e.Done && e.planned != s.seq {
-			p.answer(e, 0)
+		if !e.Done && !e.parked {
+			if e.planned != s.seq {
+				p.answer(e, 0)
+			}
+			s.ahead.park(e, s.parks(&e.Demand, e.grant))
 		}
-		e.attended = !e.Done && e.grant.Rate > 0
+		e.attended = !e.Done && !e.parked && e.grant.Rate > 0
 		return !e.attended
 	})
+	s.inUse = p.total - p.left
 	return p.grants
 }
+
+// InUse returns the rate that the latest plan has given out.
+func (s *Schedule) InUse() int64 { return s.inUse }
 
 const (
 	unlimited = math.MaxInt64

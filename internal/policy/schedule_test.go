@@ -278,7 +278,11 @@ func (b *bench) requireSound(t require.TestingT) {
 	if urgent < 0 {
 		urgent = len(b.waiting)
 	}
-	for _, e := range slices.Concat(b.waiting[:urgent], b.ahead.flows, b.waiting[urgent:]) {
+	var ahead []*entry
+	for place := range b.ahead.flows {
+		ahead = append(ahead, b.ahead.flows.at(place))
+	}
+	for _, e := range slices.Concat(b.waiting[:urgent], ahead, b.waiting[urgent:]) {
 		if e.Done {
 			continue
 		}
@@ -291,7 +295,11 @@ func (b *bench) requireSound(t require.TestingT) {
 			require.Positive(t, rate, "the link is idle")
 			first = false
 		}
-		used += min(rate, e.Limit, int64(float64(e.Bytes)/lookahead.Seconds())+e.Floor)
+		appetite := int64(float64(e.Bytes)/lookahead.Seconds()) + e.Floor
+		if e.Class == AheadClass && b.isCrowded(b.policy, b.whole()) {
+			appetite = int64(float64(e.Bytes) / handOver.Seconds())
+		}
+		used += min(rate, e.Limit, appetite)
 	}
 	require.True(t, used <= b.whole() || !differs(used, b.whole()) || len(b.waiting) == 0 && !differs(used, full), "%d of %d", used, b.whole())
 }
@@ -304,4 +312,41 @@ func TestALateMoveIsNotToldToWaitForTheCopyThatItReplaces(t *testing.T) {
 	late.Replaces = 2
 	b.after(0, late)
 	require.Equal(t, OnLink(100*mib, b.whole()), b.granted[3].Wait)
+}
+
+func TestADirectionLeavesRoomForTheOthersAcknowledgements(t *testing.T) {
+	b := newBench(usual)
+	rateAgainst := func(reverse int64) int64 {
+		b.policy.Reverse = reverse
+		b.after(activeRepeat, demand(0, MoveClass, 900*mib))
+		require.Equal(t, b.rate(0), b.InUse())
+		return b.rate(0)
+	}
+	const payload, packet, acknowledgement = 1446.0, 1500, 66
+	onWire := float64(rateAgainst(b.whole()))*packet/payload + float64(b.whole())*acknowledgement/(2*payload)
+	require.Less(t, onWire, float64(usual.Rate))
+	require.Equal(t, b.whole(), rateAgainst(b.whole()/4))
+	require.Greater(t, rateAgainst(30*b.whole()), b.whole()*9/10, "a much faster direction acknowledges many packets at once")
+}
+
+func TestOnACrowdedLinkACopyHandsItsLaneOverInTimeForTheNextsGreeting(t *testing.T) {
+	b := newBench(usual)
+	lane := b.whole() / mostLanes
+	demands := []Demand{demand(0, AheadClass, carried(lane, 60*time.Millisecond))}
+	for flow := range uint64(2 * mostLanes) {
+		demands = append(demands, demand(1+flow, AheadClass, 3*mib))
+	}
+	b.after(0, demands...)
+	require.Zero(t, b.rate(mostLanes))
+	b.after(0, demand(99, AheadClass, 20000*mib))
+	require.Positive(t, b.rate(mostLanes))
+}
+
+func TestASlowLinkHasFewLanes(t *testing.T) {
+	b := newBench(usual)
+	b.policy.Rate = 15 * Mbit
+	for flow := range uint64(2 * mostLanes) {
+		b.after(0, demand(flow, MoveClass, mib+int64(flow)))
+	}
+	require.Equal(t, b.whole()/leastLanes, b.rate(0))
 }

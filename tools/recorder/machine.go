@@ -97,7 +97,7 @@ func socketPair() (ours net.Conn, theirs *os.File, err error) {
 // The guest's second serial port, where desktop.sh listens, is standard input and output.
 func qemuArguments(o options) []string {
 	network := "none"
-	if o.activity == day {
+	if o.worksADay() {
 		network = "user,model=virtio-net-pci,ipv6=off"
 	}
 	return []string{

@@ -2,6 +2,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -21,11 +22,11 @@ import (
 )
 
 const (
-	day       = "day"
-	dayMemory = 4 << 30
+	day, dayMemory   = "day", 4 << 30
+	full, fullMemory = "full", 8 << 30
 )
 
-var activities = []string{"idle", "office", "heavy", day}
+var activities = []string{"idle", "office", "heavy", day, full}
 
 type options struct {
 	work, mirror, activity string
@@ -35,6 +36,8 @@ type options struct {
 	seed                   uint
 	compress               bool
 }
+
+func (o options) worksADay() bool { return o.activity == day || o.activity == full }
 
 func main() {
 	o, err := parseOptions(os.Args[1:])
@@ -50,7 +53,7 @@ func main() {
 }
 
 func parseOptions(args []string) (o options, err error) {
-	const usage = "usage: recorder [flags] WORK idle|office|heavy|day"
+	const usage = "usage: recorder [flags] WORK idle|office|heavy|day|full"
 	flags := flag.NewFlagSet("recorder", flag.ExitOnError)
 	flags.Usage = func() {
 		fmt.Fprintln(flags.Output(), usage)
@@ -59,7 +62,7 @@ func parseOptions(args []string) (o options, err error) {
 	flags.StringVar(&o.mirror, "mirror", "", "the Debian mirror to build the image from (default: this machine's apt source)")
 	flags.DurationVar(&o.length, "length", time.Minute, "the desktop's running time to record")
 	flags.BoolVar(&o.compress, "z", false, "compress the steps with zstd")
-	flags.TextVar(&o.memory, "memory", config.Size(0), "the guest's memory (default 2GiB, and 4GiB for a day)")
+	flags.TextVar(&o.memory, "memory", config.Size(0), "the guest's memory (default 2GiB, 4GiB for day and 8GiB for full)")
 	flags.UintVar(&o.seed, "seed", 1, "decides what a day reads and does, and in which order")
 	ticks := flags.String("ticks", "100ms", "times between scans, separated by commas and repeated in a cycle")
 	if err := flags.Parse(args); err != nil {
@@ -69,9 +72,7 @@ func parseOptions(args []string) (o options, err error) {
 		return o, errors.New(usage)
 	}
 	if o.memory == 0 {
-		if o.memory = office.MemoryBytes; o.activity == day {
-			o.memory = dayMemory
-		}
+		o.memory = cmp.Or(map[string]config.Size{day: dayMemory, full: fullMemory}[o.activity], office.MemoryBytes)
 	}
 	if o.memory < 1<<30 || o.memory%(1<<20) != 0 {
 		return o, errors.New("-memory must be whole MiB, and at least 1GiB")
@@ -86,6 +87,9 @@ func parseOptions(args []string) (o options, err error) {
 		}
 		o.ticks = append(o.ticks, tick)
 	}
+	if o.activity == full && (len(o.ticks) > 1 || o.length%o.ticks[0] != 0) {
+		return o, errors.New("full needs one time for -ticks, and a -length that is a multiple of it")
+	}
 	o.work, err = filepath.Abs(flags.Arg(0))
 	return o, err
 }
@@ -93,7 +97,7 @@ func parseOptions(args []string) (o options, err error) {
 // run records in a scratch folder, which replaces the activity's trace only once it is complete.
 func run(ctx context.Context, o options) error {
 	final := filepath.Join(o.work, "trace", o.activity)
-	if o.activity == day {
+	if o.worksADay() {
 		final += fmt.Sprint("-", o.seed)
 	}
 	scratch := final + ".new"
@@ -105,6 +109,11 @@ func run(ctx context.Context, o options) error {
 	}
 	if err := office.BuildImage(ctx, o.work, o.mirror); err != nil {
 		return err
+	}
+	if o.activity == full {
+		if err := office.GatherFiles(ctx, o.work); err != nil {
+			return err
+		}
 	}
 	if err := session(ctx, o, scratch); err != nil {
 		return fmt.Errorf("%w (the guest's console log is in %s)", errors.Join(err, context.Cause(ctx)), scratch)

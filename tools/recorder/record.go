@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/guest/trace"
@@ -21,6 +22,8 @@ const (
 	settle   = 30 * time.Second // between starting an activity and recording it
 	scanners = 4
 	idlePart = 8 // of a day, at its end
+
+	leastUseTick = 10 * time.Second // reading what the pages are for takes a second
 )
 
 // session boots a fresh guest, starts the activity and records it in dir.
@@ -28,19 +31,27 @@ func session(ctx context.Context, o options, dir string) error {
 	if err := os.Link(filepath.Join(o.work, trace.BaseFile), filepath.Join(dir, trace.BaseFile)); err != nil {
 		return err
 	}
-	command := o.activity
-	if o.activity == day {
+	command, server := o.activity, ""
+	if o.worksADay() {
 		url, stop, err := serveOutside(o.work)
 		if err != nil {
 			return err
 		}
 		defer stop() //nolint:errcheck // nothing is left to serve
+		server = url
 		command = fmt.Sprintf("%s %d %.0f %s", day, o.seed, (settle + o.length - o.length/idlePart).Seconds(), url)
 	}
 	return withMachine(ctx, o, dir, func(m *machine) error {
 		slog.Info("booting the desktop")
 		if err := m.AwaitReady(); err != nil {
 			return err
+		}
+		useMap := func() ([]byte, error) { return m.useMap(dir, int64(o.memory)) }
+		if o.ticks[0] < leastUseTick {
+			useMap = func() ([]byte, error) { return nil, nil }
+		}
+		if o.activity == full {
+			return recordFull(m, command, server, useMap, o, dir)
 		}
 		if err := m.Start(command); err != nil {
 			return err
@@ -52,10 +63,6 @@ func session(ctx context.Context, o options, dir string) error {
 			return err
 		}
 		slog.Info("recording", "activity", o.activity, "length", o.length)
-		useMap := func() ([]byte, error) { return m.useMap(dir, int64(o.memory)) }
-		if o.activity != day { // whose ticks are too short to spend a second on each
-			useMap = func() ([]byte, error) { return nil, nil }
-		}
 		if err := record(m.ram, m.disk, m.runUntil, useMap, o, dir); err != nil {
 			return err
 		}
@@ -68,8 +75,9 @@ func session(ctx context.Context, o options, dir string) error {
 
 // record writes a trace of ram and disk, which change only while runUntil runs.
 func record(ram []byte, disk *disk, runUntil func(age time.Duration) (late time.Duration, err error), useMap func() ([]byte, error), o options, dir string) (err error) {
-	last := bytes.Clone(ram)
-	w, err := trace.Create(dir, last, o.compress)
+	last := sumsOfZeros(len(ram) / page.Size)
+	catchUp(last, ram)
+	w, err := trace.Create(dir, ram, o.compress)
 	if err != nil {
 		return err
 	}
@@ -79,7 +87,7 @@ func record(ram []byte, disk *disk, runUntil func(age time.Duration) (late time.
 		return err
 	}
 	defer func() { err = errors.Join(err, blocks.Close()) }()
-	lastUses := make([]byte, trace.UseMapPages(len(ram)/page.Size)*page.Size)
+	lastUses := sumsOfZeros(trace.UseMapPages(len(ram) / page.Size))
 	useSteps, err := trace.CreateUseMap(dir, len(ram)/page.Size, o.compress)
 	if err != nil {
 		return err
@@ -90,7 +98,7 @@ func record(ram []byte, disk *disk, runUntil func(age time.Duration) (late time.
 		if err != nil {
 			return err
 		}
-		uses = append(uses, make([]byte, len(lastUses)-len(uses))...)
+		uses = append(uses, make([]byte, len(lastUses)*page.Size-len(uses))...)
 		_, err = recordChanges(useSteps, lastUses, uses, age)
 		return errors.Join(err, recordDisk(blocks, disk, age), useSteps.Flush(), blocks.Flush())
 	}
@@ -116,11 +124,11 @@ func record(ram []byte, disk *disk, runUntil func(age time.Duration) (late time.
 	return nil
 }
 
-// recordChanges writes a step for each page in which now differs from last, makes last equal, and returns how many there were.
-func recordChanges(w *trace.Writer, last, now []byte, age time.Duration) (int, error) {
+// recordChanges writes a step for each page of now whose sum is not in last, updates last, and returns how many there were.
+func recordChanges(w *trace.Writer, last []xxh3.Uint128, now []byte, age time.Duration) (int, error) {
 	changed := catchUp(last, now)
 	for _, n := range changed {
-		if err := w.Write(trace.Step{At: age, Page: n, Content: pageOf(last, n)}); err != nil {
+		if err := w.Write(trace.Step{At: age, Page: n, Content: pageOf(now, n)}); err != nil {
 			return 0, err
 		}
 	}
@@ -137,16 +145,20 @@ func recordDisk(w *trace.Writer, disk *disk, age time.Duration) error {
 	return nil
 }
 
-// catchUp makes last equal to ram, and returns in order the pages that differed.
-func catchUp(last, ram []byte) []page.Number {
+func sumsOfZeros(pages int) []xxh3.Uint128 {
+	return slices.Repeat([]xxh3.Uint128{xxh3.Hash128(zeros)}, pages)
+}
+
+// catchUp gives last the sum of each page of ram, and returns in order the pages whose sums differed.
+func catchUp(last []xxh3.Uint128, ram []byte) []page.Number {
 	pages := len(ram) / page.Size
 	var changed [scanners][]page.Number
 	var wg sync.WaitGroup
 	for i := range scanners {
 		wg.Go(func() {
 			for n := page.Number(pages * i / scanners); int(n) < pages*(i+1)/scanners; n++ {
-				if old, now := pageOf(last, n), pageOf(ram, n); !bytes.Equal(old, now) {
-					copy(old, now)
+				if sum := xxh3.Hash128(pageOf(ram, n)); sum != last[n] {
+					last[n] = sum
 					changed[i] = append(changed[i], n)
 				}
 			}

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/vishvananda/netlink"
+
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/lab/network"
 	"github.com/driftdesk/driftdesk/tools/internal/office"
@@ -27,16 +29,22 @@ type mover interface {
 	// boot starts the guest at home. It runs until ctx ends or the mover is closed.
 	boot(context.Context) error
 
-	// prepare does what is not timed. The move returns the mover's own account of itself.
-	prepare(ctx context.Context, to cluster.Site) (move func(context.Context) (slog.Value, error), err error)
+	// These do what is not timed, for a move to another site and for one to another machine at home.
+	prepare(ctx context.Context, to cluster.Site) (move, error)
+	prepareDrain(context.Context) (move, error)
 
+	Nodes(cluster.Site) []cluster.Node
 	Network() (*network.Network, error)
 	Close() error
 }
 
+// A move returns its mover's own account of it.
+type move func(context.Context) (slog.Value, error)
+
 // A contender is a mover, seen from outside.
 type contender struct {
 	name, dir string
+	path      path
 	mover     mover
 	line      *line
 	desktop   *office.Desktop
@@ -52,6 +60,7 @@ type kind string
 const (
 	firstVisit kind = "first visit"
 	comeback   kind = "return"
+	drain      kind = "drain"
 	inARow     kind = "in a row"
 )
 
@@ -67,7 +76,7 @@ type trip struct {
 }
 
 func newContender(k kit, p path, name string) (c *contender, err error) {
-	c = &contender{name: name, site: home, counted: map[cluster.Site]uint64{}, log: slog.With("link", p, "contender", name)}
+	c = &contender{name: name, path: p, site: home, counted: map[cluster.Site]uint64{}, log: slog.With("link", p, "contender", name)}
 	if c.dir, err = os.MkdirTemp(k.dir, fmt.Sprint(p.roundTrip, "-", name, "-")); err != nil {
 		return nil, err
 	}
@@ -89,6 +98,11 @@ func (c *contender) boot(ctx context.Context) error {
 	if err := c.mover.boot(ctx); err != nil {
 		return err
 	}
+	if links, err := c.mover.Network(); err != nil {
+		return err
+	} else if err := links.SetShaped(!c.path.fast); err != nil {
+		return err
+	}
 	if err := c.desktop.AwaitReady(); err != nil {
 		return err
 	}
@@ -98,19 +112,25 @@ func (c *contender) boot(ctx context.Context) error {
 	return c.desktop.Start("office")
 }
 
-// travel times a move from home or to it.
+// travel times a move from home, to it or inside it.
 func (c *contender) travel(ctx context.Context, what kind, to cluster.Site) (trip, error) {
 	far := to
 	if to == home {
 		far = c.site
 	}
-	move, err := c.mover.prepare(ctx, to)
+	prepare := func(ctx context.Context) (move, error) { return c.mover.prepare(ctx, to) }
+	if what == drain {
+		prepare = c.mover.prepareDrain
+	}
+	move, err := prepare(ctx)
 	if err != nil {
 		return trip{}, err
 	}
 	t := trip{contender: c.name, kind: what}
 	if t.ahead, err = c.count(far); err != nil {
 		return t, err
+	} else if what == drain { // nothing is copied ahead for one
+		t.ahead = 0
 	}
 
 	ctx, cancel := context.WithTimeoutCause(ctx, moveLimit, fmt.Errorf("it took over %v", moveLimit))
@@ -136,12 +156,34 @@ func (c *contender) travel(ctx context.Context, what kind, to cluster.Site) (tri
 	return t, nil
 }
 
-// count returns the bytes that have crossed a site's uplink since the last call.
+// count returns the bytes that have crossed a site's uplink since the last call, or for home, its LAN.
 func (c *contender) count(site cluster.Site) (uint64, error) {
 	stats, err := c.stats()
-	before := c.counted[site]
-	c.counted[site] = stats.Traffic[site].Up + stats.Traffic[site].Down
-	return c.counted[site] - before, err
+	before, now := c.counted[site], stats.Traffic[site].Up+stats.Traffic[site].Down
+	if site == home {
+		now, err = c.receivedAtHome()
+	}
+	c.counted[site] = now
+	return now - before, err
+}
+
+func (c *contender) receivedAtHome() (bytes uint64, err error) {
+	links, err := c.mover.Network()
+	for _, node := range c.mover.Nodes(home) {
+		if err != nil {
+			break
+		}
+		err = links.Do(node, func() error {
+			ports, err := netlink.LinkList()
+			for _, port := range ports {
+				if port.Type() == "veth" {
+					bytes += port.Attrs().Statistics.RxBytes
+				}
+			}
+			return err
+		})
+	}
+	return bytes, err
 }
 
 func (c *contender) stats() (network.Stats, error) {

@@ -71,7 +71,7 @@ func (d *driftdesk) boot(ctx context.Context) error {
 		return err
 	}
 	options := testbed.Options{
-		Dir: d.dir, Executable: built.executable,
+		Dir: d.dir, Executable: built.executable, LogLevel: slog.LevelDebug,
 		Env: []string{"PATH=" + filepath.Dir(d.program) + ":" + os.Getenv("PATH")},
 	}
 	for _, name := range sites(d.trials) {
@@ -88,7 +88,7 @@ func (d *driftdesk) boot(ctx context.Context) error {
 	d.site = home
 	_, err = d.api(home).CreateDesktop(ctx, &apiv1.CreateDesktopRequest{
 		RequestId: desktopName, Name: desktopName, Image: imageName,
-		Guest: "qemu", GuestArgs: fmt.Sprint("cpus = ", office.CPUs), MemoryBytes: office.MemoryBytes + qemu.Reserve,
+		Guest: "qemu", GuestArgs: fmt.Sprint("cpus = ", office.CPUs), MemoryBytes: uint64(d.memory + qemu.Reserve),
 	})
 	return err
 }
@@ -96,24 +96,28 @@ func (d *driftdesk) boot(ctx context.Context) error {
 func (d *driftdesk) api(site cluster.Site) *client.Client { return d.Client(d.Nodes(site)[0]) }
 
 // prepare does nothing: the cluster is given no hint.
-func (d *driftdesk) prepare(_ context.Context, to cluster.Site) (func(context.Context) (slog.Value, error), error) {
+func (d *driftdesk) prepare(_ context.Context, to cluster.Site) (move, error) {
 	return func(ctx context.Context) (slog.Value, error) {
 		d.asked++
-		api, id := d.api(d.site), fmt.Sprint("m", d.asked)
-		if _, err := api.RequestMove(ctx, &apiv1.RequestMoveRequest{Id: id, Name: desktopName, To: string(to)}); err != nil {
+		id := fmt.Sprint("m", d.asked)
+		if _, err := d.api(d.site).RequestMove(ctx, &apiv1.RequestMoveRequest{Id: id, Name: desktopName, To: string(to)}); err != nil {
 			return slog.Value{}, err
 		}
-		m, err := api.FollowMove(ctx, desktopName, id, nil)
-		if err != nil {
-			return slog.Value{}, err
-		}
-		if m.GetState() != apiv1.MoveState_MOVE_STATE_ARRIVED {
-			return slog.Value{}, fmt.Errorf("it ended as %v: %s", m.GetState(), m.GetReason())
-		}
-		d.site = to
-		return slog.GroupValue(slog.Duration("freeze", m.GetFreeze().AsDuration()), slog.Uint64("bytes", m.GetBytesSent()),
-			slog.Any("rounds", m.GetRound()), slog.Any("pauses", m.GetAttempts())), nil
+		defer func() { d.site = to }()
+		return d.follow(ctx, id)
 	}, nil
+}
+
+func (d *driftdesk) follow(ctx context.Context, id string) (slog.Value, error) {
+	m, err := d.api(d.site).FollowMove(ctx, desktopName, id, nil)
+	if err != nil {
+		return slog.Value{}, err
+	}
+	if m.GetState() != apiv1.MoveState_MOVE_STATE_ARRIVED {
+		return slog.Value{}, fmt.Errorf("it ended as %v: %s", m.GetState(), m.GetReason())
+	}
+	return slog.GroupValue(slog.Duration("freeze", m.GetFreeze().AsDuration()), slog.Uint64("bytes", m.GetBytesSent()),
+		slog.Any("rounds", m.GetRound()), slog.Any("pauses", m.GetAttempts())), nil
 }
 
 func (d *driftdesk) Close() error {

@@ -44,6 +44,11 @@ func play(ctx context.Context, k kit, p path) (_ []trip, err error) {
 			return m.trips, err
 		}
 	}
+	for trial := 0; p.fast && trial < k.trials; trial++ {
+		if err := m.inTurn(ctx, drain, home, k.stay); err != nil {
+			return m.trips, err
+		}
+	}
 	err = m.each(func(c *contender) error {
 		for i := 0; c.name == driftdeskName && i < k.moves; i++ {
 			if err := m.travel(ctx, c, inARow, sites(1)[(i+1)%2]); err != nil {
@@ -56,16 +61,19 @@ func play(ctx context.Context, k kit, p path) (_ []trip, err error) {
 }
 
 func (m *match) trial(ctx context.Context, site cluster.Site, stay time.Duration) error {
-	for _, c := range m.contenders {
-		if err := m.travel(ctx, c, firstVisit, site); err != nil {
-			return c.blame(err)
-		}
+	if err := m.inTurn(ctx, firstVisit, site, 0); err != nil {
+		return err
 	}
+	return m.inTurn(ctx, comeback, home, stay)
+}
+
+// inTurn moves each contender's desktop, once it has stayed so long where it is.
+func (m *match) inTurn(ctx context.Context, what kind, to cluster.Site, stay time.Duration) error {
 	for _, c := range m.contenders {
 		if err := clock.Sleep(ctx, time.Until(c.arrived.Add(stay))); err != nil {
 			return err
 		}
-		if err := m.travel(ctx, c, comeback, home); err != nil {
+		if err := m.travel(ctx, c, what, to); err != nil {
 			return c.blame(err)
 		}
 	}

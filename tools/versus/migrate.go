@@ -18,6 +18,7 @@ import (
 
 const (
 	memoryPort, diskPort = "4444", "10809"
+	waitsForDisk         = "pause-before-switchover"
 	pollInterval         = time.Millisecond
 
 	// sinceArrival is the layer that a visited site puts over the overlay that it was sent.
@@ -26,7 +27,7 @@ const (
 )
 
 // prepare starts the destination's process and connects to its disk, so neither counts against QEMU.
-func (m *migrator) prepare(ctx context.Context, to cluster.Site) (_ func(context.Context) (slog.Value, error), err error) {
+func (m *migrator) prepare(ctx context.Context, to cluster.Site) (move, error) {
 	if to != home {
 		if err := errors.Join(
 			office.CreateOverlay(ctx, m.overlay(to), m.disk, "raw"),
@@ -35,23 +36,33 @@ func (m *migrator) prepare(ctx context.Context, to cluster.Site) (_ func(context
 			return nil, err
 		}
 	}
-	if m.target, err = m.start(ctx, to, "-incoming", "defer", "-S"); err != nil {
+	uri, err := m.startTarget(ctx, machineAt(to))
+	if err != nil {
 		return nil, err
 	}
 	source, target, host := m.source, m.target, m.links.Addr(machineAt(to)).String()
-	for _, p := range []*process{source, target} {
-		for _, name := range slices.Concat(m.Capabilities, []string{"pause-before-switchover"}) {
-			p.do("migrate-set-capabilities", qmp.Args{"capabilities": []qmp.Args{{"capability": name, "state": true}}})
-		}
-		p.do("migrate-set-parameters", m.Parameters)
-	}
-	target.do("nbd-server-start", qmp.Args{"addr": qmp.Args{"type": "inet", "data": qmp.Args{"host": host, "port": diskPort}}})
+	target.do("nbd-server-start", m.secure(tlsServer, qmp.Args{"addr": qmp.Args{"type": "inet", "data": qmp.Args{"host": host, "port": diskPort}}}))
 	target.do("block-export-add", qmp.Args{"type": "nbd", "id": "export", "node-name": target.top, "writable": true})
-	uri := qmp.Args{"uri": "tcp:" + host + ":" + memoryPort}
-	target.do("migrate-incoming", uri)
-	source.do("blockdev-add", qmp.Args{"driver": "nbd", "node-name": "far", "export": target.top, "server": qmp.Args{"type": "inet", "host": host, "port": diskPort}})
+	source.do("blockdev-add", m.secure(tlsClient, qmp.Args{"driver": "nbd", "node-name": "far", "export": target.top, "server": qmp.Args{"type": "inet", "host": host, "port": diskPort}}))
 
 	return func(ctx context.Context) (slog.Value, error) { return m.migrate(ctx, uri) }, errors.Join(source.err, target.err)
+}
+
+// startTarget starts the process that the guest is to go to, and returns where that listens.
+func (m *migrator) startTarget(ctx context.Context, node cluster.Node) (uri qmp.Args, err error) {
+	if m.target, err = m.start(ctx, node, "-incoming", "defer", "-S"); err != nil {
+		return nil, err
+	}
+	for end, p := range map[string]*process{tlsClient: m.source, tlsServer: m.target} {
+		for _, name := range slices.Concat(m.Capabilities, []string{waitsForDisk}) {
+			p.do("migrate-set-capabilities", qmp.Args{"capabilities": []qmp.Args{{"capability": name, "state": name != waitsForDisk || node.Site() != m.source.node.Site()}}})
+		}
+		p.do("migrate-set-parameters", m.Parameters)
+		p.do("migrate-set-parameters", m.secure(end, qmp.Args{}))
+	}
+	uri = qmp.Args{"uri": "tcp:" + m.links.Addr(node).String() + ":" + memoryPort}
+	m.target.do("migrate-incoming", uri)
+	return uri, nil
 }
 
 type progress struct {
@@ -66,7 +77,7 @@ type progress struct {
 
 // migrate sends memory and disk at once. Its orders reach both ends with no delay, which a real manager's would not.
 func (m *migrator) migrate(ctx context.Context, uri qmp.Args) (slog.Value, error) {
-	source, target, start := m.source, m.target, time.Now()
+	source, start := m.source, time.Now()
 	m.converge(ctx, uri)
 	diskBytes := source.endMirror(ctx)
 	source.do("migrate-continue", qmp.Args{"state": "pre-switchover"})
@@ -74,18 +85,25 @@ func (m *migrator) migrate(ctx context.Context, uri qmp.Args) (slog.Value, error
 		return slog.Value{}, source.err
 	}
 	m.takeOver(ctx)
+	return m.conclude(ctx, slog.Uint64("disk_bytes", diskBytes), slog.Duration("disk_ready", source.qmp.Last("BLOCK_JOB_READY").At.Sub(start)))
+}
+
+// conclude waits until both ends have finished, and adds to QEMU's own account.
+func (m *migrator) conclude(ctx context.Context, account ...slog.Attr) (slog.Value, error) {
+	source, target := m.source, m.target
 	completed := func(p progress) bool { return p.Status == "completed" }
-	target.await(ctx, completed)
 	own := source.await(ctx, completed)
+	if source.err == nil {
+		target.await(ctx, completed)
+	}
 	if err := errors.Join(source.err, target.err); err != nil {
 		return slog.Value{}, err
 	}
 	source.kill()
 	m.source, m.target = target, nil
-	return slog.GroupValue(
+	return slog.GroupValue(append(account,
 		slog.Duration("freeze", time.Duration(own.Downtime)*time.Millisecond), slog.Uint64("memory_bytes", own.RAM.Transferred), slog.Int("rounds", own.RAM.Rounds),
-		slog.Uint64("disk_bytes", diskBytes), slog.Duration("disk_ready", source.qmp.Last("BLOCK_JOB_READY").At.Sub(start)),
-	), nil
+	)...), nil
 }
 
 // converge returns once the source has stopped the guest.
@@ -126,7 +144,7 @@ func (m *migrator) takeOver(ctx context.Context) {
 		return guest.Status == "paused"
 	})
 	target.do("nbd-server-stop", nil)
-	if target.site != home {
+	if target.node.Site() != home {
 		target.do("blockdev-snapshot-sync", qmp.Args{"node-name": target.top, "snapshot-node-name": sinceArrival, "snapshot-file": m.overlay(sinceArrival), "mode": "existing"})
 		target.top = sinceArrival
 	}

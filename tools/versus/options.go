@@ -16,6 +16,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/driftdesk/driftdesk/internal/guest/qemu/qmp"
+	"github.com/driftdesk/driftdesk/tools/internal/office"
 )
 
 const driftdeskName = "driftdesk"
@@ -30,6 +31,7 @@ type setting struct {
 	Capabilities  []string
 	Parameters    qmp.Args
 	Mirror        qmp.Args
+	TLS           bool
 	TCP           map[string]string
 }
 
@@ -39,6 +41,7 @@ type options struct {
 	settings      map[string]setting
 	paths         []path
 	trials, moves int
+	memory        int64
 	stay          time.Duration
 }
 
@@ -51,7 +54,8 @@ func parseOptions(args []string) (o options, err error) {
 	}
 	contenders := flags.String("contenders", driftdeskName+",best", "driftdesk and names of QEMU's settings, separated by commas")
 	settings := flags.String("settings", "", "a `FILE` of QEMU's settings, in place of settings.toml")
-	links := flags.String("links", "20ms:0,80ms:1", "round trips, each with its loss in percent, separated by commas")
+	links := flags.String("links", "20ms:0,80ms:1", "round trips, each with its loss in percent, or \"fast\", separated by commas")
+	flags.Int64Var(&o.memory, "memory", office.MemoryBytes>>20, "each guest's, in `MiB`")
 	flags.IntVar(&o.trials, "trials", 3, "first visits and returns for each contender")
 	flags.DurationVar(&o.stay, "stay", time.Minute, "the least time between a first visit and its return")
 	flags.IntVar(&o.moves, "moves", 20, "further moves in a row, for Driftdesk")
@@ -64,6 +68,9 @@ func parseOptions(args []string) (o options, err error) {
 	}
 	if o.trials < 1 || o.moves < 0 || o.stay < 0 {
 		return o, errors.New("-trials must be 1 or more, and neither -moves nor -stay negative")
+	}
+	if o.memory <<= 20; o.memory <= 0 {
+		return o, errors.New("-memory must be 1 or more")
 	}
 	if o.settings, err = loadSettings(*settings); err != nil {
 		return o, fmt.Errorf("-settings: %w", err)

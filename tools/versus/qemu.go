@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -15,7 +16,7 @@ import (
 	"github.com/driftdesk/driftdesk/tools/internal/office"
 )
 
-// A migrator moves a guest by QEMU's own means, between sites of one machine each, which all have the base image.
+// A migrator moves a guest by QEMU's own means, between machines that all have the base image.
 type migrator struct {
 	kit
 	setting
@@ -28,7 +29,7 @@ type migrator struct {
 
 // A process is a QEMU. After its first error it carries out no more commands.
 type process struct {
-	site cluster.Site
+	node cluster.Node
 	qmp  *qmp.Client
 	top  string // the block node that takes the guest's writes
 	kill func()
@@ -36,6 +37,16 @@ type process struct {
 }
 
 func machineAt(site cluster.Site) cluster.Node { return cluster.Node(site + "/1") }
+
+// spareMachine is where a drain takes the guest.
+const spareMachine = cluster.Node(home + "/2")
+
+func (m *migrator) Nodes(site cluster.Site) []cluster.Node {
+	if site == home {
+		return []cluster.Node{machineAt(home), spareMachine}
+	}
+	return []cluster.Node{machineAt(site)}
+}
 
 func (m *migrator) overlays() string { return filepath.Join(m.dir, "overlays") }
 
@@ -46,7 +57,7 @@ func (m *migrator) overlay(name cluster.Site) string {
 func (m *migrator) boot(ctx context.Context) (err error) {
 	var all []network.Site
 	for _, name := range sites(m.trials) {
-		all = append(all, network.Site{Name: name, Nodes: []cluster.Node{machineAt(name)}, Link: m.path.uplink(name)})
+		all = append(all, network.Site{Name: name, Nodes: m.Nodes(name), Link: m.path.uplink(name)})
 	}
 	if m.links, err = network.New(all, 0); err != nil {
 		return err
@@ -57,23 +68,29 @@ func (m *migrator) boot(ctx context.Context) (err error) {
 	if err := office.CreateOverlay(ctx, m.overlay(home), m.disk, "raw"); err != nil {
 		return err
 	}
-	m.source, err = m.start(ctx, home)
+	if err := os.WriteFile(filepath.Join(m.overlays(), "keys.psk"), fmt.Appendf(nil, "qemu:%x\n", rand.Text()), 0o600); err != nil {
+		return err
+	}
+	m.source, err = m.start(ctx, machineAt(home))
 	return err
 }
 
 // start runs the same machine as Driftdesk's driver does, on the site's overlay.
-func (m *migrator) start(ctx context.Context, site cluster.Site, more ...string) (*process, error) {
+func (m *migrator) start(ctx context.Context, node cluster.Node, more ...string) (*process, error) {
+	for _, end := range []string{tlsClient, tlsServer} { // with the cipher that Driftdesk uses, which is the quickest
+		more = append(more, "-object", fmt.Sprintf("tls-creds-psk,id=%s,endpoint=%[1]s,priority=NORMAL:-CIPHER-ALL:+AES-128-GCM,dir=%s", end, optionValue(m.overlays())))
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	cmd := office.Command(ctx, m.program, slices.Concat([]string{
-		"-machine", "pc-i440fx-7.2", "-accel", "tcg", "-cpu", "Nehalem", "-smp", fmt.Sprint(office.CPUs), "-m", fmt.Sprint(office.MemoryBytes, "B"),
+		"-machine", "pc-i440fx-7.2", "-accel", "tcg", "-cpu", "Nehalem", "-smp", fmt.Sprint(office.CPUs), "-m", fmt.Sprint(m.memory, "B"),
 		"-nodefaults", "-nic", "none", "-display", "none", "-device", "VGA", "-serial", "null", "-qmp", "stdio",
-		"-blockdev", "qcow2,node-name=overlay,file.driver=file,file.filename=" + optionValue(m.overlay(site)),
+		"-blockdev", "qcow2,node-name=overlay,file.driver=file,file.filename=" + optionValue(m.overlay(node.Site())),
 		"-device", "virtio-blk-pci,drive=overlay",
 	}, m.Arguments, more)...)
 	cmd.Stdout = nil
 	input, errIn := cmd.StdinPipe()
 	output, errOut := cmd.StdoutPipe()
-	if err := errors.Join(errIn, errOut, m.links.Do(machineAt(site), func() error {
+	if err := errors.Join(errIn, errOut, m.links.Do(node, func() error {
 		if err := m.tuneTCP(); err != nil {
 			return err
 		}
@@ -82,7 +99,7 @@ func (m *migrator) start(ctx context.Context, site cluster.Site, more ...string)
 		cancel()
 		return nil, fmt.Errorf("start QEMU: %w", err)
 	}
-	p := &process{site: site, top: "overlay", kill: func() {
+	p := &process{node: node, top: "overlay", kill: func() {
 		cancel()
 		_ = cmd.Wait() // it was killed
 	}}
@@ -91,6 +108,16 @@ func (m *migrator) start(ctx context.Context, site cluster.Site, more ...string)
 		io.Writer
 	}{output, input})
 	return p, p.err
+}
+
+const tlsClient, tlsServer = "client", "server"
+
+// secure adds one end's credentials to a command's arguments, if the setting has TLS.
+func (m *migrator) secure(end string, args qmp.Args) qmp.Args {
+	if m.TLS {
+		args["tls-creds"] = end
+	}
+	return args
 }
 
 // tuneTCP acts on the network namespace of the calling thread.

@@ -68,7 +68,7 @@ func TestAFoldersNameStaysText(t *testing.T) {
 
 func TestTheReportHasARowForEachContenderAndKind(t *testing.T) {
 	var out strings.Builder
-	report(&out, path{80 * time.Millisecond, 1}, []trip{
+	report(&out, path{fast: true}, []trip{
 		{contender: "a", kind: firstVisit, took: 9 * time.Second, bytes: 4e6},
 		{contender: "b", kind: firstVisit, done: time.Second, ahead: 1e5},
 		{contender: "a", kind: comeback, freeze: 30 * time.Millisecond},
@@ -86,7 +86,11 @@ func TestTheReportHasARowForEachContenderAndKind(t *testing.T) {
 func TestOptions(t *testing.T) {
 	o, err := parseOptions([]string{"work"})
 	require.NoError(t, err)
-	require.Equal(t, []path{{20 * time.Millisecond, 0}, {80 * time.Millisecond, 1}}, o.paths)
+	require.Equal(t, []path{{20 * time.Millisecond, 0, false}, {80 * time.Millisecond, 1, false}}, o.paths)
+	o, err = parseOptions([]string{"-links", "fast", "-memory", "8192", "-contenders", "fast,fast-tls", "work"})
+	require.NoError(t, err)
+	require.Equal(t, []path{{fast: true}}, o.paths)
+	require.EqualValues(t, 8<<30, o.memory)
 
 	misspelt := filepath.Join(t.TempDir(), "settings.toml")
 	require.NoError(t, os.WriteFile(misspelt, []byte("[mine]\noptions = []"), 0o600))

@@ -5,11 +5,12 @@
 package apiv1
 
 import (
-	connect "connectrpc.com/connect"
 	context "context"
 	errors "errors"
 	http "net/http"
 	strings "strings"
+
+	connect "connectrpc.com/connect"
 )
 
 // This is a compile-time assertion to ensure that this generated file and the connect package are
@@ -117,6 +118,12 @@ const (
 	// DriftdeskServiceStopDesktopProcedure is the fully-qualified name of the DriftdeskService's
 	// StopDesktop RPC.
 	DriftdeskServiceStopDesktopProcedure = "/driftdesk.v1.DriftdeskService/StopDesktop"
+	// DriftdeskServiceRestartDesktopProcedure is the fully-qualified name of the DriftdeskService's
+	// RestartDesktop RPC.
+	DriftdeskServiceRestartDesktopProcedure = "/driftdesk.v1.DriftdeskService/RestartDesktop"
+	// DriftdeskServiceListOwnDesktopsProcedure is the fully-qualified name of the DriftdeskService's
+	// ListOwnDesktops RPC.
+	DriftdeskServiceListOwnDesktopsProcedure = "/driftdesk.v1.DriftdeskService/ListOwnDesktops"
 	// DriftdeskServiceSetHardwareProcedure is the fully-qualified name of the DriftdeskService's
 	// SetHardware RPC.
 	DriftdeskServiceSetHardwareProcedure = "/driftdesk.v1.DriftdeskService/SetHardware"
@@ -135,12 +142,32 @@ const (
 	// DriftdeskServiceSetCommuteProcedure is the fully-qualified name of the DriftdeskService's
 	// SetCommute RPC.
 	DriftdeskServiceSetCommuteProcedure = "/driftdesk.v1.DriftdeskService/SetCommute"
+	// DriftdeskServiceBookProcedure is the fully-qualified name of the DriftdeskService's Book RPC.
+	DriftdeskServiceBookProcedure = "/driftdesk.v1.DriftdeskService/Book"
+	// DriftdeskServiceExpectRebootProcedure is the fully-qualified name of the DriftdeskService's
+	// ExpectReboot RPC.
+	DriftdeskServiceExpectRebootProcedure = "/driftdesk.v1.DriftdeskService/ExpectReboot"
 	// DriftdeskServiceExportDiskProcedure is the fully-qualified name of the DriftdeskService's
 	// ExportDisk RPC.
 	DriftdeskServiceExportDiskProcedure = "/driftdesk.v1.DriftdeskService/ExportDisk"
 	// DriftdeskServiceOpenDiskProcedure is the fully-qualified name of the DriftdeskService's OpenDisk
 	// RPC.
 	DriftdeskServiceOpenDiskProcedure = "/driftdesk.v1.DriftdeskService/OpenDisk"
+	// DriftdeskServiceListSnapshotsProcedure is the fully-qualified name of the DriftdeskService's
+	// ListSnapshots RPC.
+	DriftdeskServiceListSnapshotsProcedure = "/driftdesk.v1.DriftdeskService/ListSnapshots"
+	// DriftdeskServiceTakeSnapshotProcedure is the fully-qualified name of the DriftdeskService's
+	// TakeSnapshot RPC.
+	DriftdeskServiceTakeSnapshotProcedure = "/driftdesk.v1.DriftdeskService/TakeSnapshot"
+	// DriftdeskServiceDeleteSnapshotProcedure is the fully-qualified name of the DriftdeskService's
+	// DeleteSnapshot RPC.
+	DriftdeskServiceDeleteSnapshotProcedure = "/driftdesk.v1.DriftdeskService/DeleteSnapshot"
+	// DriftdeskServiceRollBackDesktopProcedure is the fully-qualified name of the DriftdeskService's
+	// RollBackDesktop RPC.
+	DriftdeskServiceRollBackDesktopProcedure = "/driftdesk.v1.DriftdeskService/RollBackDesktop"
+	// DriftdeskServiceCloneSnapshotProcedure is the fully-qualified name of the DriftdeskService's
+	// CloneSnapshot RPC.
+	DriftdeskServiceCloneSnapshotProcedure = "/driftdesk.v1.DriftdeskService/CloneSnapshot"
 	// DriftdeskServiceRequestMoveProcedure is the fully-qualified name of the DriftdeskService's
 	// RequestMove RPC.
 	DriftdeskServiceRequestMoveProcedure = "/driftdesk.v1.DriftdeskService/RequestMove"
@@ -177,6 +204,9 @@ const (
 	// DriftdeskServiceRecordPauseProcedure is the fully-qualified name of the DriftdeskService's
 	// RecordPause RPC.
 	DriftdeskServiceRecordPauseProcedure = "/driftdesk.v1.DriftdeskService/RecordPause"
+	// DriftdeskServiceRebalanceSiteProcedure is the fully-qualified name of the DriftdeskService's
+	// RebalanceSite RPC.
+	DriftdeskServiceRebalanceSiteProcedure = "/driftdesk.v1.DriftdeskService/RebalanceSite"
 	// DriftdeskServiceAssignDesktopProcedure is the fully-qualified name of the DriftdeskService's
 	// AssignDesktop RPC.
 	DriftdeskServiceAssignDesktopProcedure = "/driftdesk.v1.DriftdeskService/AssignDesktop"
@@ -222,6 +252,14 @@ const (
 	// DriftdeskServiceRevokeCredentialsProcedure is the fully-qualified name of the DriftdeskService's
 	// RevokeCredentials RPC.
 	DriftdeskServiceRevokeCredentialsProcedure = "/driftdesk.v1.DriftdeskService/RevokeCredentials"
+	// DriftdeskServiceGetCapabilitiesProcedure is the fully-qualified name of the DriftdeskService's
+	// GetCapabilities RPC.
+	DriftdeskServiceGetCapabilitiesProcedure = "/driftdesk.v1.DriftdeskService/GetCapabilities"
+	// DriftdeskServiceSetProviderProcedure is the fully-qualified name of the DriftdeskService's
+	// SetProvider RPC.
+	DriftdeskServiceSetProviderProcedure = "/driftdesk.v1.DriftdeskService/SetProvider"
+	// DriftdeskServiceSignInProcedure is the fully-qualified name of the DriftdeskService's SignIn RPC.
+	DriftdeskServiceSignInProcedure = "/driftdesk.v1.DriftdeskService/SignIn"
 	// DriftdeskServiceDeclareLostProcedure is the fully-qualified name of the DriftdeskService's
 	// DeclareLost RPC.
 	DriftdeskServiceDeclareLostProcedure = "/driftdesk.v1.DriftdeskService/DeclareLost"
@@ -306,6 +344,10 @@ type DriftdeskServiceClient interface {
 	// Ends a desktop's process. Its disk stays, and its memory is lost. A virtual machine is first asked to shut down,
 	// and if it does not in time, the call fails with FAILED_PRECONDITION and leaves it running.
 	StopDesktop(context.Context, *StopDesktopRequest) (*StopDesktopResponse, error)
+	// Cuts a desktop's power and boots it again, and so loses its memory. It is refused for one that an operator has stopped. A user's token will do.
+	RestartDesktop(context.Context, *RestartDesktopRequest) (*RestartDesktopResponse, error)
+	// Lists the desktops that a user's token opens, or fails with PERMISSION_DENIED if there are none.
+	ListOwnDesktops(context.Context, *ListOwnDesktopsRequest) (*ListOwnDesktopsResponse, error)
 	// Changes a stopped desktop's memory or CPUs, or grows its disk.
 	SetHardware(context.Context, *SetHardwareRequest) (*SetHardwareResponse, error)
 	// Stops a desktop, ends its tokens and erases its standbys. Its disk and its name are kept for a time, and other calls answer NOT_FOUND.
@@ -318,11 +360,26 @@ type DriftdeskServiceClient interface {
 	ListDeleted(context.Context, *ListDeletedRequest) (*ListDeletedResponse, error)
 	// Says where a desktop's user lives and works. From then on it is copied ahead to whichever of the two it is not at.
 	SetCommute(context.Context, *SetCommuteRequest) (*SetCommuteResponse, error)
+	// Says where a desktop's user will work on some dates, or takes that back. It makes all the changes or none. GetDesktop and ListDesktops list them.
+	Book(context.Context, *BookRequest) (*BookResponse, error)
+	// Tells of a restart that something else will make, so that no memory is copied ahead only to be discarded.
+	ExpectReboot(context.Context, *ExpectRebootRequest) (*ExpectRebootResponse, error)
 	// Sends a desktop's disk, running or not. If the stream ends well, its extents written in order over zeros
 	// are the disk as it was at one moment during the call. It fails with UNAVAILABLE if the desktop moves, starts or stops.
 	ExportDisk(context.Context, *ExportDiskRequest) (*connect.ServerStreamForClient[ExportDiskResponse], error)
 	// Carries one NBD connection to a desktop's disk. It ends when the desktop moves or when a newer one opens.
 	OpenDisk(context.Context) (*connect.BidiStreamForClientSimple[OpenDiskRequest, OpenDiskResponse], error)
+	// Lists a desktop's snapshots, newest first. For an operator it needs no host, and so works after the desktop's site is lost.
+	// A user's token will do for this and the next three, and reaches only the snapshots from when the desktop was that user's.
+	ListSnapshots(context.Context, *ListSnapshotsRequest) (*ListSnapshotsResponse, error)
+	// Keeps a desktop's disk as it is at one moment during the call, and returns once two nodes have that.
+	TakeSnapshot(context.Context, *TakeSnapshotRequest) (*TakeSnapshotResponse, error)
+	// A user may delete only those that they took.
+	DeleteSnapshot(context.Context, *DeleteSnapshotRequest) (*DeleteSnapshotResponse, error)
+	// Cuts a desktop's power, keeps its disk as a new snapshot, puts another back, and boots it if it was running.
+	RollBackDesktop(context.Context, *RollBackDesktopRequest) (*RollBackDesktopResponse, error)
+	// Creates a desktop from a snapshot, at a site that keeps that.
+	CloneSnapshot(context.Context, *CloneSnapshotRequest) (*CloneSnapshotResponse, error)
 	// Returns once the request is durable. It supersedes the desktop's move in flight.
 	// A user who asks for the site that their move in flight leads to is answered with that move.
 	// A user who asks too often gets RESOURCE_EXHAUSTED, with the time to wait as a Duration among its details.
@@ -349,6 +406,8 @@ type DriftdeskServiceClient interface {
 	PauseMoves(context.Context, *PauseMovesRequest) (*PauseMovesResponse, error)
 	// Does one site's part of PauseMoves.
 	RecordPause(context.Context, *RecordPauseRequest) (*RecordPauseResponse, error)
+	// Begins to spread a site's running desktops evenly over its nodes. Status shows when that has ended.
+	RebalanceSite(context.Context, *RebalanceSiteRequest) (*RebalanceSiteResponse, error)
 	// Gives a desktop to a user, whose live tokens then open it. Those of the user before no longer do.
 	AssignDesktop(context.Context, *AssignDesktopRequest) (*AssignDesktopResponse, error)
 	// Keeps a desktop's user from moving it, or lets them again.
@@ -378,6 +437,12 @@ type DriftdeskServiceClient interface {
 	ListCredentials(context.Context, *ListCredentialsRequest) (*ListCredentialsResponse, error)
 	// Ends one of an operator's tokens, or all. It needs a signer.
 	RevokeCredentials(context.Context, *RevokeCredentialsRequest) (*RevokeCredentialsResponse, error)
+	// Says what an upgrade that is under way still holds back.
+	GetCapabilities(context.Context, *GetCapabilitiesRequest) (*GetCapabilitiesResponse, error)
+	// Sets the OpenID Connect provider at which people sign in.
+	SetProvider(context.Context, *SetProviderRequest) (*SetProviderResponse, error)
+	// For a signed call that comes with the provider's ID tokens.
+	SignIn(context.Context, *SignInRequest) (*SignInResponse, error)
 	// Locks a node or a whole site out for good, and settles what waited for it.
 	DeclareLost(context.Context, *DeclareLostRequest) (*DeclareLostResponse, error)
 	// Does one site's part in listing a lost site's desktops.
@@ -575,6 +640,18 @@ func NewDriftdeskServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(driftdeskServiceMethods.ByName("StopDesktop")),
 			connect.WithClientOptions(opts...),
 		),
+		restartDesktop: connect.NewClient[RestartDesktopRequest, RestartDesktopResponse](
+			httpClient,
+			baseURL+DriftdeskServiceRestartDesktopProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("RestartDesktop")),
+			connect.WithClientOptions(opts...),
+		),
+		listOwnDesktops: connect.NewClient[ListOwnDesktopsRequest, ListOwnDesktopsResponse](
+			httpClient,
+			baseURL+DriftdeskServiceListOwnDesktopsProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("ListOwnDesktops")),
+			connect.WithClientOptions(opts...),
+		),
 		setHardware: connect.NewClient[SetHardwareRequest, SetHardwareResponse](
 			httpClient,
 			baseURL+DriftdeskServiceSetHardwareProcedure,
@@ -611,6 +688,18 @@ func NewDriftdeskServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(driftdeskServiceMethods.ByName("SetCommute")),
 			connect.WithClientOptions(opts...),
 		),
+		book: connect.NewClient[BookRequest, BookResponse](
+			httpClient,
+			baseURL+DriftdeskServiceBookProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("Book")),
+			connect.WithClientOptions(opts...),
+		),
+		expectReboot: connect.NewClient[ExpectRebootRequest, ExpectRebootResponse](
+			httpClient,
+			baseURL+DriftdeskServiceExpectRebootProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("ExpectReboot")),
+			connect.WithClientOptions(opts...),
+		),
 		exportDisk: connect.NewClient[ExportDiskRequest, ExportDiskResponse](
 			httpClient,
 			baseURL+DriftdeskServiceExportDiskProcedure,
@@ -621,6 +710,36 @@ func NewDriftdeskServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			httpClient,
 			baseURL+DriftdeskServiceOpenDiskProcedure,
 			connect.WithSchema(driftdeskServiceMethods.ByName("OpenDisk")),
+			connect.WithClientOptions(opts...),
+		),
+		listSnapshots: connect.NewClient[ListSnapshotsRequest, ListSnapshotsResponse](
+			httpClient,
+			baseURL+DriftdeskServiceListSnapshotsProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("ListSnapshots")),
+			connect.WithClientOptions(opts...),
+		),
+		takeSnapshot: connect.NewClient[TakeSnapshotRequest, TakeSnapshotResponse](
+			httpClient,
+			baseURL+DriftdeskServiceTakeSnapshotProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("TakeSnapshot")),
+			connect.WithClientOptions(opts...),
+		),
+		deleteSnapshot: connect.NewClient[DeleteSnapshotRequest, DeleteSnapshotResponse](
+			httpClient,
+			baseURL+DriftdeskServiceDeleteSnapshotProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("DeleteSnapshot")),
+			connect.WithClientOptions(opts...),
+		),
+		rollBackDesktop: connect.NewClient[RollBackDesktopRequest, RollBackDesktopResponse](
+			httpClient,
+			baseURL+DriftdeskServiceRollBackDesktopProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("RollBackDesktop")),
+			connect.WithClientOptions(opts...),
+		),
+		cloneSnapshot: connect.NewClient[CloneSnapshotRequest, CloneSnapshotResponse](
+			httpClient,
+			baseURL+DriftdeskServiceCloneSnapshotProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("CloneSnapshot")),
 			connect.WithClientOptions(opts...),
 		),
 		requestMove: connect.NewClient[RequestMoveRequest, RequestMoveResponse](
@@ -693,6 +812,12 @@ func NewDriftdeskServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			httpClient,
 			baseURL+DriftdeskServiceRecordPauseProcedure,
 			connect.WithSchema(driftdeskServiceMethods.ByName("RecordPause")),
+			connect.WithClientOptions(opts...),
+		),
+		rebalanceSite: connect.NewClient[RebalanceSiteRequest, RebalanceSiteResponse](
+			httpClient,
+			baseURL+DriftdeskServiceRebalanceSiteProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("RebalanceSite")),
 			connect.WithClientOptions(opts...),
 		),
 		assignDesktop: connect.NewClient[AssignDesktopRequest, AssignDesktopResponse](
@@ -785,6 +910,24 @@ func NewDriftdeskServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(driftdeskServiceMethods.ByName("RevokeCredentials")),
 			connect.WithClientOptions(opts...),
 		),
+		getCapabilities: connect.NewClient[GetCapabilitiesRequest, GetCapabilitiesResponse](
+			httpClient,
+			baseURL+DriftdeskServiceGetCapabilitiesProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("GetCapabilities")),
+			connect.WithClientOptions(opts...),
+		),
+		setProvider: connect.NewClient[SetProviderRequest, SetProviderResponse](
+			httpClient,
+			baseURL+DriftdeskServiceSetProviderProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("SetProvider")),
+			connect.WithClientOptions(opts...),
+		),
+		signIn: connect.NewClient[SignInRequest, SignInResponse](
+			httpClient,
+			baseURL+DriftdeskServiceSignInProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("SignIn")),
+			connect.WithClientOptions(opts...),
+		),
 		declareLost: connect.NewClient[DeclareLostRequest, DeclareLostResponse](
 			httpClient,
 			baseURL+DriftdeskServiceDeclareLostProcedure,
@@ -866,14 +1009,23 @@ type driftdeskServiceClient struct {
 	getDesktop        *connect.Client[GetDesktopRequest, GetDesktopResponse]
 	startDesktop      *connect.Client[StartDesktopRequest, StartDesktopResponse]
 	stopDesktop       *connect.Client[StopDesktopRequest, StopDesktopResponse]
+	restartDesktop    *connect.Client[RestartDesktopRequest, RestartDesktopResponse]
+	listOwnDesktops   *connect.Client[ListOwnDesktopsRequest, ListOwnDesktopsResponse]
 	setHardware       *connect.Client[SetHardwareRequest, SetHardwareResponse]
 	deleteDesktop     *connect.Client[DeleteDesktopRequest, DeleteDesktopResponse]
 	restoreDesktop    *connect.Client[RestoreDesktopRequest, RestoreDesktopResponse]
 	eraseDesktop      *connect.Client[EraseDesktopRequest, EraseDesktopResponse]
 	listDeleted       *connect.Client[ListDeletedRequest, ListDeletedResponse]
 	setCommute        *connect.Client[SetCommuteRequest, SetCommuteResponse]
+	book              *connect.Client[BookRequest, BookResponse]
+	expectReboot      *connect.Client[ExpectRebootRequest, ExpectRebootResponse]
 	exportDisk        *connect.Client[ExportDiskRequest, ExportDiskResponse]
 	openDisk          *connect.Client[OpenDiskRequest, OpenDiskResponse]
+	listSnapshots     *connect.Client[ListSnapshotsRequest, ListSnapshotsResponse]
+	takeSnapshot      *connect.Client[TakeSnapshotRequest, TakeSnapshotResponse]
+	deleteSnapshot    *connect.Client[DeleteSnapshotRequest, DeleteSnapshotResponse]
+	rollBackDesktop   *connect.Client[RollBackDesktopRequest, RollBackDesktopResponse]
+	cloneSnapshot     *connect.Client[CloneSnapshotRequest, CloneSnapshotResponse]
 	requestMove       *connect.Client[RequestMoveRequest, RequestMoveResponse]
 	watchMove         *connect.Client[WatchMoveRequest, WatchMoveResponse]
 	getFullHash       *connect.Client[GetFullHashRequest, GetFullHashResponse]
@@ -886,6 +1038,7 @@ type driftdeskServiceClient struct {
 	listDrains        *connect.Client[ListDrainsRequest, ListDrainsResponse]
 	pauseMoves        *connect.Client[PauseMovesRequest, PauseMovesResponse]
 	recordPause       *connect.Client[RecordPauseRequest, RecordPauseResponse]
+	rebalanceSite     *connect.Client[RebalanceSiteRequest, RebalanceSiteResponse]
 	assignDesktop     *connect.Client[AssignDesktopRequest, AssignDesktopResponse]
 	pinDesktop        *connect.Client[PinDesktopRequest, PinDesktopResponse]
 	issueToken        *connect.Client[IssueTokenRequest, IssueTokenResponse]
@@ -901,6 +1054,9 @@ type driftdeskServiceClient struct {
 	issueCredential   *connect.Client[IssueCredentialRequest, IssueCredentialResponse]
 	listCredentials   *connect.Client[ListCredentialsRequest, ListCredentialsResponse]
 	revokeCredentials *connect.Client[RevokeCredentialsRequest, RevokeCredentialsResponse]
+	getCapabilities   *connect.Client[GetCapabilitiesRequest, GetCapabilitiesResponse]
+	setProvider       *connect.Client[SetProviderRequest, SetProviderResponse]
+	signIn            *connect.Client[SignInRequest, SignInResponse]
 	declareLost       *connect.Client[DeclareLostRequest, DeclareLostResponse]
 	listSightings     *connect.Client[ListSightingsRequest, ListSightingsResponse]
 	listCheckpoints   *connect.Client[ListCheckpointsRequest, ListCheckpointsResponse]
@@ -1151,6 +1307,24 @@ func (c *driftdeskServiceClient) StopDesktop(ctx context.Context, req *StopDeskt
 	return nil, err
 }
 
+// RestartDesktop calls driftdesk.v1.DriftdeskService.RestartDesktop.
+func (c *driftdeskServiceClient) RestartDesktop(ctx context.Context, req *RestartDesktopRequest) (*RestartDesktopResponse, error) {
+	response, err := c.restartDesktop.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListOwnDesktops calls driftdesk.v1.DriftdeskService.ListOwnDesktops.
+func (c *driftdeskServiceClient) ListOwnDesktops(ctx context.Context, req *ListOwnDesktopsRequest) (*ListOwnDesktopsResponse, error) {
+	response, err := c.listOwnDesktops.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // SetHardware calls driftdesk.v1.DriftdeskService.SetHardware.
 func (c *driftdeskServiceClient) SetHardware(ctx context.Context, req *SetHardwareRequest) (*SetHardwareResponse, error) {
 	response, err := c.setHardware.CallUnary(ctx, connect.NewRequest(req))
@@ -1205,6 +1379,24 @@ func (c *driftdeskServiceClient) SetCommute(ctx context.Context, req *SetCommute
 	return nil, err
 }
 
+// Book calls driftdesk.v1.DriftdeskService.Book.
+func (c *driftdeskServiceClient) Book(ctx context.Context, req *BookRequest) (*BookResponse, error) {
+	response, err := c.book.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ExpectReboot calls driftdesk.v1.DriftdeskService.ExpectReboot.
+func (c *driftdeskServiceClient) ExpectReboot(ctx context.Context, req *ExpectRebootRequest) (*ExpectRebootResponse, error) {
+	response, err := c.expectReboot.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ExportDisk calls driftdesk.v1.DriftdeskService.ExportDisk.
 func (c *driftdeskServiceClient) ExportDisk(ctx context.Context, req *ExportDiskRequest) (*connect.ServerStreamForClient[ExportDiskResponse], error) {
 	return c.exportDisk.CallServerStream(ctx, connect.NewRequest(req))
@@ -1213,6 +1405,51 @@ func (c *driftdeskServiceClient) ExportDisk(ctx context.Context, req *ExportDisk
 // OpenDisk calls driftdesk.v1.DriftdeskService.OpenDisk.
 func (c *driftdeskServiceClient) OpenDisk(ctx context.Context) (*connect.BidiStreamForClientSimple[OpenDiskRequest, OpenDiskResponse], error) {
 	return c.openDisk.CallBidiStreamSimple(ctx)
+}
+
+// ListSnapshots calls driftdesk.v1.DriftdeskService.ListSnapshots.
+func (c *driftdeskServiceClient) ListSnapshots(ctx context.Context, req *ListSnapshotsRequest) (*ListSnapshotsResponse, error) {
+	response, err := c.listSnapshots.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// TakeSnapshot calls driftdesk.v1.DriftdeskService.TakeSnapshot.
+func (c *driftdeskServiceClient) TakeSnapshot(ctx context.Context, req *TakeSnapshotRequest) (*TakeSnapshotResponse, error) {
+	response, err := c.takeSnapshot.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DeleteSnapshot calls driftdesk.v1.DriftdeskService.DeleteSnapshot.
+func (c *driftdeskServiceClient) DeleteSnapshot(ctx context.Context, req *DeleteSnapshotRequest) (*DeleteSnapshotResponse, error) {
+	response, err := c.deleteSnapshot.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RollBackDesktop calls driftdesk.v1.DriftdeskService.RollBackDesktop.
+func (c *driftdeskServiceClient) RollBackDesktop(ctx context.Context, req *RollBackDesktopRequest) (*RollBackDesktopResponse, error) {
+	response, err := c.rollBackDesktop.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CloneSnapshot calls driftdesk.v1.DriftdeskService.CloneSnapshot.
+func (c *driftdeskServiceClient) CloneSnapshot(ctx context.Context, req *CloneSnapshotRequest) (*CloneSnapshotResponse, error) {
+	response, err := c.cloneSnapshot.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // RequestMove calls driftdesk.v1.DriftdeskService.RequestMove.
@@ -1313,6 +1550,15 @@ func (c *driftdeskServiceClient) PauseMoves(ctx context.Context, req *PauseMoves
 // RecordPause calls driftdesk.v1.DriftdeskService.RecordPause.
 func (c *driftdeskServiceClient) RecordPause(ctx context.Context, req *RecordPauseRequest) (*RecordPauseResponse, error) {
 	response, err := c.recordPause.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RebalanceSite calls driftdesk.v1.DriftdeskService.RebalanceSite.
+func (c *driftdeskServiceClient) RebalanceSite(ctx context.Context, req *RebalanceSiteRequest) (*RebalanceSiteResponse, error) {
+	response, err := c.rebalanceSite.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1454,6 +1700,33 @@ func (c *driftdeskServiceClient) RevokeCredentials(ctx context.Context, req *Rev
 	return nil, err
 }
 
+// GetCapabilities calls driftdesk.v1.DriftdeskService.GetCapabilities.
+func (c *driftdeskServiceClient) GetCapabilities(ctx context.Context, req *GetCapabilitiesRequest) (*GetCapabilitiesResponse, error) {
+	response, err := c.getCapabilities.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetProvider calls driftdesk.v1.DriftdeskService.SetProvider.
+func (c *driftdeskServiceClient) SetProvider(ctx context.Context, req *SetProviderRequest) (*SetProviderResponse, error) {
+	response, err := c.setProvider.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SignIn calls driftdesk.v1.DriftdeskService.SignIn.
+func (c *driftdeskServiceClient) SignIn(ctx context.Context, req *SignInRequest) (*SignInResponse, error) {
+	response, err := c.signIn.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // DeclareLost calls driftdesk.v1.DriftdeskService.DeclareLost.
 func (c *driftdeskServiceClient) DeclareLost(ctx context.Context, req *DeclareLostRequest) (*DeclareLostResponse, error) {
 	response, err := c.declareLost.CallUnary(ctx, connect.NewRequest(req))
@@ -1581,6 +1854,10 @@ type DriftdeskServiceHandler interface {
 	// Ends a desktop's process. Its disk stays, and its memory is lost. A virtual machine is first asked to shut down,
 	// and if it does not in time, the call fails with FAILED_PRECONDITION and leaves it running.
 	StopDesktop(context.Context, *StopDesktopRequest) (*StopDesktopResponse, error)
+	// Cuts a desktop's power and boots it again, and so loses its memory. It is refused for one that an operator has stopped. A user's token will do.
+	RestartDesktop(context.Context, *RestartDesktopRequest) (*RestartDesktopResponse, error)
+	// Lists the desktops that a user's token opens, or fails with PERMISSION_DENIED if there are none.
+	ListOwnDesktops(context.Context, *ListOwnDesktopsRequest) (*ListOwnDesktopsResponse, error)
 	// Changes a stopped desktop's memory or CPUs, or grows its disk.
 	SetHardware(context.Context, *SetHardwareRequest) (*SetHardwareResponse, error)
 	// Stops a desktop, ends its tokens and erases its standbys. Its disk and its name are kept for a time, and other calls answer NOT_FOUND.
@@ -1593,11 +1870,26 @@ type DriftdeskServiceHandler interface {
 	ListDeleted(context.Context, *ListDeletedRequest) (*ListDeletedResponse, error)
 	// Says where a desktop's user lives and works. From then on it is copied ahead to whichever of the two it is not at.
 	SetCommute(context.Context, *SetCommuteRequest) (*SetCommuteResponse, error)
+	// Says where a desktop's user will work on some dates, or takes that back. It makes all the changes or none. GetDesktop and ListDesktops list them.
+	Book(context.Context, *BookRequest) (*BookResponse, error)
+	// Tells of a restart that something else will make, so that no memory is copied ahead only to be discarded.
+	ExpectReboot(context.Context, *ExpectRebootRequest) (*ExpectRebootResponse, error)
 	// Sends a desktop's disk, running or not. If the stream ends well, its extents written in order over zeros
 	// are the disk as it was at one moment during the call. It fails with UNAVAILABLE if the desktop moves, starts or stops.
 	ExportDisk(context.Context, *ExportDiskRequest, *connect.ServerStream[ExportDiskResponse]) error
 	// Carries one NBD connection to a desktop's disk. It ends when the desktop moves or when a newer one opens.
 	OpenDisk(context.Context, *connect.BidiStream[OpenDiskRequest, OpenDiskResponse]) error
+	// Lists a desktop's snapshots, newest first. For an operator it needs no host, and so works after the desktop's site is lost.
+	// A user's token will do for this and the next three, and reaches only the snapshots from when the desktop was that user's.
+	ListSnapshots(context.Context, *ListSnapshotsRequest) (*ListSnapshotsResponse, error)
+	// Keeps a desktop's disk as it is at one moment during the call, and returns once two nodes have that.
+	TakeSnapshot(context.Context, *TakeSnapshotRequest) (*TakeSnapshotResponse, error)
+	// A user may delete only those that they took.
+	DeleteSnapshot(context.Context, *DeleteSnapshotRequest) (*DeleteSnapshotResponse, error)
+	// Cuts a desktop's power, keeps its disk as a new snapshot, puts another back, and boots it if it was running.
+	RollBackDesktop(context.Context, *RollBackDesktopRequest) (*RollBackDesktopResponse, error)
+	// Creates a desktop from a snapshot, at a site that keeps that.
+	CloneSnapshot(context.Context, *CloneSnapshotRequest) (*CloneSnapshotResponse, error)
 	// Returns once the request is durable. It supersedes the desktop's move in flight.
 	// A user who asks for the site that their move in flight leads to is answered with that move.
 	// A user who asks too often gets RESOURCE_EXHAUSTED, with the time to wait as a Duration among its details.
@@ -1624,6 +1916,8 @@ type DriftdeskServiceHandler interface {
 	PauseMoves(context.Context, *PauseMovesRequest) (*PauseMovesResponse, error)
 	// Does one site's part of PauseMoves.
 	RecordPause(context.Context, *RecordPauseRequest) (*RecordPauseResponse, error)
+	// Begins to spread a site's running desktops evenly over its nodes. Status shows when that has ended.
+	RebalanceSite(context.Context, *RebalanceSiteRequest) (*RebalanceSiteResponse, error)
 	// Gives a desktop to a user, whose live tokens then open it. Those of the user before no longer do.
 	AssignDesktop(context.Context, *AssignDesktopRequest) (*AssignDesktopResponse, error)
 	// Keeps a desktop's user from moving it, or lets them again.
@@ -1653,6 +1947,12 @@ type DriftdeskServiceHandler interface {
 	ListCredentials(context.Context, *ListCredentialsRequest) (*ListCredentialsResponse, error)
 	// Ends one of an operator's tokens, or all. It needs a signer.
 	RevokeCredentials(context.Context, *RevokeCredentialsRequest) (*RevokeCredentialsResponse, error)
+	// Says what an upgrade that is under way still holds back.
+	GetCapabilities(context.Context, *GetCapabilitiesRequest) (*GetCapabilitiesResponse, error)
+	// Sets the OpenID Connect provider at which people sign in.
+	SetProvider(context.Context, *SetProviderRequest) (*SetProviderResponse, error)
+	// For a signed call that comes with the provider's ID tokens.
+	SignIn(context.Context, *SignInRequest) (*SignInResponse, error)
 	// Locks a node or a whole site out for good, and settles what waited for it.
 	DeclareLost(context.Context, *DeclareLostRequest) (*DeclareLostResponse, error)
 	// Does one site's part in listing a lost site's desktops.
@@ -1846,6 +2146,18 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 		connect.WithSchema(driftdeskServiceMethods.ByName("StopDesktop")),
 		connect.WithHandlerOptions(opts...),
 	)
+	driftdeskServiceRestartDesktopHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServiceRestartDesktopProcedure,
+		svc.RestartDesktop,
+		connect.WithSchema(driftdeskServiceMethods.ByName("RestartDesktop")),
+		connect.WithHandlerOptions(opts...),
+	)
+	driftdeskServiceListOwnDesktopsHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServiceListOwnDesktopsProcedure,
+		svc.ListOwnDesktops,
+		connect.WithSchema(driftdeskServiceMethods.ByName("ListOwnDesktops")),
+		connect.WithHandlerOptions(opts...),
+	)
 	driftdeskServiceSetHardwareHandler := connect.NewUnaryHandlerSimple(
 		DriftdeskServiceSetHardwareProcedure,
 		svc.SetHardware,
@@ -1882,6 +2194,18 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 		connect.WithSchema(driftdeskServiceMethods.ByName("SetCommute")),
 		connect.WithHandlerOptions(opts...),
 	)
+	driftdeskServiceBookHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServiceBookProcedure,
+		svc.Book,
+		connect.WithSchema(driftdeskServiceMethods.ByName("Book")),
+		connect.WithHandlerOptions(opts...),
+	)
+	driftdeskServiceExpectRebootHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServiceExpectRebootProcedure,
+		svc.ExpectReboot,
+		connect.WithSchema(driftdeskServiceMethods.ByName("ExpectReboot")),
+		connect.WithHandlerOptions(opts...),
+	)
 	driftdeskServiceExportDiskHandler := connect.NewServerStreamHandlerSimple(
 		DriftdeskServiceExportDiskProcedure,
 		svc.ExportDisk,
@@ -1892,6 +2216,36 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 		DriftdeskServiceOpenDiskProcedure,
 		svc.OpenDisk,
 		connect.WithSchema(driftdeskServiceMethods.ByName("OpenDisk")),
+		connect.WithHandlerOptions(opts...),
+	)
+	driftdeskServiceListSnapshotsHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServiceListSnapshotsProcedure,
+		svc.ListSnapshots,
+		connect.WithSchema(driftdeskServiceMethods.ByName("ListSnapshots")),
+		connect.WithHandlerOptions(opts...),
+	)
+	driftdeskServiceTakeSnapshotHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServiceTakeSnapshotProcedure,
+		svc.TakeSnapshot,
+		connect.WithSchema(driftdeskServiceMethods.ByName("TakeSnapshot")),
+		connect.WithHandlerOptions(opts...),
+	)
+	driftdeskServiceDeleteSnapshotHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServiceDeleteSnapshotProcedure,
+		svc.DeleteSnapshot,
+		connect.WithSchema(driftdeskServiceMethods.ByName("DeleteSnapshot")),
+		connect.WithHandlerOptions(opts...),
+	)
+	driftdeskServiceRollBackDesktopHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServiceRollBackDesktopProcedure,
+		svc.RollBackDesktop,
+		connect.WithSchema(driftdeskServiceMethods.ByName("RollBackDesktop")),
+		connect.WithHandlerOptions(opts...),
+	)
+	driftdeskServiceCloneSnapshotHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServiceCloneSnapshotProcedure,
+		svc.CloneSnapshot,
+		connect.WithSchema(driftdeskServiceMethods.ByName("CloneSnapshot")),
 		connect.WithHandlerOptions(opts...),
 	)
 	driftdeskServiceRequestMoveHandler := connect.NewUnaryHandlerSimple(
@@ -1964,6 +2318,12 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 		DriftdeskServiceRecordPauseProcedure,
 		svc.RecordPause,
 		connect.WithSchema(driftdeskServiceMethods.ByName("RecordPause")),
+		connect.WithHandlerOptions(opts...),
+	)
+	driftdeskServiceRebalanceSiteHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServiceRebalanceSiteProcedure,
+		svc.RebalanceSite,
+		connect.WithSchema(driftdeskServiceMethods.ByName("RebalanceSite")),
 		connect.WithHandlerOptions(opts...),
 	)
 	driftdeskServiceAssignDesktopHandler := connect.NewUnaryHandlerSimple(
@@ -2054,6 +2414,24 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 		DriftdeskServiceRevokeCredentialsProcedure,
 		svc.RevokeCredentials,
 		connect.WithSchema(driftdeskServiceMethods.ByName("RevokeCredentials")),
+		connect.WithHandlerOptions(opts...),
+	)
+	driftdeskServiceGetCapabilitiesHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServiceGetCapabilitiesProcedure,
+		svc.GetCapabilities,
+		connect.WithSchema(driftdeskServiceMethods.ByName("GetCapabilities")),
+		connect.WithHandlerOptions(opts...),
+	)
+	driftdeskServiceSetProviderHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServiceSetProviderProcedure,
+		svc.SetProvider,
+		connect.WithSchema(driftdeskServiceMethods.ByName("SetProvider")),
+		connect.WithHandlerOptions(opts...),
+	)
+	driftdeskServiceSignInHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServiceSignInProcedure,
+		svc.SignIn,
+		connect.WithSchema(driftdeskServiceMethods.ByName("SignIn")),
 		connect.WithHandlerOptions(opts...),
 	)
 	driftdeskServiceDeclareLostHandler := connect.NewUnaryHandlerSimple(
@@ -2162,6 +2540,10 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 			driftdeskServiceStartDesktopHandler.ServeHTTP(w, r)
 		case DriftdeskServiceStopDesktopProcedure:
 			driftdeskServiceStopDesktopHandler.ServeHTTP(w, r)
+		case DriftdeskServiceRestartDesktopProcedure:
+			driftdeskServiceRestartDesktopHandler.ServeHTTP(w, r)
+		case DriftdeskServiceListOwnDesktopsProcedure:
+			driftdeskServiceListOwnDesktopsHandler.ServeHTTP(w, r)
 		case DriftdeskServiceSetHardwareProcedure:
 			driftdeskServiceSetHardwareHandler.ServeHTTP(w, r)
 		case DriftdeskServiceDeleteDesktopProcedure:
@@ -2174,10 +2556,24 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 			driftdeskServiceListDeletedHandler.ServeHTTP(w, r)
 		case DriftdeskServiceSetCommuteProcedure:
 			driftdeskServiceSetCommuteHandler.ServeHTTP(w, r)
+		case DriftdeskServiceBookProcedure:
+			driftdeskServiceBookHandler.ServeHTTP(w, r)
+		case DriftdeskServiceExpectRebootProcedure:
+			driftdeskServiceExpectRebootHandler.ServeHTTP(w, r)
 		case DriftdeskServiceExportDiskProcedure:
 			driftdeskServiceExportDiskHandler.ServeHTTP(w, r)
 		case DriftdeskServiceOpenDiskProcedure:
 			driftdeskServiceOpenDiskHandler.ServeHTTP(w, r)
+		case DriftdeskServiceListSnapshotsProcedure:
+			driftdeskServiceListSnapshotsHandler.ServeHTTP(w, r)
+		case DriftdeskServiceTakeSnapshotProcedure:
+			driftdeskServiceTakeSnapshotHandler.ServeHTTP(w, r)
+		case DriftdeskServiceDeleteSnapshotProcedure:
+			driftdeskServiceDeleteSnapshotHandler.ServeHTTP(w, r)
+		case DriftdeskServiceRollBackDesktopProcedure:
+			driftdeskServiceRollBackDesktopHandler.ServeHTTP(w, r)
+		case DriftdeskServiceCloneSnapshotProcedure:
+			driftdeskServiceCloneSnapshotHandler.ServeHTTP(w, r)
 		case DriftdeskServiceRequestMoveProcedure:
 			driftdeskServiceRequestMoveHandler.ServeHTTP(w, r)
 		case DriftdeskServiceWatchMoveProcedure:
@@ -2202,6 +2598,8 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 			driftdeskServicePauseMovesHandler.ServeHTTP(w, r)
 		case DriftdeskServiceRecordPauseProcedure:
 			driftdeskServiceRecordPauseHandler.ServeHTTP(w, r)
+		case DriftdeskServiceRebalanceSiteProcedure:
+			driftdeskServiceRebalanceSiteHandler.ServeHTTP(w, r)
 		case DriftdeskServiceAssignDesktopProcedure:
 			driftdeskServiceAssignDesktopHandler.ServeHTTP(w, r)
 		case DriftdeskServicePinDesktopProcedure:
@@ -2232,6 +2630,12 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 			driftdeskServiceListCredentialsHandler.ServeHTTP(w, r)
 		case DriftdeskServiceRevokeCredentialsProcedure:
 			driftdeskServiceRevokeCredentialsHandler.ServeHTTP(w, r)
+		case DriftdeskServiceGetCapabilitiesProcedure:
+			driftdeskServiceGetCapabilitiesHandler.ServeHTTP(w, r)
+		case DriftdeskServiceSetProviderProcedure:
+			driftdeskServiceSetProviderHandler.ServeHTTP(w, r)
+		case DriftdeskServiceSignInProcedure:
+			driftdeskServiceSignInHandler.ServeHTTP(w, r)
 		case DriftdeskServiceDeclareLostProcedure:
 			driftdeskServiceDeclareLostHandler.ServeHTTP(w, r)
 		case DriftdeskServiceListSightingsProcedure:
@@ -2369,6 +2773,14 @@ func (UnimplementedDriftdeskServiceHandler) StopDesktop(context.Context, *StopDe
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.StopDesktop is not implemented"))
 }
 
+func (UnimplementedDriftdeskServiceHandler) RestartDesktop(context.Context, *RestartDesktopRequest) (*RestartDesktopResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.RestartDesktop is not implemented"))
+}
+
+func (UnimplementedDriftdeskServiceHandler) ListOwnDesktops(context.Context, *ListOwnDesktopsRequest) (*ListOwnDesktopsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.ListOwnDesktops is not implemented"))
+}
+
 func (UnimplementedDriftdeskServiceHandler) SetHardware(context.Context, *SetHardwareRequest) (*SetHardwareResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.SetHardware is not implemented"))
 }
@@ -2393,12 +2805,40 @@ func (UnimplementedDriftdeskServiceHandler) SetCommute(context.Context, *SetComm
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.SetCommute is not implemented"))
 }
 
+func (UnimplementedDriftdeskServiceHandler) Book(context.Context, *BookRequest) (*BookResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.Book is not implemented"))
+}
+
+func (UnimplementedDriftdeskServiceHandler) ExpectReboot(context.Context, *ExpectRebootRequest) (*ExpectRebootResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.ExpectReboot is not implemented"))
+}
+
 func (UnimplementedDriftdeskServiceHandler) ExportDisk(context.Context, *ExportDiskRequest, *connect.ServerStream[ExportDiskResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.ExportDisk is not implemented"))
 }
 
 func (UnimplementedDriftdeskServiceHandler) OpenDisk(context.Context, *connect.BidiStream[OpenDiskRequest, OpenDiskResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.OpenDisk is not implemented"))
+}
+
+func (UnimplementedDriftdeskServiceHandler) ListSnapshots(context.Context, *ListSnapshotsRequest) (*ListSnapshotsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.ListSnapshots is not implemented"))
+}
+
+func (UnimplementedDriftdeskServiceHandler) TakeSnapshot(context.Context, *TakeSnapshotRequest) (*TakeSnapshotResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.TakeSnapshot is not implemented"))
+}
+
+func (UnimplementedDriftdeskServiceHandler) DeleteSnapshot(context.Context, *DeleteSnapshotRequest) (*DeleteSnapshotResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.DeleteSnapshot is not implemented"))
+}
+
+func (UnimplementedDriftdeskServiceHandler) RollBackDesktop(context.Context, *RollBackDesktopRequest) (*RollBackDesktopResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.RollBackDesktop is not implemented"))
+}
+
+func (UnimplementedDriftdeskServiceHandler) CloneSnapshot(context.Context, *CloneSnapshotRequest) (*CloneSnapshotResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.CloneSnapshot is not implemented"))
 }
 
 func (UnimplementedDriftdeskServiceHandler) RequestMove(context.Context, *RequestMoveRequest) (*RequestMoveResponse, error) {
@@ -2447,6 +2887,10 @@ func (UnimplementedDriftdeskServiceHandler) PauseMoves(context.Context, *PauseMo
 
 func (UnimplementedDriftdeskServiceHandler) RecordPause(context.Context, *RecordPauseRequest) (*RecordPauseResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.RecordPause is not implemented"))
+}
+
+func (UnimplementedDriftdeskServiceHandler) RebalanceSite(context.Context, *RebalanceSiteRequest) (*RebalanceSiteResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.RebalanceSite is not implemented"))
 }
 
 func (UnimplementedDriftdeskServiceHandler) AssignDesktop(context.Context, *AssignDesktopRequest) (*AssignDesktopResponse, error) {
@@ -2507,6 +2951,18 @@ func (UnimplementedDriftdeskServiceHandler) ListCredentials(context.Context, *Li
 
 func (UnimplementedDriftdeskServiceHandler) RevokeCredentials(context.Context, *RevokeCredentialsRequest) (*RevokeCredentialsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.RevokeCredentials is not implemented"))
+}
+
+func (UnimplementedDriftdeskServiceHandler) GetCapabilities(context.Context, *GetCapabilitiesRequest) (*GetCapabilitiesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.GetCapabilities is not implemented"))
+}
+
+func (UnimplementedDriftdeskServiceHandler) SetProvider(context.Context, *SetProviderRequest) (*SetProviderResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.SetProvider is not implemented"))
+}
+
+func (UnimplementedDriftdeskServiceHandler) SignIn(context.Context, *SignInRequest) (*SignInResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.SignIn is not implemented"))
 }
 
 func (UnimplementedDriftdeskServiceHandler) DeclareLost(context.Context, *DeclareLostRequest) (*DeclareLostResponse, error) {

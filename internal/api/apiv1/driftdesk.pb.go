@@ -328,11 +328,13 @@ const (
 	DesktopFilter_DESKTOP_FILTER_STOPPED     DesktopFilter = 2
 	// Recovering, short of replicas, or with a latest move that was refused or failed.
 	DesktopFilter_DESKTOP_FILTER_TROUBLED DesktopFilter = 3
-	// Those that can be restored, which no other filter lets through.
+	// Those that can be restored, which only one other filter lets through.
 	DesktopFilter_DESKTOP_FILTER_DELETED DesktopFilter = 4
 	// Those that Site.rebooted_desktops counts, and those that Site.unreachable_desktops does.
 	DesktopFilter_DESKTOP_FILTER_REBOOTED    DesktopFilter = 10
 	DesktopFilter_DESKTOP_FILTER_UNREACHABLE DesktopFilter = 11
+	// Those whose off-site copies miss the goal, deleted or not.
+	DesktopFilter_DESKTOP_FILTER_EXPOSED DesktopFilter = 12
 )
 
 // Enum value maps for DesktopFilter.
@@ -345,6 +347,7 @@ var (
 		4:  "DESKTOP_FILTER_DELETED",
 		10: "DESKTOP_FILTER_REBOOTED",
 		11: "DESKTOP_FILTER_UNREACHABLE",
+		12: "DESKTOP_FILTER_EXPOSED",
 	}
 	DesktopFilter_value = map[string]int32{
 		"DESKTOP_FILTER_UNSPECIFIED": 0,
@@ -354,6 +357,7 @@ var (
 		"DESKTOP_FILTER_DELETED":     4,
 		"DESKTOP_FILTER_REBOOTED":    10,
 		"DESKTOP_FILTER_UNREACHABLE": 11,
+		"DESKTOP_FILTER_EXPOSED":     12,
 	}
 )
 
@@ -441,6 +445,67 @@ func (LayerState) EnumDescriptor() ([]byte, []int) {
 	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{6}
 }
 
+// What a move is to its desktop's user.
+type MoveKind int32
+
+const (
+	// A user, an operator or a drain asked for it.
+	MoveKind_MOVE_KIND_UNSPECIFIED MoveKind = 0
+	// The cluster sent an idle desktop to where its user was expected. It does not count in the on-time share.
+	MoveKind_MOVE_KIND_AHEAD MoveKind = 1
+	// No move was needed, since the user came to where the desktop had gone ahead. It is SKIPPED, and on time.
+	MoveKind_MOVE_KIND_FOUND MoveKind = 2
+	// It was asked for while the desktop awaited its user at another site. It counts in the share only if it is late.
+	MoveKind_MOVE_KIND_CORRECTION MoveKind = 3
+	// The cluster took the desktop from an office to which its user had not come. It does not count in the share.
+	MoveKind_MOVE_KIND_RETREAT MoveKind = 4
+)
+
+// Enum value maps for MoveKind.
+var (
+	MoveKind_name = map[int32]string{
+		0: "MOVE_KIND_UNSPECIFIED",
+		1: "MOVE_KIND_AHEAD",
+		2: "MOVE_KIND_FOUND",
+		3: "MOVE_KIND_CORRECTION",
+		4: "MOVE_KIND_RETREAT",
+	}
+	MoveKind_value = map[string]int32{
+		"MOVE_KIND_UNSPECIFIED": 0,
+		"MOVE_KIND_AHEAD":       1,
+		"MOVE_KIND_FOUND":       2,
+		"MOVE_KIND_CORRECTION":  3,
+		"MOVE_KIND_RETREAT":     4,
+	}
+)
+
+func (x MoveKind) Enum() *MoveKind {
+	p := new(MoveKind)
+	*p = x
+	return p
+}
+
+func (x MoveKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (MoveKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_driftdesk_v1_driftdesk_proto_enumTypes[7].Descriptor()
+}
+
+func (MoveKind) Type() protoreflect.EnumType {
+	return &file_driftdesk_v1_driftdesk_proto_enumTypes[7]
+}
+
+func (x MoveKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use MoveKind.Descriptor instead.
+func (MoveKind) EnumDescriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{7}
+}
+
 type Site struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -464,6 +529,10 @@ type Site struct {
 	CopyAheadOff bool      `protobuf:"varint,42,opt,name=copy_ahead_off,json=copyAheadOff,proto3" json:"copy_ahead_off,omitempty"`
 	// The uplink's rate as SetUplink has set it. Zero leaves it to the nodes' files.
 	UplinkMbit float64 `protobuf:"fixed64,220,opt,name=uplink_mbit,json=uplinkMbit,proto3" json:"uplink_mbit,omitempty"`
+	// Its rate inwards, if SetUplink has set another.
+	DownlinkMbit float64 `protobuf:"fixed64,251,opt,name=downlink_mbit,json=downlinkMbit,proto3" json:"downlink_mbit,omitempty"`
+	// Desktops are being spread over its nodes, or will be in the next lull.
+	Rebalancing bool `protobuf:"varint,252,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`
 	// Desktops that have lost their memory to a fault in the last 24 hours.
 	RebootedDesktops uint32 `protobuf:"varint,43,opt,name=rebooted_desktops,json=rebootedDesktops,proto3" json:"rebooted_desktops,omitempty"`
 	// Desktops that should run, and have no host that is up.
@@ -471,7 +540,9 @@ type Site struct {
 	// The protocol version of its ledger, or 0 from a release that speaks at most 2.
 	Protocol uint32 `protobuf:"varint,60,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	// Those that its ledger has as lost. Only Status sets them.
-	LostSites     []string `protobuf:"bytes,69,rep,name=lost_sites,json=lostSites,proto3" json:"lost_sites,omitempty"`
+	LostSites []string `protobuf:"bytes,69,rep,name=lost_sites,json=lostSites,proto3" json:"lost_sites,omitempty"`
+	// Unset before protocol version 4.
+	Offsite       *OffsiteCopies `protobuf:"bytes,210,opt,name=offsite,proto3" json:"offsite,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -604,6 +675,20 @@ func (x *Site) GetUplinkMbit() float64 {
 	return 0
 }
 
+func (x *Site) GetDownlinkMbit() float64 {
+	if x != nil {
+		return x.DownlinkMbit
+	}
+	return 0
+}
+
+func (x *Site) GetRebalancing() bool {
+	if x != nil {
+		return x.Rebalancing
+	}
+	return false
+}
+
 func (x *Site) GetRebootedDesktops() uint32 {
 	if x != nil {
 		return x.RebootedDesktops
@@ -632,6 +717,243 @@ func (x *Site) GetLostSites() []string {
 	return nil
 }
 
+func (x *Site) GetOffsite() *OffsiteCopies {
+	if x != nil {
+		return x.Offsite
+	}
+	return nil
+}
+
+// The copies that other sites have of one site's disks. Deleted desktops that can be restored are counted too.
+type OffsiteCopies struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The greatest age that one should have.
+	Goal *durationpb.Duration `protobuf:"bytes,1,opt,name=goal,proto3" json:"goal,omitempty"`
+	// There can be none, and so none counts as missing the goal.
+	NoOtherSite bool   `protobuf:"varint,2,opt,name=no_other_site,json=noOtherSite,proto3" json:"no_other_site,omitempty"`
+	Copied      uint32 `protobuf:"varint,3,opt,name=copied,proto3" json:"copied,omitempty"`
+	Uncopied    uint32 `protobuf:"varint,4,opt,name=uncopied,proto3" json:"uncopied,omitempty"`
+	// Those that are within a quarter of the goal.
+	Fresh         uint32               `protobuf:"varint,5,opt,name=fresh,proto3" json:"fresh,omitempty"`
+	MissingGoal   uint32               `protobuf:"varint,6,opt,name=missing_goal,json=missingGoal,proto3" json:"missing_goal,omitempty"`
+	Oldest        *durationpb.Duration `protobuf:"bytes,7,opt,name=oldest,proto3" json:"oldest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OffsiteCopies) Reset() {
+	*x = OffsiteCopies{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OffsiteCopies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OffsiteCopies) ProtoMessage() {}
+
+func (x *OffsiteCopies) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OffsiteCopies.ProtoReflect.Descriptor instead.
+func (*OffsiteCopies) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *OffsiteCopies) GetGoal() *durationpb.Duration {
+	if x != nil {
+		return x.Goal
+	}
+	return nil
+}
+
+func (x *OffsiteCopies) GetNoOtherSite() bool {
+	if x != nil {
+		return x.NoOtherSite
+	}
+	return false
+}
+
+func (x *OffsiteCopies) GetCopied() uint32 {
+	if x != nil {
+		return x.Copied
+	}
+	return 0
+}
+
+func (x *OffsiteCopies) GetUncopied() uint32 {
+	if x != nil {
+		return x.Uncopied
+	}
+	return 0
+}
+
+func (x *OffsiteCopies) GetFresh() uint32 {
+	if x != nil {
+		return x.Fresh
+	}
+	return 0
+}
+
+func (x *OffsiteCopies) GetMissingGoal() uint32 {
+	if x != nil {
+		return x.MissingGoal
+	}
+	return 0
+}
+
+func (x *OffsiteCopies) GetOldest() *durationpb.Duration {
+	if x != nil {
+		return x.Oldest
+	}
+	return nil
+}
+
+// The copy of a desktop's disk at another site, as its own site knows it.
+type OffsiteCopy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if there is none.
+	Site string `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	// It has every write from before then, and may have later ones.
+	AsOf      *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	NoneSince *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=none_since,json=noneSince,proto3" json:"none_since,omitempty"`
+	// It is older than the goal, or there has been none for an eighth of that.
+	MissesGoal    bool `protobuf:"varint,4,opt,name=misses_goal,json=missesGoal,proto3" json:"misses_goal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OffsiteCopy) Reset() {
+	*x = OffsiteCopy{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OffsiteCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OffsiteCopy) ProtoMessage() {}
+
+func (x *OffsiteCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OffsiteCopy.ProtoReflect.Descriptor instead.
+func (*OffsiteCopy) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *OffsiteCopy) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *OffsiteCopy) GetAsOf() *timestamppb.Timestamp {
+	if x != nil {
+		return x.AsOf
+	}
+	return nil
+}
+
+func (x *OffsiteCopy) GetNoneSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.NoneSince
+	}
+	return nil
+}
+
+func (x *OffsiteCopy) GetMissesGoal() bool {
+	if x != nil {
+		return x.MissesGoal
+	}
+	return false
+}
+
+// What 'offsite list' makes of ListDesktops and Status.
+type OffsiteReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those with no copy first, and then the oldest.
+	Desktops         []*OffsiteReport_Entry `protobuf:"bytes,1,rep,name=desktops,proto3" json:"desktops,omitempty"`
+	UnreachableSites []string               `protobuf:"bytes,2,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
+	NoOtherSite      bool                   `protobuf:"varint,3,opt,name=no_other_site,json=noOtherSite,proto3" json:"no_other_site,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *OffsiteReport) Reset() {
+	*x = OffsiteReport{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OffsiteReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OffsiteReport) ProtoMessage() {}
+
+func (x *OffsiteReport) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OffsiteReport.ProtoReflect.Descriptor instead.
+func (*OffsiteReport) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *OffsiteReport) GetDesktops() []*OffsiteReport_Entry {
+	if x != nil {
+		return x.Desktops
+	}
+	return nil
+}
+
+func (x *OffsiteReport) GetUnreachableSites() []string {
+	if x != nil {
+		return x.UnreachableSites
+	}
+	return nil
+}
+
+func (x *OffsiteReport) GetNoOtherSite() bool {
+	if x != nil {
+		return x.NoOtherSite
+	}
+	return false
+}
+
 type Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// SITE/NAME.
@@ -652,7 +974,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[1]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +986,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[1]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +999,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{1}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Node) GetName() string {
@@ -764,7 +1086,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[2]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +1098,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[2]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +1111,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{2}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Member) GetName() string {
@@ -863,7 +1185,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[3]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +1197,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[3]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +1210,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{3}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{6}
 }
 
 type ListMembersResponse struct {
@@ -900,7 +1222,7 @@ type ListMembersResponse struct {
 
 func (x *ListMembersResponse) Reset() {
 	*x = ListMembersResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[4]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +1234,7 @@ func (x *ListMembersResponse) String() string {
 func (*ListMembersResponse) ProtoMessage() {}
 
 func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[4]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +1247,7 @@ func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersResponse.ProtoReflect.Descriptor instead.
 func (*ListMembersResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{4}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListMembersResponse) GetMembers() []*Member {
@@ -946,7 +1268,7 @@ type InviteNodeRequest struct {
 
 func (x *InviteNodeRequest) Reset() {
 	*x = InviteNodeRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[5]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1280,7 @@ func (x *InviteNodeRequest) String() string {
 func (*InviteNodeRequest) ProtoMessage() {}
 
 func (x *InviteNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[5]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1293,7 @@ func (x *InviteNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InviteNodeRequest.ProtoReflect.Descriptor instead.
 func (*InviteNodeRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{5}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *InviteNodeRequest) GetNode() string {
@@ -998,7 +1320,7 @@ type InviteNodeResponse struct {
 
 func (x *InviteNodeResponse) Reset() {
 	*x = InviteNodeResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[6]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1332,7 @@ func (x *InviteNodeResponse) String() string {
 func (*InviteNodeResponse) ProtoMessage() {}
 
 func (x *InviteNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[6]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1345,7 @@ func (x *InviteNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InviteNodeResponse.ProtoReflect.Descriptor instead.
 func (*InviteNodeResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{6}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *InviteNodeResponse) GetToken() string {
@@ -1055,7 +1377,7 @@ type JoinClusterRequest struct {
 
 func (x *JoinClusterRequest) Reset() {
 	*x = JoinClusterRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[7]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1389,7 @@ func (x *JoinClusterRequest) String() string {
 func (*JoinClusterRequest) ProtoMessage() {}
 
 func (x *JoinClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[7]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1402,7 @@ func (x *JoinClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinClusterRequest.ProtoReflect.Descriptor instead.
 func (*JoinClusterRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{7}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *JoinClusterRequest) GetAddress() string {
@@ -1130,7 +1452,7 @@ type JoinClusterResponse struct {
 
 func (x *JoinClusterResponse) Reset() {
 	*x = JoinClusterResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[8]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1464,7 @@ func (x *JoinClusterResponse) String() string {
 func (*JoinClusterResponse) ProtoMessage() {}
 
 func (x *JoinClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[8]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1477,7 @@ func (x *JoinClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinClusterResponse.ProtoReflect.Descriptor instead.
 func (*JoinClusterResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{8}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *JoinClusterResponse) GetCertificate() []byte {
@@ -1186,7 +1508,7 @@ type ReaddressNodeRequest struct {
 
 func (x *ReaddressNodeRequest) Reset() {
 	*x = ReaddressNodeRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[9]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1520,7 @@ func (x *ReaddressNodeRequest) String() string {
 func (*ReaddressNodeRequest) ProtoMessage() {}
 
 func (x *ReaddressNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[9]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1533,7 @@ func (x *ReaddressNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaddressNodeRequest.ProtoReflect.Descriptor instead.
 func (*ReaddressNodeRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{9}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReaddressNodeRequest) GetNode() string {
@@ -1250,7 +1572,7 @@ type ReaddressNodeResponse struct {
 
 func (x *ReaddressNodeResponse) Reset() {
 	*x = ReaddressNodeResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[10]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1584,7 @@ func (x *ReaddressNodeResponse) String() string {
 func (*ReaddressNodeResponse) ProtoMessage() {}
 
 func (x *ReaddressNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[10]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1597,7 @@ func (x *ReaddressNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaddressNodeResponse.ProtoReflect.Descriptor instead.
 func (*ReaddressNodeResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{10}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{13}
 }
 
 type ExpelNodeRequest struct {
@@ -1290,7 +1612,7 @@ type ExpelNodeRequest struct {
 
 func (x *ExpelNodeRequest) Reset() {
 	*x = ExpelNodeRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[11]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1624,7 @@ func (x *ExpelNodeRequest) String() string {
 func (*ExpelNodeRequest) ProtoMessage() {}
 
 func (x *ExpelNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[11]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1637,7 @@ func (x *ExpelNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpelNodeRequest.ProtoReflect.Descriptor instead.
 func (*ExpelNodeRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{11}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ExpelNodeRequest) GetNode() string {
@@ -1342,7 +1664,7 @@ type ExpelNodeResponse struct {
 
 func (x *ExpelNodeResponse) Reset() {
 	*x = ExpelNodeResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[12]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1676,7 @@ func (x *ExpelNodeResponse) String() string {
 func (*ExpelNodeResponse) ProtoMessage() {}
 
 func (x *ExpelNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[12]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1689,7 @@ func (x *ExpelNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpelNodeResponse.ProtoReflect.Descriptor instead.
 func (*ExpelNodeResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{12}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ExpelNodeResponse) GetUnreachableSites() []string {
@@ -1395,7 +1717,7 @@ type Credential struct {
 
 func (x *Credential) Reset() {
 	*x = Credential{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[13]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1729,7 @@ func (x *Credential) String() string {
 func (*Credential) ProtoMessage() {}
 
 func (x *Credential) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[13]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1742,7 @@ func (x *Credential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credential.ProtoReflect.Descriptor instead.
 func (*Credential) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{13}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Credential) GetId() string {
@@ -1479,6 +1801,413 @@ func (x *Credential) GetSigns() bool {
 	return false
 }
 
+type GetCapabilitiesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetCapabilitiesRequest) Reset() {
+	*x = GetCapabilitiesRequest{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetCapabilitiesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetCapabilitiesRequest) ProtoMessage() {}
+
+func (x *GetCapabilitiesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetCapabilitiesRequest.ProtoReflect.Descriptor instead.
+func (*GetCapabilitiesRequest) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{17}
+}
+
+type GetCapabilitiesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Every node takes tokens that are keys. Until then, new tokens must be bearer tokens.
+	SignedCalls bool `protobuf:"varint,1,opt,name=signed_calls,json=signedCalls,proto3" json:"signed_calls,omitempty"`
+	// Of some nodes' APIs, for a client file.
+	Addresses     []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetCapabilitiesResponse) Reset() {
+	*x = GetCapabilitiesResponse{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetCapabilitiesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetCapabilitiesResponse) ProtoMessage() {}
+
+func (x *GetCapabilitiesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetCapabilitiesResponse.ProtoReflect.Descriptor instead.
+func (*GetCapabilitiesResponse) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *GetCapabilitiesResponse) GetSignedCalls() bool {
+	if x != nil {
+		return x.SignedCalls
+	}
+	return false
+}
+
+func (x *GetCapabilitiesResponse) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+type SetProviderRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ends single sign-on. The other settings are then ignored.
+	Off    bool   `protobuf:"varint,1,opt,name=off,proto3" json:"off,omitempty"`
+	Issuer string `protobuf:"bytes,2,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	// Of a public client, which has no secret.
+	ClientId string `protobuf:"bytes,3,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	// The authority of the provider's certificate in PEM, if the system's do not know it.
+	Ca string `protobuf:"bytes,4,opt,name=ca,proto3" json:"ca,omitempty"`
+	// Besides openid, and those of email, profile, groups and offline_access that the provider offers.
+	Scopes      []string `protobuf:"bytes,5,rep,name=scopes,proto3" json:"scopes,omitempty"`
+	UserClaim   string   `protobuf:"bytes,6,opt,name=user_claim,json=userClaim,proto3" json:"user_claim,omitempty"`
+	GroupsClaim string   `protobuf:"bytes,7,opt,name=groups_claim,json=groupsClaim,proto3" json:"groups_claim,omitempty"`
+	// The groups whose members may open their own desktops. Empty means everyone.
+	Users []string `protobuf:"bytes,8,rep,name=users,proto3" json:"users,omitempty"`
+	// The groups that give each role.
+	Viewers  []string `protobuf:"bytes,9,rep,name=viewers,proto3" json:"viewers,omitempty"`
+	Helpdesk []string `protobuf:"bytes,10,rep,name=helpdesk,proto3" json:"helpdesk,omitempty"`
+	Admins   []string `protobuf:"bytes,11,rep,name=admins,proto3" json:"admins,omitempty"`
+	// Within which someone whom the provider has removed loses access.
+	Recheck *durationpb.Duration `protobuf:"bytes,12,opt,name=recheck,proto3" json:"recheck,omitempty"`
+	// Of a sign-in.
+	Life *durationpb.Duration `protobuf:"bytes,13,opt,name=life,proto3" json:"life,omitempty"`
+	// The roster's revision.
+	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetProviderRequest) Reset() {
+	*x = SetProviderRequest{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetProviderRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetProviderRequest) ProtoMessage() {}
+
+func (x *SetProviderRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetProviderRequest.ProtoReflect.Descriptor instead.
+func (*SetProviderRequest) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *SetProviderRequest) GetOff() bool {
+	if x != nil {
+		return x.Off
+	}
+	return false
+}
+
+func (x *SetProviderRequest) GetIssuer() string {
+	if x != nil {
+		return x.Issuer
+	}
+	return ""
+}
+
+func (x *SetProviderRequest) GetClientId() string {
+	if x != nil {
+		return x.ClientId
+	}
+	return ""
+}
+
+func (x *SetProviderRequest) GetCa() string {
+	if x != nil {
+		return x.Ca
+	}
+	return ""
+}
+
+func (x *SetProviderRequest) GetScopes() []string {
+	if x != nil {
+		return x.Scopes
+	}
+	return nil
+}
+
+func (x *SetProviderRequest) GetUserClaim() string {
+	if x != nil {
+		return x.UserClaim
+	}
+	return ""
+}
+
+func (x *SetProviderRequest) GetGroupsClaim() string {
+	if x != nil {
+		return x.GroupsClaim
+	}
+	return ""
+}
+
+func (x *SetProviderRequest) GetUsers() []string {
+	if x != nil {
+		return x.Users
+	}
+	return nil
+}
+
+func (x *SetProviderRequest) GetViewers() []string {
+	if x != nil {
+		return x.Viewers
+	}
+	return nil
+}
+
+func (x *SetProviderRequest) GetHelpdesk() []string {
+	if x != nil {
+		return x.Helpdesk
+	}
+	return nil
+}
+
+func (x *SetProviderRequest) GetAdmins() []string {
+	if x != nil {
+		return x.Admins
+	}
+	return nil
+}
+
+func (x *SetProviderRequest) GetRecheck() *durationpb.Duration {
+	if x != nil {
+		return x.Recheck
+	}
+	return nil
+}
+
+func (x *SetProviderRequest) GetLife() *durationpb.Duration {
+	if x != nil {
+		return x.Life
+	}
+	return nil
+}
+
+func (x *SetProviderRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
+	}
+	return ""
+}
+
+type SetProviderResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetProviderResponse) Reset() {
+	*x = SetProviderResponse{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetProviderResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetProviderResponse) ProtoMessage() {}
+
+func (x *SetProviderResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetProviderResponse.ProtoReflect.Descriptor instead.
+func (*SetProviderResponse) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{20}
+}
+
+type SignInRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The desktop that is to list or confirm the caller's sign-in. Without one, the call only finds their desktops.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// With no name: where to look. Empty means every site.
+	Site          string `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignInRequest) Reset() {
+	*x = SignInRequest{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignInRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignInRequest) ProtoMessage() {}
+
+func (x *SignInRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignInRequest.ProtoReflect.Descriptor instead.
+func (*SignInRequest) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *SignInRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SignInRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+type SignInResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	User  string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	// Empty for someone who is no operator.
+	Role string `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
+	// With only their names, users and epochs.
+	Desktops         []*Desktop `protobuf:"bytes,3,rep,name=desktops,proto3" json:"desktops,omitempty"`
+	UnreachableSites []string   `protobuf:"bytes,4,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *SignInResponse) Reset() {
+	*x = SignInResponse{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignInResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignInResponse) ProtoMessage() {}
+
+func (x *SignInResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignInResponse.ProtoReflect.Descriptor instead.
+func (*SignInResponse) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *SignInResponse) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *SignInResponse) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *SignInResponse) GetDesktops() []*Desktop {
+	if x != nil {
+		return x.Desktops
+	}
+	return nil
+}
+
+func (x *SignInResponse) GetUnreachableSites() []string {
+	if x != nil {
+		return x.UnreachableSites
+	}
+	return nil
+}
+
 type IssueCredentialRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Operator string                 `protobuf:"bytes,1,opt,name=operator,proto3" json:"operator,omitempty"`
@@ -1496,7 +2225,7 @@ type IssueCredentialRequest struct {
 
 func (x *IssueCredentialRequest) Reset() {
 	*x = IssueCredentialRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[14]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +2237,7 @@ func (x *IssueCredentialRequest) String() string {
 func (*IssueCredentialRequest) ProtoMessage() {}
 
 func (x *IssueCredentialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[14]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +2250,7 @@ func (x *IssueCredentialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueCredentialRequest.ProtoReflect.Descriptor instead.
 func (*IssueCredentialRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{14}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *IssueCredentialRequest) GetOperator() string {
@@ -1578,7 +2307,7 @@ type IssueCredentialResponse struct {
 
 func (x *IssueCredentialResponse) Reset() {
 	*x = IssueCredentialResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[15]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1590,7 +2319,7 @@ func (x *IssueCredentialResponse) String() string {
 func (*IssueCredentialResponse) ProtoMessage() {}
 
 func (x *IssueCredentialResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[15]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1603,7 +2332,7 @@ func (x *IssueCredentialResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueCredentialResponse.ProtoReflect.Descriptor instead.
 func (*IssueCredentialResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{15}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *IssueCredentialResponse) GetCredential() *Credential {
@@ -1635,7 +2364,7 @@ type ListCredentialsRequest struct {
 
 func (x *ListCredentialsRequest) Reset() {
 	*x = ListCredentialsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[16]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1647,7 +2376,7 @@ func (x *ListCredentialsRequest) String() string {
 func (*ListCredentialsRequest) ProtoMessage() {}
 
 func (x *ListCredentialsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[16]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1660,7 +2389,7 @@ func (x *ListCredentialsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCredentialsRequest.ProtoReflect.Descriptor instead.
 func (*ListCredentialsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{16}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{25}
 }
 
 type ListCredentialsResponse struct {
@@ -1672,7 +2401,7 @@ type ListCredentialsResponse struct {
 
 func (x *ListCredentialsResponse) Reset() {
 	*x = ListCredentialsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[17]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +2413,7 @@ func (x *ListCredentialsResponse) String() string {
 func (*ListCredentialsResponse) ProtoMessage() {}
 
 func (x *ListCredentialsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[17]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +2426,7 @@ func (x *ListCredentialsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCredentialsResponse.ProtoReflect.Descriptor instead.
 func (*ListCredentialsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{17}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListCredentialsResponse) GetCredentials() []*Credential {
@@ -1721,7 +2450,7 @@ type RevokeCredentialsRequest struct {
 
 func (x *RevokeCredentialsRequest) Reset() {
 	*x = RevokeCredentialsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[18]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +2462,7 @@ func (x *RevokeCredentialsRequest) String() string {
 func (*RevokeCredentialsRequest) ProtoMessage() {}
 
 func (x *RevokeCredentialsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[18]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +2475,7 @@ func (x *RevokeCredentialsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCredentialsRequest.ProtoReflect.Descriptor instead.
 func (*RevokeCredentialsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{18}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RevokeCredentialsRequest) GetOperator() string {
@@ -1782,13 +2511,15 @@ type RevokeCredentialsResponse struct {
 	Credentials []*Credential          `protobuf:"bytes,1,rep,name=credentials,proto3" json:"credentials,omitempty"`
 	// The sites of which most nodes have yet to confirm that they have heard.
 	UnreachableSites []string `protobuf:"bytes,2,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The operator's sign-ins have lost their role too.
+	SignedOut     bool `protobuf:"varint,3,opt,name=signed_out,json=signedOut,proto3" json:"signed_out,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RevokeCredentialsResponse) Reset() {
 	*x = RevokeCredentialsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[19]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1800,7 +2531,7 @@ func (x *RevokeCredentialsResponse) String() string {
 func (*RevokeCredentialsResponse) ProtoMessage() {}
 
 func (x *RevokeCredentialsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[19]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1813,7 +2544,7 @@ func (x *RevokeCredentialsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCredentialsResponse.ProtoReflect.Descriptor instead.
 func (*RevokeCredentialsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{19}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RevokeCredentialsResponse) GetCredentials() []*Credential {
@@ -1828,6 +2559,13 @@ func (x *RevokeCredentialsResponse) GetUnreachableSites() []string {
 		return x.UnreachableSites
 	}
 	return nil
+}
+
+func (x *RevokeCredentialsResponse) GetSignedOut() bool {
+	if x != nil {
+		return x.SignedOut
+	}
+	return false
 }
 
 type Image struct {
@@ -1847,7 +2585,7 @@ type Image struct {
 
 func (x *Image) Reset() {
 	*x = Image{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[20]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1859,7 +2597,7 @@ func (x *Image) String() string {
 func (*Image) ProtoMessage() {}
 
 func (x *Image) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[20]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1872,7 +2610,7 @@ func (x *Image) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Image.ProtoReflect.Descriptor instead.
 func (*Image) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{20}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Image) GetName() string {
@@ -1952,10 +2690,23 @@ type Desktop struct {
 	// As in SetCommuteRequest.
 	LeavesHome *durationpb.Duration `protobuf:"bytes,70,opt,name=leaves_home,json=leavesHome,proto3" json:"leaves_home,omitempty"`
 	LeavesWork *durationpb.Duration `protobuf:"bytes,71,opt,name=leaves_work,json=leavesWork,proto3" json:"leaves_work,omitempty"`
+	UsualDays  *Weekdays            `protobuf:"bytes,230,opt,name=usual_days,json=usualDays,proto3" json:"usual_days,omitempty"`
+	// For the dates that have yet to end, in order.
+	Bookings []*Booking `protobuf:"bytes,231,rep,name=bookings,proto3" json:"bookings,omitempty"`
+	// As in ExpectRebootRequest, until it has come or its time has passed.
+	ExpectedReboot *Span `protobuf:"bytes,232,opt,name=expected_reboot,json=expectedReboot,proto3" json:"expected_reboot,omitempty"`
+	// When it came here ahead of its user, if they have yet to follow.
+	CameAhead *timestamppb.Timestamp `protobuf:"bytes,233,opt,name=came_ahead,json=cameAhead,proto3" json:"came_ahead,omitempty"`
+	// Only GetDesktop sets it.
+	Outlook *Outlook `protobuf:"bytes,234,opt,name=outlook,proto3" json:"outlook,omitempty"`
 	// Set while it is deleted.
 	Deletion *Deletion `protobuf:"bytes,32,opt,name=deletion,proto3" json:"deletion,omitempty"`
 	// A virtual machine's processors.
 	Cpus uint32 `protobuf:"varint,50,opt,name=cpus,proto3" json:"cpus,omitempty"`
+	// Of a qemu guest: bios, uefi or secure-boot. Neither this nor the next counts in guest_args_digest.
+	Firmware string `protobuf:"bytes,260,opt,name=firmware,proto3" json:"firmware,omitempty"`
+	// Of a qemu guest: x86-64-v2 or x86-64-v3.
+	Processor string `protobuf:"bytes,261,opt,name=processor,proto3" json:"processor,omitempty"`
 	// The first 8 bytes of the SHA-256 of the guest_args that it was created with, in hexadecimal.
 	GuestArgsDigest string `protobuf:"bytes,51,opt,name=guest_args_digest,json=guestArgsDigest,proto3" json:"guest_args_digest,omitempty"`
 	// It is stopped because its guest shut itself down, and not by an operator's order.
@@ -1979,14 +2730,16 @@ type Desktop struct {
 	// Its trouble is its guest's own, which a reboot would end.
 	GuestAtFault bool `protobuf:"varint,245,opt,name=guest_at_fault,json=guestAtFault,proto3" json:"guest_at_fault,omitempty"`
 	// The guest's outward flows that other nodes hold. Only GetDesktop gives them.
-	HeldFlows     []*HeldFlow `protobuf:"bytes,280,rep,name=held_flows,json=heldFlows,proto3" json:"held_flows,omitempty"`
+	HeldFlows []*HeldFlow `protobuf:"bytes,280,rep,name=held_flows,json=heldFlows,proto3" json:"held_flows,omitempty"`
+	// Unset until its first boot.
+	Offsite       *OffsiteCopy `protobuf:"bytes,210,opt,name=offsite,proto3" json:"offsite,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Desktop) Reset() {
 	*x = Desktop{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[21]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +2751,7 @@ func (x *Desktop) String() string {
 func (*Desktop) ProtoMessage() {}
 
 func (x *Desktop) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[21]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +2764,7 @@ func (x *Desktop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Desktop.ProtoReflect.Descriptor instead.
 func (*Desktop) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{21}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Desktop) GetName() string {
@@ -2168,6 +2921,41 @@ func (x *Desktop) GetLeavesWork() *durationpb.Duration {
 	return nil
 }
 
+func (x *Desktop) GetUsualDays() *Weekdays {
+	if x != nil {
+		return x.UsualDays
+	}
+	return nil
+}
+
+func (x *Desktop) GetBookings() []*Booking {
+	if x != nil {
+		return x.Bookings
+	}
+	return nil
+}
+
+func (x *Desktop) GetExpectedReboot() *Span {
+	if x != nil {
+		return x.ExpectedReboot
+	}
+	return nil
+}
+
+func (x *Desktop) GetCameAhead() *timestamppb.Timestamp {
+	if x != nil {
+		return x.CameAhead
+	}
+	return nil
+}
+
+func (x *Desktop) GetOutlook() *Outlook {
+	if x != nil {
+		return x.Outlook
+	}
+	return nil
+}
+
 func (x *Desktop) GetDeletion() *Deletion {
 	if x != nil {
 		return x.Deletion
@@ -2180,6 +2968,20 @@ func (x *Desktop) GetCpus() uint32 {
 		return x.Cpus
 	}
 	return 0
+}
+
+func (x *Desktop) GetFirmware() string {
+	if x != nil {
+		return x.Firmware
+	}
+	return ""
+}
+
+func (x *Desktop) GetProcessor() string {
+	if x != nil {
+		return x.Processor
+	}
+	return ""
 }
 
 func (x *Desktop) GetGuestArgsDigest() string {
@@ -2266,6 +3068,13 @@ func (x *Desktop) GetHeldFlows() []*HeldFlow {
 	return nil
 }
 
+func (x *Desktop) GetOffsite() *OffsiteCopy {
+	if x != nil {
+		return x.Offsite
+	}
+	return nil
+}
+
 // A HeldFlow still leaves from the node at which a guest opened it.
 type HeldFlow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2281,7 +3090,7 @@ type HeldFlow struct {
 
 func (x *HeldFlow) Reset() {
 	*x = HeldFlow{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[22]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2293,7 +3102,7 @@ func (x *HeldFlow) String() string {
 func (*HeldFlow) ProtoMessage() {}
 
 func (x *HeldFlow) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[22]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2306,7 +3115,7 @@ func (x *HeldFlow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldFlow.ProtoReflect.Descriptor instead.
 func (*HeldFlow) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{22}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *HeldFlow) GetProtocol() string {
@@ -2349,7 +3158,7 @@ type Deletion struct {
 
 func (x *Deletion) Reset() {
 	*x = Deletion{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[23]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2361,7 +3170,7 @@ func (x *Deletion) String() string {
 func (*Deletion) ProtoMessage() {}
 
 func (x *Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[23]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2374,7 +3183,7 @@ func (x *Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
 func (*Deletion) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{23}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Deletion) GetOperator() string {
@@ -2416,7 +3225,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[24]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2428,7 +3237,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[24]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2441,7 +3250,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{24}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Erasure) GetDesktop() string {
@@ -2497,7 +3306,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[25]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2509,7 +3318,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[25]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2522,7 +3331,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{25}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Pin) GetOperator() string {
@@ -2559,14 +3368,16 @@ type Token struct {
 	// As in Desktop.
 	UserGeneration uint64 `protobuf:"varint,8,opt,name=user_generation,json=userGeneration,proto3" json:"user_generation,omitempty"`
 	// As in IssueTokenRequest.
-	Endorsement   []byte `protobuf:"bytes,12,opt,name=endorsement,proto3" json:"endorsement,omitempty"`
+	Endorsement []byte `protobuf:"bytes,12,opt,name=endorsement,proto3" json:"endorsement,omitempty"`
+	// It is a sign-in at the cluster's provider, which gives way to other tokens, and which no other desktop inherits.
+	SignedIn      bool `protobuf:"varint,13,opt,name=signed_in,json=signedIn,proto3" json:"signed_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[26]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +3389,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[26]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +3402,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{26}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Token) GetId() string {
@@ -2657,6 +3468,13 @@ func (x *Token) GetEndorsement() []byte {
 	return nil
 }
 
+func (x *Token) GetSignedIn() bool {
+	if x != nil {
+		return x.SignedIn
+	}
+	return false
+}
+
 type Stall struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Ended    *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=ended,proto3" json:"ended,omitempty"`
@@ -2671,7 +3489,7 @@ type Stall struct {
 
 func (x *Stall) Reset() {
 	*x = Stall{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[27]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2683,7 +3501,7 @@ func (x *Stall) String() string {
 func (*Stall) ProtoMessage() {}
 
 func (x *Stall) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[27]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2696,7 +3514,7 @@ func (x *Stall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stall.ProtoReflect.Descriptor instead.
 func (*Stall) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{27}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Stall) GetEnded() *timestamppb.Timestamp {
@@ -2779,6 +3597,8 @@ type Move struct {
 	LastDeltaBytes uint64 `protobuf:"varint,31,opt,name=last_delta_bytes,json=lastDeltaBytes,proto3" json:"last_delta_bytes,omitempty"`
 	// What one plain copy of the memory and the overlay would have sent.
 	WholeBytes uint64 `protobuf:"varint,32,opt,name=whole_bytes,json=wholeBytes,proto3" json:"whole_bytes,omitempty"`
+	// What other images than the desktop's own supplied to the move and to the copying ahead for it, before compression. It is set once the move has ended.
+	BytesSaved uint64 `protobuf:"varint,237,opt,name=bytes_saved,json=bytesSaved,proto3" json:"bytes_saved,omitempty"`
 	// Set if the desktop rebooted while the move was under way, and so lost its memory.
 	Reboot *Stall `protobuf:"bytes,40,opt,name=reboot,proto3" json:"reboot,omitempty"`
 	// The desktop's user, if it has one.
@@ -2791,14 +3611,15 @@ type Move struct {
 	// With CUTOVER: the source has not heard the outcome. The move may have arrived, and its destination may have said so.
 	InDoubt bool `protobuf:"varint,45,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	// The source's checksum stands for all of the memory, read with no trust in a tracker. The command line also sets it from GetFullHash.
-	FullyHashed   bool `protobuf:"varint,46,opt,name=fully_hashed,json=fullyHashed,proto3" json:"fully_hashed,omitempty"`
+	FullyHashed   bool     `protobuf:"varint,46,opt,name=fully_hashed,json=fullyHashed,proto3" json:"fully_hashed,omitempty"`
+	Kind          MoveKind `protobuf:"varint,230,opt,name=kind,proto3,enum=driftdesk.v1.MoveKind" json:"kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[28]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2810,7 +3631,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[28]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2823,7 +3644,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{28}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Move) GetId() string {
@@ -3022,6 +3843,13 @@ func (x *Move) GetWholeBytes() uint64 {
 	return 0
 }
 
+func (x *Move) GetBytesSaved() uint64 {
+	if x != nil {
+		return x.BytesSaved
+	}
+	return 0
+}
+
 func (x *Move) GetReboot() *Stall {
 	if x != nil {
 		return x.Reboot
@@ -3071,6 +3899,13 @@ func (x *Move) GetFullyHashed() bool {
 	return false
 }
 
+func (x *Move) GetKind() MoveKind {
+	if x != nil {
+		return x.Kind
+	}
+	return MoveKind_MOVE_KIND_UNSPECIFIED
+}
+
 // Where a move's time went. The three parts add up to what it took.
 type TimeSpent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3089,7 +3924,7 @@ type TimeSpent struct {
 
 func (x *TimeSpent) Reset() {
 	*x = TimeSpent{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[29]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3101,7 +3936,7 @@ func (x *TimeSpent) String() string {
 func (*TimeSpent) ProtoMessage() {}
 
 func (x *TimeSpent) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[29]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3114,7 +3949,7 @@ func (x *TimeSpent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeSpent.ProtoReflect.Descriptor instead.
 func (*TimeSpent) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{29}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *TimeSpent) GetQueued() *durationpb.Duration {
@@ -3165,7 +4000,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[30]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3177,7 +4012,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[30]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3190,7 +4025,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{30}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Round) GetNumber() uint32 {
@@ -3226,7 +4061,7 @@ type ObserveSiteRequest struct {
 
 func (x *ObserveSiteRequest) Reset() {
 	*x = ObserveSiteRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[31]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3238,7 +4073,7 @@ func (x *ObserveSiteRequest) String() string {
 func (*ObserveSiteRequest) ProtoMessage() {}
 
 func (x *ObserveSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[31]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3251,7 +4086,7 @@ func (x *ObserveSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveSiteRequest.ProtoReflect.Descriptor instead.
 func (*ObserveSiteRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{31}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ObserveSiteRequest) GetSite() string {
@@ -3282,7 +4117,7 @@ type ObserveSiteResponse struct {
 
 func (x *ObserveSiteResponse) Reset() {
 	*x = ObserveSiteResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[32]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3294,7 +4129,7 @@ func (x *ObserveSiteResponse) String() string {
 func (*ObserveSiteResponse) ProtoMessage() {}
 
 func (x *ObserveSiteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[32]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3307,7 +4142,7 @@ func (x *ObserveSiteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveSiteResponse.ProtoReflect.Descriptor instead.
 func (*ObserveSiteResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{32}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ObserveSiteResponse) GetSite() *Site {
@@ -3356,7 +4191,7 @@ type LinkLoad struct {
 
 func (x *LinkLoad) Reset() {
 	*x = LinkLoad{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[33]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3368,7 +4203,7 @@ func (x *LinkLoad) String() string {
 func (*LinkLoad) ProtoMessage() {}
 
 func (x *LinkLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[33]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3381,7 +4216,7 @@ func (x *LinkLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkLoad.ProtoReflect.Descriptor instead.
 func (*LinkLoad) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{33}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *LinkLoad) GetCapacity() uint64 {
@@ -3427,7 +4262,7 @@ type WatchSitesRequest struct {
 
 func (x *WatchSitesRequest) Reset() {
 	*x = WatchSitesRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[34]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3439,7 +4274,7 @@ func (x *WatchSitesRequest) String() string {
 func (*WatchSitesRequest) ProtoMessage() {}
 
 func (x *WatchSitesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[34]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3452,7 +4287,7 @@ func (x *WatchSitesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchSitesRequest.ProtoReflect.Descriptor instead.
 func (*WatchSitesRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{34}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{43}
 }
 
 type WatchSitesResponse struct {
@@ -3471,7 +4306,7 @@ type WatchSitesResponse struct {
 
 func (x *WatchSitesResponse) Reset() {
 	*x = WatchSitesResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[35]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3483,7 +4318,7 @@ func (x *WatchSitesResponse) String() string {
 func (*WatchSitesResponse) ProtoMessage() {}
 
 func (x *WatchSitesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[35]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3496,7 +4331,7 @@ func (x *WatchSitesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchSitesResponse.ProtoReflect.Descriptor instead.
 func (*WatchSitesResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{35}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *WatchSitesResponse) GetNode() string {
@@ -3557,7 +4392,7 @@ type SearchDesktopsRequest struct {
 
 func (x *SearchDesktopsRequest) Reset() {
 	*x = SearchDesktopsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[36]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3569,7 +4404,7 @@ func (x *SearchDesktopsRequest) String() string {
 func (*SearchDesktopsRequest) ProtoMessage() {}
 
 func (x *SearchDesktopsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[36]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3582,7 +4417,7 @@ func (x *SearchDesktopsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchDesktopsRequest.ProtoReflect.Descriptor instead.
 func (*SearchDesktopsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{36}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SearchDesktopsRequest) GetQuery() string {
@@ -3654,7 +4489,7 @@ type SearchDesktopsResponse struct {
 
 func (x *SearchDesktopsResponse) Reset() {
 	*x = SearchDesktopsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[37]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3666,7 +4501,7 @@ func (x *SearchDesktopsResponse) String() string {
 func (*SearchDesktopsResponse) ProtoMessage() {}
 
 func (x *SearchDesktopsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[37]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3679,7 +4514,7 @@ func (x *SearchDesktopsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchDesktopsResponse.ProtoReflect.Descriptor instead.
 func (*SearchDesktopsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{37}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SearchDesktopsResponse) GetDesktops() []*DesktopSummary {
@@ -3730,14 +4565,15 @@ type DesktopSummary struct {
 	Pinned   bool      `protobuf:"varint,13,opt,name=pinned,proto3" json:"pinned,omitempty"`
 	Deletion *Deletion `protobuf:"bytes,14,opt,name=deletion,proto3" json:"deletion,omitempty"`
 	// As in Desktop.
-	Trouble       string `protobuf:"bytes,220,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	Trouble       string       `protobuf:"bytes,220,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	Offsite       *OffsiteCopy `protobuf:"bytes,210,opt,name=offsite,proto3" json:"offsite,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DesktopSummary) Reset() {
 	*x = DesktopSummary{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[38]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3749,7 +4585,7 @@ func (x *DesktopSummary) String() string {
 func (*DesktopSummary) ProtoMessage() {}
 
 func (x *DesktopSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[38]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3762,7 +4598,7 @@ func (x *DesktopSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DesktopSummary.ProtoReflect.Descriptor instead.
 func (*DesktopSummary) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{38}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *DesktopSummary) GetName() string {
@@ -3870,6 +4706,13 @@ func (x *DesktopSummary) GetTrouble() string {
 	return ""
 }
 
+func (x *DesktopSummary) GetOffsite() *OffsiteCopy {
+	if x != nil {
+		return x.Offsite
+	}
+	return nil
+}
+
 // A field that is not set matches every move.
 type ListMovesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3898,7 +4741,7 @@ type ListMovesRequest struct {
 
 func (x *ListMovesRequest) Reset() {
 	*x = ListMovesRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[39]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3910,7 +4753,7 @@ func (x *ListMovesRequest) String() string {
 func (*ListMovesRequest) ProtoMessage() {}
 
 func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[39]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3923,7 +4766,7 @@ func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovesRequest.ProtoReflect.Descriptor instead.
 func (*ListMovesRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{39}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListMovesRequest) GetSite() string {
@@ -4028,7 +4871,7 @@ type ListMovesResponse struct {
 
 func (x *ListMovesResponse) Reset() {
 	*x = ListMovesResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[40]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4040,7 +4883,7 @@ func (x *ListMovesResponse) String() string {
 func (*ListMovesResponse) ProtoMessage() {}
 
 func (x *ListMovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[40]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4053,7 +4896,7 @@ func (x *ListMovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovesResponse.ProtoReflect.Descriptor instead.
 func (*ListMovesResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{40}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListMovesResponse) GetMoves() []*Move {
@@ -4111,7 +4954,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[41]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4123,7 +4966,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[41]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4136,7 +4979,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{41}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Traffic) GetStart() *timestamppb.Timestamp {
@@ -4185,7 +5028,7 @@ type LinkUse struct {
 
 func (x *LinkUse) Reset() {
 	*x = LinkUse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[42]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4197,7 +5040,7 @@ func (x *LinkUse) String() string {
 func (*LinkUse) ProtoMessage() {}
 
 func (x *LinkUse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[42]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4210,7 +5053,7 @@ func (x *LinkUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkUse.ProtoReflect.Descriptor instead.
 func (*LinkUse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{42}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *LinkUse) GetMoveBytes() uint64 {
@@ -4269,7 +5112,7 @@ type ReportRushRequest struct {
 
 func (x *ReportRushRequest) Reset() {
 	*x = ReportRushRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[43]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4281,7 +5124,7 @@ func (x *ReportRushRequest) String() string {
 func (*ReportRushRequest) ProtoMessage() {}
 
 func (x *ReportRushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[43]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4294,7 +5137,7 @@ func (x *ReportRushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRushRequest.ProtoReflect.Descriptor instead.
 func (*ReportRushRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{43}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ReportRushRequest) GetSince() *timestamppb.Timestamp {
@@ -4346,7 +5189,7 @@ type ReportRushResponse struct {
 
 func (x *ReportRushResponse) Reset() {
 	*x = ReportRushResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[44]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4358,7 +5201,7 @@ func (x *ReportRushResponse) String() string {
 func (*ReportRushResponse) ProtoMessage() {}
 
 func (x *ReportRushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[44]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4371,7 +5214,7 @@ func (x *ReportRushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRushResponse.ProtoReflect.Descriptor instead.
 func (*ReportRushResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{44}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ReportRushResponse) GetSince() *timestamppb.Timestamp {
@@ -4474,21 +5317,27 @@ type MoveFigures struct {
 	// Of the late ones, those that were refused or failed, and those that are still in flight.
 	RefusedOrFailed uint32 `protobuf:"varint,4,opt,name=refused_or_failed,json=refusedOrFailed,proto3" json:"refused_or_failed,omitempty"`
 	Overdue         uint32 `protobuf:"varint,5,opt,name=overdue,proto3" json:"overdue,omitempty"`
-	// See PUNCTUALITY_UNSPECIFIED.
+	// See PUNCTUALITY_UNSPECIFIED. It leaves out moves ahead and their corrections.
 	Uncounted uint32 `protobuf:"varint,6,opt,name=uncounted,proto3" json:"uncounted,omitempty"`
 	// Of those that count and have arrived.
 	Wait      *Spread `protobuf:"bytes,7,opt,name=wait,proto3" json:"wait,omitempty"`
 	Freeze    *Spread `protobuf:"bytes,8,opt,name=freeze,proto3" json:"freeze,omitempty"`
 	BytesSent uint64  `protobuf:"varint,9,opt,name=bytes_sent,json=bytesSent,proto3" json:"bytes_sent,omitempty"`
+	// As in Move, for all that have arrived.
+	BytesSaved uint64 `protobuf:"varint,237,opt,name=bytes_saved,json=bytesSaved,proto3" json:"bytes_saved,omitempty"`
 	// Summed over those that count, with the link and the cause that took the most.
-	TimeSpent     *TimeSpent `protobuf:"bytes,10,opt,name=time_spent,json=timeSpent,proto3" json:"time_spent,omitempty"`
+	TimeSpent *TimeSpent `protobuf:"bytes,10,opt,name=time_spent,json=timeSpent,proto3" json:"time_spent,omitempty"`
+	// The moves ahead that arrived, and the two ways in which such a guess is settled. See MoveKind.
+	MovedAhead    uint32 `protobuf:"varint,230,opt,name=moved_ahead,json=movedAhead,proto3" json:"moved_ahead,omitempty"`
+	Found         uint32 `protobuf:"varint,231,opt,name=found,proto3" json:"found,omitempty"`
+	WrongGuesses  uint32 `protobuf:"varint,232,opt,name=wrong_guesses,json=wrongGuesses,proto3" json:"wrong_guesses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MoveFigures) Reset() {
 	*x = MoveFigures{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[45]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4500,7 +5349,7 @@ func (x *MoveFigures) String() string {
 func (*MoveFigures) ProtoMessage() {}
 
 func (x *MoveFigures) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[45]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4513,7 +5362,7 @@ func (x *MoveFigures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveFigures.ProtoReflect.Descriptor instead.
 func (*MoveFigures) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{45}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *MoveFigures) GetOnTime() uint32 {
@@ -4579,11 +5428,39 @@ func (x *MoveFigures) GetBytesSent() uint64 {
 	return 0
 }
 
+func (x *MoveFigures) GetBytesSaved() uint64 {
+	if x != nil {
+		return x.BytesSaved
+	}
+	return 0
+}
+
 func (x *MoveFigures) GetTimeSpent() *TimeSpent {
 	if x != nil {
 		return x.TimeSpent
 	}
 	return nil
+}
+
+func (x *MoveFigures) GetMovedAhead() uint32 {
+	if x != nil {
+		return x.MovedAhead
+	}
+	return 0
+}
+
+func (x *MoveFigures) GetFound() uint32 {
+	if x != nil {
+		return x.Found
+	}
+	return 0
+}
+
+func (x *MoveFigures) GetWrongGuesses() uint32 {
+	if x != nil {
+		return x.WrongGuesses
+	}
+	return 0
 }
 
 type Spread struct {
@@ -4597,7 +5474,7 @@ type Spread struct {
 
 func (x *Spread) Reset() {
 	*x = Spread{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[46]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4609,7 +5486,7 @@ func (x *Spread) String() string {
 func (*Spread) ProtoMessage() {}
 
 func (x *Spread) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[46]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4622,7 +5499,7 @@ func (x *Spread) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spread.ProtoReflect.Descriptor instead.
 func (*Spread) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{46}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Spread) GetMedian() *durationpb.Duration {
@@ -4670,7 +5547,7 @@ type LinkReport struct {
 
 func (x *LinkReport) Reset() {
 	*x = LinkReport{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[47]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4682,7 +5559,7 @@ func (x *LinkReport) String() string {
 func (*LinkReport) ProtoMessage() {}
 
 func (x *LinkReport) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[47]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4695,7 +5572,7 @@ func (x *LinkReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReport.ProtoReflect.Descriptor instead.
 func (*LinkReport) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{47}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *LinkReport) GetSite() string {
@@ -4772,7 +5649,7 @@ type MeasureRushRequest struct {
 
 func (x *MeasureRushRequest) Reset() {
 	*x = MeasureRushRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[48]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4784,7 +5661,7 @@ func (x *MeasureRushRequest) String() string {
 func (*MeasureRushRequest) ProtoMessage() {}
 
 func (x *MeasureRushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[48]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4797,7 +5674,7 @@ func (x *MeasureRushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasureRushRequest.ProtoReflect.Descriptor instead.
 func (*MeasureRushRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{48}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *MeasureRushRequest) GetThisSite() bool {
@@ -4832,7 +5709,7 @@ type MeasureRushResponse struct {
 
 func (x *MeasureRushResponse) Reset() {
 	*x = MeasureRushResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[49]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4844,7 +5721,7 @@ func (x *MeasureRushResponse) String() string {
 func (*MeasureRushResponse) ProtoMessage() {}
 
 func (x *MeasureRushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[49]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4857,7 +5734,7 @@ func (x *MeasureRushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasureRushResponse.ProtoReflect.Descriptor instead.
 func (*MeasureRushResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{49}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *MeasureRushResponse) GetTime() *timestamppb.Timestamp {
@@ -4933,7 +5810,7 @@ type SlowRoute struct {
 
 func (x *SlowRoute) Reset() {
 	*x = SlowRoute{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[50]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4945,7 +5822,7 @@ func (x *SlowRoute) String() string {
 func (*SlowRoute) ProtoMessage() {}
 
 func (x *SlowRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[50]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4958,7 +5835,7 @@ func (x *SlowRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowRoute.ProtoReflect.Descriptor instead.
 func (*SlowRoute) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{50}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *SlowRoute) GetSite() string {
@@ -4997,20 +5874,26 @@ func (x *SlowRoute) GetWait() *durationpb.Duration {
 }
 
 type SiteMeasures struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Nodes     uint32                 `protobuf:"varint,2,opt,name=nodes,proto3" json:"nodes,omitempty"`
-	Mbit      float64                `protobuf:"fixed64,3,opt,name=mbit,proto3" json:"mbit,omitempty"`
-	CopyAhead bool                   `protobuf:"varint,4,opt,name=copy_ahead,json=copyAhead,proto3" json:"copy_ahead,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Nodes uint32                 `protobuf:"varint,2,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	// The link's rate outwards, and inwards. Zero for the second means the same.
+	Mbit         float64 `protobuf:"fixed64,3,opt,name=mbit,proto3" json:"mbit,omitempty"`
+	DownlinkMbit float64 `protobuf:"fixed64,5,opt,name=downlink_mbit,json=downlinkMbit,proto3" json:"downlink_mbit,omitempty"`
+	CopyAhead    bool    `protobuf:"varint,4,opt,name=copy_ahead,json=copyAhead,proto3" json:"copy_ahead,omitempty"`
 	// It is drained, or its moves are paused.
-	Closed        bool `protobuf:"varint,220,opt,name=closed,proto3" json:"closed,omitempty"`
+	Closed bool `protobuf:"varint,220,opt,name=closed,proto3" json:"closed,omitempty"`
+	// Through the last day, oldest first.
+	CoreUse []*CoreUse `protobuf:"bytes,6,rep,name=core_use,json=coreUse,proto3" json:"core_use,omitempty"`
+	// For how long one move takes all the cores that it has to spare. Zero if that has not shown.
+	MoveCost      *durationpb.Duration `protobuf:"bytes,7,opt,name=move_cost,json=moveCost,proto3" json:"move_cost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SiteMeasures) Reset() {
 	*x = SiteMeasures{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[51]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5022,7 +5905,7 @@ func (x *SiteMeasures) String() string {
 func (*SiteMeasures) ProtoMessage() {}
 
 func (x *SiteMeasures) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[51]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5035,7 +5918,7 @@ func (x *SiteMeasures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteMeasures.ProtoReflect.Descriptor instead.
 func (*SiteMeasures) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{51}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *SiteMeasures) GetName() string {
@@ -5059,6 +5942,13 @@ func (x *SiteMeasures) GetMbit() float64 {
 	return 0
 }
 
+func (x *SiteMeasures) GetDownlinkMbit() float64 {
+	if x != nil {
+		return x.DownlinkMbit
+	}
+	return 0
+}
+
 func (x *SiteMeasures) GetCopyAhead() bool {
 	if x != nil {
 		return x.CopyAhead
@@ -5071,6 +5961,81 @@ func (x *SiteMeasures) GetClosed() bool {
 		return x.Closed
 	}
 	return false
+}
+
+func (x *SiteMeasures) GetCoreUse() []*CoreUse {
+	if x != nil {
+		return x.CoreUse
+	}
+	return nil
+}
+
+func (x *SiteMeasures) GetMoveCost() *durationpb.Duration {
+	if x != nil {
+		return x.MoveCost
+	}
+	return nil
+}
+
+type CoreUse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Start  *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	Length *durationpb.Duration   `protobuf:"bytes,2,opt,name=length,proto3" json:"length,omitempty"`
+	// The share of the nodes' cores, from 0 to 1, desktops' own work included.
+	Busy          float64 `protobuf:"fixed64,3,opt,name=busy,proto3" json:"busy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CoreUse) Reset() {
+	*x = CoreUse{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CoreUse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CoreUse) ProtoMessage() {}
+
+func (x *CoreUse) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CoreUse.ProtoReflect.Descriptor instead.
+func (*CoreUse) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{61}
+}
+
+func (x *CoreUse) GetStart() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *CoreUse) GetLength() *durationpb.Duration {
+	if x != nil {
+		return x.Length
+	}
+	return nil
+}
+
+func (x *CoreUse) GetBusy() float64 {
+	if x != nil {
+		return x.Busy
+	}
+	return 0
 }
 
 // All bytes but the memory's are after encoding. A figure that its host has not measured is zero, or left out.
@@ -5093,14 +6058,16 @@ type DesktopMeasures struct {
 	ChurnBytesPerSecond float64  `protobuf:"fixed64,10,opt,name=churn_bytes_per_second,json=churnBytesPerSecond,proto3" json:"churn_bytes_per_second,omitempty"`
 	StandbySites        []string `protobuf:"bytes,11,rep,name=standby_sites,json=standbySites,proto3" json:"standby_sites,omitempty"`
 	// By site, without the hot bytes.
-	LackingBytes  map[string]uint64 `protobuf:"bytes,12,rep,name=lacking_bytes,json=lackingBytes,proto3" json:"lacking_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	LackingBytes map[string]uint64 `protobuf:"bytes,12,rep,name=lacking_bytes,json=lackingBytes,proto3" json:"lacking_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Its site and its pin let it move ahead of its user.
+	MayGoAhead    bool `protobuf:"varint,13,opt,name=may_go_ahead,json=mayGoAhead,proto3" json:"may_go_ahead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DesktopMeasures) Reset() {
 	*x = DesktopMeasures{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[52]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5112,7 +6079,7 @@ func (x *DesktopMeasures) String() string {
 func (*DesktopMeasures) ProtoMessage() {}
 
 func (x *DesktopMeasures) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[52]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5125,7 +6092,7 @@ func (x *DesktopMeasures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DesktopMeasures.ProtoReflect.Descriptor instead.
 func (*DesktopMeasures) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{52}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *DesktopMeasures) GetName() string {
@@ -5212,21 +6179,30 @@ func (x *DesktopMeasures) GetLackingBytes() map[string]uint64 {
 	return nil
 }
 
+func (x *DesktopMeasures) GetMayGoAhead() bool {
+	if x != nil {
+		return x.MayGoAhead
+	}
+	return false
+}
+
 type ForecastRushRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset means 24 hours. At most 7 days.
 	Ahead *durationpb.Duration `protobuf:"bytes,1,opt,name=ahead,proto3" json:"ahead,omitempty"`
-	// Supposes other rates for these sites' links.
+	// Supposes other rates for these sites' links. Of unequal directions, the faster is never lowered.
 	LinkMbit map[string]float64 `protobuf:"bytes,2,rep,name=link_mbit,json=linkMbit,proto3" json:"link_mbit,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// Supposes so many times today's commuters. Zero means 1.
-	Commuters     float64 `protobuf:"fixed64,3,opt,name=commuters,proto3" json:"commuters,omitempty"`
+	Commuters float64 `protobuf:"fixed64,3,opt,name=commuters,proto3" json:"commuters,omitempty"`
+	// Supposes that each desktop has this much more to send after the next night, as for a patch and a reboot.
+	PatchBytes    uint64 `protobuf:"varint,4,opt,name=patch_bytes,json=patchBytes,proto3" json:"patch_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ForecastRushRequest) Reset() {
 	*x = ForecastRushRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[53]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5238,7 +6214,7 @@ func (x *ForecastRushRequest) String() string {
 func (*ForecastRushRequest) ProtoMessage() {}
 
 func (x *ForecastRushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[53]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5251,7 +6227,7 @@ func (x *ForecastRushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForecastRushRequest.ProtoReflect.Descriptor instead.
 func (*ForecastRushRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{53}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ForecastRushRequest) GetAhead() *durationpb.Duration {
@@ -5271,6 +6247,13 @@ func (x *ForecastRushRequest) GetLinkMbit() map[string]float64 {
 func (x *ForecastRushRequest) GetCommuters() float64 {
 	if x != nil {
 		return x.Commuters
+	}
+	return 0
+}
+
+func (x *ForecastRushRequest) GetPatchBytes() uint64 {
+	if x != nil {
+		return x.PatchBytes
 	}
 	return 0
 }
@@ -5300,7 +6283,7 @@ type ForecastRushResponse struct {
 
 func (x *ForecastRushResponse) Reset() {
 	*x = ForecastRushResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[54]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5312,7 +6295,7 @@ func (x *ForecastRushResponse) String() string {
 func (*ForecastRushResponse) ProtoMessage() {}
 
 func (x *ForecastRushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[54]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5325,7 +6308,7 @@ func (x *ForecastRushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForecastRushResponse.ProtoReflect.Descriptor instead.
 func (*ForecastRushResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{54}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ForecastRushResponse) GetExpected() *ReportRushResponse {
@@ -5394,8 +6377,10 @@ type SiteForecast struct {
 	// Unset for a direction with no move.
 	In  *LinkDemand `protobuf:"bytes,5,opt,name=in,proto3" json:"in,omitempty"`
 	Out *LinkDemand `protobuf:"bytes,6,opt,name=out,proto3" json:"out,omitempty"`
-	// The link's rate, as set or supposed.
-	Mbit float64 `protobuf:"fixed64,7,opt,name=mbit,proto3" json:"mbit,omitempty"`
+	// The link's rate in its slower direction, as set or supposed, and then in each.
+	Mbit    float64 `protobuf:"fixed64,7,opt,name=mbit,proto3" json:"mbit,omitempty"`
+	InMbit  float64 `protobuf:"fixed64,10,opt,name=in_mbit,json=inMbit,proto3" json:"in_mbit,omitempty"`
+	OutMbit float64 `protobuf:"fixed64,11,opt,name=out_mbit,json=outMbit,proto3" json:"out_mbit,omitempty"`
 	// For a site under 97%: the rate that reaches that if no other link is short, or zero if none does.
 	NeededMbit float64 `protobuf:"fixed64,8,opt,name=needed_mbit,json=neededMbit,proto3" json:"needed_mbit,omitempty"`
 	// Of the late moves, those that the links would carry in time. They are expected to be late since such moves lately were.
@@ -5406,7 +6391,7 @@ type SiteForecast struct {
 
 func (x *SiteForecast) Reset() {
 	*x = SiteForecast{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[55]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5418,7 +6403,7 @@ func (x *SiteForecast) String() string {
 func (*SiteForecast) ProtoMessage() {}
 
 func (x *SiteForecast) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[55]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5431,7 +6416,7 @@ func (x *SiteForecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteForecast.ProtoReflect.Descriptor instead.
 func (*SiteForecast) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{55}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *SiteForecast) GetSite() string {
@@ -5483,6 +6468,20 @@ func (x *SiteForecast) GetMbit() float64 {
 	return 0
 }
 
+func (x *SiteForecast) GetInMbit() float64 {
+	if x != nil {
+		return x.InMbit
+	}
+	return 0
+}
+
+func (x *SiteForecast) GetOutMbit() float64 {
+	if x != nil {
+		return x.OutMbit
+	}
+	return 0
+}
+
 func (x *SiteForecast) GetNeededMbit() float64 {
 	if x != nil {
 		return x.NeededMbit
@@ -5510,7 +6509,7 @@ type LinkDemand struct {
 
 func (x *LinkDemand) Reset() {
 	*x = LinkDemand{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[56]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5522,7 +6521,7 @@ func (x *LinkDemand) String() string {
 func (*LinkDemand) ProtoMessage() {}
 
 func (x *LinkDemand) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[56]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5535,7 +6534,7 @@ func (x *LinkDemand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkDemand.ProtoReflect.Descriptor instead.
 func (*LinkDemand) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{56}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *LinkDemand) GetDueBytes() uint64 {
@@ -5570,7 +6569,7 @@ type ListStandbysRequest struct {
 
 func (x *ListStandbysRequest) Reset() {
 	*x = ListStandbysRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[57]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5582,7 +6581,7 @@ func (x *ListStandbysRequest) String() string {
 func (*ListStandbysRequest) ProtoMessage() {}
 
 func (x *ListStandbysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[57]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5595,7 +6594,7 @@ func (x *ListStandbysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStandbysRequest.ProtoReflect.Descriptor instead.
 func (*ListStandbysRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{57}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ListStandbysRequest) GetName() string {
@@ -5626,7 +6625,7 @@ type ListStandbysResponse struct {
 
 func (x *ListStandbysResponse) Reset() {
 	*x = ListStandbysResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[58]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5638,7 +6637,7 @@ func (x *ListStandbysResponse) String() string {
 func (*ListStandbysResponse) ProtoMessage() {}
 
 func (x *ListStandbysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[58]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5651,7 +6650,7 @@ func (x *ListStandbysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStandbysResponse.ProtoReflect.Descriptor instead.
 func (*ListStandbysResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{58}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ListStandbysResponse) GetStandbys() []*Standby {
@@ -5695,7 +6694,7 @@ type StandbyContent struct {
 
 func (x *StandbyContent) Reset() {
 	*x = StandbyContent{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[59]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5707,7 +6706,7 @@ func (x *StandbyContent) String() string {
 func (*StandbyContent) ProtoMessage() {}
 
 func (x *StandbyContent) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[59]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5720,7 +6719,7 @@ func (x *StandbyContent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandbyContent.ProtoReflect.Descriptor instead.
 func (*StandbyContent) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{59}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *StandbyContent) GetDiskRoot() []byte {
@@ -5767,7 +6766,7 @@ type Standby struct {
 
 func (x *Standby) Reset() {
 	*x = Standby{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[60]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5779,7 +6778,7 @@ func (x *Standby) String() string {
 func (*Standby) ProtoMessage() {}
 
 func (x *Standby) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[60]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5792,7 +6791,7 @@ func (x *Standby) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standby.ProtoReflect.Descriptor instead.
 func (*Standby) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{60}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Standby) GetSite() string {
@@ -5859,7 +6858,7 @@ type GetImageSkewRequest struct {
 
 func (x *GetImageSkewRequest) Reset() {
 	*x = GetImageSkewRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[61]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5871,7 +6870,7 @@ func (x *GetImageSkewRequest) String() string {
 func (*GetImageSkewRequest) ProtoMessage() {}
 
 func (x *GetImageSkewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[61]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5884,7 +6883,7 @@ func (x *GetImageSkewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetImageSkewRequest.ProtoReflect.Descriptor instead.
 func (*GetImageSkewRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{61}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{71}
 }
 
 type GetImageSkewResponse struct {
@@ -5900,7 +6899,7 @@ type GetImageSkewResponse struct {
 
 func (x *GetImageSkewResponse) Reset() {
 	*x = GetImageSkewResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[62]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5912,7 +6911,7 @@ func (x *GetImageSkewResponse) String() string {
 func (*GetImageSkewResponse) ProtoMessage() {}
 
 func (x *GetImageSkewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[62]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5925,7 +6924,7 @@ func (x *GetImageSkewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetImageSkewResponse.ProtoReflect.Descriptor instead.
 func (*GetImageSkewResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{62}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *GetImageSkewResponse) GetImages() []*ImageSkew {
@@ -5962,7 +6961,7 @@ type ImageSkew struct {
 
 func (x *ImageSkew) Reset() {
 	*x = ImageSkew{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[63]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5974,7 +6973,7 @@ func (x *ImageSkew) String() string {
 func (*ImageSkew) ProtoMessage() {}
 
 func (x *ImageSkew) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[63]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5987,7 +6986,7 @@ func (x *ImageSkew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImageSkew.ProtoReflect.Descriptor instead.
 func (*ImageSkew) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{63}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ImageSkew) GetName() string {
@@ -6032,7 +7031,7 @@ type SiteSkew struct {
 
 func (x *SiteSkew) Reset() {
 	*x = SiteSkew{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[64]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6044,7 +7043,7 @@ func (x *SiteSkew) String() string {
 func (*SiteSkew) ProtoMessage() {}
 
 func (x *SiteSkew) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[64]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6057,7 +7056,7 @@ func (x *SiteSkew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteSkew.ProtoReflect.Descriptor instead.
 func (*SiteSkew) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{64}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *SiteSkew) GetSite() string {
@@ -6100,7 +7099,7 @@ type Lack struct {
 
 func (x *Lack) Reset() {
 	*x = Lack{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[65]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6112,7 +7111,7 @@ func (x *Lack) String() string {
 func (*Lack) ProtoMessage() {}
 
 func (x *Lack) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[65]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6125,7 +7124,7 @@ func (x *Lack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lack.ProtoReflect.Descriptor instead.
 func (*Lack) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{65}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Lack) GetLayer() string {
@@ -6161,7 +7160,7 @@ type ListLayersRequest struct {
 
 func (x *ListLayersRequest) Reset() {
 	*x = ListLayersRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[66]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6173,7 +7172,7 @@ func (x *ListLayersRequest) String() string {
 func (*ListLayersRequest) ProtoMessage() {}
 
 func (x *ListLayersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[66]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6186,7 +7185,7 @@ func (x *ListLayersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLayersRequest.ProtoReflect.Descriptor instead.
 func (*ListLayersRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{66}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ListLayersRequest) GetSite() string {
@@ -6218,7 +7217,7 @@ type ListLayersResponse struct {
 
 func (x *ListLayersResponse) Reset() {
 	*x = ListLayersResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[67]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6230,7 +7229,7 @@ func (x *ListLayersResponse) String() string {
 func (*ListLayersResponse) ProtoMessage() {}
 
 func (x *ListLayersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[67]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6243,7 +7242,7 @@ func (x *ListLayersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLayersResponse.ProtoReflect.Descriptor instead.
 func (*ListLayersResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{67}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ListLayersResponse) GetHoldings() []*ListLayersResponse_Holding {
@@ -6292,7 +7291,7 @@ type Checksums struct {
 
 func (x *Checksums) Reset() {
 	*x = Checksums{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[68]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6304,7 +7303,7 @@ func (x *Checksums) String() string {
 func (*Checksums) ProtoMessage() {}
 
 func (x *Checksums) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[68]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6317,7 +7316,7 @@ func (x *Checksums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checksums.ProtoReflect.Descriptor instead.
 func (*Checksums) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{68}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Checksums) GetMemory() string {
@@ -6362,7 +7361,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[69]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6374,7 +7373,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[69]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6387,7 +7386,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{69}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Event) GetSite() string {
@@ -6502,7 +7501,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[70]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6514,7 +7513,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[70]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6527,7 +7526,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{70}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ListEventsRequest) GetSite() string {
@@ -6600,7 +7599,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[71]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6612,7 +7611,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[71]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6625,7 +7624,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{71}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ListEventsResponse) GetEvents() []*Event {
@@ -6666,7 +7665,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[72]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6678,7 +7677,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[72]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6691,7 +7690,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{72}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *StatusRequest) GetSite() string {
@@ -6712,7 +7711,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[73]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6724,7 +7723,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[73]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6737,7 +7736,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{73}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *StatusResponse) GetNode() string {
@@ -6769,7 +7768,7 @@ type ImportImageRequest struct {
 
 func (x *ImportImageRequest) Reset() {
 	*x = ImportImageRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[74]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6781,7 +7780,7 @@ func (x *ImportImageRequest) String() string {
 func (*ImportImageRequest) ProtoMessage() {}
 
 func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[74]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6794,7 +7793,7 @@ func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageRequest.ProtoReflect.Descriptor instead.
 func (*ImportImageRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{74}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *ImportImageRequest) GetPart() isImportImageRequest_Part {
@@ -6862,7 +7861,7 @@ type ImportImageResponse struct {
 
 func (x *ImportImageResponse) Reset() {
 	*x = ImportImageResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[75]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6874,7 +7873,7 @@ func (x *ImportImageResponse) String() string {
 func (*ImportImageResponse) ProtoMessage() {}
 
 func (x *ImportImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[75]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6887,7 +7886,7 @@ func (x *ImportImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageResponse.ProtoReflect.Descriptor instead.
 func (*ImportImageResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{75}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *ImportImageResponse) GetImage() *Image {
@@ -6910,7 +7909,7 @@ type StackImageRequest struct {
 
 func (x *StackImageRequest) Reset() {
 	*x = StackImageRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[76]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6922,7 +7921,7 @@ func (x *StackImageRequest) String() string {
 func (*StackImageRequest) ProtoMessage() {}
 
 func (x *StackImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[76]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6935,7 +7934,7 @@ func (x *StackImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StackImageRequest.ProtoReflect.Descriptor instead.
 func (*StackImageRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{76}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *StackImageRequest) GetName() string {
@@ -6975,7 +7974,7 @@ type StackImageResponse struct {
 
 func (x *StackImageResponse) Reset() {
 	*x = StackImageResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[77]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6987,7 +7986,7 @@ func (x *StackImageResponse) String() string {
 func (*StackImageResponse) ProtoMessage() {}
 
 func (x *StackImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[77]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7000,7 +7999,7 @@ func (x *StackImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StackImageResponse.ProtoReflect.Descriptor instead.
 func (*StackImageResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{77}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *StackImageResponse) GetImage() *Image {
@@ -7022,7 +8021,7 @@ type InspectImageRequest struct {
 
 func (x *InspectImageRequest) Reset() {
 	*x = InspectImageRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[78]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7034,7 +8033,7 @@ func (x *InspectImageRequest) String() string {
 func (*InspectImageRequest) ProtoMessage() {}
 
 func (x *InspectImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[78]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7047,7 +8046,7 @@ func (x *InspectImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectImageRequest.ProtoReflect.Descriptor instead.
 func (*InspectImageRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{78}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *InspectImageRequest) GetSite() string {
@@ -7078,7 +8077,7 @@ type InspectImageResponse struct {
 
 func (x *InspectImageResponse) Reset() {
 	*x = InspectImageResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[79]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7090,7 +8089,7 @@ func (x *InspectImageResponse) String() string {
 func (*InspectImageResponse) ProtoMessage() {}
 
 func (x *InspectImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[79]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7103,7 +8102,7 @@ func (x *InspectImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectImageResponse.ProtoReflect.Descriptor instead.
 func (*InspectImageResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{79}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *InspectImageResponse) GetContent() string {
@@ -7143,7 +8142,7 @@ type PushImageRequest struct {
 
 func (x *PushImageRequest) Reset() {
 	*x = PushImageRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[80]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7155,7 +8154,7 @@ func (x *PushImageRequest) String() string {
 func (*PushImageRequest) ProtoMessage() {}
 
 func (x *PushImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[80]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7168,7 +8167,7 @@ func (x *PushImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushImageRequest.ProtoReflect.Descriptor instead.
 func (*PushImageRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{80}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *PushImageRequest) GetName() string {
@@ -7217,7 +8216,7 @@ type PushImageResponse struct {
 
 func (x *PushImageResponse) Reset() {
 	*x = PushImageResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[81]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7229,7 +8228,7 @@ func (x *PushImageResponse) String() string {
 func (*PushImageResponse) ProtoMessage() {}
 
 func (x *PushImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[81]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7242,7 +8241,7 @@ func (x *PushImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushImageResponse.ProtoReflect.Descriptor instead.
 func (*PushImageResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{81}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *PushImageResponse) GetImages() []*Image {
@@ -7275,7 +8274,7 @@ type RemoveImageRequest struct {
 
 func (x *RemoveImageRequest) Reset() {
 	*x = RemoveImageRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[82]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7287,7 +8286,7 @@ func (x *RemoveImageRequest) String() string {
 func (*RemoveImageRequest) ProtoMessage() {}
 
 func (x *RemoveImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[82]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7300,7 +8299,7 @@ func (x *RemoveImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveImageRequest.ProtoReflect.Descriptor instead.
 func (*RemoveImageRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{82}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *RemoveImageRequest) GetName() string {
@@ -7349,7 +8348,7 @@ type RemoveImageResponse struct {
 
 func (x *RemoveImageResponse) Reset() {
 	*x = RemoveImageResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[83]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7361,7 +8360,7 @@ func (x *RemoveImageResponse) String() string {
 func (*RemoveImageResponse) ProtoMessage() {}
 
 func (x *RemoveImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[83]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7374,7 +8373,7 @@ func (x *RemoveImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveImageResponse.ProtoReflect.Descriptor instead.
 func (*RemoveImageResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{83}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *RemoveImageResponse) GetImages() []*Image {
@@ -7403,7 +8402,7 @@ type FindImageRequest struct {
 
 func (x *FindImageRequest) Reset() {
 	*x = FindImageRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[84]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7415,7 +8414,7 @@ func (x *FindImageRequest) String() string {
 func (*FindImageRequest) ProtoMessage() {}
 
 func (x *FindImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[84]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7428,7 +8427,7 @@ func (x *FindImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindImageRequest.ProtoReflect.Descriptor instead.
 func (*FindImageRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{84}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *FindImageRequest) GetName() string {
@@ -7464,7 +8463,7 @@ type FindImageResponse struct {
 
 func (x *FindImageResponse) Reset() {
 	*x = FindImageResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[85]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7476,7 +8475,7 @@ func (x *FindImageResponse) String() string {
 func (*FindImageResponse) ProtoMessage() {}
 
 func (x *FindImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[85]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7489,7 +8488,7 @@ func (x *FindImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindImageResponse.ProtoReflect.Descriptor instead.
 func (*FindImageResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{85}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *FindImageResponse) GetImage() *Image {
@@ -7512,7 +8511,9 @@ type RecordImageRequest struct {
 	// Takes the name away from the image's site, in place of pushing the image there.
 	Remove bool `protobuf:"varint,2,opt,name=remove,proto3" json:"remove,omitempty"`
 	// As in RemoveImageRequest.
-	Erase         bool   `protobuf:"varint,3,opt,name=erase,proto3" json:"erase,omitempty"`
+	Erase bool `protobuf:"varint,3,opt,name=erase,proto3" json:"erase,omitempty"`
+	// Only tells the site that the image is being pushed from there. One of protocol version 3 takes this for a push.
+	Lend          bool   `protobuf:"varint,4,opt,name=lend,proto3" json:"lend,omitempty"`
 	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -7520,7 +8521,7 @@ type RecordImageRequest struct {
 
 func (x *RecordImageRequest) Reset() {
 	*x = RecordImageRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[86]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7532,7 +8533,7 @@ func (x *RecordImageRequest) String() string {
 func (*RecordImageRequest) ProtoMessage() {}
 
 func (x *RecordImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[86]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7545,7 +8546,7 @@ func (x *RecordImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordImageRequest.ProtoReflect.Descriptor instead.
 func (*RecordImageRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{86}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *RecordImageRequest) GetImage() *Image {
@@ -7569,6 +8570,13 @@ func (x *RecordImageRequest) GetErase() bool {
 	return false
 }
 
+func (x *RecordImageRequest) GetLend() bool {
+	if x != nil {
+		return x.Lend
+	}
+	return false
+}
+
 func (x *RecordImageRequest) GetSeen() string {
 	if x != nil {
 		return x.Seen
@@ -7584,7 +8592,7 @@ type RecordImageResponse struct {
 
 func (x *RecordImageResponse) Reset() {
 	*x = RecordImageResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[87]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7596,7 +8604,7 @@ func (x *RecordImageResponse) String() string {
 func (*RecordImageResponse) ProtoMessage() {}
 
 func (x *RecordImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[87]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7609,7 +8617,7 @@ func (x *RecordImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordImageResponse.ProtoReflect.Descriptor instead.
 func (*RecordImageResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{87}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{97}
 }
 
 type LayerCheck struct {
@@ -7626,7 +8634,7 @@ type LayerCheck struct {
 
 func (x *LayerCheck) Reset() {
 	*x = LayerCheck{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[88]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7638,7 +8646,7 @@ func (x *LayerCheck) String() string {
 func (*LayerCheck) ProtoMessage() {}
 
 func (x *LayerCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[88]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7651,7 +8659,7 @@ func (x *LayerCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LayerCheck.ProtoReflect.Descriptor instead.
 func (*LayerCheck) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{88}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *LayerCheck) GetNode() string {
@@ -7701,7 +8709,7 @@ type VerifyImageRequest struct {
 
 func (x *VerifyImageRequest) Reset() {
 	*x = VerifyImageRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[89]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7713,7 +8721,7 @@ func (x *VerifyImageRequest) String() string {
 func (*VerifyImageRequest) ProtoMessage() {}
 
 func (x *VerifyImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[89]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7726,7 +8734,7 @@ func (x *VerifyImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyImageRequest.ProtoReflect.Descriptor instead.
 func (*VerifyImageRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{89}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *VerifyImageRequest) GetName() string {
@@ -7756,7 +8764,7 @@ type VerifyImageResponse struct {
 
 func (x *VerifyImageResponse) Reset() {
 	*x = VerifyImageResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[90]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7768,7 +8776,7 @@ func (x *VerifyImageResponse) String() string {
 func (*VerifyImageResponse) ProtoMessage() {}
 
 func (x *VerifyImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[90]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7781,7 +8789,7 @@ func (x *VerifyImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyImageResponse.ProtoReflect.Descriptor instead.
 func (*VerifyImageResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{90}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *VerifyImageResponse) GetChecks() []*LayerCheck {
@@ -7815,7 +8823,7 @@ type VerifyLayersRequest struct {
 
 func (x *VerifyLayersRequest) Reset() {
 	*x = VerifyLayersRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[91]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7827,7 +8835,7 @@ func (x *VerifyLayersRequest) String() string {
 func (*VerifyLayersRequest) ProtoMessage() {}
 
 func (x *VerifyLayersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[91]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7840,7 +8848,7 @@ func (x *VerifyLayersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyLayersRequest.ProtoReflect.Descriptor instead.
 func (*VerifyLayersRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{91}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *VerifyLayersRequest) GetLayers() []string {
@@ -7859,7 +8867,7 @@ type VerifyLayersResponse struct {
 
 func (x *VerifyLayersResponse) Reset() {
 	*x = VerifyLayersResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[92]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7871,7 +8879,7 @@ func (x *VerifyLayersResponse) String() string {
 func (*VerifyLayersResponse) ProtoMessage() {}
 
 func (x *VerifyLayersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[92]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7884,7 +8892,7 @@ func (x *VerifyLayersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyLayersResponse.ProtoReflect.Descriptor instead.
 func (*VerifyLayersResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{92}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *VerifyLayersResponse) GetChecks() []*LayerCheck {
@@ -7904,7 +8912,7 @@ type ListImagesRequest struct {
 
 func (x *ListImagesRequest) Reset() {
 	*x = ListImagesRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[93]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7916,7 +8924,7 @@ func (x *ListImagesRequest) String() string {
 func (*ListImagesRequest) ProtoMessage() {}
 
 func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[93]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7929,7 +8937,7 @@ func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesRequest.ProtoReflect.Descriptor instead.
 func (*ListImagesRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{93}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *ListImagesRequest) GetSite() string {
@@ -7949,7 +8957,7 @@ type ListImagesResponse struct {
 
 func (x *ListImagesResponse) Reset() {
 	*x = ListImagesResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[94]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7961,7 +8969,7 @@ func (x *ListImagesResponse) String() string {
 func (*ListImagesResponse) ProtoMessage() {}
 
 func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[94]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7974,7 +8982,7 @@ func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesResponse.ProtoReflect.Descriptor instead.
 func (*ListImagesResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{94}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *ListImagesResponse) GetImages() []*Image {
@@ -7999,11 +9007,11 @@ type CreateDesktopRequest struct {
 	// Empty means the site of the node that takes the call.
 	Site  string `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"`
 	Image string `protobuf:"bytes,4,opt,name=image,proto3" json:"image,omitempty"`
-	// Zero means 256 MiB.
+	// Zero means 256 MiB, or with UEFI 1 GiB.
 	MemoryBytes uint64 `protobuf:"varint,5,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	// "qemu" or "standin". Empty means "qemu" if the image is bootable, and otherwise a stand-in that leaves the disk alone unless it is blank.
 	Guest string `protobuf:"bytes,6,opt,name=guest,proto3" json:"guest,omitempty"`
-	// In TOML: a virtual machine's cpus and ssh_keys, or a stand-in's profile.
+	// In TOML: a virtual machine's cpus, ssh_keys, user_data, firmware and processor, or a stand-in's profile.
 	GuestArgs string `protobuf:"bytes,7,opt,name=guest_args,json=guestArgs,proto3" json:"guest_args,omitempty"`
 	// As in AssignDesktop. Empty means nobody.
 	User string `protobuf:"bytes,8,opt,name=user,proto3" json:"user,omitempty"`
@@ -8020,7 +9028,7 @@ type CreateDesktopRequest struct {
 
 func (x *CreateDesktopRequest) Reset() {
 	*x = CreateDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[95]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8032,7 +9040,7 @@ func (x *CreateDesktopRequest) String() string {
 func (*CreateDesktopRequest) ProtoMessage() {}
 
 func (x *CreateDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[95]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8045,7 +9053,7 @@ func (x *CreateDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateDesktopRequest.ProtoReflect.Descriptor instead.
 func (*CreateDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{95}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *CreateDesktopRequest) GetRequestId() string {
@@ -8143,7 +9151,7 @@ type HoldNameRequest struct {
 
 func (x *HoldNameRequest) Reset() {
 	*x = HoldNameRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[96]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8155,7 +9163,7 @@ func (x *HoldNameRequest) String() string {
 func (*HoldNameRequest) ProtoMessage() {}
 
 func (x *HoldNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[96]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8168,7 +9176,7 @@ func (x *HoldNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldNameRequest.ProtoReflect.Descriptor instead.
 func (*HoldNameRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{96}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *HoldNameRequest) GetKind() string {
@@ -8193,7 +9201,7 @@ type HoldNameResponse struct {
 
 func (x *HoldNameResponse) Reset() {
 	*x = HoldNameResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[97]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8205,7 +9213,7 @@ func (x *HoldNameResponse) String() string {
 func (*HoldNameResponse) ProtoMessage() {}
 
 func (x *HoldNameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[97]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8218,7 +9226,7 @@ func (x *HoldNameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldNameResponse.ProtoReflect.Descriptor instead.
 func (*HoldNameResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{97}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{107}
 }
 
 type CreateDesktopResponse struct {
@@ -8232,7 +9240,7 @@ type CreateDesktopResponse struct {
 
 func (x *CreateDesktopResponse) Reset() {
 	*x = CreateDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[98]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8244,7 +9252,7 @@ func (x *CreateDesktopResponse) String() string {
 func (*CreateDesktopResponse) ProtoMessage() {}
 
 func (x *CreateDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[98]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8257,7 +9265,7 @@ func (x *CreateDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateDesktopResponse.ProtoReflect.Descriptor instead.
 func (*CreateDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{98}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *CreateDesktopResponse) GetDesktop() *Desktop {
@@ -8289,14 +9297,19 @@ type ListDesktopsRequest struct {
 	// Matches user and name in any letter case.
 	AnyCase bool `protobuf:"varint,13,opt,name=any_case,json=anyCase,proto3" json:"any_case,omitempty"`
 	// Adds the tokens in the sites' records of the user, or of all users.
-	WithTokens    bool `protobuf:"varint,14,opt,name=with_tokens,json=withTokens,proto3" json:"with_tokens,omitempty"`
+	WithTokens bool `protobuf:"varint,14,opt,name=with_tokens,json=withTokens,proto3" json:"with_tokens,omitempty"`
+	// Leaves out all but each desktop's name, state, site, host, epoch, memory, image, user, guest, pin, trouble and pending move.
+	// With names_only, those that have arrived in the last minute still have that much.
+	Brief bool `protobuf:"varint,15,opt,name=brief,proto3" json:"brief,omitempty"`
+	// For nodes. A site lists nothing if the sum of the XXH3 hashes of the names that it would list is one of these.
+	KnownLists    []uint64 `protobuf:"fixed64,16,rep,packed,name=known_lists,json=knownLists,proto3" json:"known_lists,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListDesktopsRequest) Reset() {
 	*x = ListDesktopsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[99]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8308,7 +9321,7 @@ func (x *ListDesktopsRequest) String() string {
 func (*ListDesktopsRequest) ProtoMessage() {}
 
 func (x *ListDesktopsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[99]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8321,7 +9334,7 @@ func (x *ListDesktopsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDesktopsRequest.ProtoReflect.Descriptor instead.
 func (*ListDesktopsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{99}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *ListDesktopsRequest) GetSite() string {
@@ -8373,6 +9386,20 @@ func (x *ListDesktopsRequest) GetWithTokens() bool {
 	return false
 }
 
+func (x *ListDesktopsRequest) GetBrief() bool {
+	if x != nil {
+		return x.Brief
+	}
+	return false
+}
+
+func (x *ListDesktopsRequest) GetKnownLists() []uint64 {
+	if x != nil {
+		return x.KnownLists
+	}
+	return nil
+}
+
 type ListDesktopsResponse struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Desktops         []*Desktop             `protobuf:"bytes,1,rep,name=desktops,proto3" json:"desktops,omitempty"`
@@ -8397,7 +9424,7 @@ type ListDesktopsResponse struct {
 
 func (x *ListDesktopsResponse) Reset() {
 	*x = ListDesktopsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[100]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8409,7 +9436,7 @@ func (x *ListDesktopsResponse) String() string {
 func (*ListDesktopsResponse) ProtoMessage() {}
 
 func (x *ListDesktopsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[100]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8422,7 +9449,7 @@ func (x *ListDesktopsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDesktopsResponse.ProtoReflect.Descriptor instead.
 func (*ListDesktopsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{100}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *ListDesktopsResponse) GetDesktops() []*Desktop {
@@ -8499,7 +9526,7 @@ type GetDesktopRequest struct {
 
 func (x *GetDesktopRequest) Reset() {
 	*x = GetDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[101]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8511,7 +9538,7 @@ func (x *GetDesktopRequest) String() string {
 func (*GetDesktopRequest) ProtoMessage() {}
 
 func (x *GetDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[101]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8524,7 +9551,7 @@ func (x *GetDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDesktopRequest.ProtoReflect.Descriptor instead.
 func (*GetDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{101}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *GetDesktopRequest) GetName() string {
@@ -8552,7 +9579,7 @@ type GetDesktopResponse struct {
 
 func (x *GetDesktopResponse) Reset() {
 	*x = GetDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[102]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8564,7 +9591,7 @@ func (x *GetDesktopResponse) String() string {
 func (*GetDesktopResponse) ProtoMessage() {}
 
 func (x *GetDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[102]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8577,7 +9604,7 @@ func (x *GetDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDesktopResponse.ProtoReflect.Descriptor instead.
 func (*GetDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{102}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *GetDesktopResponse) GetDesktop() *Desktop {
@@ -8604,7 +9631,7 @@ type StartDesktopRequest struct {
 
 func (x *StartDesktopRequest) Reset() {
 	*x = StartDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[103]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8616,7 +9643,7 @@ func (x *StartDesktopRequest) String() string {
 func (*StartDesktopRequest) ProtoMessage() {}
 
 func (x *StartDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[103]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8629,7 +9656,7 @@ func (x *StartDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDesktopRequest.ProtoReflect.Descriptor instead.
 func (*StartDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{103}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{113}
 }
 
 func (x *StartDesktopRequest) GetName() string {
@@ -8655,7 +9682,7 @@ type StartDesktopResponse struct {
 
 func (x *StartDesktopResponse) Reset() {
 	*x = StartDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[104]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8667,7 +9694,7 @@ func (x *StartDesktopResponse) String() string {
 func (*StartDesktopResponse) ProtoMessage() {}
 
 func (x *StartDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[104]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8680,12 +9707,206 @@ func (x *StartDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDesktopResponse.ProtoReflect.Descriptor instead.
 func (*StartDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{104}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{114}
 }
 
 func (x *StartDesktopResponse) GetDesktop() *Desktop {
 	if x != nil {
 		return x.Desktop
+	}
+	return nil
+}
+
+type RestartDesktopRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Seen          string                 `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestartDesktopRequest) Reset() {
+	*x = RestartDesktopRequest{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[115]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestartDesktopRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestartDesktopRequest) ProtoMessage() {}
+
+func (x *RestartDesktopRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[115]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestartDesktopRequest.ProtoReflect.Descriptor instead.
+func (*RestartDesktopRequest) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{115}
+}
+
+func (x *RestartDesktopRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RestartDesktopRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
+	}
+	return ""
+}
+
+type RestartDesktopResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Desktop       *Desktop               `protobuf:"bytes,1,opt,name=desktop,proto3" json:"desktop,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestartDesktopResponse) Reset() {
+	*x = RestartDesktopResponse{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[116]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestartDesktopResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestartDesktopResponse) ProtoMessage() {}
+
+func (x *RestartDesktopResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[116]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestartDesktopResponse.ProtoReflect.Descriptor instead.
+func (*RestartDesktopResponse) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{116}
+}
+
+func (x *RestartDesktopResponse) GetDesktop() *Desktop {
+	if x != nil {
+		return x.Desktop
+	}
+	return nil
+}
+
+type ListOwnDesktopsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListOwnDesktopsRequest) Reset() {
+	*x = ListOwnDesktopsRequest{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[117]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListOwnDesktopsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListOwnDesktopsRequest) ProtoMessage() {}
+
+func (x *ListOwnDesktopsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[117]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListOwnDesktopsRequest.ProtoReflect.Descriptor instead.
+func (*ListOwnDesktopsRequest) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{117}
+}
+
+type ListOwnDesktopsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With only their names, users and epochs.
+	Desktops         []*Desktop `protobuf:"bytes,1,rep,name=desktops,proto3" json:"desktops,omitempty"`
+	UnreachableSites []string   `protobuf:"bytes,2,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
+	// All that the cluster has.
+	Sites         []string `protobuf:"bytes,3,rep,name=sites,proto3" json:"sites,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListOwnDesktopsResponse) Reset() {
+	*x = ListOwnDesktopsResponse{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[118]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListOwnDesktopsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListOwnDesktopsResponse) ProtoMessage() {}
+
+func (x *ListOwnDesktopsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[118]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListOwnDesktopsResponse.ProtoReflect.Descriptor instead.
+func (*ListOwnDesktopsResponse) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{118}
+}
+
+func (x *ListOwnDesktopsResponse) GetDesktops() []*Desktop {
+	if x != nil {
+		return x.Desktops
+	}
+	return nil
+}
+
+func (x *ListOwnDesktopsResponse) GetUnreachableSites() []string {
+	if x != nil {
+		return x.UnreachableSites
+	}
+	return nil
+}
+
+func (x *ListOwnDesktopsResponse) GetSites() []string {
+	if x != nil {
+		return x.Sites
 	}
 	return nil
 }
@@ -8704,7 +9925,7 @@ type StopDesktopRequest struct {
 
 func (x *StopDesktopRequest) Reset() {
 	*x = StopDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[105]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8716,7 +9937,7 @@ func (x *StopDesktopRequest) String() string {
 func (*StopDesktopRequest) ProtoMessage() {}
 
 func (x *StopDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[105]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8729,7 +9950,7 @@ func (x *StopDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopDesktopRequest.ProtoReflect.Descriptor instead.
 func (*StopDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{105}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{119}
 }
 
 func (x *StopDesktopRequest) GetName() string {
@@ -8769,7 +9990,7 @@ type StopDesktopResponse struct {
 
 func (x *StopDesktopResponse) Reset() {
 	*x = StopDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[106]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8781,7 +10002,7 @@ func (x *StopDesktopResponse) String() string {
 func (*StopDesktopResponse) ProtoMessage() {}
 
 func (x *StopDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[106]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8794,7 +10015,7 @@ func (x *StopDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopDesktopResponse.ProtoReflect.Descriptor instead.
 func (*StopDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{106}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{120}
 }
 
 func (x *StopDesktopResponse) GetDesktop() *Desktop {
@@ -8812,7 +10033,9 @@ type SetHardwareRequest struct {
 	// Only for a qemu guest.
 	Cpus uint32 `protobuf:"varint,3,opt,name=cpus,proto3" json:"cpus,omitempty"`
 	// Rounded up to whole blocks of 4 KiB, and no less than it is.
-	DiskBytes     uint64 `protobuf:"varint,4,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	DiskBytes uint64 `protobuf:"varint,4,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	// Only for a qemu guest.
+	Processor     string `protobuf:"bytes,5,opt,name=processor,proto3" json:"processor,omitempty"`
 	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -8820,7 +10043,7 @@ type SetHardwareRequest struct {
 
 func (x *SetHardwareRequest) Reset() {
 	*x = SetHardwareRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[107]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8832,7 +10055,7 @@ func (x *SetHardwareRequest) String() string {
 func (*SetHardwareRequest) ProtoMessage() {}
 
 func (x *SetHardwareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[107]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8845,7 +10068,7 @@ func (x *SetHardwareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHardwareRequest.ProtoReflect.Descriptor instead.
 func (*SetHardwareRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{107}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{121}
 }
 
 func (x *SetHardwareRequest) GetName() string {
@@ -8876,6 +10099,13 @@ func (x *SetHardwareRequest) GetDiskBytes() uint64 {
 	return 0
 }
 
+func (x *SetHardwareRequest) GetProcessor() string {
+	if x != nil {
+		return x.Processor
+	}
+	return ""
+}
+
 func (x *SetHardwareRequest) GetSeen() string {
 	if x != nil {
 		return x.Seen
@@ -8892,7 +10122,7 @@ type SetHardwareResponse struct {
 
 func (x *SetHardwareResponse) Reset() {
 	*x = SetHardwareResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[108]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8904,7 +10134,7 @@ func (x *SetHardwareResponse) String() string {
 func (*SetHardwareResponse) ProtoMessage() {}
 
 func (x *SetHardwareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[108]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8917,7 +10147,7 @@ func (x *SetHardwareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHardwareResponse.ProtoReflect.Descriptor instead.
 func (*SetHardwareResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{108}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{122}
 }
 
 func (x *SetHardwareResponse) GetDesktop() *Desktop {
@@ -8940,7 +10170,7 @@ type DeleteDesktopRequest struct {
 
 func (x *DeleteDesktopRequest) Reset() {
 	*x = DeleteDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[109]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8952,7 +10182,7 @@ func (x *DeleteDesktopRequest) String() string {
 func (*DeleteDesktopRequest) ProtoMessage() {}
 
 func (x *DeleteDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[109]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8965,7 +10195,7 @@ func (x *DeleteDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDesktopRequest.ProtoReflect.Descriptor instead.
 func (*DeleteDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{109}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{123}
 }
 
 func (x *DeleteDesktopRequest) GetName() string {
@@ -9003,7 +10233,7 @@ type DeleteDesktopResponse struct {
 
 func (x *DeleteDesktopResponse) Reset() {
 	*x = DeleteDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[110]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9015,7 +10245,7 @@ func (x *DeleteDesktopResponse) String() string {
 func (*DeleteDesktopResponse) ProtoMessage() {}
 
 func (x *DeleteDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[110]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9028,7 +10258,7 @@ func (x *DeleteDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDesktopResponse.ProtoReflect.Descriptor instead.
 func (*DeleteDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{110}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{124}
 }
 
 func (x *DeleteDesktopResponse) GetDeletion() *Deletion {
@@ -9062,7 +10292,7 @@ type RestoreDesktopRequest struct {
 
 func (x *RestoreDesktopRequest) Reset() {
 	*x = RestoreDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[111]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9074,7 +10304,7 @@ func (x *RestoreDesktopRequest) String() string {
 func (*RestoreDesktopRequest) ProtoMessage() {}
 
 func (x *RestoreDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[111]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9087,7 +10317,7 @@ func (x *RestoreDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreDesktopRequest.ProtoReflect.Descriptor instead.
 func (*RestoreDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{111}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{125}
 }
 
 func (x *RestoreDesktopRequest) GetName() string {
@@ -9115,7 +10345,7 @@ type RestoreDesktopResponse struct {
 
 func (x *RestoreDesktopResponse) Reset() {
 	*x = RestoreDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[112]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9127,7 +10357,7 @@ func (x *RestoreDesktopResponse) String() string {
 func (*RestoreDesktopResponse) ProtoMessage() {}
 
 func (x *RestoreDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[112]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9140,7 +10370,7 @@ func (x *RestoreDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreDesktopResponse.ProtoReflect.Descriptor instead.
 func (*RestoreDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{112}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{126}
 }
 
 func (x *RestoreDesktopResponse) GetDesktop() *Desktop {
@@ -9167,7 +10397,7 @@ type EraseDesktopRequest struct {
 
 func (x *EraseDesktopRequest) Reset() {
 	*x = EraseDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[113]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9179,7 +10409,7 @@ func (x *EraseDesktopRequest) String() string {
 func (*EraseDesktopRequest) ProtoMessage() {}
 
 func (x *EraseDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[113]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9192,7 +10422,7 @@ func (x *EraseDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseDesktopRequest.ProtoReflect.Descriptor instead.
 func (*EraseDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{113}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{127}
 }
 
 func (x *EraseDesktopRequest) GetName() string {
@@ -9221,7 +10451,7 @@ type EraseDesktopResponse struct {
 
 func (x *EraseDesktopResponse) Reset() {
 	*x = EraseDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[114]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9233,7 +10463,7 @@ func (x *EraseDesktopResponse) String() string {
 func (*EraseDesktopResponse) ProtoMessage() {}
 
 func (x *EraseDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[114]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9246,7 +10476,7 @@ func (x *EraseDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseDesktopResponse.ProtoReflect.Descriptor instead.
 func (*EraseDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{114}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{128}
 }
 
 func (x *EraseDesktopResponse) GetWaiting() *Erasure {
@@ -9273,7 +10503,7 @@ type ListDeletedRequest struct {
 
 func (x *ListDeletedRequest) Reset() {
 	*x = ListDeletedRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[115]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9285,7 +10515,7 @@ func (x *ListDeletedRequest) String() string {
 func (*ListDeletedRequest) ProtoMessage() {}
 
 func (x *ListDeletedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[115]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9298,7 +10528,7 @@ func (x *ListDeletedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeletedRequest.ProtoReflect.Descriptor instead.
 func (*ListDeletedRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{115}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{129}
 }
 
 func (x *ListDeletedRequest) GetSite() string {
@@ -9319,7 +10549,7 @@ type ListDeletedResponse struct {
 
 func (x *ListDeletedResponse) Reset() {
 	*x = ListDeletedResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[116]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9331,7 +10561,7 @@ func (x *ListDeletedResponse) String() string {
 func (*ListDeletedResponse) ProtoMessage() {}
 
 func (x *ListDeletedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[116]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9344,7 +10574,7 @@ func (x *ListDeletedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeletedResponse.ProtoReflect.Descriptor instead.
 func (*ListDeletedResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{116}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{130}
 }
 
 func (x *ListDeletedResponse) GetDesktops() []*Desktop {
@@ -9374,16 +10604,18 @@ type SetCommuteRequest struct {
 	HomeSite string                 `protobuf:"bytes,2,opt,name=home_site,json=homeSite,proto3" json:"home_site,omitempty"`
 	WorkSite string                 `protobuf:"bytes,3,opt,name=work_site,json=workSite,proto3" json:"work_site,omitempty"`
 	// When its user usually leaves each, as the time since midnight in UTC. They serve until its own trips have shown that.
-	LeavesHome    *durationpb.Duration `protobuf:"bytes,4,opt,name=leaves_home,json=leavesHome,proto3" json:"leaves_home,omitempty"`
-	LeavesWork    *durationpb.Duration `protobuf:"bytes,5,opt,name=leaves_work,json=leavesWork,proto3" json:"leaves_work,omitempty"`
-	Seen          string               `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	LeavesHome *durationpb.Duration `protobuf:"bytes,4,opt,name=leaves_home,json=leavesHome,proto3" json:"leaves_home,omitempty"`
+	LeavesWork *durationpb.Duration `protobuf:"bytes,5,opt,name=leaves_work,json=leavesWork,proto3" json:"leaves_work,omitempty"`
+	// The days on which they usually go to work, by the date in UTC at leaves_home. Unset if that is not known.
+	UsualDays     *Weekdays `protobuf:"bytes,6,opt,name=usual_days,json=usualDays,proto3" json:"usual_days,omitempty"`
+	Seen          string    `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetCommuteRequest) Reset() {
 	*x = SetCommuteRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[117]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9395,7 +10627,7 @@ func (x *SetCommuteRequest) String() string {
 func (*SetCommuteRequest) ProtoMessage() {}
 
 func (x *SetCommuteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[117]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9408,7 +10640,7 @@ func (x *SetCommuteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCommuteRequest.ProtoReflect.Descriptor instead.
 func (*SetCommuteRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{117}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{131}
 }
 
 func (x *SetCommuteRequest) GetName() string {
@@ -9446,6 +10678,13 @@ func (x *SetCommuteRequest) GetLeavesWork() *durationpb.Duration {
 	return nil
 }
 
+func (x *SetCommuteRequest) GetUsualDays() *Weekdays {
+	if x != nil {
+		return x.UsualDays
+	}
+	return nil
+}
+
 func (x *SetCommuteRequest) GetSeen() string {
 	if x != nil {
 		return x.Seen
@@ -9453,15 +10692,547 @@ func (x *SetCommuteRequest) GetSeen() string {
 	return ""
 }
 
-type SetCommuteResponse struct {
+type Weekdays struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 0 for Sunday to 6.
+	Days          []uint32 `protobuf:"varint,1,rep,packed,name=days,proto3" json:"days,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Weekdays) Reset() {
+	*x = Weekdays{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Weekdays) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Weekdays) ProtoMessage() {}
+
+func (x *Weekdays) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Weekdays.ProtoReflect.Descriptor instead.
+func (*Weekdays) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{132}
+}
+
+func (x *Weekdays) GetDays() []uint32 {
+	if x != nil {
+		return x.Days
+	}
+	return nil
+}
+
+// What a desktop's host expects of its user.
+type Outlook struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of the coming week, in order.
+	Trips []*ExpectedTrip `protobuf:"bytes,1,rep,name=trips,proto3" json:"trips,omitempty"`
+	// The site to which the desktop will move ahead of them, if any, and from when. It goes once its standby there is fresh.
+	GoesAheadTo string                 `protobuf:"bytes,2,opt,name=goes_ahead_to,json=goesAheadTo,proto3" json:"goes_ahead_to,omitempty"`
+	GoesAhead   *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=goes_ahead,json=goesAhead,proto3" json:"goes_ahead,omitempty"`
+	// Why it may not do that now.
+	StaysBecause  string `protobuf:"bytes,4,opt,name=stays_because,json=staysBecause,proto3" json:"stays_because,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Outlook) Reset() {
+	*x = Outlook{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Outlook) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Outlook) ProtoMessage() {}
+
+func (x *Outlook) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Outlook.ProtoReflect.Descriptor instead.
+func (*Outlook) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{133}
+}
+
+func (x *Outlook) GetTrips() []*ExpectedTrip {
+	if x != nil {
+		return x.Trips
+	}
+	return nil
+}
+
+func (x *Outlook) GetGoesAheadTo() string {
+	if x != nil {
+		return x.GoesAheadTo
+	}
+	return ""
+}
+
+func (x *Outlook) GetGoesAhead() *timestamppb.Timestamp {
+	if x != nil {
+		return x.GoesAhead
+	}
+	return nil
+}
+
+func (x *Outlook) GetStaysBecause() string {
+	if x != nil {
+		return x.StaysBecause
+	}
+	return ""
+}
+
+type ExpectedTrip struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	To    string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
+	Time  *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
+	// From 0 to 1.
+	Chance        float64 `protobuf:"fixed64,3,opt,name=chance,proto3" json:"chance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpectedTrip) Reset() {
+	*x = ExpectedTrip{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpectedTrip) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpectedTrip) ProtoMessage() {}
+
+func (x *ExpectedTrip) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpectedTrip.ProtoReflect.Descriptor instead.
+func (*ExpectedTrip) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{134}
+}
+
+func (x *ExpectedTrip) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *ExpectedTrip) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *ExpectedTrip) GetChance() float64 {
+	if x != nil {
+		return x.Chance
+	}
+	return 0
+}
+
+// Where a user will work on one date. A shift belongs to the date on which it begins.
+type Booking struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Such as 2027-01-12.
+	Date string `protobuf:"bytes,1,opt,name=date,proto3" json:"date,omitempty"`
+	// A request sets one of these three, or none for the desktop's work_site.
+	Site   string `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	Home   bool   `protobuf:"varint,3,opt,name=home,proto3" json:"home,omitempty"`
+	Cancel bool   `protobuf:"varint,4,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	// The date's two midnights. A request may give these in place of a time_zone.
+	Begins        *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=begins,proto3" json:"begins,omitempty"`
+	Ends          *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=ends,proto3" json:"ends,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Booking) Reset() {
+	*x = Booking{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Booking) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Booking) ProtoMessage() {}
+
+func (x *Booking) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Booking.ProtoReflect.Descriptor instead.
+func (*Booking) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{135}
+}
+
+func (x *Booking) GetDate() string {
+	if x != nil {
+		return x.Date
+	}
+	return ""
+}
+
+func (x *Booking) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *Booking) GetHome() bool {
+	if x != nil {
+		return x.Home
+	}
+	return false
+}
+
+func (x *Booking) GetCancel() bool {
+	if x != nil {
+		return x.Cancel
+	}
+	return false
+}
+
+func (x *Booking) GetBegins() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Begins
+	}
+	return nil
+}
+
+func (x *Booking) GetEnds() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Ends
+	}
+	return nil
+}
+
+type BookRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Each replaces any for its date. A desktop has at most 32 for dates that have yet to end.
+	Bookings []*Booking `protobuf:"bytes,2,rep,name=bookings,proto3" json:"bookings,omitempty"`
+	// The user's, such as Europe/Berlin.
+	TimeZone      string `protobuf:"bytes,3,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
+	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BookRequest) Reset() {
+	*x = BookRequest{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BookRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BookRequest) ProtoMessage() {}
+
+func (x *BookRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BookRequest.ProtoReflect.Descriptor instead.
+func (*BookRequest) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{136}
+}
+
+func (x *BookRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *BookRequest) GetBookings() []*Booking {
+	if x != nil {
+		return x.Bookings
+	}
+	return nil
+}
+
+func (x *BookRequest) GetTimeZone() string {
+	if x != nil {
+		return x.TimeZone
+	}
+	return ""
+}
+
+func (x *BookRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
+	}
+	return ""
+}
+
+type BookResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in Desktop.
+	Bookings      []*Booking `protobuf:"bytes,1,rep,name=bookings,proto3" json:"bookings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BookResponse) Reset() {
+	*x = BookResponse{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BookResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BookResponse) ProtoMessage() {}
+
+func (x *BookResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BookResponse.ProtoReflect.Descriptor instead.
+func (*BookResponse) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{137}
+}
+
+func (x *BookResponse) GetBookings() []*Booking {
+	if x != nil {
+		return x.Bookings
+	}
+	return nil
+}
+
+type Span struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	Until         *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Span) Reset() {
+	*x = Span{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Span) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Span) ProtoMessage() {}
+
+func (x *Span) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Span.ProtoReflect.Descriptor instead.
+func (*Span) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{138}
+}
+
+func (x *Span) GetFrom() *timestamppb.Timestamp {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *Span) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
+type ExpectRebootRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// In which it will be restarted; a week at most. It replaces the last, and if it is unset none is expected.
+	Reboot        *Span  `protobuf:"bytes,2,opt,name=reboot,proto3" json:"reboot,omitempty"`
+	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpectRebootRequest) Reset() {
+	*x = ExpectRebootRequest{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpectRebootRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpectRebootRequest) ProtoMessage() {}
+
+func (x *ExpectRebootRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpectRebootRequest.ProtoReflect.Descriptor instead.
+func (*ExpectRebootRequest) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{139}
+}
+
+func (x *ExpectRebootRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ExpectRebootRequest) GetReboot() *Span {
+	if x != nil {
+		return x.Reboot
+	}
+	return nil
+}
+
+func (x *ExpectRebootRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
+	}
+	return ""
+}
+
+type ExpectRebootResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpectRebootResponse) Reset() {
+	*x = ExpectRebootResponse{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpectRebootResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpectRebootResponse) ProtoMessage() {}
+
+func (x *ExpectRebootResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpectRebootResponse.ProtoReflect.Descriptor instead.
+func (*ExpectRebootResponse) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{140}
+}
+
+type SetCommuteResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in the request, unless a node of protocol version 3 has dropped them.
+	UsualDays     *Weekdays `protobuf:"bytes,1,opt,name=usual_days,json=usualDays,proto3" json:"usual_days,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetCommuteResponse) Reset() {
 	*x = SetCommuteResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[118]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9473,7 +11244,7 @@ func (x *SetCommuteResponse) String() string {
 func (*SetCommuteResponse) ProtoMessage() {}
 
 func (x *SetCommuteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[118]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9486,7 +11257,14 @@ func (x *SetCommuteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCommuteResponse.ProtoReflect.Descriptor instead.
 func (*SetCommuteResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{118}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{141}
+}
+
+func (x *SetCommuteResponse) GetUsualDays() *Weekdays {
+	if x != nil {
+		return x.UsualDays
+	}
+	return nil
 }
 
 // What 'desktop ready' makes of ListDesktops and ListStandbys.
@@ -9502,7 +11280,7 @@ type Readiness struct {
 
 func (x *Readiness) Reset() {
 	*x = Readiness{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9514,7 +11292,7 @@ func (x *Readiness) String() string {
 func (*Readiness) ProtoMessage() {}
 
 func (x *Readiness) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9527,7 +11305,7 @@ func (x *Readiness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness.ProtoReflect.Descriptor instead.
 func (*Readiness) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{119}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{142}
 }
 
 func (x *Readiness) GetTrips() []*Readiness_Trip {
@@ -9560,7 +11338,7 @@ type SiteSilent struct {
 
 func (x *SiteSilent) Reset() {
 	*x = SiteSilent{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9572,7 +11350,7 @@ func (x *SiteSilent) String() string {
 func (*SiteSilent) ProtoMessage() {}
 
 func (x *SiteSilent) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9585,7 +11363,7 @@ func (x *SiteSilent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteSilent.ProtoReflect.Descriptor instead.
 func (*SiteSilent) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{120}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{143}
 }
 
 // A detail of the error with which a late order is refused.
@@ -9599,7 +11377,7 @@ type Overtaken struct {
 
 func (x *Overtaken) Reset() {
 	*x = Overtaken{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9611,7 +11389,7 @@ func (x *Overtaken) String() string {
 func (*Overtaken) ProtoMessage() {}
 
 func (x *Overtaken) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9624,7 +11402,7 @@ func (x *Overtaken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overtaken.ProtoReflect.Descriptor instead.
 func (*Overtaken) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{121}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{144}
 }
 
 func (x *Overtaken) GetRisks() []string {
@@ -9644,7 +11422,7 @@ type Challenge struct {
 
 func (x *Challenge) Reset() {
 	*x = Challenge{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9656,7 +11434,7 @@ func (x *Challenge) String() string {
 func (*Challenge) ProtoMessage() {}
 
 func (x *Challenge) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9669,7 +11447,7 @@ func (x *Challenge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Challenge.ProtoReflect.Descriptor instead.
 func (*Challenge) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{122}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{145}
 }
 
 func (x *Challenge) GetNonce() uint64 {
@@ -9696,7 +11474,7 @@ type GetRevisionRequest struct {
 
 func (x *GetRevisionRequest) Reset() {
 	*x = GetRevisionRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9708,7 +11486,7 @@ func (x *GetRevisionRequest) String() string {
 func (*GetRevisionRequest) ProtoMessage() {}
 
 func (x *GetRevisionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9721,7 +11499,7 @@ func (x *GetRevisionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRevisionRequest.ProtoReflect.Descriptor instead.
 func (*GetRevisionRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{123}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{146}
 }
 
 func (x *GetRevisionRequest) GetSubject() isGetRevisionRequest_Subject {
@@ -9840,7 +11618,7 @@ type GetRevisionResponse struct {
 
 func (x *GetRevisionResponse) Reset() {
 	*x = GetRevisionResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9852,7 +11630,7 @@ func (x *GetRevisionResponse) String() string {
 func (*GetRevisionResponse) ProtoMessage() {}
 
 func (x *GetRevisionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9865,7 +11643,7 @@ func (x *GetRevisionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRevisionResponse.ProtoReflect.Descriptor instead.
 func (*GetRevisionResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{124}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{147}
 }
 
 func (x *GetRevisionResponse) GetRevision() string {
@@ -9875,16 +11653,740 @@ func (x *GetRevisionResponse) GetRevision() string {
 	return ""
 }
 
-type ExportDiskRequest struct {
+type Snapshot struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Wherever a request takes a snapshot, this will do as well as the name.
+	Id   string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// "named", "undo", or for one of the schedule's "hourly", "daily" or "weekly".
+	Kind      string                 `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
+	Taken     *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=taken,proto3" json:"taken,omitempty"`
+	By        string                 `protobuf:"bytes,5,opt,name=by,proto3" json:"by,omitempty"`
+	ByUser    bool                   `protobuf:"varint,6,opt,name=by_user,json=byUser,proto3" json:"by_user,omitempty"`
+	DiskBytes uint64                 `protobuf:"varint,7,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	// Those that have it, and have answered. A user is not shown the nodes.
+	Sites []string `protobuf:"bytes,8,rep,name=sites,proto3" json:"sites,omitempty"`
+	Nodes []string `protobuf:"bytes,9,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// It may have writes that the disk lost in a recovery or a restore.
+	Stray         bool `protobuf:"varint,10,opt,name=stray,proto3" json:"stray,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Snapshot) Reset() {
+	*x = Snapshot{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Snapshot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Snapshot) ProtoMessage() {}
+
+func (x *Snapshot) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
+func (*Snapshot) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{148}
+}
+
+func (x *Snapshot) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Snapshot) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Snapshot) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Snapshot) GetTaken() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Taken
+	}
+	return nil
+}
+
+func (x *Snapshot) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *Snapshot) GetByUser() bool {
+	if x != nil {
+		return x.ByUser
+	}
+	return false
+}
+
+func (x *Snapshot) GetDiskBytes() uint64 {
+	if x != nil {
+		return x.DiskBytes
+	}
+	return 0
+}
+
+func (x *Snapshot) GetSites() []string {
+	if x != nil {
+		return x.Sites
+	}
+	return nil
+}
+
+func (x *Snapshot) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *Snapshot) GetStray() bool {
+	if x != nil {
+		return x.Stray
+	}
+	return false
+}
+
+type ListSnapshotsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *ListSnapshotsRequest) Reset() {
+	*x = ListSnapshotsRequest{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSnapshotsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSnapshotsRequest) ProtoMessage() {}
+
+func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
+func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{149}
+}
+
+func (x *ListSnapshotsRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type ListSnapshotsResponse struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Snapshots []*Snapshot            `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	// Which may have more.
+	UnreachableSites []string `protobuf:"bytes,2,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
+	// The most that they take on any node, beside the disk.
+	Bytes uint64 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// Why the desktop's host has not answered, if it has not.
+	Hostless  string `protobuf:"bytes,4,opt,name=hostless,proto3" json:"hostless,omitempty"`
+	DesktopId string `protobuf:"bytes,5,opt,name=desktop_id,json=desktopId,proto3" json:"desktop_id,omitempty"`
+	// Those whose copies are being replaced.
+	DamagedNodes  []string `protobuf:"bytes,6,rep,name=damaged_nodes,json=damagedNodes,proto3" json:"damaged_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSnapshotsResponse) Reset() {
+	*x = ListSnapshotsResponse{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSnapshotsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSnapshotsResponse) ProtoMessage() {}
+
+func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
+func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{150}
+}
+
+func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
+func (x *ListSnapshotsResponse) GetUnreachableSites() []string {
+	if x != nil {
+		return x.UnreachableSites
+	}
+	return nil
+}
+
+func (x *ListSnapshotsResponse) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *ListSnapshotsResponse) GetHostless() string {
+	if x != nil {
+		return x.Hostless
+	}
+	return ""
+}
+
+func (x *ListSnapshotsResponse) GetDesktopId() string {
+	if x != nil {
+		return x.DesktopId
+	}
+	return ""
+}
+
+func (x *ListSnapshotsResponse) GetDamagedNodes() []string {
+	if x != nil {
+		return x.DamagedNodes
+	}
+	return nil
+}
+
+type TakeSnapshotRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Chosen by the caller, so that repeating the call does no harm.
+	RequestId     string `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Snapshot      string `protobuf:"bytes,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakeSnapshotRequest) Reset() {
+	*x = TakeSnapshotRequest{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakeSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakeSnapshotRequest) ProtoMessage() {}
+
+func (x *TakeSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakeSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*TakeSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{151}
+}
+
+func (x *TakeSnapshotRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *TakeSnapshotRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *TakeSnapshotRequest) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+func (x *TakeSnapshotRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
+	}
+	return ""
+}
+
+type TakeSnapshotResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot      *Snapshot              `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakeSnapshotResponse) Reset() {
+	*x = TakeSnapshotResponse{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakeSnapshotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakeSnapshotResponse) ProtoMessage() {}
+
+func (x *TakeSnapshotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakeSnapshotResponse.ProtoReflect.Descriptor instead.
+func (*TakeSnapshotResponse) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{152}
+}
+
+func (x *TakeSnapshotResponse) GetSnapshot() *Snapshot {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
+type DeleteSnapshotRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Snapshot      string                 `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Seen          string                 `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteSnapshotRequest) Reset() {
+	*x = DeleteSnapshotRequest{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteSnapshotRequest) ProtoMessage() {}
+
+func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{153}
+}
+
+func (x *DeleteSnapshotRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *DeleteSnapshotRequest) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+func (x *DeleteSnapshotRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
+	}
+	return ""
+}
+
+type DeleteSnapshotResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Which drop their copies when they are back.
+	UnreachableSites []string `protobuf:"bytes,1,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *DeleteSnapshotResponse) Reset() {
+	*x = DeleteSnapshotResponse{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteSnapshotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteSnapshotResponse) ProtoMessage() {}
+
+func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteSnapshotResponse.ProtoReflect.Descriptor instead.
+func (*DeleteSnapshotResponse) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{154}
+}
+
+func (x *DeleteSnapshotResponse) GetUnreachableSites() []string {
+	if x != nil {
+		return x.UnreachableSites
+	}
+	return nil
+}
+
+type RollBackDesktopRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Snapshot      string                 `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Seen          string                 `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RollBackDesktopRequest) Reset() {
+	*x = RollBackDesktopRequest{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RollBackDesktopRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RollBackDesktopRequest) ProtoMessage() {}
+
+func (x *RollBackDesktopRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RollBackDesktopRequest.ProtoReflect.Descriptor instead.
+func (*RollBackDesktopRequest) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{155}
+}
+
+func (x *RollBackDesktopRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RollBackDesktopRequest) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+func (x *RollBackDesktopRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
+	}
+	return ""
+}
+
+type RollBackDesktopResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Desktop *Desktop               `protobuf:"bytes,1,opt,name=desktop,proto3" json:"desktop,omitempty"`
+	To      *Snapshot              `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	// The disk as it was before.
+	Undo          *Snapshot `protobuf:"bytes,3,opt,name=undo,proto3" json:"undo,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RollBackDesktopResponse) Reset() {
+	*x = RollBackDesktopResponse{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RollBackDesktopResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RollBackDesktopResponse) ProtoMessage() {}
+
+func (x *RollBackDesktopResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RollBackDesktopResponse.ProtoReflect.Descriptor instead.
+func (*RollBackDesktopResponse) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{156}
+}
+
+func (x *RollBackDesktopResponse) GetDesktop() *Desktop {
+	if x != nil {
+		return x.Desktop
+	}
+	return nil
+}
+
+func (x *RollBackDesktopResponse) GetTo() *Snapshot {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
+func (x *RollBackDesktopResponse) GetUndo() *Snapshot {
+	if x != nil {
+		return x.Undo
+	}
+	return nil
+}
+
+type CloneSnapshotRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in CreateDesktop.
+	RequestId string `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Name      string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	User      string `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
+	// The desktop whose snapshot it is.
+	Source        string `protobuf:"bytes,4,opt,name=source,proto3" json:"source,omitempty"`
+	Snapshot      string `protobuf:"bytes,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CloneSnapshotRequest) Reset() {
+	*x = CloneSnapshotRequest{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CloneSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CloneSnapshotRequest) ProtoMessage() {}
+
+func (x *CloneSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CloneSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*CloneSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{157}
+}
+
+func (x *CloneSnapshotRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *CloneSnapshotRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *CloneSnapshotRequest) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *CloneSnapshotRequest) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *CloneSnapshotRequest) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+func (x *CloneSnapshotRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
+	}
+	return ""
+}
+
+type CloneSnapshotResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Desktop       *Desktop               `protobuf:"bytes,1,opt,name=desktop,proto3" json:"desktop,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CloneSnapshotResponse) Reset() {
+	*x = CloneSnapshotResponse{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CloneSnapshotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CloneSnapshotResponse) ProtoMessage() {}
+
+func (x *CloneSnapshotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CloneSnapshotResponse.ProtoReflect.Descriptor instead.
+func (*CloneSnapshotResponse) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{158}
+}
+
+func (x *CloneSnapshotResponse) GetDesktop() *Desktop {
+	if x != nil {
+		return x.Desktop
+	}
+	return nil
+}
+
+type ExportDiskRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A desktop, or DESKTOP@SNAPSHOT. A snapshot's extents come in rising order, and none twice.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Another snapshot. The extents are then those that differ from it, and go over it instead of zeros.
+	Since         string `protobuf:"bytes,2,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
 func (x *ExportDiskRequest) Reset() {
 	*x = ExportDiskRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9896,7 +12398,7 @@ func (x *ExportDiskRequest) String() string {
 func (*ExportDiskRequest) ProtoMessage() {}
 
 func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9909,7 +12411,7 @@ func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskRequest.ProtoReflect.Descriptor instead.
 func (*ExportDiskRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{125}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{159}
 }
 
 func (x *ExportDiskRequest) GetName() string {
@@ -9919,19 +12421,29 @@ func (x *ExportDiskRequest) GetName() string {
 	return ""
 }
 
+func (x *ExportDiskRequest) GetSince() string {
+	if x != nil {
+		return x.Since
+	}
+	return ""
+}
+
 // The first message holds only the size, and each later one an extent of whole blocks, of at most 1 MiB.
 type ExportDiskResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SizeBytes     uint64                 `protobuf:"varint,1,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	Offset        uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
-	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	SizeBytes uint64                 `protobuf:"varint,1,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	Offset    uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Data      []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	// For a snapshot, the first message also identifies its content, and that of the request's since.
+	Content       string `protobuf:"bytes,4,opt,name=content,proto3" json:"content,omitempty"`
+	SinceContent  string `protobuf:"bytes,5,opt,name=since_content,json=sinceContent,proto3" json:"since_content,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportDiskResponse) Reset() {
 	*x = ExportDiskResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9943,7 +12455,7 @@ func (x *ExportDiskResponse) String() string {
 func (*ExportDiskResponse) ProtoMessage() {}
 
 func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9956,7 +12468,7 @@ func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskResponse.ProtoReflect.Descriptor instead.
 func (*ExportDiskResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{126}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{160}
 }
 
 func (x *ExportDiskResponse) GetSizeBytes() uint64 {
@@ -9980,9 +12492,23 @@ func (x *ExportDiskResponse) GetData() []byte {
 	return nil
 }
 
+func (x *ExportDiskResponse) GetContent() string {
+	if x != nil {
+		return x.Content
+	}
+	return ""
+}
+
+func (x *ExportDiskResponse) GetSinceContent() string {
+	if x != nil {
+		return x.SinceContent
+	}
+	return ""
+}
+
 type OpenDiskRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Only in the first message.
+	// Only in the first message. A desktop, or DESKTOP@SNAPSHOT, which refuses writes.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Data []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
 	// Only in the first message: the last that an earlier stream gave. A disk that has lost that write is refused.
@@ -9995,7 +12521,7 @@ type OpenDiskRequest struct {
 
 func (x *OpenDiskRequest) Reset() {
 	*x = OpenDiskRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10007,7 +12533,7 @@ func (x *OpenDiskRequest) String() string {
 func (*OpenDiskRequest) ProtoMessage() {}
 
 func (x *OpenDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10020,7 +12546,7 @@ func (x *OpenDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenDiskRequest.ProtoReflect.Descriptor instead.
 func (*OpenDiskRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{127}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{161}
 }
 
 func (x *OpenDiskRequest) GetName() string {
@@ -10062,7 +12588,7 @@ type OpenDiskResponse struct {
 
 func (x *OpenDiskResponse) Reset() {
 	*x = OpenDiskResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10074,7 +12600,7 @@ func (x *OpenDiskResponse) String() string {
 func (*OpenDiskResponse) ProtoMessage() {}
 
 func (x *OpenDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10087,7 +12613,7 @@ func (x *OpenDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenDiskResponse.ProtoReflect.Descriptor instead.
 func (*OpenDiskResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{128}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{162}
 }
 
 func (x *OpenDiskResponse) GetData() []byte {
@@ -10112,15 +12638,17 @@ type RequestMoveRequest struct {
 	// A site, or a node as SITE/NAME.
 	To string `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
 	// The request only follows the caller's whereabouts, so a pin refuses or cancels it whoever the caller is.
-	Following     bool   `protobuf:"varint,4,opt,name=following,proto3" json:"following,omitempty"`
-	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	Following bool `protobuf:"varint,4,opt,name=following,proto3" json:"following,omitempty"`
+	// For how long the user has already wanted this move, as behind a cut. The link's schedule counts up to two hours of it.
+	Waited        *durationpb.Duration `protobuf:"bytes,5,opt,name=waited,proto3" json:"waited,omitempty"`
+	Seen          string               `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RequestMoveRequest) Reset() {
 	*x = RequestMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10132,7 +12660,7 @@ func (x *RequestMoveRequest) String() string {
 func (*RequestMoveRequest) ProtoMessage() {}
 
 func (x *RequestMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10145,7 +12673,7 @@ func (x *RequestMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestMoveRequest.ProtoReflect.Descriptor instead.
 func (*RequestMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{129}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{163}
 }
 
 func (x *RequestMoveRequest) GetId() string {
@@ -10176,6 +12704,13 @@ func (x *RequestMoveRequest) GetFollowing() bool {
 	return false
 }
 
+func (x *RequestMoveRequest) GetWaited() *durationpb.Duration {
+	if x != nil {
+		return x.Waited
+	}
+	return nil
+}
+
 func (x *RequestMoveRequest) GetSeen() string {
 	if x != nil {
 		return x.Seen
@@ -10192,7 +12727,7 @@ type RequestMoveResponse struct {
 
 func (x *RequestMoveResponse) Reset() {
 	*x = RequestMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10204,7 +12739,7 @@ func (x *RequestMoveResponse) String() string {
 func (*RequestMoveResponse) ProtoMessage() {}
 
 func (x *RequestMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10217,7 +12752,7 @@ func (x *RequestMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestMoveResponse.ProtoReflect.Descriptor instead.
 func (*RequestMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{130}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{164}
 }
 
 func (x *RequestMoveResponse) GetMove() *Move {
@@ -10238,7 +12773,7 @@ type WatchMoveRequest struct {
 
 func (x *WatchMoveRequest) Reset() {
 	*x = WatchMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10250,7 +12785,7 @@ func (x *WatchMoveRequest) String() string {
 func (*WatchMoveRequest) ProtoMessage() {}
 
 func (x *WatchMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10263,7 +12798,7 @@ func (x *WatchMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMoveRequest.ProtoReflect.Descriptor instead.
 func (*WatchMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{131}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{165}
 }
 
 func (x *WatchMoveRequest) GetName() string {
@@ -10289,7 +12824,7 @@ type WatchMoveResponse struct {
 
 func (x *WatchMoveResponse) Reset() {
 	*x = WatchMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10301,7 +12836,7 @@ func (x *WatchMoveResponse) String() string {
 func (*WatchMoveResponse) ProtoMessage() {}
 
 func (x *WatchMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10314,7 +12849,7 @@ func (x *WatchMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMoveResponse.ProtoReflect.Descriptor instead.
 func (*WatchMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{132}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{166}
 }
 
 func (x *WatchMoveResponse) GetMove() *Move {
@@ -10337,7 +12872,7 @@ type GetFullHashRequest struct {
 
 func (x *GetFullHashRequest) Reset() {
 	*x = GetFullHashRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10349,7 +12884,7 @@ func (x *GetFullHashRequest) String() string {
 func (*GetFullHashRequest) ProtoMessage() {}
 
 func (x *GetFullHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10362,7 +12897,7 @@ func (x *GetFullHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFullHashRequest.ProtoReflect.Descriptor instead.
 func (*GetFullHashRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{133}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{167}
 }
 
 func (x *GetFullHashRequest) GetName() string {
@@ -10398,7 +12933,7 @@ type GetFullHashResponse struct {
 
 func (x *GetFullHashResponse) Reset() {
 	*x = GetFullHashResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10410,7 +12945,7 @@ func (x *GetFullHashResponse) String() string {
 func (*GetFullHashResponse) ProtoMessage() {}
 
 func (x *GetFullHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10423,7 +12958,7 @@ func (x *GetFullHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFullHashResponse.ProtoReflect.Descriptor instead.
 func (*GetFullHashResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{134}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{168}
 }
 
 func (x *GetFullHashResponse) GetPending() bool {
@@ -10452,7 +12987,7 @@ type CancelMoveRequest struct {
 
 func (x *CancelMoveRequest) Reset() {
 	*x = CancelMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10464,7 +12999,7 @@ func (x *CancelMoveRequest) String() string {
 func (*CancelMoveRequest) ProtoMessage() {}
 
 func (x *CancelMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10477,7 +13012,7 @@ func (x *CancelMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMoveRequest.ProtoReflect.Descriptor instead.
 func (*CancelMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{135}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{169}
 }
 
 func (x *CancelMoveRequest) GetName() string {
@@ -10510,7 +13045,7 @@ type CancelMoveResponse struct {
 
 func (x *CancelMoveResponse) Reset() {
 	*x = CancelMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10522,7 +13057,7 @@ func (x *CancelMoveResponse) String() string {
 func (*CancelMoveResponse) ProtoMessage() {}
 
 func (x *CancelMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10535,7 +13070,7 @@ func (x *CancelMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMoveResponse.ProtoReflect.Descriptor instead.
 func (*CancelMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{136}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{170}
 }
 
 func (x *CancelMoveResponse) GetMove() *Move {
@@ -10559,7 +13094,7 @@ type PrepareMoveRequest struct {
 
 func (x *PrepareMoveRequest) Reset() {
 	*x = PrepareMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10571,7 +13106,7 @@ func (x *PrepareMoveRequest) String() string {
 func (*PrepareMoveRequest) ProtoMessage() {}
 
 func (x *PrepareMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10584,7 +13119,7 @@ func (x *PrepareMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareMoveRequest.ProtoReflect.Descriptor instead.
 func (*PrepareMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{137}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{171}
 }
 
 func (x *PrepareMoveRequest) GetName() string {
@@ -10623,7 +13158,7 @@ type PrepareMoveResponse struct {
 
 func (x *PrepareMoveResponse) Reset() {
 	*x = PrepareMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10635,7 +13170,7 @@ func (x *PrepareMoveResponse) String() string {
 func (*PrepareMoveResponse) ProtoMessage() {}
 
 func (x *PrepareMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10648,7 +13183,7 @@ func (x *PrepareMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareMoveResponse.ProtoReflect.Descriptor instead.
 func (*PrepareMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{138}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{172}
 }
 
 // A field that is not set stays as it is.
@@ -10657,16 +13192,22 @@ type SetUplinkRequest struct {
 	// Empty means the site of the node that takes the call.
 	Site string `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
 	// The most that moves may use, each way. Zero goes back to uplink_mbit in the nodes' files.
-	Mbit          *float64 `protobuf:"fixed64,2,opt,name=mbit,proto3,oneof" json:"mbit,omitempty"`
-	CopyAhead     *bool    `protobuf:"varint,3,opt,name=copy_ahead,json=copyAhead,proto3,oneof" json:"copy_ahead,omitempty"`
-	Seen          string   `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	Mbit *float64 `protobuf:"fixed64,2,opt,name=mbit,proto3,oneof" json:"mbit,omitempty"`
+	// Another rate for the way in, until mbit is next set. Zero removes it.
+	DownlinkMbit *float64 `protobuf:"fixed64,4,opt,name=downlink_mbit,json=downlinkMbit,proto3,oneof" json:"downlink_mbit,omitempty"`
+	CopyAhead    *bool    `protobuf:"varint,3,opt,name=copy_ahead,json=copyAhead,proto3,oneof" json:"copy_ahead,omitempty"`
+	// Whether idle desktops may move ahead of their users, from the site and to it. That needs copy_ahead too.
+	MoveAhead *bool `protobuf:"varint,5,opt,name=move_ahead,json=moveAhead,proto3,oneof" json:"move_ahead,omitempty"`
+	// How old the off-site copies of the site's desktops may be, from 10 s to 30 days. Zero goes back to four hours.
+	OffsiteGoal   *durationpb.Duration `protobuf:"bytes,6,opt,name=offsite_goal,json=offsiteGoal,proto3" json:"offsite_goal,omitempty"`
+	Seen          string               `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetUplinkRequest) Reset() {
 	*x = SetUplinkRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10678,7 +13219,7 @@ func (x *SetUplinkRequest) String() string {
 func (*SetUplinkRequest) ProtoMessage() {}
 
 func (x *SetUplinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10691,7 +13232,7 @@ func (x *SetUplinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUplinkRequest.ProtoReflect.Descriptor instead.
 func (*SetUplinkRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{139}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{173}
 }
 
 func (x *SetUplinkRequest) GetSite() string {
@@ -10708,11 +13249,32 @@ func (x *SetUplinkRequest) GetMbit() float64 {
 	return 0
 }
 
+func (x *SetUplinkRequest) GetDownlinkMbit() float64 {
+	if x != nil && x.DownlinkMbit != nil {
+		return *x.DownlinkMbit
+	}
+	return 0
+}
+
 func (x *SetUplinkRequest) GetCopyAhead() bool {
 	if x != nil && x.CopyAhead != nil {
 		return *x.CopyAhead
 	}
 	return false
+}
+
+func (x *SetUplinkRequest) GetMoveAhead() bool {
+	if x != nil && x.MoveAhead != nil {
+		return *x.MoveAhead
+	}
+	return false
+}
+
+func (x *SetUplinkRequest) GetOffsiteGoal() *durationpb.Duration {
+	if x != nil {
+		return x.OffsiteGoal
+	}
+	return nil
 }
 
 func (x *SetUplinkRequest) GetSeen() string {
@@ -10723,16 +13285,21 @@ func (x *SetUplinkRequest) GetSeen() string {
 }
 
 type SetUplinkResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Mbit          float64                `protobuf:"fixed64,1,opt,name=mbit,proto3" json:"mbit,omitempty"`
-	CopyAhead     bool                   `protobuf:"varint,2,opt,name=copy_ahead,json=copyAhead,proto3" json:"copy_ahead,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unset by a node of protocol version 3.
+	MoveAhead   *bool                `protobuf:"varint,5,opt,name=move_ahead,json=moveAhead,proto3,oneof" json:"move_ahead,omitempty"`
+	OffsiteGoal *durationpb.Duration `protobuf:"bytes,6,opt,name=offsite_goal,json=offsiteGoal,proto3" json:"offsite_goal,omitempty"`
+	// Outwards, and inwards. A site of protocol version 3 leaves the second out.
+	Mbit          float64 `protobuf:"fixed64,1,opt,name=mbit,proto3" json:"mbit,omitempty"`
+	DownlinkMbit  float64 `protobuf:"fixed64,3,opt,name=downlink_mbit,json=downlinkMbit,proto3" json:"downlink_mbit,omitempty"`
+	CopyAhead     bool    `protobuf:"varint,2,opt,name=copy_ahead,json=copyAhead,proto3" json:"copy_ahead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetUplinkResponse) Reset() {
 	*x = SetUplinkResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10744,7 +13311,7 @@ func (x *SetUplinkResponse) String() string {
 func (*SetUplinkResponse) ProtoMessage() {}
 
 func (x *SetUplinkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10757,12 +13324,33 @@ func (x *SetUplinkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUplinkResponse.ProtoReflect.Descriptor instead.
 func (*SetUplinkResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{140}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{174}
+}
+
+func (x *SetUplinkResponse) GetMoveAhead() bool {
+	if x != nil && x.MoveAhead != nil {
+		return *x.MoveAhead
+	}
+	return false
+}
+
+func (x *SetUplinkResponse) GetOffsiteGoal() *durationpb.Duration {
+	if x != nil {
+		return x.OffsiteGoal
+	}
+	return nil
 }
 
 func (x *SetUplinkResponse) GetMbit() float64 {
 	if x != nil {
 		return x.Mbit
+	}
+	return 0
+}
+
+func (x *SetUplinkResponse) GetDownlinkMbit() float64 {
+	if x != nil {
+		return x.DownlinkMbit
 	}
 	return 0
 }
@@ -10785,7 +13373,7 @@ type ForecastMoveRequest struct {
 
 func (x *ForecastMoveRequest) Reset() {
 	*x = ForecastMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[175]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10797,7 +13385,7 @@ func (x *ForecastMoveRequest) String() string {
 func (*ForecastMoveRequest) ProtoMessage() {}
 
 func (x *ForecastMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[175]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10810,7 +13398,7 @@ func (x *ForecastMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForecastMoveRequest.ProtoReflect.Descriptor instead.
 func (*ForecastMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{141}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{175}
 }
 
 func (x *ForecastMoveRequest) GetName() string {
@@ -10860,7 +13448,7 @@ type ForecastMoveResponse struct {
 
 func (x *ForecastMoveResponse) Reset() {
 	*x = ForecastMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[176]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10872,7 +13460,7 @@ func (x *ForecastMoveResponse) String() string {
 func (*ForecastMoveResponse) ProtoMessage() {}
 
 func (x *ForecastMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[176]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10885,7 +13473,7 @@ func (x *ForecastMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForecastMoveResponse.ProtoReflect.Descriptor instead.
 func (*ForecastMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{142}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{176}
 }
 
 func (x *ForecastMoveResponse) GetRefusal() string {
@@ -11023,7 +13611,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[177]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11035,7 +13623,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[177]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11048,7 +13636,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{143}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{177}
 }
 
 func (x *Drain) GetTarget() string {
@@ -11192,7 +13780,7 @@ type StartDrainRequest struct {
 
 func (x *StartDrainRequest) Reset() {
 	*x = StartDrainRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[178]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11204,7 +13792,7 @@ func (x *StartDrainRequest) String() string {
 func (*StartDrainRequest) ProtoMessage() {}
 
 func (x *StartDrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[178]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11217,7 +13805,7 @@ func (x *StartDrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDrainRequest.ProtoReflect.Descriptor instead.
 func (*StartDrainRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{144}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{178}
 }
 
 func (x *StartDrainRequest) GetTarget() string {
@@ -11257,7 +13845,7 @@ type StartDrainResponse struct {
 
 func (x *StartDrainResponse) Reset() {
 	*x = StartDrainResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[179]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11269,7 +13857,7 @@ func (x *StartDrainResponse) String() string {
 func (*StartDrainResponse) ProtoMessage() {}
 
 func (x *StartDrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[179]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11282,7 +13870,7 @@ func (x *StartDrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDrainResponse.ProtoReflect.Descriptor instead.
 func (*StartDrainResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{145}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{179}
 }
 
 func (x *StartDrainResponse) GetDrain() *Drain {
@@ -11303,7 +13891,7 @@ type EndDrainRequest struct {
 
 func (x *EndDrainRequest) Reset() {
 	*x = EndDrainRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[180]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11315,7 +13903,7 @@ func (x *EndDrainRequest) String() string {
 func (*EndDrainRequest) ProtoMessage() {}
 
 func (x *EndDrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[180]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11328,7 +13916,7 @@ func (x *EndDrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndDrainRequest.ProtoReflect.Descriptor instead.
 func (*EndDrainRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{146}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{180}
 }
 
 func (x *EndDrainRequest) GetTarget() string {
@@ -11353,7 +13941,7 @@ type EndDrainResponse struct {
 
 func (x *EndDrainResponse) Reset() {
 	*x = EndDrainResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[181]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11365,7 +13953,7 @@ func (x *EndDrainResponse) String() string {
 func (*EndDrainResponse) ProtoMessage() {}
 
 func (x *EndDrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[181]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11378,7 +13966,7 @@ func (x *EndDrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndDrainResponse.ProtoReflect.Descriptor instead.
 func (*EndDrainResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{147}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{181}
 }
 
 type ListDrainsRequest struct {
@@ -11393,7 +13981,7 @@ type ListDrainsRequest struct {
 
 func (x *ListDrainsRequest) Reset() {
 	*x = ListDrainsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[182]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11405,7 +13993,7 @@ func (x *ListDrainsRequest) String() string {
 func (*ListDrainsRequest) ProtoMessage() {}
 
 func (x *ListDrainsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[182]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11418,7 +14006,7 @@ func (x *ListDrainsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDrainsRequest.ProtoReflect.Descriptor instead.
 func (*ListDrainsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{148}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{182}
 }
 
 func (x *ListDrainsRequest) GetSite() string {
@@ -11441,6 +14029,8 @@ type ListDrainsResponse struct {
 	UnreachableSites []string               `protobuf:"bytes,2,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
 	// How many copies of desktops' memory the site might lose if the node that takes the call stopped now.
 	UnsafeCopies uint32 `protobuf:"varint,3,opt,name=unsafe_copies,json=unsafeCopies,proto3" json:"unsafe_copies,omitempty"`
+	// Of how many desktops that node has snapshots to hand over.
+	UnsafeSnapshots uint32 `protobuf:"varint,4,opt,name=unsafe_snapshots,json=unsafeSnapshots,proto3" json:"unsafe_snapshots,omitempty"`
 	// How many of guests' outward flows that node holds.
 	Flows uint32 `protobuf:"varint,280,opt,name=flows,proto3" json:"flows,omitempty"`
 	// It has yet to verify the memory of a move that left it.
@@ -11451,7 +14041,7 @@ type ListDrainsResponse struct {
 
 func (x *ListDrainsResponse) Reset() {
 	*x = ListDrainsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11463,7 +14053,7 @@ func (x *ListDrainsResponse) String() string {
 func (*ListDrainsResponse) ProtoMessage() {}
 
 func (x *ListDrainsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11476,7 +14066,7 @@ func (x *ListDrainsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDrainsResponse.ProtoReflect.Descriptor instead.
 func (*ListDrainsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{149}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{183}
 }
 
 func (x *ListDrainsResponse) GetDrains() []*Drain {
@@ -11496,6 +14086,13 @@ func (x *ListDrainsResponse) GetUnreachableSites() []string {
 func (x *ListDrainsResponse) GetUnsafeCopies() uint32 {
 	if x != nil {
 		return x.UnsafeCopies
+	}
+	return 0
+}
+
+func (x *ListDrainsResponse) GetUnsafeSnapshots() uint32 {
+	if x != nil {
+		return x.UnsafeSnapshots
 	}
 	return 0
 }
@@ -11531,7 +14128,7 @@ type PauseMovesRequest struct {
 
 func (x *PauseMovesRequest) Reset() {
 	*x = PauseMovesRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11543,7 +14140,7 @@ func (x *PauseMovesRequest) String() string {
 func (*PauseMovesRequest) ProtoMessage() {}
 
 func (x *PauseMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11556,7 +14153,7 @@ func (x *PauseMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseMovesRequest.ProtoReflect.Descriptor instead.
 func (*PauseMovesRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{150}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{184}
 }
 
 func (x *PauseMovesRequest) GetSite() string {
@@ -11605,7 +14202,7 @@ type PauseMovesResponse struct {
 
 func (x *PauseMovesResponse) Reset() {
 	*x = PauseMovesResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11617,7 +14214,7 @@ func (x *PauseMovesResponse) String() string {
 func (*PauseMovesResponse) ProtoMessage() {}
 
 func (x *PauseMovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11630,7 +14227,7 @@ func (x *PauseMovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseMovesResponse.ProtoReflect.Descriptor instead.
 func (*PauseMovesResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{151}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{185}
 }
 
 func (x *PauseMovesResponse) GetSites() []string {
@@ -11663,7 +14260,7 @@ type RecordPauseRequest struct {
 
 func (x *RecordPauseRequest) Reset() {
 	*x = RecordPauseRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11675,7 +14272,7 @@ func (x *RecordPauseRequest) String() string {
 func (*RecordPauseRequest) ProtoMessage() {}
 
 func (x *RecordPauseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11688,7 +14285,7 @@ func (x *RecordPauseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordPauseRequest.ProtoReflect.Descriptor instead.
 func (*RecordPauseRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{152}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{186}
 }
 
 func (x *RecordPauseRequest) GetSite() string {
@@ -11741,7 +14338,7 @@ type RecordPauseResponse struct {
 
 func (x *RecordPauseResponse) Reset() {
 	*x = RecordPauseResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[187]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11753,7 +14350,7 @@ func (x *RecordPauseResponse) String() string {
 func (*RecordPauseResponse) ProtoMessage() {}
 
 func (x *RecordPauseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[187]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11766,7 +14363,88 @@ func (x *RecordPauseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordPauseResponse.ProtoReflect.Descriptor instead.
 func (*RecordPauseResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{153}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{187}
+}
+
+type RebalanceSiteRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty means the site of the node that takes the call.
+	Site          string `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RebalanceSiteRequest) Reset() {
+	*x = RebalanceSiteRequest{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[188]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RebalanceSiteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RebalanceSiteRequest) ProtoMessage() {}
+
+func (x *RebalanceSiteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[188]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RebalanceSiteRequest.ProtoReflect.Descriptor instead.
+func (*RebalanceSiteRequest) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{188}
+}
+
+func (x *RebalanceSiteRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+type RebalanceSiteResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RebalanceSiteResponse) Reset() {
+	*x = RebalanceSiteResponse{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[189]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RebalanceSiteResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RebalanceSiteResponse) ProtoMessage() {}
+
+func (x *RebalanceSiteResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[189]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RebalanceSiteResponse.ProtoReflect.Descriptor instead.
+func (*RebalanceSiteResponse) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{189}
 }
 
 type AssignDesktopRequest struct {
@@ -11787,7 +14465,7 @@ type AssignDesktopRequest struct {
 
 func (x *AssignDesktopRequest) Reset() {
 	*x = AssignDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[190]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11799,7 +14477,7 @@ func (x *AssignDesktopRequest) String() string {
 func (*AssignDesktopRequest) ProtoMessage() {}
 
 func (x *AssignDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[190]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11812,7 +14490,7 @@ func (x *AssignDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignDesktopRequest.ProtoReflect.Descriptor instead.
 func (*AssignDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{154}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{190}
 }
 
 func (x *AssignDesktopRequest) GetName() string {
@@ -11866,7 +14544,7 @@ type AssignDesktopResponse struct {
 
 func (x *AssignDesktopResponse) Reset() {
 	*x = AssignDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[191]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11878,7 +14556,7 @@ func (x *AssignDesktopResponse) String() string {
 func (*AssignDesktopResponse) ProtoMessage() {}
 
 func (x *AssignDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[191]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11891,7 +14569,7 @@ func (x *AssignDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignDesktopResponse.ProtoReflect.Descriptor instead.
 func (*AssignDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{155}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{191}
 }
 
 func (x *AssignDesktopResponse) GetDesktop() *Desktop {
@@ -11914,7 +14592,7 @@ type PinDesktopRequest struct {
 
 func (x *PinDesktopRequest) Reset() {
 	*x = PinDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11926,7 +14604,7 @@ func (x *PinDesktopRequest) String() string {
 func (*PinDesktopRequest) ProtoMessage() {}
 
 func (x *PinDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11939,7 +14617,7 @@ func (x *PinDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinDesktopRequest.ProtoReflect.Descriptor instead.
 func (*PinDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{156}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{192}
 }
 
 func (x *PinDesktopRequest) GetName() string {
@@ -11979,7 +14657,7 @@ type PinDesktopResponse struct {
 
 func (x *PinDesktopResponse) Reset() {
 	*x = PinDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11991,7 +14669,7 @@ func (x *PinDesktopResponse) String() string {
 func (*PinDesktopResponse) ProtoMessage() {}
 
 func (x *PinDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12004,7 +14682,7 @@ func (x *PinDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinDesktopResponse.ProtoReflect.Descriptor instead.
 func (*PinDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{157}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{193}
 }
 
 func (x *PinDesktopResponse) GetDesktop() *Desktop {
@@ -12036,7 +14714,7 @@ type IssueTokenRequest struct {
 
 func (x *IssueTokenRequest) Reset() {
 	*x = IssueTokenRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[194]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12048,7 +14726,7 @@ func (x *IssueTokenRequest) String() string {
 func (*IssueTokenRequest) ProtoMessage() {}
 
 func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[194]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12061,7 +14739,7 @@ func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{158}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{194}
 }
 
 func (x *IssueTokenRequest) GetUser() string {
@@ -12128,14 +14806,16 @@ type IssueTokenResponse struct {
 	// The token opens desktops at these only once they have heard of it.
 	UnreachableSites []string `protobuf:"bytes,3,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
 	// For a plan, the revision of each desktop, by its name.
-	Revisions     map[string]string `protobuf:"bytes,4,rep,name=revisions,proto3" json:"revisions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Revisions map[string]string `protobuf:"bytes,4,rep,name=revisions,proto3" json:"revisions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The address of the users' page, if the cluster serves one.
+	Page          string `protobuf:"bytes,10,opt,name=page,proto3" json:"page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IssueTokenResponse) Reset() {
 	*x = IssueTokenResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[195]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12147,7 +14827,7 @@ func (x *IssueTokenResponse) String() string {
 func (*IssueTokenResponse) ProtoMessage() {}
 
 func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[195]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12160,7 +14840,7 @@ func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenResponse.ProtoReflect.Descriptor instead.
 func (*IssueTokenResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{159}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{195}
 }
 
 func (x *IssueTokenResponse) GetToken() *Token {
@@ -12191,6 +14871,13 @@ func (x *IssueTokenResponse) GetRevisions() map[string]string {
 	return nil
 }
 
+func (x *IssueTokenResponse) GetPage() string {
+	if x != nil {
+		return x.Page
+	}
+	return ""
+}
+
 type ListTokensRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty means every user.
@@ -12201,7 +14888,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[196]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12213,7 +14900,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[196]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12226,7 +14913,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{160}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{196}
 }
 
 func (x *ListTokensRequest) GetUser() string {
@@ -12246,7 +14933,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[197]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12258,7 +14945,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[197]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12271,7 +14958,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{161}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{197}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -12304,7 +14991,7 @@ type RevokeTokensRequest struct {
 
 func (x *RevokeTokensRequest) Reset() {
 	*x = RevokeTokensRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[198]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12316,7 +15003,7 @@ func (x *RevokeTokensRequest) String() string {
 func (*RevokeTokensRequest) ProtoMessage() {}
 
 func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[198]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12329,7 +15016,7 @@ func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokensRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{162}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{198}
 }
 
 func (x *RevokeTokensRequest) GetUser() string {
@@ -12380,7 +15067,7 @@ type RevokeTokensResponse struct {
 
 func (x *RevokeTokensResponse) Reset() {
 	*x = RevokeTokensResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[199]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12392,7 +15079,7 @@ func (x *RevokeTokensResponse) String() string {
 func (*RevokeTokensResponse) ProtoMessage() {}
 
 func (x *RevokeTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[199]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12405,7 +15092,7 @@ func (x *RevokeTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokensResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{163}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{199}
 }
 
 func (x *RevokeTokensResponse) GetTokens() []*Token {
@@ -12451,7 +15138,7 @@ type RecordRevocationRequest struct {
 
 func (x *RecordRevocationRequest) Reset() {
 	*x = RecordRevocationRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[200]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12463,7 +15150,7 @@ func (x *RecordRevocationRequest) String() string {
 func (*RecordRevocationRequest) ProtoMessage() {}
 
 func (x *RecordRevocationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[200]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12476,7 +15163,7 @@ func (x *RecordRevocationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRevocationRequest.ProtoReflect.Descriptor instead.
 func (*RecordRevocationRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{164}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{200}
 }
 
 func (x *RecordRevocationRequest) GetSite() string {
@@ -12558,7 +15245,7 @@ type RecordRevocationResponse struct {
 
 func (x *RecordRevocationResponse) Reset() {
 	*x = RecordRevocationResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[201]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12570,7 +15257,7 @@ func (x *RecordRevocationResponse) String() string {
 func (*RecordRevocationResponse) ProtoMessage() {}
 
 func (x *RecordRevocationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[201]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12583,7 +15270,7 @@ func (x *RecordRevocationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRevocationResponse.ProtoReflect.Descriptor instead.
 func (*RecordRevocationResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{165}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{201}
 }
 
 func (x *RecordRevocationResponse) GetDesktops() []*Desktop {
@@ -12623,7 +15310,7 @@ type ListGatewaysRequest struct {
 
 func (x *ListGatewaysRequest) Reset() {
 	*x = ListGatewaysRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[202]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12635,7 +15322,7 @@ func (x *ListGatewaysRequest) String() string {
 func (*ListGatewaysRequest) ProtoMessage() {}
 
 func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[202]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12648,7 +15335,7 @@ func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysRequest.ProtoReflect.Descriptor instead.
 func (*ListGatewaysRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{166}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{202}
 }
 
 func (x *ListGatewaysRequest) GetName() string {
@@ -12667,7 +15354,7 @@ type ListGatewaysResponse struct {
 
 func (x *ListGatewaysResponse) Reset() {
 	*x = ListGatewaysResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[203]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12679,7 +15366,7 @@ func (x *ListGatewaysResponse) String() string {
 func (*ListGatewaysResponse) ProtoMessage() {}
 
 func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[203]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12692,7 +15379,7 @@ func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysResponse.ProtoReflect.Descriptor instead.
 func (*ListGatewaysResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{167}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{203}
 }
 
 func (x *ListGatewaysResponse) GetGateways() []*Gateway {
@@ -12716,7 +15403,7 @@ type Gateway struct {
 
 func (x *Gateway) Reset() {
 	*x = Gateway{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[204]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12728,7 +15415,7 @@ func (x *Gateway) String() string {
 func (*Gateway) ProtoMessage() {}
 
 func (x *Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[204]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12741,7 +15428,7 @@ func (x *Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gateway.ProtoReflect.Descriptor instead.
 func (*Gateway) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{168}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{204}
 }
 
 func (x *Gateway) GetNode() string {
@@ -12785,7 +15472,7 @@ type DeclareLostRequest struct {
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[205]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12797,7 +15484,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[205]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12810,7 +15497,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{169}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{205}
 }
 
 func (x *DeclareLostRequest) GetTarget() string {
@@ -12869,7 +15556,7 @@ type DeclareLostResponse struct {
 
 func (x *DeclareLostResponse) Reset() {
 	*x = DeclareLostResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[206]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12881,7 +15568,7 @@ func (x *DeclareLostResponse) String() string {
 func (*DeclareLostResponse) ProtoMessage() {}
 
 func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[206]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12894,7 +15581,7 @@ func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostResponse.ProtoReflect.Descriptor instead.
 func (*DeclareLostResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{170}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{206}
 }
 
 func (x *DeclareLostResponse) GetConsequences() []string {
@@ -12951,7 +15638,7 @@ type LostDesktop struct {
 
 func (x *LostDesktop) Reset() {
 	*x = LostDesktop{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[207]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12963,7 +15650,7 @@ func (x *LostDesktop) String() string {
 func (*LostDesktop) ProtoMessage() {}
 
 func (x *LostDesktop) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[207]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12976,7 +15663,7 @@ func (x *LostDesktop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostDesktop.ProtoReflect.Descriptor instead.
 func (*LostDesktop) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{171}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{207}
 }
 
 func (x *LostDesktop) GetName() string {
@@ -13063,14 +15750,16 @@ type Checkpoint struct {
 	// The layers under the disk, if the node lacks any.
 	Layers []string `protobuf:"bytes,12,rep,name=layers,proto3" json:"layers,omitempty"`
 	// The node keeps the standby, and so was chosen to run the desktop.
-	Keeper        bool `protobuf:"varint,7,opt,name=keeper,proto3" json:"keeper,omitempty"`
+	Keeper bool `protobuf:"varint,7,opt,name=keeper,proto3" json:"keeper,omitempty"`
+	// The desktop was deleted then, and would come back so.
+	Deleted       bool `protobuf:"varint,13,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[208]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13082,7 +15771,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[208]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13095,7 +15784,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{172}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{208}
 }
 
 func (x *Checkpoint) GetDesktop() string {
@@ -13154,6 +15843,13 @@ func (x *Checkpoint) GetKeeper() bool {
 	return false
 }
 
+func (x *Checkpoint) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
+}
+
 type ListCheckpointsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
@@ -13163,7 +15859,7 @@ type ListCheckpointsRequest struct {
 
 func (x *ListCheckpointsRequest) Reset() {
 	*x = ListCheckpointsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[209]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13175,7 +15871,7 @@ func (x *ListCheckpointsRequest) String() string {
 func (*ListCheckpointsRequest) ProtoMessage() {}
 
 func (x *ListCheckpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[209]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13188,7 +15884,7 @@ func (x *ListCheckpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCheckpointsRequest.ProtoReflect.Descriptor instead.
 func (*ListCheckpointsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{173}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{209}
 }
 
 func (x *ListCheckpointsRequest) GetNames() []string {
@@ -13207,7 +15903,7 @@ type ListCheckpointsResponse struct {
 
 func (x *ListCheckpointsResponse) Reset() {
 	*x = ListCheckpointsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[210]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13219,7 +15915,7 @@ func (x *ListCheckpointsResponse) String() string {
 func (*ListCheckpointsResponse) ProtoMessage() {}
 
 func (x *ListCheckpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[210]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13232,7 +15928,7 @@ func (x *ListCheckpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCheckpointsResponse.ProtoReflect.Descriptor instead.
 func (*ListCheckpointsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{174}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{210}
 }
 
 func (x *ListCheckpointsResponse) GetCheckpoints() []*Checkpoint {
@@ -13252,7 +15948,7 @@ type ListLostDesktopsRequest struct {
 
 func (x *ListLostDesktopsRequest) Reset() {
 	*x = ListLostDesktopsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[175]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[211]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13264,7 +15960,7 @@ func (x *ListLostDesktopsRequest) String() string {
 func (*ListLostDesktopsRequest) ProtoMessage() {}
 
 func (x *ListLostDesktopsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[175]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[211]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13277,7 +15973,7 @@ func (x *ListLostDesktopsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLostDesktopsRequest.ProtoReflect.Descriptor instead.
 func (*ListLostDesktopsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{175}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{211}
 }
 
 func (x *ListLostDesktopsRequest) GetSite() string {
@@ -13300,7 +15996,7 @@ type ListLostDesktopsResponse struct {
 
 func (x *ListLostDesktopsResponse) Reset() {
 	*x = ListLostDesktopsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[176]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[212]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13312,7 +16008,7 @@ func (x *ListLostDesktopsResponse) String() string {
 func (*ListLostDesktopsResponse) ProtoMessage() {}
 
 func (x *ListLostDesktopsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[176]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[212]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13325,7 +16021,7 @@ func (x *ListLostDesktopsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLostDesktopsResponse.ProtoReflect.Descriptor instead.
 func (*ListLostDesktopsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{176}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{212}
 }
 
 func (x *ListLostDesktopsResponse) GetDesktops() []*LostDesktop {
@@ -13363,7 +16059,7 @@ type RecoverDesktopRequest struct {
 
 func (x *RecoverDesktopRequest) Reset() {
 	*x = RecoverDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[177]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[213]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13375,7 +16071,7 @@ func (x *RecoverDesktopRequest) String() string {
 func (*RecoverDesktopRequest) ProtoMessage() {}
 
 func (x *RecoverDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[177]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[213]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13388,7 +16084,7 @@ func (x *RecoverDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverDesktopRequest.ProtoReflect.Descriptor instead.
 func (*RecoverDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{177}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{213}
 }
 
 func (x *RecoverDesktopRequest) GetDesktop() *LostDesktop {
@@ -13422,7 +16118,7 @@ type RecoverDesktopResponse struct {
 
 func (x *RecoverDesktopResponse) Reset() {
 	*x = RecoverDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[178]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[214]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13434,7 +16130,7 @@ func (x *RecoverDesktopResponse) String() string {
 func (*RecoverDesktopResponse) ProtoMessage() {}
 
 func (x *RecoverDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[178]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[214]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13447,7 +16143,7 @@ func (x *RecoverDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverDesktopResponse.ProtoReflect.Descriptor instead.
 func (*RecoverDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{178}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{214}
 }
 
 func (x *RecoverDesktopResponse) GetDesktop() *Desktop {
@@ -13468,7 +16164,7 @@ type Recoveries struct {
 
 func (x *Recoveries) Reset() {
 	*x = Recoveries{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[179]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[215]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13480,7 +16176,7 @@ func (x *Recoveries) String() string {
 func (*Recoveries) ProtoMessage() {}
 
 func (x *Recoveries) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[179]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[215]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13493,7 +16189,7 @@ func (x *Recoveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recoveries.ProtoReflect.Descriptor instead.
 func (*Recoveries) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{179}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{215}
 }
 
 func (x *Recoveries) GetRecoveries() []*Recoveries_Recovery {
@@ -13520,7 +16216,7 @@ type RecordSightingsRequest struct {
 
 func (x *RecordSightingsRequest) Reset() {
 	*x = RecordSightingsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[180]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[216]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13532,7 +16228,7 @@ func (x *RecordSightingsRequest) String() string {
 func (*RecordSightingsRequest) ProtoMessage() {}
 
 func (x *RecordSightingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[180]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[216]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13545,7 +16241,7 @@ func (x *RecordSightingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordSightingsRequest.ProtoReflect.Descriptor instead.
 func (*RecordSightingsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{180}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{216}
 }
 
 func (x *RecordSightingsRequest) GetSite() string {
@@ -13570,7 +16266,7 @@ type RecordSightingsResponse struct {
 
 func (x *RecordSightingsResponse) Reset() {
 	*x = RecordSightingsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[181]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[217]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13582,7 +16278,7 @@ func (x *RecordSightingsResponse) String() string {
 func (*RecordSightingsResponse) ProtoMessage() {}
 
 func (x *RecordSightingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[181]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[217]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13595,7 +16291,7 @@ func (x *RecordSightingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordSightingsResponse.ProtoReflect.Descriptor instead.
 func (*RecordSightingsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{181}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{217}
 }
 
 // What one site knows of a name.
@@ -13615,7 +16311,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[182]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[218]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13627,7 +16323,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[182]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[218]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13640,7 +16336,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{182}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{218}
 }
 
 func (x *Sighting) GetDesktop() *LostDesktop {
@@ -13691,7 +16387,7 @@ type ListSightingsRequest struct {
 
 func (x *ListSightingsRequest) Reset() {
 	*x = ListSightingsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[219]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13703,7 +16399,7 @@ func (x *ListSightingsRequest) String() string {
 func (*ListSightingsRequest) ProtoMessage() {}
 
 func (x *ListSightingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[219]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13716,7 +16412,7 @@ func (x *ListSightingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSightingsRequest.ProtoReflect.Descriptor instead.
 func (*ListSightingsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{183}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{219}
 }
 
 func (x *ListSightingsRequest) GetSite() string {
@@ -13749,7 +16445,7 @@ type ListSightingsResponse struct {
 
 func (x *ListSightingsResponse) Reset() {
 	*x = ListSightingsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[220]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13761,7 +16457,7 @@ func (x *ListSightingsResponse) String() string {
 func (*ListSightingsResponse) ProtoMessage() {}
 
 func (x *ListSightingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[220]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13774,7 +16470,7 @@ func (x *ListSightingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSightingsResponse.ProtoReflect.Descriptor instead.
 func (*ListSightingsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{184}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{220}
 }
 
 func (x *ListSightingsResponse) GetSightings() []*Sighting {
@@ -13794,7 +16490,7 @@ type ShareReadingsRequest struct {
 
 func (x *ShareReadingsRequest) Reset() {
 	*x = ShareReadingsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[221]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13806,7 +16502,7 @@ func (x *ShareReadingsRequest) String() string {
 func (*ShareReadingsRequest) ProtoMessage() {}
 
 func (x *ShareReadingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[221]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13819,7 +16515,7 @@ func (x *ShareReadingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareReadingsRequest.ProtoReflect.Descriptor instead.
 func (*ShareReadingsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{185}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{221}
 }
 
 func (x *ShareReadingsRequest) GetReadings() map[string]string {
@@ -13839,7 +16535,7 @@ type ShareReadingsResponse struct {
 
 func (x *ShareReadingsResponse) Reset() {
 	*x = ShareReadingsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[222]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13851,7 +16547,7 @@ func (x *ShareReadingsResponse) String() string {
 func (*ShareReadingsResponse) ProtoMessage() {}
 
 func (x *ShareReadingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[222]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13864,7 +16560,7 @@ func (x *ShareReadingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareReadingsResponse.ProtoReflect.Descriptor instead.
 func (*ShareReadingsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{186}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{222}
 }
 
 func (x *ShareReadingsResponse) GetReadings() map[string]string {
@@ -13890,7 +16586,7 @@ type RecoverSiteRequest struct {
 
 func (x *RecoverSiteRequest) Reset() {
 	*x = RecoverSiteRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[187]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[223]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13902,7 +16598,7 @@ func (x *RecoverSiteRequest) String() string {
 func (*RecoverSiteRequest) ProtoMessage() {}
 
 func (x *RecoverSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[187]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[223]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13915,7 +16611,7 @@ func (x *RecoverSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverSiteRequest.ProtoReflect.Descriptor instead.
 func (*RecoverSiteRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{187}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{223}
 }
 
 func (x *RecoverSiteRequest) GetConfirm() bool {
@@ -13957,7 +16653,7 @@ type RecoverSiteResponse struct {
 
 func (x *RecoverSiteResponse) Reset() {
 	*x = RecoverSiteResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[188]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[224]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13969,7 +16665,7 @@ func (x *RecoverSiteResponse) String() string {
 func (*RecoverSiteResponse) ProtoMessage() {}
 
 func (x *RecoverSiteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[188]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[224]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13982,7 +16678,7 @@ func (x *RecoverSiteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverSiteResponse.ProtoReflect.Descriptor instead.
 func (*RecoverSiteResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{188}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{224}
 }
 
 func (x *RecoverSiteResponse) GetConsequences() []string {
@@ -13999,6 +16695,91 @@ func (x *RecoverSiteResponse) GetRisks() []string {
 	return nil
 }
 
+type OffsiteReport_Entry struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	User    string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	Site    string                 `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"`
+	Deleted bool                   `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Offsite *OffsiteCopy           `protobuf:"bytes,5,opt,name=offsite,proto3" json:"offsite,omitempty"`
+	// The copy's site does not answer.
+	CopyUnreachable bool `protobuf:"varint,6,opt,name=copy_unreachable,json=copyUnreachable,proto3" json:"copy_unreachable,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *OffsiteReport_Entry) Reset() {
+	*x = OffsiteReport_Entry{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[225]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OffsiteReport_Entry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OffsiteReport_Entry) ProtoMessage() {}
+
+func (x *OffsiteReport_Entry) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[225]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OffsiteReport_Entry.ProtoReflect.Descriptor instead.
+func (*OffsiteReport_Entry) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{3, 0}
+}
+
+func (x *OffsiteReport_Entry) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *OffsiteReport_Entry) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *OffsiteReport_Entry) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *OffsiteReport_Entry) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
+}
+
+func (x *OffsiteReport_Entry) GetOffsite() *OffsiteCopy {
+	if x != nil {
+		return x.Offsite
+	}
+	return nil
+}
+
+func (x *OffsiteReport_Entry) GetCopyUnreachable() bool {
+	if x != nil {
+		return x.CopyUnreachable
+	}
+	return false
+}
+
 type ListLayersResponse_Holding struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -14010,7 +16791,7 @@ type ListLayersResponse_Holding struct {
 
 func (x *ListLayersResponse_Holding) Reset() {
 	*x = ListLayersResponse_Holding{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[229]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14022,7 +16803,7 @@ func (x *ListLayersResponse_Holding) String() string {
 func (*ListLayersResponse_Holding) ProtoMessage() {}
 
 func (x *ListLayersResponse_Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[229]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14035,7 +16816,7 @@ func (x *ListLayersResponse_Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLayersResponse_Holding.ProtoReflect.Descriptor instead.
 func (*ListLayersResponse_Holding) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{67, 0}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{77, 0}
 }
 
 func (x *ListLayersResponse_Holding) GetNode() string {
@@ -14067,7 +16848,7 @@ type ListLayersResponse_Use struct {
 
 func (x *ListLayersResponse_Use) Reset() {
 	*x = ListLayersResponse_Use{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[230]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14079,7 +16860,7 @@ func (x *ListLayersResponse_Use) String() string {
 func (*ListLayersResponse_Use) ProtoMessage() {}
 
 func (x *ListLayersResponse_Use) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[230]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14092,7 +16873,7 @@ func (x *ListLayersResponse_Use) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLayersResponse_Use.ProtoReflect.Descriptor instead.
 func (*ListLayersResponse_Use) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{67, 1}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{77, 1}
 }
 
 func (x *ListLayersResponse_Use) GetImage() *Image {
@@ -14146,7 +16927,7 @@ type ImportImageRequest_Header struct {
 
 func (x *ImportImageRequest_Header) Reset() {
 	*x = ImportImageRequest_Header{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[194]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[231]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14158,7 +16939,7 @@ func (x *ImportImageRequest_Header) String() string {
 func (*ImportImageRequest_Header) ProtoMessage() {}
 
 func (x *ImportImageRequest_Header) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[194]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[231]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14171,7 +16952,7 @@ func (x *ImportImageRequest_Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageRequest_Header.ProtoReflect.Descriptor instead.
 func (*ImportImageRequest_Header) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{74, 0}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{84, 0}
 }
 
 func (x *ImportImageRequest_Header) GetName() string {
@@ -14221,7 +17002,7 @@ type ImportImageRequest_Extent struct {
 
 func (x *ImportImageRequest_Extent) Reset() {
 	*x = ImportImageRequest_Extent{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[195]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[232]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14233,7 +17014,7 @@ func (x *ImportImageRequest_Extent) String() string {
 func (*ImportImageRequest_Extent) ProtoMessage() {}
 
 func (x *ImportImageRequest_Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[195]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[232]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14246,7 +17027,7 @@ func (x *ImportImageRequest_Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageRequest_Extent.ProtoReflect.Descriptor instead.
 func (*ImportImageRequest_Extent) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{74, 1}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{84, 1}
 }
 
 func (x *ImportImageRequest_Extent) GetOffset() uint64 {
@@ -14271,14 +17052,18 @@ type Readiness_Trip struct {
 	Standby *Standby `protobuf:"bytes,3,opt,name=standby,proto3" json:"standby,omitempty"`
 	Ready   bool     `protobuf:"varint,4,opt,name=ready,proto3" json:"ready,omitempty"`
 	// Why it is not.
-	Reason        string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	Reason string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The user's trip that this is about, if one is expected.
+	Expected *ExpectedTrip `protobuf:"bytes,6,opt,name=expected,proto3" json:"expected,omitempty"`
+	// The desktop has gone there ahead of its user, and needs no standby.
+	AlreadyThere  bool `protobuf:"varint,7,opt,name=already_there,json=alreadyThere,proto3" json:"already_there,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Readiness_Trip) Reset() {
 	*x = Readiness_Trip{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[198]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[235]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14290,7 +17075,7 @@ func (x *Readiness_Trip) String() string {
 func (*Readiness_Trip) ProtoMessage() {}
 
 func (x *Readiness_Trip) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[198]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[235]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14303,7 +17088,7 @@ func (x *Readiness_Trip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness_Trip.ProtoReflect.Descriptor instead.
 func (*Readiness_Trip) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{119, 0}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{142, 0}
 }
 
 func (x *Readiness_Trip) GetDesktop() string {
@@ -14341,6 +17126,20 @@ func (x *Readiness_Trip) GetReason() string {
 	return ""
 }
 
+func (x *Readiness_Trip) GetExpected() *ExpectedTrip {
+	if x != nil {
+		return x.Expected
+	}
+	return nil
+}
+
+func (x *Readiness_Trip) GetAlreadyThere() bool {
+	if x != nil {
+		return x.AlreadyThere
+	}
+	return false
+}
+
 // The trips that lead to one site.
 type Readiness_Site struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -14350,14 +17149,17 @@ type Readiness_Site struct {
 	// What the standbys that have been compared lack, before encoding.
 	BytesBehind uint64 `protobuf:"varint,4,opt,name=bytes_behind,json=bytesBehind,proto3" json:"bytes_behind,omitempty"`
 	// The commonest first.
-	Reasons       []*Readiness_Reason `protobuf:"bytes,5,rep,name=reasons,proto3" json:"reasons,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Reasons []*Readiness_Reason `protobuf:"bytes,5,rep,name=reasons,proto3" json:"reasons,omitempty"`
+	// The sums of the trips' chances: of all, and of those that are not ready.
+	Expected         float64 `protobuf:"fixed64,6,opt,name=expected,proto3" json:"expected,omitempty"`
+	ExpectedNotReady float64 `protobuf:"fixed64,7,opt,name=expected_not_ready,json=expectedNotReady,proto3" json:"expected_not_ready,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Readiness_Site) Reset() {
 	*x = Readiness_Site{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[199]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[236]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14369,7 +17171,7 @@ func (x *Readiness_Site) String() string {
 func (*Readiness_Site) ProtoMessage() {}
 
 func (x *Readiness_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[199]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[236]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14382,7 +17184,7 @@ func (x *Readiness_Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness_Site.ProtoReflect.Descriptor instead.
 func (*Readiness_Site) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{119, 1}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{142, 1}
 }
 
 func (x *Readiness_Site) GetName() string {
@@ -14420,6 +17222,20 @@ func (x *Readiness_Site) GetReasons() []*Readiness_Reason {
 	return nil
 }
 
+func (x *Readiness_Site) GetExpected() float64 {
+	if x != nil {
+		return x.Expected
+	}
+	return 0
+}
+
+func (x *Readiness_Site) GetExpectedNotReady() float64 {
+	if x != nil {
+		return x.ExpectedNotReady
+	}
+	return 0
+}
+
 type Readiness_Reason struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Reason        string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
@@ -14430,7 +17246,7 @@ type Readiness_Reason struct {
 
 func (x *Readiness_Reason) Reset() {
 	*x = Readiness_Reason{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[200]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[237]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14442,7 +17258,7 @@ func (x *Readiness_Reason) String() string {
 func (*Readiness_Reason) ProtoMessage() {}
 
 func (x *Readiness_Reason) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[200]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[237]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14455,7 +17271,7 @@ func (x *Readiness_Reason) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness_Reason.ProtoReflect.Descriptor instead.
 func (*Readiness_Reason) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{119, 2}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{142, 2}
 }
 
 func (x *Readiness_Reason) GetReason() string {
@@ -14485,7 +17301,7 @@ type Recoveries_Recovery struct {
 
 func (x *Recoveries_Recovery) Reset() {
 	*x = Recoveries_Recovery{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[203]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[240]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14497,7 +17313,7 @@ func (x *Recoveries_Recovery) String() string {
 func (*Recoveries_Recovery) ProtoMessage() {}
 
 func (x *Recoveries_Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[203]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[240]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14510,7 +17326,7 @@ func (x *Recoveries_Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recoveries_Recovery.ProtoReflect.Descriptor instead.
 func (*Recoveries_Recovery) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{179, 0}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{215, 0}
 }
 
 func (x *Recoveries_Recovery) GetLost() *LostDesktop {
@@ -14545,7 +17361,7 @@ var File_driftdesk_v1_driftdesk_proto protoreflect.FileDescriptor
 
 const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\n" +
-	"\x1cdriftdesk/v1/driftdesk.proto\x12\fdriftdesk.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xdd\x04\n" +
+	"\x1cdriftdesk/v1/driftdesk.proto\x12\fdriftdesk.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xde\x05\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x16\n" +
@@ -14561,12 +17377,41 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x02in\x18) \x01(\v2\x16.driftdesk.v1.LinkLoadR\x02in\x12$\n" +
 	"\x0ecopy_ahead_off\x18* \x01(\bR\fcopyAheadOff\x12 \n" +
 	"\vuplink_mbit\x18\xdc\x01 \x01(\x01R\n" +
-	"uplinkMbit\x12+\n" +
+	"uplinkMbit\x12$\n" +
+	"\rdownlink_mbit\x18\xfb\x01 \x01(\x01R\fdownlinkMbit\x12!\n" +
+	"\vrebalancing\x18\xfc\x01 \x01(\bR\vrebalancing\x12+\n" +
 	"\x11rebooted_desktops\x18+ \x01(\rR\x10rebootedDesktops\x121\n" +
 	"\x14unreachable_desktops\x18, \x01(\rR\x13unreachableDesktops\x12\x1a\n" +
 	"\bprotocol\x18< \x01(\rR\bprotocol\x12\x1d\n" +
 	"\n" +
-	"lost_sites\x18E \x03(\tR\tlostSites\"\xf5\x01\n" +
+	"lost_sites\x18E \x03(\tR\tlostSites\x126\n" +
+	"\aoffsite\x18\xd2\x01 \x01(\v2\x1b.driftdesk.v1.OffsiteCopiesR\aoffsite\"\x82\x02\n" +
+	"\rOffsiteCopies\x12-\n" +
+	"\x04goal\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x04goal\x12\"\n" +
+	"\rno_other_site\x18\x02 \x01(\bR\vnoOtherSite\x12\x16\n" +
+	"\x06copied\x18\x03 \x01(\rR\x06copied\x12\x1a\n" +
+	"\buncopied\x18\x04 \x01(\rR\buncopied\x12\x14\n" +
+	"\x05fresh\x18\x05 \x01(\rR\x05fresh\x12!\n" +
+	"\fmissing_goal\x18\x06 \x01(\rR\vmissingGoal\x121\n" +
+	"\x06oldest\x18\a \x01(\v2\x19.google.protobuf.DurationR\x06oldest\"\xae\x01\n" +
+	"\vOffsiteCopy\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12/\n" +
+	"\x05as_of\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x129\n" +
+	"\n" +
+	"none_since\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tnoneSince\x12\x1f\n" +
+	"\vmisses_goal\x18\x04 \x01(\bR\n" +
+	"missesGoal\"\xdf\x02\n" +
+	"\rOffsiteReport\x12=\n" +
+	"\bdesktops\x18\x01 \x03(\v2!.driftdesk.v1.OffsiteReport.EntryR\bdesktops\x12+\n" +
+	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x12\"\n" +
+	"\rno_other_site\x18\x03 \x01(\bR\vnoOtherSite\x1a\xbd\x01\n" +
+	"\x05Entry\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\x12\x12\n" +
+	"\x04site\x18\x03 \x01(\tR\x04site\x12\x18\n" +
+	"\adeleted\x18\x04 \x01(\bR\adeleted\x123\n" +
+	"\aoffsite\x18\x05 \x01(\v2\x19.driftdesk.v1.OffsiteCopyR\aoffsite\x12)\n" +
+	"\x10copy_unreachable\x18\x06 \x01(\bR\x0fcopyUnreachable\"\xf5\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02up\x18\x02 \x01(\bR\x02up\x12\x14\n" +
@@ -14627,7 +17472,37 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x06issued\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x06issued\x12\x1b\n" +
 	"\tissued_by\x18\x06 \x01(\tR\bissuedBy\x124\n" +
 	"\aexpires\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12\x14\n" +
-	"\x05signs\x18\b \x01(\bR\x05signs\"\xc9\x01\n" +
+	"\x05signs\x18\b \x01(\bR\x05signs\"\x18\n" +
+	"\x16GetCapabilitiesRequest\"Z\n" +
+	"\x17GetCapabilitiesResponse\x12!\n" +
+	"\fsigned_calls\x18\x01 \x01(\bR\vsignedCalls\x12\x1c\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses\"\xa1\x03\n" +
+	"\x12SetProviderRequest\x12\x10\n" +
+	"\x03off\x18\x01 \x01(\bR\x03off\x12\x16\n" +
+	"\x06issuer\x18\x02 \x01(\tR\x06issuer\x12\x1b\n" +
+	"\tclient_id\x18\x03 \x01(\tR\bclientId\x12\x0e\n" +
+	"\x02ca\x18\x04 \x01(\tR\x02ca\x12\x16\n" +
+	"\x06scopes\x18\x05 \x03(\tR\x06scopes\x12\x1d\n" +
+	"\n" +
+	"user_claim\x18\x06 \x01(\tR\tuserClaim\x12!\n" +
+	"\fgroups_claim\x18\a \x01(\tR\vgroupsClaim\x12\x14\n" +
+	"\x05users\x18\b \x03(\tR\x05users\x12\x18\n" +
+	"\aviewers\x18\t \x03(\tR\aviewers\x12\x1a\n" +
+	"\bhelpdesk\x18\n" +
+	" \x03(\tR\bhelpdesk\x12\x16\n" +
+	"\x06admins\x18\v \x03(\tR\x06admins\x123\n" +
+	"\arecheck\x18\f \x01(\v2\x19.google.protobuf.DurationR\arecheck\x12-\n" +
+	"\x04life\x18\r \x01(\v2\x19.google.protobuf.DurationR\x04life\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"\x15\n" +
+	"\x13SetProviderResponse\"7\n" +
+	"\rSignInRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\"\x98\x01\n" +
+	"\x0eSignInResponse\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
+	"\x04role\x18\x02 \x01(\tR\x04role\x121\n" +
+	"\bdesktops\x18\x03 \x03(\v2\x15.driftdesk.v1.DesktopR\bdesktops\x12+\n" +
+	"\x11unreachable_sites\x18\x04 \x03(\tR\x10unreachableSites\"\xc9\x01\n" +
 	"\x16IssueCredentialRequest\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x124\n" +
@@ -14649,10 +17524,12 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\x12\x10\n" +
-	"\x03all\x18\x0e \x01(\bR\x03all\"\x84\x01\n" +
+	"\x03all\x18\x0e \x01(\bR\x03all\"\xa3\x01\n" +
 	"\x19RevokeCredentialsResponse\x12:\n" +
 	"\vcredentials\x18\x01 \x03(\v2\x18.driftdesk.v1.CredentialR\vcredentials\x12+\n" +
-	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"\x98\x01\n" +
+	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x12\x1d\n" +
+	"\n" +
+	"signed_out\x18\x03 \x01(\bR\tsignedOut\"\x98\x01\n" +
 	"\x05Image\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x16\n" +
@@ -14660,8 +17537,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x16\n" +
 	"\x06pushed\x18\x05 \x01(\bR\x06pushed\x12\x18\n" +
-	"\aprivate\x18\x06 \x01(\bR\aprivate\"\x9f\n" +
-	"\n" +
+	"\aprivate\x18\x06 \x01(\bR\aprivate\"\xa9\r\n" +
 	"\aDesktop\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.driftdesk.v1.DesktopStateR\x05state\x12\x12\n" +
@@ -14688,9 +17564,18 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\vleaves_home\x18F \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"leavesHome\x12:\n" +
 	"\vleaves_work\x18G \x01(\v2\x19.google.protobuf.DurationR\n" +
-	"leavesWork\x122\n" +
+	"leavesWork\x126\n" +
+	"\n" +
+	"usual_days\x18\xe6\x01 \x01(\v2\x16.driftdesk.v1.WeekdaysR\tusualDays\x122\n" +
+	"\bbookings\x18\xe7\x01 \x03(\v2\x15.driftdesk.v1.BookingR\bbookings\x12<\n" +
+	"\x0fexpected_reboot\x18\xe8\x01 \x01(\v2\x12.driftdesk.v1.SpanR\x0eexpectedReboot\x12:\n" +
+	"\n" +
+	"came_ahead\x18\xe9\x01 \x01(\v2\x1a.google.protobuf.TimestampR\tcameAhead\x120\n" +
+	"\aoutlook\x18\xea\x01 \x01(\v2\x15.driftdesk.v1.OutlookR\aoutlook\x122\n" +
 	"\bdeletion\x18  \x01(\v2\x16.driftdesk.v1.DeletionR\bdeletion\x12\x12\n" +
-	"\x04cpus\x182 \x01(\rR\x04cpus\x12*\n" +
+	"\x04cpus\x182 \x01(\rR\x04cpus\x12\x1b\n" +
+	"\bfirmware\x18\x84\x02 \x01(\tR\bfirmware\x12\x1d\n" +
+	"\tprocessor\x18\x85\x02 \x01(\tR\tprocessor\x12*\n" +
 	"\x11guest_args_digest\x183 \x01(\tR\x0fguestArgsDigest\x12\x1f\n" +
 	"\vpowered_off\x18( \x01(\bR\n" +
 	"poweredOff\x12$\n" +
@@ -14706,7 +17591,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x17earlier_user_generation\x18\xf7\x01 \x01(\x04R\x15earlierUserGeneration\x12%\n" +
 	"\x0eguest_at_fault\x18\xf5\x01 \x01(\bR\fguestAtFault\x126\n" +
 	"\n" +
-	"held_flows\x18\x98\x02 \x03(\v2\x16.driftdesk.v1.HeldFlowR\theldFlows\"i\n" +
+	"held_flows\x18\x98\x02 \x03(\v2\x16.driftdesk.v1.HeldFlowR\theldFlows\x124\n" +
+	"\aoffsite\x18\xd2\x01 \x01(\v2\x19.driftdesk.v1.OffsiteCopyR\aoffsite\"i\n" +
 	"\bHeldFlow\x12\x1a\n" +
 	"\bprotocol\x18\x01 \x01(\tR\bprotocol\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x1d\n" +
@@ -14727,7 +17613,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x03Pin\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x120\n" +
-	"\x05since\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\xc9\x02\n" +
+	"\x05since\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\xe6\x02\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12.\n" +
@@ -14737,14 +17623,14 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\aexpires\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12\x1a\n" +
 	"\bdesktops\x18\a \x03(\tR\bdesktops\x12'\n" +
 	"\x0fuser_generation\x18\b \x01(\x04R\x0euserGeneration\x12 \n" +
-	"\vendorsement\x18\f \x01(\fR\vendorsement\"\xdf\x01\n" +
+	"\vendorsement\x18\f \x01(\fR\vendorsement\x12\x1b\n" +
+	"\tsigned_in\x18\r \x01(\bR\bsignedIn\"\xdf\x01\n" +
 	"\x05Stall\x120\n" +
 	"\x05ended\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05ended\x121\n" +
 	"\x06length\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06length\x12\x14\n" +
 	"\x05cause\x18\x03 \x01(\tR\x05cause\x12\x1a\n" +
 	"\brebooted\x18\x04 \x01(\bR\brebooted\x12?\n" +
-	"\x0elength_at_most\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\flengthAtMost\"\xe2\n" +
-	"\n" +
+	"\x0elength_at_most\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\flengthAtMost\"\xb1\v\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\adesktop\x18\x02 \x01(\tR\adesktop\x12\x12\n" +
@@ -14778,7 +17664,9 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x06rounds\x18\x1e \x03(\v2\x13.driftdesk.v1.RoundR\x06rounds\x12(\n" +
 	"\x10last_delta_bytes\x18\x1f \x01(\x04R\x0elastDeltaBytes\x12\x1f\n" +
 	"\vwhole_bytes\x18  \x01(\x04R\n" +
-	"wholeBytes\x12+\n" +
+	"wholeBytes\x12 \n" +
+	"\vbytes_saved\x18\xed\x01 \x01(\x04R\n" +
+	"bytesSaved\x12+\n" +
 	"\x06reboot\x18( \x01(\v2\x13.driftdesk.v1.StallR\x06reboot\x12\x12\n" +
 	"\x04user\x18, \x01(\tR\x04user\x12-\n" +
 	"\x04took\x18) \x01(\v2\x19.google.protobuf.DurationR\x04took\x126\n" +
@@ -14786,7 +17674,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"time_spent\x18* \x01(\v2\x17.driftdesk.v1.TimeSpentR\ttimeSpent\x12;\n" +
 	"\vpunctuality\x18+ \x01(\x0e2\x19.driftdesk.v1.PunctualityR\vpunctuality\x12\x19\n" +
 	"\bin_doubt\x18- \x01(\bR\ainDoubt\x12!\n" +
-	"\ffully_hashed\x18. \x01(\bR\vfullyHashed\"\xd8\x01\n" +
+	"\ffully_hashed\x18. \x01(\bR\vfullyHashed\x12+\n" +
+	"\x04kind\x18\xe6\x01 \x01(\x0e2\x16.driftdesk.v1.MoveKindR\x04kind\"\xd8\x01\n" +
 	"\tTimeSpent\x121\n" +
 	"\x06queued\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x06queued\x123\n" +
 	"\asending\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\asending\x12-\n" +
@@ -14836,7 +17725,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\bdesktops\x18\x01 \x03(\v2\x1c.driftdesk.v1.DesktopSummaryR\bdesktops\x12\x18\n" +
 	"\amatches\x18\x02 \x01(\rR\amatches\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12+\n" +
-	"\x11unreachable_sites\x18\x04 \x03(\tR\x10unreachableSites\"\xcb\x03\n" +
+	"\x11unreachable_sites\x18\x04 \x03(\tR\x10unreachableSites\"\x81\x04\n" +
 	"\x0eDesktopSummary\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x14\n" +
@@ -14853,7 +17742,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\bdegraded\x18\f \x01(\bR\bdegraded\x12\x16\n" +
 	"\x06pinned\x18\r \x01(\bR\x06pinned\x122\n" +
 	"\bdeletion\x18\x0e \x01(\v2\x16.driftdesk.v1.DeletionR\bdeletion\x12\x19\n" +
-	"\atrouble\x18\xdc\x01 \x01(\tR\atrouble\"\xf6\x02\n" +
+	"\atrouble\x18\xdc\x01 \x01(\tR\atrouble\x124\n" +
+	"\aoffsite\x18\xd2\x01 \x01(\v2\x19.driftdesk.v1.OffsiteCopyR\aoffsite\"\xf6\x02\n" +
 	"\x10ListMovesRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\adesktop\x18\x02 \x01(\tR\adesktop\x12\x12\n" +
@@ -14911,7 +17801,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x11unreachable_sites\x18\v \x03(\tR\x10unreachableSites\x12'\n" +
 	"\x0ftruncated_sites\x18\f \x03(\tR\x0etruncatedSites\x12\x1d\n" +
 	"\n" +
-	"lost_sites\x18\r \x03(\tR\tlostSites\"\x8e\x03\n" +
+	"lost_sites\x18\r \x03(\tR\tlostSites\"\x8f\x04\n" +
 	"\vMoveFigures\x12\x17\n" +
 	"\aon_time\x18\x01 \x01(\rR\x06onTime\x12\x12\n" +
 	"\x04late\x18\x02 \x01(\rR\x04late\x12+\n" +
@@ -14922,10 +17812,16 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04wait\x18\a \x01(\v2\x14.driftdesk.v1.SpreadR\x04wait\x12,\n" +
 	"\x06freeze\x18\b \x01(\v2\x14.driftdesk.v1.SpreadR\x06freeze\x12\x1d\n" +
 	"\n" +
-	"bytes_sent\x18\t \x01(\x04R\tbytesSent\x126\n" +
+	"bytes_sent\x18\t \x01(\x04R\tbytesSent\x12 \n" +
+	"\vbytes_saved\x18\xed\x01 \x01(\x04R\n" +
+	"bytesSaved\x126\n" +
 	"\n" +
 	"time_spent\x18\n" +
-	" \x01(\v2\x17.driftdesk.v1.TimeSpentR\ttimeSpentB\x12\n" +
+	" \x01(\v2\x17.driftdesk.v1.TimeSpentR\ttimeSpent\x12 \n" +
+	"\vmoved_ahead\x18\xe6\x01 \x01(\rR\n" +
+	"movedAhead\x12\x15\n" +
+	"\x05found\x18\xe7\x01 \x01(\rR\x05found\x12$\n" +
+	"\rwrong_guesses\x18\xe8\x01 \x01(\rR\fwrongGuessesB\x12\n" +
 	"\x10_on_time_percent\"\x95\x01\n" +
 	"\x06Spread\x121\n" +
 	"\x06median\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x06median\x12+\n" +
@@ -14966,14 +17862,21 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"other_site\x18\x02 \x01(\tR\totherSite\x12\x14\n" +
 	"\x05moves\x18\x03 \x01(\rR\x05moves\x12\x12\n" +
 	"\x04late\x18\x04 \x01(\rR\x04late\x12-\n" +
-	"\x04wait\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"\x84\x01\n" +
+	"\x04wait\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"\x93\x02\n" +
 	"\fSiteMeasures\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\rR\x05nodes\x12\x12\n" +
-	"\x04mbit\x18\x03 \x01(\x01R\x04mbit\x12\x1d\n" +
+	"\x04mbit\x18\x03 \x01(\x01R\x04mbit\x12#\n" +
+	"\rdownlink_mbit\x18\x05 \x01(\x01R\fdownlinkMbit\x12\x1d\n" +
 	"\n" +
 	"copy_ahead\x18\x04 \x01(\bR\tcopyAhead\x12\x17\n" +
-	"\x06closed\x18\xdc\x01 \x01(\bR\x06closed\"\xf0\x03\n" +
+	"\x06closed\x18\xdc\x01 \x01(\bR\x06closed\x120\n" +
+	"\bcore_use\x18\x06 \x03(\v2\x15.driftdesk.v1.CoreUseR\acoreUse\x126\n" +
+	"\tmove_cost\x18\a \x01(\v2\x19.google.protobuf.DurationR\bmoveCost\"\x82\x01\n" +
+	"\aCoreUse\x120\n" +
+	"\x05start\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x121\n" +
+	"\x06length\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06length\x12\x12\n" +
+	"\x04busy\x18\x03 \x01(\x01R\x04busy\"\x92\x04\n" +
 	"\x0fDesktopMeasures\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x14\n" +
@@ -14988,14 +17891,18 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x16churn_bytes_per_second\x18\n" +
 	" \x01(\x01R\x13churnBytesPerSecond\x12#\n" +
 	"\rstandby_sites\x18\v \x03(\tR\fstandbySites\x12T\n" +
-	"\rlacking_bytes\x18\f \x03(\v2/.driftdesk.v1.DesktopMeasures.LackingBytesEntryR\flackingBytes\x1a?\n" +
+	"\rlacking_bytes\x18\f \x03(\v2/.driftdesk.v1.DesktopMeasures.LackingBytesEntryR\flackingBytes\x12 \n" +
+	"\fmay_go_ahead\x18\r \x01(\bR\n" +
+	"mayGoAhead\x1a?\n" +
 	"\x11LackingBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xef\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x90\x02\n" +
 	"\x13ForecastRushRequest\x12/\n" +
 	"\x05ahead\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x05ahead\x12L\n" +
 	"\tlink_mbit\x18\x02 \x03(\v2/.driftdesk.v1.ForecastRushRequest.LinkMbitEntryR\blinkMbit\x12\x1c\n" +
-	"\tcommuters\x18\x03 \x01(\x01R\tcommuters\x1a;\n" +
+	"\tcommuters\x18\x03 \x01(\x01R\tcommuters\x12\x1f\n" +
+	"\vpatch_bytes\x18\x04 \x01(\x04R\n" +
+	"patchBytes\x1a;\n" +
 	"\rLinkMbitEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xcd\x02\n" +
@@ -15009,7 +17916,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\n" +
 	"unmeasured\x18\x06 \x01(\rR\n" +
 	"unmeasured\x12\x1a\n" +
-	"\bstranded\x18\a \x01(\rR\bstranded\"\xbe\x02\n" +
+	"\bstranded\x18\a \x01(\rR\bstranded\"\xf2\x02\n" +
 	"\fSiteForecast\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05moves\x18\x02 \x01(\rR\x05moves\x12\x12\n" +
@@ -15017,7 +17924,10 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x0fon_time_percent\x18\x04 \x01(\x01H\x00R\ronTimePercent\x88\x01\x01\x12(\n" +
 	"\x02in\x18\x05 \x01(\v2\x18.driftdesk.v1.LinkDemandR\x02in\x12*\n" +
 	"\x03out\x18\x06 \x01(\v2\x18.driftdesk.v1.LinkDemandR\x03out\x12\x12\n" +
-	"\x04mbit\x18\a \x01(\x01R\x04mbit\x12\x1f\n" +
+	"\x04mbit\x18\a \x01(\x01R\x04mbit\x12\x17\n" +
+	"\ain_mbit\x18\n" +
+	" \x01(\x01R\x06inMbit\x12\x19\n" +
+	"\bout_mbit\x18\v \x01(\x01R\aoutMbit\x12\x1f\n" +
 	"\vneeded_mbit\x18\b \x01(\x01R\n" +
 	"neededMbit\x12$\n" +
 	"\x0elate_with_room\x18\t \x01(\rR\flateWithRoomB\x12\n" +
@@ -15185,11 +18095,12 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x0funchanged_since\x18\x03 \x01(\tR\x0eunchangedSince\"m\n" +
 	"\x11FindImageResponse\x12)\n" +
 	"\x05image\x18\x01 \x01(\v2\x13.driftdesk.v1.ImageR\x05image\x12-\n" +
-	"\aremoved\x18\x02 \x01(\v2\x13.driftdesk.v1.ImageR\aremoved\"\x81\x01\n" +
+	"\aremoved\x18\x02 \x01(\v2\x13.driftdesk.v1.ImageR\aremoved\"\x95\x01\n" +
 	"\x12RecordImageRequest\x12)\n" +
 	"\x05image\x18\x01 \x01(\v2\x13.driftdesk.v1.ImageR\x05image\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\bR\x06remove\x12\x14\n" +
 	"\x05erase\x18\x03 \x01(\bR\x05erase\x12\x12\n" +
+	"\x04lend\x18\x04 \x01(\bR\x04lend\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"\x15\n" +
 	"\x13RecordImageResponse\"\x9f\x01\n" +
 	"\n" +
@@ -15238,7 +18149,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x10HoldNameResponse\"`\n" +
 	"\x15CreateDesktopResponse\x12/\n" +
 	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\x12\x16\n" +
-	"\x06notice\x18\x02 \x01(\tR\x06notice\"\xcf\x01\n" +
+	"\x06notice\x18\x02 \x01(\tR\x06notice\"\x86\x02\n" +
 	"\x13ListDesktopsRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1d\n" +
@@ -15249,7 +18160,10 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04name\x18\f \x01(\tR\x04name\x12\x19\n" +
 	"\bany_case\x18\r \x01(\bR\aanyCase\x12\x1f\n" +
 	"\vwith_tokens\x18\x0e \x01(\bR\n" +
-	"withTokens\"\x85\x05\n" +
+	"withTokens\x12\x14\n" +
+	"\x05brief\x18\x0f \x01(\bR\x05brief\x12\x1f\n" +
+	"\vknown_lists\x18\x10 \x03(\x06R\n" +
+	"knownLists\"\x85\x05\n" +
 	"\x14ListDesktopsResponse\x121\n" +
 	"\bdesktops\x18\x01 \x03(\v2\x15.driftdesk.v1.DesktopR\bdesktops\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x12+\n" +
@@ -15277,20 +18191,31 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"G\n" +
 	"\x14StartDesktopResponse\x12/\n" +
-	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"\x87\x01\n" +
+	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"?\n" +
+	"\x15RestartDesktopRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"I\n" +
+	"\x16RestartDesktopResponse\x12/\n" +
+	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"\x18\n" +
+	"\x16ListOwnDesktopsRequest\"\x8f\x01\n" +
+	"\x17ListOwnDesktopsResponse\x121\n" +
+	"\bdesktops\x18\x01 \x03(\v2\x15.driftdesk.v1.DesktopR\bdesktops\x12+\n" +
+	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x12\x14\n" +
+	"\x05sites\x18\x03 \x03(\tR\x05sites\"\x87\x01\n" +
 	"\x12StopDesktopRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x123\n" +
 	"\atimeout\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\atimeout\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"F\n" +
 	"\x13StopDesktopResponse\x12/\n" +
-	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"\x92\x01\n" +
+	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"\xb0\x01\n" +
 	"\x12SetHardwareRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fmemory_bytes\x18\x02 \x01(\x04R\vmemoryBytes\x12\x12\n" +
 	"\x04cpus\x18\x03 \x01(\rR\x04cpus\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18\x04 \x01(\x04R\tdiskBytes\x12\x12\n" +
+	"disk_bytes\x18\x04 \x01(\x04R\tdiskBytes\x12\x1c\n" +
+	"\tprocessor\x18\x05 \x01(\tR\tprocessor\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"F\n" +
 	"\x13SetHardwareResponse\x12/\n" +
 	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"m\n" +
@@ -15319,7 +18244,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x13ListDeletedResponse\x121\n" +
 	"\bdesktops\x18\x01 \x03(\v2\x15.driftdesk.v1.DesktopR\bdesktops\x12/\n" +
 	"\awaiting\x18\x02 \x03(\v2\x15.driftdesk.v1.ErasureR\awaiting\x12+\n" +
-	"\x11unreachable_sites\x18\x03 \x03(\tR\x10unreachableSites\"\xed\x01\n" +
+	"\x11unreachable_sites\x18\x03 \x03(\tR\x10unreachableSites\"\xa4\x02\n" +
 	"\x11SetCommuteRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\thome_site\x18\x02 \x01(\tR\bhomeSite\x12\x1b\n" +
@@ -15327,25 +18252,67 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\vleaves_home\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"leavesHome\x12:\n" +
 	"\vleaves_work\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\n" +
-	"leavesWork\x12\x12\n" +
-	"\x04seen\x18\x0f \x01(\tR\x04seen\"\x14\n" +
-	"\x12SetCommuteResponse\"\xa1\x04\n" +
+	"leavesWork\x125\n" +
+	"\n" +
+	"usual_days\x18\x06 \x01(\v2\x16.driftdesk.v1.WeekdaysR\tusualDays\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"\x1e\n" +
+	"\bWeekdays\x12\x12\n" +
+	"\x04days\x18\x01 \x03(\rR\x04days\"\xbf\x01\n" +
+	"\aOutlook\x120\n" +
+	"\x05trips\x18\x01 \x03(\v2\x1a.driftdesk.v1.ExpectedTripR\x05trips\x12\"\n" +
+	"\rgoes_ahead_to\x18\x02 \x01(\tR\vgoesAheadTo\x129\n" +
+	"\n" +
+	"goes_ahead\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tgoesAhead\x12#\n" +
+	"\rstays_because\x18\x04 \x01(\tR\fstaysBecause\"f\n" +
+	"\fExpectedTrip\x12\x0e\n" +
+	"\x02to\x18\x01 \x01(\tR\x02to\x12.\n" +
+	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x16\n" +
+	"\x06chance\x18\x03 \x01(\x01R\x06chance\"\xc1\x01\n" +
+	"\aBooking\x12\x12\n" +
+	"\x04date\x18\x01 \x01(\tR\x04date\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\x12\x12\n" +
+	"\x04home\x18\x03 \x01(\bR\x04home\x12\x16\n" +
+	"\x06cancel\x18\x04 \x01(\bR\x06cancel\x122\n" +
+	"\x06begins\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x06begins\x12.\n" +
+	"\x04ends\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x04ends\"\x85\x01\n" +
+	"\vBookRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x121\n" +
+	"\bbookings\x18\x02 \x03(\v2\x15.driftdesk.v1.BookingR\bbookings\x12\x1b\n" +
+	"\ttime_zone\x18\x03 \x01(\tR\btimeZone\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"A\n" +
+	"\fBookResponse\x121\n" +
+	"\bbookings\x18\x01 \x03(\v2\x15.driftdesk.v1.BookingR\bbookings\"h\n" +
+	"\x04Span\x12.\n" +
+	"\x04from\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x120\n" +
+	"\x05until\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"i\n" +
+	"\x13ExpectRebootRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
+	"\x06reboot\x18\x02 \x01(\v2\x12.driftdesk.v1.SpanR\x06reboot\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"\x16\n" +
+	"\x14ExpectRebootResponse\"K\n" +
+	"\x12SetCommuteResponse\x125\n" +
+	"\n" +
+	"usual_days\x18\x01 \x01(\v2\x16.driftdesk.v1.WeekdaysR\tusualDays\"\xc8\x05\n" +
 	"\tReadiness\x122\n" +
 	"\x05trips\x18\x01 \x03(\v2\x1c.driftdesk.v1.Readiness.TripR\x05trips\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x122\n" +
-	"\x05sites\x18\x03 \x03(\v2\x1c.driftdesk.v1.Readiness.SiteR\x05sites\x1a\x93\x01\n" +
+	"\x05sites\x18\x03 \x03(\v2\x1c.driftdesk.v1.Readiness.SiteR\x05sites\x1a\xf0\x01\n" +
 	"\x04Trip\x12\x18\n" +
 	"\adesktop\x18\x01 \x01(\tR\adesktop\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12/\n" +
 	"\astandby\x18\x03 \x01(\v2\x15.driftdesk.v1.StandbyR\astandby\x12\x14\n" +
 	"\x05ready\x18\x04 \x01(\bR\x05ready\x12\x16\n" +
-	"\x06reason\x18\x05 \x01(\tR\x06reason\x1a\xaa\x01\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\x126\n" +
+	"\bexpected\x18\x06 \x01(\v2\x1a.driftdesk.v1.ExpectedTripR\bexpected\x12#\n" +
+	"\ralready_there\x18\a \x01(\bR\falreadyThere\x1a\xf4\x01\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\rR\x05ready\x12\x1b\n" +
 	"\tnot_ready\x18\x03 \x01(\rR\bnotReady\x12!\n" +
 	"\fbytes_behind\x18\x04 \x01(\x04R\vbytesBehind\x128\n" +
-	"\areasons\x18\x05 \x03(\v2\x1e.driftdesk.v1.Readiness.ReasonR\areasons\x1a<\n" +
+	"\areasons\x18\x05 \x03(\v2\x1e.driftdesk.v1.Readiness.ReasonR\areasons\x12\x1a\n" +
+	"\bexpected\x18\x06 \x01(\x01R\bexpected\x12,\n" +
+	"\x12expected_not_ready\x18\a \x01(\x01R\x10expectedNotReady\x1a<\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x1a\n" +
 	"\bdesktops\x18\x02 \x01(\rR\bdesktops\"\f\n" +
@@ -15365,14 +18332,72 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\brecovery\x18\x06 \x01(\bH\x00R\brecoveryB\t\n" +
 	"\asubject\"1\n" +
 	"\x13GetRevisionResponse\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\tR\brevision\"'\n" +
+	"\brevision\x18\x01 \x01(\tR\brevision\"\xfe\x01\n" +
+	"\bSnapshot\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
+	"\x04kind\x18\x03 \x01(\tR\x04kind\x120\n" +
+	"\x05taken\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05taken\x12\x0e\n" +
+	"\x02by\x18\x05 \x01(\tR\x02by\x12\x17\n" +
+	"\aby_user\x18\x06 \x01(\bR\x06byUser\x12\x1d\n" +
+	"\n" +
+	"disk_bytes\x18\a \x01(\x04R\tdiskBytes\x12\x14\n" +
+	"\x05sites\x18\b \x03(\tR\x05sites\x12\x14\n" +
+	"\x05nodes\x18\t \x03(\tR\x05nodes\x12\x14\n" +
+	"\x05stray\x18\n" +
+	" \x01(\bR\x05stray\"*\n" +
+	"\x14ListSnapshotsRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xf0\x01\n" +
+	"\x15ListSnapshotsResponse\x124\n" +
+	"\tsnapshots\x18\x01 \x03(\v2\x16.driftdesk.v1.SnapshotR\tsnapshots\x12+\n" +
+	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x1a\n" +
+	"\bhostless\x18\x04 \x01(\tR\bhostless\x12\x1d\n" +
+	"\n" +
+	"desktop_id\x18\x05 \x01(\tR\tdesktopId\x12#\n" +
+	"\rdamaged_nodes\x18\x06 \x03(\tR\fdamagedNodes\"x\n" +
+	"\x13TakeSnapshotRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
+	"\bsnapshot\x18\x03 \x01(\tR\bsnapshot\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"J\n" +
+	"\x14TakeSnapshotResponse\x122\n" +
+	"\bsnapshot\x18\x01 \x01(\v2\x16.driftdesk.v1.SnapshotR\bsnapshot\"[\n" +
+	"\x15DeleteSnapshotRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
+	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"E\n" +
+	"\x16DeleteSnapshotResponse\x12+\n" +
+	"\x11unreachable_sites\x18\x01 \x03(\tR\x10unreachableSites\"\\\n" +
+	"\x16RollBackDesktopRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
+	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"\x9e\x01\n" +
+	"\x17RollBackDesktopResponse\x12/\n" +
+	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\x12&\n" +
+	"\x02to\x18\x02 \x01(\v2\x16.driftdesk.v1.SnapshotR\x02to\x12*\n" +
+	"\x04undo\x18\x03 \x01(\v2\x16.driftdesk.v1.SnapshotR\x04undo\"\xa5\x01\n" +
+	"\x14CloneSnapshotRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
+	"\x04user\x18\x03 \x01(\tR\x04user\x12\x16\n" +
+	"\x06source\x18\x04 \x01(\tR\x06source\x12\x1a\n" +
+	"\bsnapshot\x18\x05 \x01(\tR\bsnapshot\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"H\n" +
+	"\x15CloneSnapshotResponse\x12/\n" +
+	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"=\n" +
 	"\x11ExportDiskRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"_\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05since\x18\x02 \x01(\tR\x05since\"\x9e\x01\n" +
 	"\x12ExportDiskResponse\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x01 \x01(\x04R\tsizeBytes\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"i\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12\x18\n" +
+	"\acontent\x18\x04 \x01(\tR\acontent\x12#\n" +
+	"\rsince_content\x18\x05 \x01(\tR\fsinceContent\"i\n" +
 	"\x0fOpenDiskRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1a\n" +
@@ -15380,12 +18405,13 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"B\n" +
 	"\x10OpenDiskResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1a\n" +
-	"\bbookmark\x18\x02 \x01(\tR\bbookmark\"z\n" +
+	"\bbookmark\x18\x02 \x01(\tR\bbookmark\"\xad\x01\n" +
 	"\x12RequestMoveRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\tR\x02to\x12\x1c\n" +
-	"\tfollowing\x18\x04 \x01(\bR\tfollowing\x12\x12\n" +
+	"\tfollowing\x18\x04 \x01(\bR\tfollowing\x121\n" +
+	"\x06waited\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x06waited\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"=\n" +
 	"\x13RequestMoveResponse\x12&\n" +
 	"\x04move\x18\x01 \x01(\v2\x12.driftdesk.v1.MoveR\x04move\"6\n" +
@@ -15414,19 +18440,30 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04seen\x18\x0f \x01(\tR\x04seenB\n" +
 	"\n" +
 	"\b_passing\"\x15\n" +
-	"\x13PrepareMoveResponse\"\x8f\x01\n" +
+	"\x13PrepareMoveResponse\"\xbc\x02\n" +
 	"\x10SetUplinkRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x17\n" +
-	"\x04mbit\x18\x02 \x01(\x01H\x00R\x04mbit\x88\x01\x01\x12\"\n" +
+	"\x04mbit\x18\x02 \x01(\x01H\x00R\x04mbit\x88\x01\x01\x12(\n" +
+	"\rdownlink_mbit\x18\x04 \x01(\x01H\x01R\fdownlinkMbit\x88\x01\x01\x12\"\n" +
 	"\n" +
-	"copy_ahead\x18\x03 \x01(\bH\x01R\tcopyAhead\x88\x01\x01\x12\x12\n" +
+	"copy_ahead\x18\x03 \x01(\bH\x02R\tcopyAhead\x88\x01\x01\x12\"\n" +
+	"\n" +
+	"move_ahead\x18\x05 \x01(\bH\x03R\tmoveAhead\x88\x01\x01\x12<\n" +
+	"\foffsite_goal\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\voffsiteGoal\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seenB\a\n" +
-	"\x05_mbitB\r\n" +
-	"\v_copy_ahead\"F\n" +
-	"\x11SetUplinkResponse\x12\x12\n" +
-	"\x04mbit\x18\x01 \x01(\x01R\x04mbit\x12\x1d\n" +
+	"\x05_mbitB\x10\n" +
+	"\x0e_downlink_mbitB\r\n" +
+	"\v_copy_aheadB\r\n" +
+	"\v_move_ahead\"\xdc\x01\n" +
+	"\x11SetUplinkResponse\x12\"\n" +
 	"\n" +
-	"copy_ahead\x18\x02 \x01(\bR\tcopyAhead\"9\n" +
+	"move_ahead\x18\x05 \x01(\bH\x00R\tmoveAhead\x88\x01\x01\x12<\n" +
+	"\foffsite_goal\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\voffsiteGoal\x12\x12\n" +
+	"\x04mbit\x18\x01 \x01(\x01R\x04mbit\x12#\n" +
+	"\rdownlink_mbit\x18\x03 \x01(\x01R\fdownlinkMbit\x12\x1d\n" +
+	"\n" +
+	"copy_ahead\x18\x02 \x01(\bR\tcopyAheadB\r\n" +
+	"\v_move_ahead\"9\n" +
 	"\x13ForecastMoveRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\"\xa0\x04\n" +
@@ -15482,11 +18519,12 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x10EndDrainResponse\"D\n" +
 	"\x11ListDrainsRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1b\n" +
-	"\tthis_node\x18\x02 \x01(\bR\bthisNode\"\xc9\x01\n" +
+	"\tthis_node\x18\x02 \x01(\bR\bthisNode\"\xf4\x01\n" +
 	"\x12ListDrainsResponse\x12+\n" +
 	"\x06drains\x18\x01 \x03(\v2\x13.driftdesk.v1.DrainR\x06drains\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x12#\n" +
-	"\runsafe_copies\x18\x03 \x01(\rR\funsafeCopies\x12\x15\n" +
+	"\runsafe_copies\x18\x03 \x01(\rR\funsafeCopies\x12)\n" +
+	"\x10unsafe_snapshots\x18\x04 \x01(\rR\x0funsafeSnapshots\x12\x15\n" +
 	"\x05flows\x18\x98\x02 \x01(\rR\x05flows\x12\x1d\n" +
 	"\tverifying\x18\x99\x02 \x01(\bR\tverifying\"}\n" +
 	"\x11PauseMovesRequest\x12\x12\n" +
@@ -15505,7 +18543,10 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x122\n" +
 	"\x06issued\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x06issued\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"\x15\n" +
-	"\x13RecordPauseResponse\"\xa8\x01\n" +
+	"\x13RecordPauseResponse\"*\n" +
+	"\x14RebalanceSiteRequest\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\"\x17\n" +
+	"\x15RebalanceSiteResponse\"\xa8\x01\n" +
 	"\x14AssignDesktopRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1b\n" +
@@ -15531,12 +18572,14 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\vendorsement\x18\f \x01(\fR\vendorsement\x12\x19\n" +
 	"\btell_all\x18\b \x01(\bR\atellAll\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\x12\x10\n" +
-	"\x03all\x18\x0e \x01(\bR\x03all\"\x97\x02\n" +
+	"\x03all\x18\x0e \x01(\bR\x03all\"\xab\x02\n" +
 	"\x12IssueTokenResponse\x12)\n" +
 	"\x05token\x18\x01 \x01(\v2\x13.driftdesk.v1.TokenR\x05token\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12+\n" +
 	"\x11unreachable_sites\x18\x03 \x03(\tR\x10unreachableSites\x12M\n" +
-	"\trevisions\x18\x04 \x03(\v2/.driftdesk.v1.IssueTokenResponse.RevisionsEntryR\trevisions\x1a<\n" +
+	"\trevisions\x18\x04 \x03(\v2/.driftdesk.v1.IssueTokenResponse.RevisionsEntryR\trevisions\x12\x12\n" +
+	"\x04page\x18\n" +
+	" \x01(\tR\x04page\x1a<\n" +
 	"\x0eRevisionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"'\n" +
@@ -15607,7 +18650,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\vaside_nodes\x18\t \x03(\tR\n" +
 	"asideNodes\x12!\n" +
 	"\fabsent_nodes\x18\n" +
-	" \x03(\tR\vabsentNodes\"\xd9\x01\n" +
+	" \x03(\tR\vabsentNodes\"\xf3\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\adesktop\x18\x01 \x01(\tR\adesktop\x12\x12\n" +
@@ -15617,7 +18660,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04root\x18\x05 \x01(\tR\x04root\x12\x12\n" +
 	"\x04user\x18\x06 \x01(\tR\x04user\x12\x16\n" +
 	"\x06layers\x18\f \x03(\tR\x06layers\x12\x16\n" +
-	"\x06keeper\x18\a \x01(\bR\x06keeper\".\n" +
+	"\x06keeper\x18\a \x01(\bR\x06keeper\x12\x18\n" +
+	"\adeleted\x18\r \x01(\bR\adeleted\".\n" +
 	"\x16ListCheckpointsRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"U\n" +
 	"\x17ListCheckpointsResponse\x12:\n" +
@@ -15715,7 +18759,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\vPunctuality\x12\x1b\n" +
 	"\x17PUNCTUALITY_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13PUNCTUALITY_ON_TIME\x10\x01\x12\x14\n" +
-	"\x10PUNCTUALITY_LATE\x10\x02*\xdc\x01\n" +
+	"\x10PUNCTUALITY_LATE\x10\x02*\xf8\x01\n" +
 	"\rDesktopFilter\x12\x1e\n" +
 	"\x1aDESKTOP_FILTER_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15DESKTOP_FILTER_MOVING\x10\x01\x12\x1a\n" +
@@ -15724,14 +18768,21 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x16DESKTOP_FILTER_DELETED\x10\x04\x12\x1b\n" +
 	"\x17DESKTOP_FILTER_REBOOTED\x10\n" +
 	"\x12\x1e\n" +
-	"\x1aDESKTOP_FILTER_UNREACHABLE\x10\v*\x86\x01\n" +
+	"\x1aDESKTOP_FILTER_UNREACHABLE\x10\v\x12\x1a\n" +
+	"\x16DESKTOP_FILTER_EXPOSED\x10\f*\x86\x01\n" +
 	"\n" +
 	"LayerState\x12\x1b\n" +
 	"\x17LAYER_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10LAYER_STATE_GOOD\x10\x01\x12\x18\n" +
 	"\x14LAYER_STATE_REPAIRED\x10\x02\x12\x13\n" +
 	"\x0fLAYER_STATE_BAD\x10\x03\x12\x16\n" +
-	"\x12LAYER_STATE_ABSENT\x10\x042\xa8/\n" +
+	"\x12LAYER_STATE_ABSENT\x10\x04*\x80\x01\n" +
+	"\bMoveKind\x12\x19\n" +
+	"\x15MOVE_KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
+	"\x0fMOVE_KIND_AHEAD\x10\x01\x12\x13\n" +
+	"\x0fMOVE_KIND_FOUND\x10\x02\x12\x18\n" +
+	"\x14MOVE_KIND_CORRECTION\x10\x03\x12\x15\n" +
+	"\x11MOVE_KIND_RETREAT\x10\x042\x968\n" +
 	"\x10DriftdeskService\x12C\n" +
 	"\x06Status\x12\x1b.driftdesk.v1.StatusRequest\x1a\x1c.driftdesk.v1.StatusResponse\x12R\n" +
 	"\vGetRevision\x12 .driftdesk.v1.GetRevisionRequest\x1a!.driftdesk.v1.GetRevisionResponse\x12O\n" +
@@ -15767,17 +18818,26 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\n" +
 	"GetDesktop\x12\x1f.driftdesk.v1.GetDesktopRequest\x1a .driftdesk.v1.GetDesktopResponse\x12U\n" +
 	"\fStartDesktop\x12!.driftdesk.v1.StartDesktopRequest\x1a\".driftdesk.v1.StartDesktopResponse\x12R\n" +
-	"\vStopDesktop\x12 .driftdesk.v1.StopDesktopRequest\x1a!.driftdesk.v1.StopDesktopResponse\x12R\n" +
+	"\vStopDesktop\x12 .driftdesk.v1.StopDesktopRequest\x1a!.driftdesk.v1.StopDesktopResponse\x12[\n" +
+	"\x0eRestartDesktop\x12#.driftdesk.v1.RestartDesktopRequest\x1a$.driftdesk.v1.RestartDesktopResponse\x12^\n" +
+	"\x0fListOwnDesktops\x12$.driftdesk.v1.ListOwnDesktopsRequest\x1a%.driftdesk.v1.ListOwnDesktopsResponse\x12R\n" +
 	"\vSetHardware\x12 .driftdesk.v1.SetHardwareRequest\x1a!.driftdesk.v1.SetHardwareResponse\x12X\n" +
 	"\rDeleteDesktop\x12\".driftdesk.v1.DeleteDesktopRequest\x1a#.driftdesk.v1.DeleteDesktopResponse\x12[\n" +
 	"\x0eRestoreDesktop\x12#.driftdesk.v1.RestoreDesktopRequest\x1a$.driftdesk.v1.RestoreDesktopResponse\x12U\n" +
 	"\fEraseDesktop\x12!.driftdesk.v1.EraseDesktopRequest\x1a\".driftdesk.v1.EraseDesktopResponse\x12R\n" +
 	"\vListDeleted\x12 .driftdesk.v1.ListDeletedRequest\x1a!.driftdesk.v1.ListDeletedResponse\x12O\n" +
 	"\n" +
-	"SetCommute\x12\x1f.driftdesk.v1.SetCommuteRequest\x1a .driftdesk.v1.SetCommuteResponse\x12Q\n" +
+	"SetCommute\x12\x1f.driftdesk.v1.SetCommuteRequest\x1a .driftdesk.v1.SetCommuteResponse\x12=\n" +
+	"\x04Book\x12\x19.driftdesk.v1.BookRequest\x1a\x1a.driftdesk.v1.BookResponse\x12U\n" +
+	"\fExpectReboot\x12!.driftdesk.v1.ExpectRebootRequest\x1a\".driftdesk.v1.ExpectRebootResponse\x12Q\n" +
 	"\n" +
 	"ExportDisk\x12\x1f.driftdesk.v1.ExportDiskRequest\x1a .driftdesk.v1.ExportDiskResponse0\x01\x12M\n" +
-	"\bOpenDisk\x12\x1d.driftdesk.v1.OpenDiskRequest\x1a\x1e.driftdesk.v1.OpenDiskResponse(\x010\x01\x12R\n" +
+	"\bOpenDisk\x12\x1d.driftdesk.v1.OpenDiskRequest\x1a\x1e.driftdesk.v1.OpenDiskResponse(\x010\x01\x12X\n" +
+	"\rListSnapshots\x12\".driftdesk.v1.ListSnapshotsRequest\x1a#.driftdesk.v1.ListSnapshotsResponse\x12U\n" +
+	"\fTakeSnapshot\x12!.driftdesk.v1.TakeSnapshotRequest\x1a\".driftdesk.v1.TakeSnapshotResponse\x12[\n" +
+	"\x0eDeleteSnapshot\x12#.driftdesk.v1.DeleteSnapshotRequest\x1a$.driftdesk.v1.DeleteSnapshotResponse\x12^\n" +
+	"\x0fRollBackDesktop\x12$.driftdesk.v1.RollBackDesktopRequest\x1a%.driftdesk.v1.RollBackDesktopResponse\x12X\n" +
+	"\rCloneSnapshot\x12\".driftdesk.v1.CloneSnapshotRequest\x1a#.driftdesk.v1.CloneSnapshotResponse\x12R\n" +
 	"\vRequestMove\x12 .driftdesk.v1.RequestMoveRequest\x1a!.driftdesk.v1.RequestMoveResponse\x12N\n" +
 	"\tWatchMove\x12\x1e.driftdesk.v1.WatchMoveRequest\x1a\x1f.driftdesk.v1.WatchMoveResponse0\x01\x12R\n" +
 	"\vGetFullHash\x12 .driftdesk.v1.GetFullHashRequest\x1a!.driftdesk.v1.GetFullHashResponse\x12O\n" +
@@ -15794,6 +18854,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\n" +
 	"PauseMoves\x12\x1f.driftdesk.v1.PauseMovesRequest\x1a .driftdesk.v1.PauseMovesResponse\x12R\n" +
 	"\vRecordPause\x12 .driftdesk.v1.RecordPauseRequest\x1a!.driftdesk.v1.RecordPauseResponse\x12X\n" +
+	"\rRebalanceSite\x12\".driftdesk.v1.RebalanceSiteRequest\x1a#.driftdesk.v1.RebalanceSiteResponse\x12X\n" +
 	"\rAssignDesktop\x12\".driftdesk.v1.AssignDesktopRequest\x1a#.driftdesk.v1.AssignDesktopResponse\x12O\n" +
 	"\n" +
 	"PinDesktop\x12\x1f.driftdesk.v1.PinDesktopRequest\x1a .driftdesk.v1.PinDesktopResponse\x12O\n" +
@@ -15812,7 +18873,10 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\tExpelNode\x12\x1e.driftdesk.v1.ExpelNodeRequest\x1a\x1f.driftdesk.v1.ExpelNodeResponse\x12^\n" +
 	"\x0fIssueCredential\x12$.driftdesk.v1.IssueCredentialRequest\x1a%.driftdesk.v1.IssueCredentialResponse\x12^\n" +
 	"\x0fListCredentials\x12$.driftdesk.v1.ListCredentialsRequest\x1a%.driftdesk.v1.ListCredentialsResponse\x12d\n" +
-	"\x11RevokeCredentials\x12&.driftdesk.v1.RevokeCredentialsRequest\x1a'.driftdesk.v1.RevokeCredentialsResponse\x12R\n" +
+	"\x11RevokeCredentials\x12&.driftdesk.v1.RevokeCredentialsRequest\x1a'.driftdesk.v1.RevokeCredentialsResponse\x12^\n" +
+	"\x0fGetCapabilities\x12$.driftdesk.v1.GetCapabilitiesRequest\x1a%.driftdesk.v1.GetCapabilitiesResponse\x12R\n" +
+	"\vSetProvider\x12 .driftdesk.v1.SetProviderRequest\x1a!.driftdesk.v1.SetProviderResponse\x12C\n" +
+	"\x06SignIn\x12\x1b.driftdesk.v1.SignInRequest\x1a\x1c.driftdesk.v1.SignInResponse\x12R\n" +
 	"\vDeclareLost\x12 .driftdesk.v1.DeclareLostRequest\x1a!.driftdesk.v1.DeclareLostResponse\x12X\n" +
 	"\rListSightings\x12\".driftdesk.v1.ListSightingsRequest\x1a#.driftdesk.v1.ListSightingsResponse\x12^\n" +
 	"\x0fListCheckpoints\x12$.driftdesk.v1.ListCheckpointsRequest\x1a%.driftdesk.v1.ListCheckpointsResponse\x12^\n" +
@@ -15836,8 +18900,8 @@ func file_driftdesk_v1_driftdesk_proto_rawDescGZIP() []byte {
 	return file_driftdesk_v1_driftdesk_proto_rawDescData
 }
 
-var file_driftdesk_v1_driftdesk_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_driftdesk_v1_driftdesk_proto_msgTypes = make([]protoimpl.MessageInfo, 206)
+var file_driftdesk_v1_driftdesk_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
+var file_driftdesk_v1_driftdesk_proto_msgTypes = make([]protoimpl.MessageInfo, 243)
 var file_driftdesk_v1_driftdesk_proto_goTypes = []any{
 	(MemberState)(0),                   // 0: driftdesk.v1.MemberState
 	(DesktopState)(0),                  // 1: driftdesk.v1.DesktopState
@@ -15846,563 +18910,674 @@ var file_driftdesk_v1_driftdesk_proto_goTypes = []any{
 	(Punctuality)(0),                   // 4: driftdesk.v1.Punctuality
 	(DesktopFilter)(0),                 // 5: driftdesk.v1.DesktopFilter
 	(LayerState)(0),                    // 6: driftdesk.v1.LayerState
-	(*Site)(nil),                       // 7: driftdesk.v1.Site
-	(*Node)(nil),                       // 8: driftdesk.v1.Node
-	(*Member)(nil),                     // 9: driftdesk.v1.Member
-	(*ListMembersRequest)(nil),         // 10: driftdesk.v1.ListMembersRequest
-	(*ListMembersResponse)(nil),        // 11: driftdesk.v1.ListMembersResponse
-	(*InviteNodeRequest)(nil),          // 12: driftdesk.v1.InviteNodeRequest
-	(*InviteNodeResponse)(nil),         // 13: driftdesk.v1.InviteNodeResponse
-	(*JoinClusterRequest)(nil),         // 14: driftdesk.v1.JoinClusterRequest
-	(*JoinClusterResponse)(nil),        // 15: driftdesk.v1.JoinClusterResponse
-	(*ReaddressNodeRequest)(nil),       // 16: driftdesk.v1.ReaddressNodeRequest
-	(*ReaddressNodeResponse)(nil),      // 17: driftdesk.v1.ReaddressNodeResponse
-	(*ExpelNodeRequest)(nil),           // 18: driftdesk.v1.ExpelNodeRequest
-	(*ExpelNodeResponse)(nil),          // 19: driftdesk.v1.ExpelNodeResponse
-	(*Credential)(nil),                 // 20: driftdesk.v1.Credential
-	(*IssueCredentialRequest)(nil),     // 21: driftdesk.v1.IssueCredentialRequest
-	(*IssueCredentialResponse)(nil),    // 22: driftdesk.v1.IssueCredentialResponse
-	(*ListCredentialsRequest)(nil),     // 23: driftdesk.v1.ListCredentialsRequest
-	(*ListCredentialsResponse)(nil),    // 24: driftdesk.v1.ListCredentialsResponse
-	(*RevokeCredentialsRequest)(nil),   // 25: driftdesk.v1.RevokeCredentialsRequest
-	(*RevokeCredentialsResponse)(nil),  // 26: driftdesk.v1.RevokeCredentialsResponse
-	(*Image)(nil),                      // 27: driftdesk.v1.Image
-	(*Desktop)(nil),                    // 28: driftdesk.v1.Desktop
-	(*HeldFlow)(nil),                   // 29: driftdesk.v1.HeldFlow
-	(*Deletion)(nil),                   // 30: driftdesk.v1.Deletion
-	(*Erasure)(nil),                    // 31: driftdesk.v1.Erasure
-	(*Pin)(nil),                        // 32: driftdesk.v1.Pin
-	(*Token)(nil),                      // 33: driftdesk.v1.Token
-	(*Stall)(nil),                      // 34: driftdesk.v1.Stall
-	(*Move)(nil),                       // 35: driftdesk.v1.Move
-	(*TimeSpent)(nil),                  // 36: driftdesk.v1.TimeSpent
-	(*Round)(nil),                      // 37: driftdesk.v1.Round
-	(*ObserveSiteRequest)(nil),         // 38: driftdesk.v1.ObserveSiteRequest
-	(*ObserveSiteResponse)(nil),        // 39: driftdesk.v1.ObserveSiteResponse
-	(*LinkLoad)(nil),                   // 40: driftdesk.v1.LinkLoad
-	(*WatchSitesRequest)(nil),          // 41: driftdesk.v1.WatchSitesRequest
-	(*WatchSitesResponse)(nil),         // 42: driftdesk.v1.WatchSitesResponse
-	(*SearchDesktopsRequest)(nil),      // 43: driftdesk.v1.SearchDesktopsRequest
-	(*SearchDesktopsResponse)(nil),     // 44: driftdesk.v1.SearchDesktopsResponse
-	(*DesktopSummary)(nil),             // 45: driftdesk.v1.DesktopSummary
-	(*ListMovesRequest)(nil),           // 46: driftdesk.v1.ListMovesRequest
-	(*ListMovesResponse)(nil),          // 47: driftdesk.v1.ListMovesResponse
-	(*Traffic)(nil),                    // 48: driftdesk.v1.Traffic
-	(*LinkUse)(nil),                    // 49: driftdesk.v1.LinkUse
-	(*ReportRushRequest)(nil),          // 50: driftdesk.v1.ReportRushRequest
-	(*ReportRushResponse)(nil),         // 51: driftdesk.v1.ReportRushResponse
-	(*MoveFigures)(nil),                // 52: driftdesk.v1.MoveFigures
-	(*Spread)(nil),                     // 53: driftdesk.v1.Spread
-	(*LinkReport)(nil),                 // 54: driftdesk.v1.LinkReport
-	(*MeasureRushRequest)(nil),         // 55: driftdesk.v1.MeasureRushRequest
-	(*MeasureRushResponse)(nil),        // 56: driftdesk.v1.MeasureRushResponse
-	(*SlowRoute)(nil),                  // 57: driftdesk.v1.SlowRoute
-	(*SiteMeasures)(nil),               // 58: driftdesk.v1.SiteMeasures
-	(*DesktopMeasures)(nil),            // 59: driftdesk.v1.DesktopMeasures
-	(*ForecastRushRequest)(nil),        // 60: driftdesk.v1.ForecastRushRequest
-	(*ForecastRushResponse)(nil),       // 61: driftdesk.v1.ForecastRushResponse
-	(*SiteForecast)(nil),               // 62: driftdesk.v1.SiteForecast
-	(*LinkDemand)(nil),                 // 63: driftdesk.v1.LinkDemand
-	(*ListStandbysRequest)(nil),        // 64: driftdesk.v1.ListStandbysRequest
-	(*ListStandbysResponse)(nil),       // 65: driftdesk.v1.ListStandbysResponse
-	(*StandbyContent)(nil),             // 66: driftdesk.v1.StandbyContent
-	(*Standby)(nil),                    // 67: driftdesk.v1.Standby
-	(*GetImageSkewRequest)(nil),        // 68: driftdesk.v1.GetImageSkewRequest
-	(*GetImageSkewResponse)(nil),       // 69: driftdesk.v1.GetImageSkewResponse
-	(*ImageSkew)(nil),                  // 70: driftdesk.v1.ImageSkew
-	(*SiteSkew)(nil),                   // 71: driftdesk.v1.SiteSkew
-	(*Lack)(nil),                       // 72: driftdesk.v1.Lack
-	(*ListLayersRequest)(nil),          // 73: driftdesk.v1.ListLayersRequest
-	(*ListLayersResponse)(nil),         // 74: driftdesk.v1.ListLayersResponse
-	(*Checksums)(nil),                  // 75: driftdesk.v1.Checksums
-	(*Event)(nil),                      // 76: driftdesk.v1.Event
-	(*ListEventsRequest)(nil),          // 77: driftdesk.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),         // 78: driftdesk.v1.ListEventsResponse
-	(*StatusRequest)(nil),              // 79: driftdesk.v1.StatusRequest
-	(*StatusResponse)(nil),             // 80: driftdesk.v1.StatusResponse
-	(*ImportImageRequest)(nil),         // 81: driftdesk.v1.ImportImageRequest
-	(*ImportImageResponse)(nil),        // 82: driftdesk.v1.ImportImageResponse
-	(*StackImageRequest)(nil),          // 83: driftdesk.v1.StackImageRequest
-	(*StackImageResponse)(nil),         // 84: driftdesk.v1.StackImageResponse
-	(*InspectImageRequest)(nil),        // 85: driftdesk.v1.InspectImageRequest
-	(*InspectImageResponse)(nil),       // 86: driftdesk.v1.InspectImageResponse
-	(*PushImageRequest)(nil),           // 87: driftdesk.v1.PushImageRequest
-	(*PushImageResponse)(nil),          // 88: driftdesk.v1.PushImageResponse
-	(*RemoveImageRequest)(nil),         // 89: driftdesk.v1.RemoveImageRequest
-	(*RemoveImageResponse)(nil),        // 90: driftdesk.v1.RemoveImageResponse
-	(*FindImageRequest)(nil),           // 91: driftdesk.v1.FindImageRequest
-	(*FindImageResponse)(nil),          // 92: driftdesk.v1.FindImageResponse
-	(*RecordImageRequest)(nil),         // 93: driftdesk.v1.RecordImageRequest
-	(*RecordImageResponse)(nil),        // 94: driftdesk.v1.RecordImageResponse
-	(*LayerCheck)(nil),                 // 95: driftdesk.v1.LayerCheck
-	(*VerifyImageRequest)(nil),         // 96: driftdesk.v1.VerifyImageRequest
-	(*VerifyImageResponse)(nil),        // 97: driftdesk.v1.VerifyImageResponse
-	(*VerifyLayersRequest)(nil),        // 98: driftdesk.v1.VerifyLayersRequest
-	(*VerifyLayersResponse)(nil),       // 99: driftdesk.v1.VerifyLayersResponse
-	(*ListImagesRequest)(nil),          // 100: driftdesk.v1.ListImagesRequest
-	(*ListImagesResponse)(nil),         // 101: driftdesk.v1.ListImagesResponse
-	(*CreateDesktopRequest)(nil),       // 102: driftdesk.v1.CreateDesktopRequest
-	(*HoldNameRequest)(nil),            // 103: driftdesk.v1.HoldNameRequest
-	(*HoldNameResponse)(nil),           // 104: driftdesk.v1.HoldNameResponse
-	(*CreateDesktopResponse)(nil),      // 105: driftdesk.v1.CreateDesktopResponse
-	(*ListDesktopsRequest)(nil),        // 106: driftdesk.v1.ListDesktopsRequest
-	(*ListDesktopsResponse)(nil),       // 107: driftdesk.v1.ListDesktopsResponse
-	(*GetDesktopRequest)(nil),          // 108: driftdesk.v1.GetDesktopRequest
-	(*GetDesktopResponse)(nil),         // 109: driftdesk.v1.GetDesktopResponse
-	(*StartDesktopRequest)(nil),        // 110: driftdesk.v1.StartDesktopRequest
-	(*StartDesktopResponse)(nil),       // 111: driftdesk.v1.StartDesktopResponse
-	(*StopDesktopRequest)(nil),         // 112: driftdesk.v1.StopDesktopRequest
-	(*StopDesktopResponse)(nil),        // 113: driftdesk.v1.StopDesktopResponse
-	(*SetHardwareRequest)(nil),         // 114: driftdesk.v1.SetHardwareRequest
-	(*SetHardwareResponse)(nil),        // 115: driftdesk.v1.SetHardwareResponse
-	(*DeleteDesktopRequest)(nil),       // 116: driftdesk.v1.DeleteDesktopRequest
-	(*DeleteDesktopResponse)(nil),      // 117: driftdesk.v1.DeleteDesktopResponse
-	(*RestoreDesktopRequest)(nil),      // 118: driftdesk.v1.RestoreDesktopRequest
-	(*RestoreDesktopResponse)(nil),     // 119: driftdesk.v1.RestoreDesktopResponse
-	(*EraseDesktopRequest)(nil),        // 120: driftdesk.v1.EraseDesktopRequest
-	(*EraseDesktopResponse)(nil),       // 121: driftdesk.v1.EraseDesktopResponse
-	(*ListDeletedRequest)(nil),         // 122: driftdesk.v1.ListDeletedRequest
-	(*ListDeletedResponse)(nil),        // 123: driftdesk.v1.ListDeletedResponse
-	(*SetCommuteRequest)(nil),          // 124: driftdesk.v1.SetCommuteRequest
-	(*SetCommuteResponse)(nil),         // 125: driftdesk.v1.SetCommuteResponse
-	(*Readiness)(nil),                  // 126: driftdesk.v1.Readiness
-	(*SiteSilent)(nil),                 // 127: driftdesk.v1.SiteSilent
-	(*Overtaken)(nil),                  // 128: driftdesk.v1.Overtaken
-	(*Challenge)(nil),                  // 129: driftdesk.v1.Challenge
-	(*GetRevisionRequest)(nil),         // 130: driftdesk.v1.GetRevisionRequest
-	(*GetRevisionResponse)(nil),        // 131: driftdesk.v1.GetRevisionResponse
-	(*ExportDiskRequest)(nil),          // 132: driftdesk.v1.ExportDiskRequest
-	(*ExportDiskResponse)(nil),         // 133: driftdesk.v1.ExportDiskResponse
-	(*OpenDiskRequest)(nil),            // 134: driftdesk.v1.OpenDiskRequest
-	(*OpenDiskResponse)(nil),           // 135: driftdesk.v1.OpenDiskResponse
-	(*RequestMoveRequest)(nil),         // 136: driftdesk.v1.RequestMoveRequest
-	(*RequestMoveResponse)(nil),        // 137: driftdesk.v1.RequestMoveResponse
-	(*WatchMoveRequest)(nil),           // 138: driftdesk.v1.WatchMoveRequest
-	(*WatchMoveResponse)(nil),          // 139: driftdesk.v1.WatchMoveResponse
-	(*GetFullHashRequest)(nil),         // 140: driftdesk.v1.GetFullHashRequest
-	(*GetFullHashResponse)(nil),        // 141: driftdesk.v1.GetFullHashResponse
-	(*CancelMoveRequest)(nil),          // 142: driftdesk.v1.CancelMoveRequest
-	(*CancelMoveResponse)(nil),         // 143: driftdesk.v1.CancelMoveResponse
-	(*PrepareMoveRequest)(nil),         // 144: driftdesk.v1.PrepareMoveRequest
-	(*PrepareMoveResponse)(nil),        // 145: driftdesk.v1.PrepareMoveResponse
-	(*SetUplinkRequest)(nil),           // 146: driftdesk.v1.SetUplinkRequest
-	(*SetUplinkResponse)(nil),          // 147: driftdesk.v1.SetUplinkResponse
-	(*ForecastMoveRequest)(nil),        // 148: driftdesk.v1.ForecastMoveRequest
-	(*ForecastMoveResponse)(nil),       // 149: driftdesk.v1.ForecastMoveResponse
-	(*Drain)(nil),                      // 150: driftdesk.v1.Drain
-	(*StartDrainRequest)(nil),          // 151: driftdesk.v1.StartDrainRequest
-	(*StartDrainResponse)(nil),         // 152: driftdesk.v1.StartDrainResponse
-	(*EndDrainRequest)(nil),            // 153: driftdesk.v1.EndDrainRequest
-	(*EndDrainResponse)(nil),           // 154: driftdesk.v1.EndDrainResponse
-	(*ListDrainsRequest)(nil),          // 155: driftdesk.v1.ListDrainsRequest
-	(*ListDrainsResponse)(nil),         // 156: driftdesk.v1.ListDrainsResponse
-	(*PauseMovesRequest)(nil),          // 157: driftdesk.v1.PauseMovesRequest
-	(*PauseMovesResponse)(nil),         // 158: driftdesk.v1.PauseMovesResponse
-	(*RecordPauseRequest)(nil),         // 159: driftdesk.v1.RecordPauseRequest
-	(*RecordPauseResponse)(nil),        // 160: driftdesk.v1.RecordPauseResponse
-	(*AssignDesktopRequest)(nil),       // 161: driftdesk.v1.AssignDesktopRequest
-	(*AssignDesktopResponse)(nil),      // 162: driftdesk.v1.AssignDesktopResponse
-	(*PinDesktopRequest)(nil),          // 163: driftdesk.v1.PinDesktopRequest
-	(*PinDesktopResponse)(nil),         // 164: driftdesk.v1.PinDesktopResponse
-	(*IssueTokenRequest)(nil),          // 165: driftdesk.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),         // 166: driftdesk.v1.IssueTokenResponse
-	(*ListTokensRequest)(nil),          // 167: driftdesk.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),         // 168: driftdesk.v1.ListTokensResponse
-	(*RevokeTokensRequest)(nil),        // 169: driftdesk.v1.RevokeTokensRequest
-	(*RevokeTokensResponse)(nil),       // 170: driftdesk.v1.RevokeTokensResponse
-	(*RecordRevocationRequest)(nil),    // 171: driftdesk.v1.RecordRevocationRequest
-	(*RecordRevocationResponse)(nil),   // 172: driftdesk.v1.RecordRevocationResponse
-	(*ListGatewaysRequest)(nil),        // 173: driftdesk.v1.ListGatewaysRequest
-	(*ListGatewaysResponse)(nil),       // 174: driftdesk.v1.ListGatewaysResponse
-	(*Gateway)(nil),                    // 175: driftdesk.v1.Gateway
-	(*DeclareLostRequest)(nil),         // 176: driftdesk.v1.DeclareLostRequest
-	(*DeclareLostResponse)(nil),        // 177: driftdesk.v1.DeclareLostResponse
-	(*LostDesktop)(nil),                // 178: driftdesk.v1.LostDesktop
-	(*Checkpoint)(nil),                 // 179: driftdesk.v1.Checkpoint
-	(*ListCheckpointsRequest)(nil),     // 180: driftdesk.v1.ListCheckpointsRequest
-	(*ListCheckpointsResponse)(nil),    // 181: driftdesk.v1.ListCheckpointsResponse
-	(*ListLostDesktopsRequest)(nil),    // 182: driftdesk.v1.ListLostDesktopsRequest
-	(*ListLostDesktopsResponse)(nil),   // 183: driftdesk.v1.ListLostDesktopsResponse
-	(*RecoverDesktopRequest)(nil),      // 184: driftdesk.v1.RecoverDesktopRequest
-	(*RecoverDesktopResponse)(nil),     // 185: driftdesk.v1.RecoverDesktopResponse
-	(*Recoveries)(nil),                 // 186: driftdesk.v1.Recoveries
-	(*RecordSightingsRequest)(nil),     // 187: driftdesk.v1.RecordSightingsRequest
-	(*RecordSightingsResponse)(nil),    // 188: driftdesk.v1.RecordSightingsResponse
-	(*Sighting)(nil),                   // 189: driftdesk.v1.Sighting
-	(*ListSightingsRequest)(nil),       // 190: driftdesk.v1.ListSightingsRequest
-	(*ListSightingsResponse)(nil),      // 191: driftdesk.v1.ListSightingsResponse
-	(*ShareReadingsRequest)(nil),       // 192: driftdesk.v1.ShareReadingsRequest
-	(*ShareReadingsResponse)(nil),      // 193: driftdesk.v1.ShareReadingsResponse
-	(*RecoverSiteRequest)(nil),         // 194: driftdesk.v1.RecoverSiteRequest
-	(*RecoverSiteResponse)(nil),        // 195: driftdesk.v1.RecoverSiteResponse
-	nil,                                // 196: driftdesk.v1.LinkLoad.FromSitesEntry
-	nil,                                // 197: driftdesk.v1.DesktopMeasures.LackingBytesEntry
-	nil,                                // 198: driftdesk.v1.ForecastRushRequest.LinkMbitEntry
-	(*ListLayersResponse_Holding)(nil), // 199: driftdesk.v1.ListLayersResponse.Holding
-	(*ListLayersResponse_Use)(nil),     // 200: driftdesk.v1.ListLayersResponse.Use
-	(*ImportImageRequest_Header)(nil),  // 201: driftdesk.v1.ImportImageRequest.Header
-	(*ImportImageRequest_Extent)(nil),  // 202: driftdesk.v1.ImportImageRequest.Extent
-	nil,                                // 203: driftdesk.v1.ListDesktopsResponse.UserSitesEntry
-	nil,                                // 204: driftdesk.v1.ListDesktopsResponse.UserSequelsEntry
-	(*Readiness_Trip)(nil),             // 205: driftdesk.v1.Readiness.Trip
-	(*Readiness_Site)(nil),             // 206: driftdesk.v1.Readiness.Site
-	(*Readiness_Reason)(nil),           // 207: driftdesk.v1.Readiness.Reason
-	nil,                                // 208: driftdesk.v1.IssueTokenResponse.RevisionsEntry
-	nil,                                // 209: driftdesk.v1.RecordRevocationRequest.EndorsementsEntry
-	(*Recoveries_Recovery)(nil),        // 210: driftdesk.v1.Recoveries.Recovery
-	nil,                                // 211: driftdesk.v1.ShareReadingsRequest.ReadingsEntry
-	nil,                                // 212: driftdesk.v1.ShareReadingsResponse.ReadingsEntry
-	(*timestamppb.Timestamp)(nil),      // 213: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),        // 214: google.protobuf.Duration
+	(MoveKind)(0),                      // 7: driftdesk.v1.MoveKind
+	(*Site)(nil),                       // 8: driftdesk.v1.Site
+	(*OffsiteCopies)(nil),              // 9: driftdesk.v1.OffsiteCopies
+	(*OffsiteCopy)(nil),                // 10: driftdesk.v1.OffsiteCopy
+	(*OffsiteReport)(nil),              // 11: driftdesk.v1.OffsiteReport
+	(*Node)(nil),                       // 12: driftdesk.v1.Node
+	(*Member)(nil),                     // 13: driftdesk.v1.Member
+	(*ListMembersRequest)(nil),         // 14: driftdesk.v1.ListMembersRequest
+	(*ListMembersResponse)(nil),        // 15: driftdesk.v1.ListMembersResponse
+	(*InviteNodeRequest)(nil),          // 16: driftdesk.v1.InviteNodeRequest
+	(*InviteNodeResponse)(nil),         // 17: driftdesk.v1.InviteNodeResponse
+	(*JoinClusterRequest)(nil),         // 18: driftdesk.v1.JoinClusterRequest
+	(*JoinClusterResponse)(nil),        // 19: driftdesk.v1.JoinClusterResponse
+	(*ReaddressNodeRequest)(nil),       // 20: driftdesk.v1.ReaddressNodeRequest
+	(*ReaddressNodeResponse)(nil),      // 21: driftdesk.v1.ReaddressNodeResponse
+	(*ExpelNodeRequest)(nil),           // 22: driftdesk.v1.ExpelNodeRequest
+	(*ExpelNodeResponse)(nil),          // 23: driftdesk.v1.ExpelNodeResponse
+	(*Credential)(nil),                 // 24: driftdesk.v1.Credential
+	(*GetCapabilitiesRequest)(nil),     // 25: driftdesk.v1.GetCapabilitiesRequest
+	(*GetCapabilitiesResponse)(nil),    // 26: driftdesk.v1.GetCapabilitiesResponse
+	(*SetProviderRequest)(nil),         // 27: driftdesk.v1.SetProviderRequest
+	(*SetProviderResponse)(nil),        // 28: driftdesk.v1.SetProviderResponse
+	(*SignInRequest)(nil),              // 29: driftdesk.v1.SignInRequest
+	(*SignInResponse)(nil),             // 30: driftdesk.v1.SignInResponse
+	(*IssueCredentialRequest)(nil),     // 31: driftdesk.v1.IssueCredentialRequest
+	(*IssueCredentialResponse)(nil),    // 32: driftdesk.v1.IssueCredentialResponse
+	(*ListCredentialsRequest)(nil),     // 33: driftdesk.v1.ListCredentialsRequest
+	(*ListCredentialsResponse)(nil),    // 34: driftdesk.v1.ListCredentialsResponse
+	(*RevokeCredentialsRequest)(nil),   // 35: driftdesk.v1.RevokeCredentialsRequest
+	(*RevokeCredentialsResponse)(nil),  // 36: driftdesk.v1.RevokeCredentialsResponse
+	(*Image)(nil),                      // 37: driftdesk.v1.Image
+	(*Desktop)(nil),                    // 38: driftdesk.v1.Desktop
+	(*HeldFlow)(nil),                   // 39: driftdesk.v1.HeldFlow
+	(*Deletion)(nil),                   // 40: driftdesk.v1.Deletion
+	(*Erasure)(nil),                    // 41: driftdesk.v1.Erasure
+	(*Pin)(nil),                        // 42: driftdesk.v1.Pin
+	(*Token)(nil),                      // 43: driftdesk.v1.Token
+	(*Stall)(nil),                      // 44: driftdesk.v1.Stall
+	(*Move)(nil),                       // 45: driftdesk.v1.Move
+	(*TimeSpent)(nil),                  // 46: driftdesk.v1.TimeSpent
+	(*Round)(nil),                      // 47: driftdesk.v1.Round
+	(*ObserveSiteRequest)(nil),         // 48: driftdesk.v1.ObserveSiteRequest
+	(*ObserveSiteResponse)(nil),        // 49: driftdesk.v1.ObserveSiteResponse
+	(*LinkLoad)(nil),                   // 50: driftdesk.v1.LinkLoad
+	(*WatchSitesRequest)(nil),          // 51: driftdesk.v1.WatchSitesRequest
+	(*WatchSitesResponse)(nil),         // 52: driftdesk.v1.WatchSitesResponse
+	(*SearchDesktopsRequest)(nil),      // 53: driftdesk.v1.SearchDesktopsRequest
+	(*SearchDesktopsResponse)(nil),     // 54: driftdesk.v1.SearchDesktopsResponse
+	(*DesktopSummary)(nil),             // 55: driftdesk.v1.DesktopSummary
+	(*ListMovesRequest)(nil),           // 56: driftdesk.v1.ListMovesRequest
+	(*ListMovesResponse)(nil),          // 57: driftdesk.v1.ListMovesResponse
+	(*Traffic)(nil),                    // 58: driftdesk.v1.Traffic
+	(*LinkUse)(nil),                    // 59: driftdesk.v1.LinkUse
+	(*ReportRushRequest)(nil),          // 60: driftdesk.v1.ReportRushRequest
+	(*ReportRushResponse)(nil),         // 61: driftdesk.v1.ReportRushResponse
+	(*MoveFigures)(nil),                // 62: driftdesk.v1.MoveFigures
+	(*Spread)(nil),                     // 63: driftdesk.v1.Spread
+	(*LinkReport)(nil),                 // 64: driftdesk.v1.LinkReport
+	(*MeasureRushRequest)(nil),         // 65: driftdesk.v1.MeasureRushRequest
+	(*MeasureRushResponse)(nil),        // 66: driftdesk.v1.MeasureRushResponse
+	(*SlowRoute)(nil),                  // 67: driftdesk.v1.SlowRoute
+	(*SiteMeasures)(nil),               // 68: driftdesk.v1.SiteMeasures
+	(*CoreUse)(nil),                    // 69: driftdesk.v1.CoreUse
+	(*DesktopMeasures)(nil),            // 70: driftdesk.v1.DesktopMeasures
+	(*ForecastRushRequest)(nil),        // 71: driftdesk.v1.ForecastRushRequest
+	(*ForecastRushResponse)(nil),       // 72: driftdesk.v1.ForecastRushResponse
+	(*SiteForecast)(nil),               // 73: driftdesk.v1.SiteForecast
+	(*LinkDemand)(nil),                 // 74: driftdesk.v1.LinkDemand
+	(*ListStandbysRequest)(nil),        // 75: driftdesk.v1.ListStandbysRequest
+	(*ListStandbysResponse)(nil),       // 76: driftdesk.v1.ListStandbysResponse
+	(*StandbyContent)(nil),             // 77: driftdesk.v1.StandbyContent
+	(*Standby)(nil),                    // 78: driftdesk.v1.Standby
+	(*GetImageSkewRequest)(nil),        // 79: driftdesk.v1.GetImageSkewRequest
+	(*GetImageSkewResponse)(nil),       // 80: driftdesk.v1.GetImageSkewResponse
+	(*ImageSkew)(nil),                  // 81: driftdesk.v1.ImageSkew
+	(*SiteSkew)(nil),                   // 82: driftdesk.v1.SiteSkew
+	(*Lack)(nil),                       // 83: driftdesk.v1.Lack
+	(*ListLayersRequest)(nil),          // 84: driftdesk.v1.ListLayersRequest
+	(*ListLayersResponse)(nil),         // 85: driftdesk.v1.ListLayersResponse
+	(*Checksums)(nil),                  // 86: driftdesk.v1.Checksums
+	(*Event)(nil),                      // 87: driftdesk.v1.Event
+	(*ListEventsRequest)(nil),          // 88: driftdesk.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),         // 89: driftdesk.v1.ListEventsResponse
+	(*StatusRequest)(nil),              // 90: driftdesk.v1.StatusRequest
+	(*StatusResponse)(nil),             // 91: driftdesk.v1.StatusResponse
+	(*ImportImageRequest)(nil),         // 92: driftdesk.v1.ImportImageRequest
+	(*ImportImageResponse)(nil),        // 93: driftdesk.v1.ImportImageResponse
+	(*StackImageRequest)(nil),          // 94: driftdesk.v1.StackImageRequest
+	(*StackImageResponse)(nil),         // 95: driftdesk.v1.StackImageResponse
+	(*InspectImageRequest)(nil),        // 96: driftdesk.v1.InspectImageRequest
+	(*InspectImageResponse)(nil),       // 97: driftdesk.v1.InspectImageResponse
+	(*PushImageRequest)(nil),           // 98: driftdesk.v1.PushImageRequest
+	(*PushImageResponse)(nil),          // 99: driftdesk.v1.PushImageResponse
+	(*RemoveImageRequest)(nil),         // 100: driftdesk.v1.RemoveImageRequest
+	(*RemoveImageResponse)(nil),        // 101: driftdesk.v1.RemoveImageResponse
+	(*FindImageRequest)(nil),           // 102: driftdesk.v1.FindImageRequest
+	(*FindImageResponse)(nil),          // 103: driftdesk.v1.FindImageResponse
+	(*RecordImageRequest)(nil),         // 104: driftdesk.v1.RecordImageRequest
+	(*RecordImageResponse)(nil),        // 105: driftdesk.v1.RecordImageResponse
+	(*LayerCheck)(nil),                 // 106: driftdesk.v1.LayerCheck
+	(*VerifyImageRequest)(nil),         // 107: driftdesk.v1.VerifyImageRequest
+	(*VerifyImageResponse)(nil),        // 108: driftdesk.v1.VerifyImageResponse
+	(*VerifyLayersRequest)(nil),        // 109: driftdesk.v1.VerifyLayersRequest
+	(*VerifyLayersResponse)(nil),       // 110: driftdesk.v1.VerifyLayersResponse
+	(*ListImagesRequest)(nil),          // 111: driftdesk.v1.ListImagesRequest
+	(*ListImagesResponse)(nil),         // 112: driftdesk.v1.ListImagesResponse
+	(*CreateDesktopRequest)(nil),       // 113: driftdesk.v1.CreateDesktopRequest
+	(*HoldNameRequest)(nil),            // 114: driftdesk.v1.HoldNameRequest
+	(*HoldNameResponse)(nil),           // 115: driftdesk.v1.HoldNameResponse
+	(*CreateDesktopResponse)(nil),      // 116: driftdesk.v1.CreateDesktopResponse
+	(*ListDesktopsRequest)(nil),        // 117: driftdesk.v1.ListDesktopsRequest
+	(*ListDesktopsResponse)(nil),       // 118: driftdesk.v1.ListDesktopsResponse
+	(*GetDesktopRequest)(nil),          // 119: driftdesk.v1.GetDesktopRequest
+	(*GetDesktopResponse)(nil),         // 120: driftdesk.v1.GetDesktopResponse
+	(*StartDesktopRequest)(nil),        // 121: driftdesk.v1.StartDesktopRequest
+	(*StartDesktopResponse)(nil),       // 122: driftdesk.v1.StartDesktopResponse
+	(*RestartDesktopRequest)(nil),      // 123: driftdesk.v1.RestartDesktopRequest
+	(*RestartDesktopResponse)(nil),     // 124: driftdesk.v1.RestartDesktopResponse
+	(*ListOwnDesktopsRequest)(nil),     // 125: driftdesk.v1.ListOwnDesktopsRequest
+	(*ListOwnDesktopsResponse)(nil),    // 126: driftdesk.v1.ListOwnDesktopsResponse
+	(*StopDesktopRequest)(nil),         // 127: driftdesk.v1.StopDesktopRequest
+	(*StopDesktopResponse)(nil),        // 128: driftdesk.v1.StopDesktopResponse
+	(*SetHardwareRequest)(nil),         // 129: driftdesk.v1.SetHardwareRequest
+	(*SetHardwareResponse)(nil),        // 130: driftdesk.v1.SetHardwareResponse
+	(*DeleteDesktopRequest)(nil),       // 131: driftdesk.v1.DeleteDesktopRequest
+	(*DeleteDesktopResponse)(nil),      // 132: driftdesk.v1.DeleteDesktopResponse
+	(*RestoreDesktopRequest)(nil),      // 133: driftdesk.v1.RestoreDesktopRequest
+	(*RestoreDesktopResponse)(nil),     // 134: driftdesk.v1.RestoreDesktopResponse
+	(*EraseDesktopRequest)(nil),        // 135: driftdesk.v1.EraseDesktopRequest
+	(*EraseDesktopResponse)(nil),       // 136: driftdesk.v1.EraseDesktopResponse
+	(*ListDeletedRequest)(nil),         // 137: driftdesk.v1.ListDeletedRequest
+	(*ListDeletedResponse)(nil),        // 138: driftdesk.v1.ListDeletedResponse
+	(*SetCommuteRequest)(nil),          // 139: driftdesk.v1.SetCommuteRequest
+	(*Weekdays)(nil),                   // 140: driftdesk.v1.Weekdays
+	(*Outlook)(nil),                    // 141: driftdesk.v1.Outlook
+	(*ExpectedTrip)(nil),               // 142: driftdesk.v1.ExpectedTrip
+	(*Booking)(nil),                    // 143: driftdesk.v1.Booking
+	(*BookRequest)(nil),                // 144: driftdesk.v1.BookRequest
+	(*BookResponse)(nil),               // 145: driftdesk.v1.BookResponse
+	(*Span)(nil),                       // 146: driftdesk.v1.Span
+	(*ExpectRebootRequest)(nil),        // 147: driftdesk.v1.ExpectRebootRequest
+	(*ExpectRebootResponse)(nil),       // 148: driftdesk.v1.ExpectRebootResponse
+	(*SetCommuteResponse)(nil),         // 149: driftdesk.v1.SetCommuteResponse
+	(*Readiness)(nil),                  // 150: driftdesk.v1.Readiness
+	(*SiteSilent)(nil),                 // 151: driftdesk.v1.SiteSilent
+	(*Overtaken)(nil),                  // 152: driftdesk.v1.Overtaken
+	(*Challenge)(nil),                  // 153: driftdesk.v1.Challenge
+	(*GetRevisionRequest)(nil),         // 154: driftdesk.v1.GetRevisionRequest
+	(*GetRevisionResponse)(nil),        // 155: driftdesk.v1.GetRevisionResponse
+	(*Snapshot)(nil),                   // 156: driftdesk.v1.Snapshot
+	(*ListSnapshotsRequest)(nil),       // 157: driftdesk.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),      // 158: driftdesk.v1.ListSnapshotsResponse
+	(*TakeSnapshotRequest)(nil),        // 159: driftdesk.v1.TakeSnapshotRequest
+	(*TakeSnapshotResponse)(nil),       // 160: driftdesk.v1.TakeSnapshotResponse
+	(*DeleteSnapshotRequest)(nil),      // 161: driftdesk.v1.DeleteSnapshotRequest
+	(*DeleteSnapshotResponse)(nil),     // 162: driftdesk.v1.DeleteSnapshotResponse
+	(*RollBackDesktopRequest)(nil),     // 163: driftdesk.v1.RollBackDesktopRequest
+	(*RollBackDesktopResponse)(nil),    // 164: driftdesk.v1.RollBackDesktopResponse
+	(*CloneSnapshotRequest)(nil),       // 165: driftdesk.v1.CloneSnapshotRequest
+	(*CloneSnapshotResponse)(nil),      // 166: driftdesk.v1.CloneSnapshotResponse
+	(*ExportDiskRequest)(nil),          // 167: driftdesk.v1.ExportDiskRequest
+	(*ExportDiskResponse)(nil),         // 168: driftdesk.v1.ExportDiskResponse
+	(*OpenDiskRequest)(nil),            // 169: driftdesk.v1.OpenDiskRequest
+	(*OpenDiskResponse)(nil),           // 170: driftdesk.v1.OpenDiskResponse
+	(*RequestMoveRequest)(nil),         // 171: driftdesk.v1.RequestMoveRequest
+	(*RequestMoveResponse)(nil),        // 172: driftdesk.v1.RequestMoveResponse
+	(*WatchMoveRequest)(nil),           // 173: driftdesk.v1.WatchMoveRequest
+	(*WatchMoveResponse)(nil),          // 174: driftdesk.v1.WatchMoveResponse
+	(*GetFullHashRequest)(nil),         // 175: driftdesk.v1.GetFullHashRequest
+	(*GetFullHashResponse)(nil),        // 176: driftdesk.v1.GetFullHashResponse
+	(*CancelMoveRequest)(nil),          // 177: driftdesk.v1.CancelMoveRequest
+	(*CancelMoveResponse)(nil),         // 178: driftdesk.v1.CancelMoveResponse
+	(*PrepareMoveRequest)(nil),         // 179: driftdesk.v1.PrepareMoveRequest
+	(*PrepareMoveResponse)(nil),        // 180: driftdesk.v1.PrepareMoveResponse
+	(*SetUplinkRequest)(nil),           // 181: driftdesk.v1.SetUplinkRequest
+	(*SetUplinkResponse)(nil),          // 182: driftdesk.v1.SetUplinkResponse
+	(*ForecastMoveRequest)(nil),        // 183: driftdesk.v1.ForecastMoveRequest
+	(*ForecastMoveResponse)(nil),       // 184: driftdesk.v1.ForecastMoveResponse
+	(*Drain)(nil),                      // 185: driftdesk.v1.Drain
+	(*StartDrainRequest)(nil),          // 186: driftdesk.v1.StartDrainRequest
+	(*StartDrainResponse)(nil),         // 187: driftdesk.v1.StartDrainResponse
+	(*EndDrainRequest)(nil),            // 188: driftdesk.v1.EndDrainRequest
+	(*EndDrainResponse)(nil),           // 189: driftdesk.v1.EndDrainResponse
+	(*ListDrainsRequest)(nil),          // 190: driftdesk.v1.ListDrainsRequest
+	(*ListDrainsResponse)(nil),         // 191: driftdesk.v1.ListDrainsResponse
+	(*PauseMovesRequest)(nil),          // 192: driftdesk.v1.PauseMovesRequest
+	(*PauseMovesResponse)(nil),         // 193: driftdesk.v1.PauseMovesResponse
+	(*RecordPauseRequest)(nil),         // 194: driftdesk.v1.RecordPauseRequest
+	(*RecordPauseResponse)(nil),        // 195: driftdesk.v1.RecordPauseResponse
+	(*RebalanceSiteRequest)(nil),       // 196: driftdesk.v1.RebalanceSiteRequest
+	(*RebalanceSiteResponse)(nil),      // 197: driftdesk.v1.RebalanceSiteResponse
+	(*AssignDesktopRequest)(nil),       // 198: driftdesk.v1.AssignDesktopRequest
+	(*AssignDesktopResponse)(nil),      // 199: driftdesk.v1.AssignDesktopResponse
+	(*PinDesktopRequest)(nil),          // 200: driftdesk.v1.PinDesktopRequest
+	(*PinDesktopResponse)(nil),         // 201: driftdesk.v1.PinDesktopResponse
+	(*IssueTokenRequest)(nil),          // 202: driftdesk.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),         // 203: driftdesk.v1.IssueTokenResponse
+	(*ListTokensRequest)(nil),          // 204: driftdesk.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),         // 205: driftdesk.v1.ListTokensResponse
+	(*RevokeTokensRequest)(nil),        // 206: driftdesk.v1.RevokeTokensRequest
+	(*RevokeTokensResponse)(nil),       // 207: driftdesk.v1.RevokeTokensResponse
+	(*RecordRevocationRequest)(nil),    // 208: driftdesk.v1.RecordRevocationRequest
+	(*RecordRevocationResponse)(nil),   // 209: driftdesk.v1.RecordRevocationResponse
+	(*ListGatewaysRequest)(nil),        // 210: driftdesk.v1.ListGatewaysRequest
+	(*ListGatewaysResponse)(nil),       // 211: driftdesk.v1.ListGatewaysResponse
+	(*Gateway)(nil),                    // 212: driftdesk.v1.Gateway
+	(*DeclareLostRequest)(nil),         // 213: driftdesk.v1.DeclareLostRequest
+	(*DeclareLostResponse)(nil),        // 214: driftdesk.v1.DeclareLostResponse
+	(*LostDesktop)(nil),                // 215: driftdesk.v1.LostDesktop
+	(*Checkpoint)(nil),                 // 216: driftdesk.v1.Checkpoint
+	(*ListCheckpointsRequest)(nil),     // 217: driftdesk.v1.ListCheckpointsRequest
+	(*ListCheckpointsResponse)(nil),    // 218: driftdesk.v1.ListCheckpointsResponse
+	(*ListLostDesktopsRequest)(nil),    // 219: driftdesk.v1.ListLostDesktopsRequest
+	(*ListLostDesktopsResponse)(nil),   // 220: driftdesk.v1.ListLostDesktopsResponse
+	(*RecoverDesktopRequest)(nil),      // 221: driftdesk.v1.RecoverDesktopRequest
+	(*RecoverDesktopResponse)(nil),     // 222: driftdesk.v1.RecoverDesktopResponse
+	(*Recoveries)(nil),                 // 223: driftdesk.v1.Recoveries
+	(*RecordSightingsRequest)(nil),     // 224: driftdesk.v1.RecordSightingsRequest
+	(*RecordSightingsResponse)(nil),    // 225: driftdesk.v1.RecordSightingsResponse
+	(*Sighting)(nil),                   // 226: driftdesk.v1.Sighting
+	(*ListSightingsRequest)(nil),       // 227: driftdesk.v1.ListSightingsRequest
+	(*ListSightingsResponse)(nil),      // 228: driftdesk.v1.ListSightingsResponse
+	(*ShareReadingsRequest)(nil),       // 229: driftdesk.v1.ShareReadingsRequest
+	(*ShareReadingsResponse)(nil),      // 230: driftdesk.v1.ShareReadingsResponse
+	(*RecoverSiteRequest)(nil),         // 231: driftdesk.v1.RecoverSiteRequest
+	(*RecoverSiteResponse)(nil),        // 232: driftdesk.v1.RecoverSiteResponse
+	(*OffsiteReport_Entry)(nil),        // 233: driftdesk.v1.OffsiteReport.Entry
+	nil,                                // 234: driftdesk.v1.LinkLoad.FromSitesEntry
+	nil,                                // 235: driftdesk.v1.DesktopMeasures.LackingBytesEntry
+	nil,                                // 236: driftdesk.v1.ForecastRushRequest.LinkMbitEntry
+	(*ListLayersResponse_Holding)(nil), // 237: driftdesk.v1.ListLayersResponse.Holding
+	(*ListLayersResponse_Use)(nil),     // 238: driftdesk.v1.ListLayersResponse.Use
+	(*ImportImageRequest_Header)(nil),  // 239: driftdesk.v1.ImportImageRequest.Header
+	(*ImportImageRequest_Extent)(nil),  // 240: driftdesk.v1.ImportImageRequest.Extent
+	nil,                                // 241: driftdesk.v1.ListDesktopsResponse.UserSitesEntry
+	nil,                                // 242: driftdesk.v1.ListDesktopsResponse.UserSequelsEntry
+	(*Readiness_Trip)(nil),             // 243: driftdesk.v1.Readiness.Trip
+	(*Readiness_Site)(nil),             // 244: driftdesk.v1.Readiness.Site
+	(*Readiness_Reason)(nil),           // 245: driftdesk.v1.Readiness.Reason
+	nil,                                // 246: driftdesk.v1.IssueTokenResponse.RevisionsEntry
+	nil,                                // 247: driftdesk.v1.RecordRevocationRequest.EndorsementsEntry
+	(*Recoveries_Recovery)(nil),        // 248: driftdesk.v1.Recoveries.Recovery
+	nil,                                // 249: driftdesk.v1.ShareReadingsRequest.ReadingsEntry
+	nil,                                // 250: driftdesk.v1.ShareReadingsResponse.ReadingsEntry
+	(*durationpb.Duration)(nil),        // 251: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),      // 252: google.protobuf.Timestamp
 }
 var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
-	8,   // 0: driftdesk.v1.Site.nodes:type_name -> driftdesk.v1.Node
-	40,  // 1: driftdesk.v1.Site.out:type_name -> driftdesk.v1.LinkLoad
-	40,  // 2: driftdesk.v1.Site.in:type_name -> driftdesk.v1.LinkLoad
-	0,   // 3: driftdesk.v1.Member.state:type_name -> driftdesk.v1.MemberState
-	213, // 4: driftdesk.v1.Member.joined:type_name -> google.protobuf.Timestamp
-	9,   // 5: driftdesk.v1.ListMembersResponse.members:type_name -> driftdesk.v1.Member
-	214, // 6: driftdesk.v1.InviteNodeRequest.life:type_name -> google.protobuf.Duration
-	213, // 7: driftdesk.v1.InviteNodeResponse.expires:type_name -> google.protobuf.Timestamp
-	2,   // 8: driftdesk.v1.Credential.state:type_name -> driftdesk.v1.TokenState
-	213, // 9: driftdesk.v1.Credential.issued:type_name -> google.protobuf.Timestamp
-	213, // 10: driftdesk.v1.Credential.expires:type_name -> google.protobuf.Timestamp
-	213, // 11: driftdesk.v1.IssueCredentialRequest.expires:type_name -> google.protobuf.Timestamp
-	20,  // 12: driftdesk.v1.IssueCredentialResponse.credential:type_name -> driftdesk.v1.Credential
-	20,  // 13: driftdesk.v1.ListCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
-	20,  // 14: driftdesk.v1.RevokeCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
-	1,   // 15: driftdesk.v1.Desktop.state:type_name -> driftdesk.v1.DesktopState
-	35,  // 16: driftdesk.v1.Desktop.moves:type_name -> driftdesk.v1.Move
-	34,  // 17: driftdesk.v1.Desktop.stalls:type_name -> driftdesk.v1.Stall
-	33,  // 18: driftdesk.v1.Desktop.tokens:type_name -> driftdesk.v1.Token
-	32,  // 19: driftdesk.v1.Desktop.pin:type_name -> driftdesk.v1.Pin
-	214, // 20: driftdesk.v1.Desktop.leaves_home:type_name -> google.protobuf.Duration
-	214, // 21: driftdesk.v1.Desktop.leaves_work:type_name -> google.protobuf.Duration
-	30,  // 22: driftdesk.v1.Desktop.deletion:type_name -> driftdesk.v1.Deletion
-	213, // 23: driftdesk.v1.Desktop.fails_over:type_name -> google.protobuf.Timestamp
-	29,  // 24: driftdesk.v1.Desktop.held_flows:type_name -> driftdesk.v1.HeldFlow
-	213, // 25: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
-	213, // 26: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
-	213, // 27: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
-	213, // 28: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
-	2,   // 29: driftdesk.v1.Token.state:type_name -> driftdesk.v1.TokenState
-	213, // 30: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
-	213, // 31: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
-	213, // 32: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
-	214, // 33: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
-	214, // 34: driftdesk.v1.Stall.length_at_most:type_name -> google.protobuf.Duration
-	3,   // 35: driftdesk.v1.Move.state:type_name -> driftdesk.v1.MoveState
-	213, // 36: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
-	213, // 37: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
-	214, // 38: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
-	214, // 39: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
-	75,  // 40: driftdesk.v1.Move.source:type_name -> driftdesk.v1.Checksums
-	75,  // 41: driftdesk.v1.Move.destination:type_name -> driftdesk.v1.Checksums
-	214, // 42: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
-	37,  // 43: driftdesk.v1.Move.rounds:type_name -> driftdesk.v1.Round
-	34,  // 44: driftdesk.v1.Move.reboot:type_name -> driftdesk.v1.Stall
-	214, // 45: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
-	36,  // 46: driftdesk.v1.Move.time_spent:type_name -> driftdesk.v1.TimeSpent
-	4,   // 47: driftdesk.v1.Move.punctuality:type_name -> driftdesk.v1.Punctuality
-	214, // 48: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
-	214, // 49: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
-	214, // 50: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
-	214, // 51: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
-	7,   // 52: driftdesk.v1.ObserveSiteResponse.site:type_name -> driftdesk.v1.Site
-	40,  // 53: driftdesk.v1.ObserveSiteResponse.out:type_name -> driftdesk.v1.LinkLoad
-	40,  // 54: driftdesk.v1.ObserveSiteResponse.in:type_name -> driftdesk.v1.LinkLoad
-	35,  // 55: driftdesk.v1.ObserveSiteResponse.moves:type_name -> driftdesk.v1.Move
-	196, // 56: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
-	39,  // 57: driftdesk.v1.WatchSitesResponse.observations:type_name -> driftdesk.v1.ObserveSiteResponse
-	5,   // 58: driftdesk.v1.SearchDesktopsRequest.filter:type_name -> driftdesk.v1.DesktopFilter
-	45,  // 59: driftdesk.v1.SearchDesktopsResponse.desktops:type_name -> driftdesk.v1.DesktopSummary
-	1,   // 60: driftdesk.v1.DesktopSummary.state:type_name -> driftdesk.v1.DesktopState
-	35,  // 61: driftdesk.v1.DesktopSummary.move:type_name -> driftdesk.v1.Move
-	30,  // 62: driftdesk.v1.DesktopSummary.deletion:type_name -> driftdesk.v1.Deletion
-	213, // 63: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
-	213, // 64: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
-	35,  // 65: driftdesk.v1.ListMovesResponse.moves:type_name -> driftdesk.v1.Move
-	48,  // 66: driftdesk.v1.ListMovesResponse.traffic:type_name -> driftdesk.v1.Traffic
-	213, // 67: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
-	214, // 68: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
-	49,  // 69: driftdesk.v1.Traffic.in:type_name -> driftdesk.v1.LinkUse
-	49,  // 70: driftdesk.v1.Traffic.out:type_name -> driftdesk.v1.LinkUse
-	214, // 71: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
-	213, // 72: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
-	213, // 73: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
-	213, // 74: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
-	213, // 75: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
-	214, // 76: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
-	52,  // 77: driftdesk.v1.ReportRushResponse.total:type_name -> driftdesk.v1.MoveFigures
-	54,  // 78: driftdesk.v1.ReportRushResponse.links:type_name -> driftdesk.v1.LinkReport
-	35,  // 79: driftdesk.v1.ReportRushResponse.slowest:type_name -> driftdesk.v1.Move
-	213, // 80: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
-	214, // 81: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
-	53,  // 82: driftdesk.v1.MoveFigures.wait:type_name -> driftdesk.v1.Spread
-	53,  // 83: driftdesk.v1.MoveFigures.freeze:type_name -> driftdesk.v1.Spread
-	36,  // 84: driftdesk.v1.MoveFigures.time_spent:type_name -> driftdesk.v1.TimeSpent
-	214, // 85: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
-	214, // 86: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
-	214, // 87: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
-	52,  // 88: driftdesk.v1.LinkReport.moves:type_name -> driftdesk.v1.MoveFigures
-	49,  // 89: driftdesk.v1.LinkReport.use:type_name -> driftdesk.v1.LinkUse
-	213, // 90: driftdesk.v1.MeasureRushResponse.time:type_name -> google.protobuf.Timestamp
-	214, // 91: driftdesk.v1.MeasureRushResponse.due_within:type_name -> google.protobuf.Duration
-	58,  // 92: driftdesk.v1.MeasureRushResponse.sites:type_name -> driftdesk.v1.SiteMeasures
-	59,  // 93: driftdesk.v1.MeasureRushResponse.desktops:type_name -> driftdesk.v1.DesktopMeasures
-	57,  // 94: driftdesk.v1.MeasureRushResponse.slow_routes:type_name -> driftdesk.v1.SlowRoute
-	214, // 95: driftdesk.v1.SlowRoute.wait:type_name -> google.protobuf.Duration
-	197, // 96: driftdesk.v1.DesktopMeasures.lacking_bytes:type_name -> driftdesk.v1.DesktopMeasures.LackingBytesEntry
-	214, // 97: driftdesk.v1.ForecastRushRequest.ahead:type_name -> google.protobuf.Duration
-	198, // 98: driftdesk.v1.ForecastRushRequest.link_mbit:type_name -> driftdesk.v1.ForecastRushRequest.LinkMbitEntry
-	51,  // 99: driftdesk.v1.ForecastRushResponse.expected:type_name -> driftdesk.v1.ReportRushResponse
-	62,  // 100: driftdesk.v1.ForecastRushResponse.sites:type_name -> driftdesk.v1.SiteForecast
-	35,  // 101: driftdesk.v1.ForecastRushResponse.late:type_name -> driftdesk.v1.Move
-	63,  // 102: driftdesk.v1.SiteForecast.in:type_name -> driftdesk.v1.LinkDemand
-	63,  // 103: driftdesk.v1.SiteForecast.out:type_name -> driftdesk.v1.LinkDemand
-	213, // 104: driftdesk.v1.LinkDemand.by:type_name -> google.protobuf.Timestamp
-	67,  // 105: driftdesk.v1.ListStandbysResponse.standbys:type_name -> driftdesk.v1.Standby
-	66,  // 106: driftdesk.v1.ListStandbysResponse.content:type_name -> driftdesk.v1.StandbyContent
-	213, // 107: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
-	213, // 108: driftdesk.v1.Standby.disk_as_of:type_name -> google.protobuf.Timestamp
-	70,  // 109: driftdesk.v1.GetImageSkewResponse.images:type_name -> driftdesk.v1.ImageSkew
-	71,  // 110: driftdesk.v1.ImageSkew.sites:type_name -> driftdesk.v1.SiteSkew
-	72,  // 111: driftdesk.v1.SiteSkew.lacks:type_name -> driftdesk.v1.Lack
-	199, // 112: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
-	200, // 113: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
-	213, // 114: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
-	214, // 115: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
-	214, // 116: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
-	213, // 117: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
-	213, // 118: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
-	76,  // 119: driftdesk.v1.ListEventsResponse.events:type_name -> driftdesk.v1.Event
-	7,   // 120: driftdesk.v1.StatusResponse.sites:type_name -> driftdesk.v1.Site
-	201, // 121: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
-	202, // 122: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
-	27,  // 123: driftdesk.v1.ImportImageResponse.image:type_name -> driftdesk.v1.Image
-	27,  // 124: driftdesk.v1.StackImageResponse.image:type_name -> driftdesk.v1.Image
-	27,  // 125: driftdesk.v1.PushImageResponse.images:type_name -> driftdesk.v1.Image
-	27,  // 126: driftdesk.v1.RemoveImageResponse.images:type_name -> driftdesk.v1.Image
-	27,  // 127: driftdesk.v1.FindImageResponse.image:type_name -> driftdesk.v1.Image
-	27,  // 128: driftdesk.v1.FindImageResponse.removed:type_name -> driftdesk.v1.Image
-	27,  // 129: driftdesk.v1.RecordImageRequest.image:type_name -> driftdesk.v1.Image
-	6,   // 130: driftdesk.v1.LayerCheck.state:type_name -> driftdesk.v1.LayerState
-	95,  // 131: driftdesk.v1.VerifyImageResponse.checks:type_name -> driftdesk.v1.LayerCheck
-	27,  // 132: driftdesk.v1.VerifyImageResponse.missing:type_name -> driftdesk.v1.Image
-	95,  // 133: driftdesk.v1.VerifyLayersResponse.checks:type_name -> driftdesk.v1.LayerCheck
-	27,  // 134: driftdesk.v1.ListImagesResponse.images:type_name -> driftdesk.v1.Image
-	28,  // 135: driftdesk.v1.CreateDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	28,  // 136: driftdesk.v1.ListDesktopsResponse.desktops:type_name -> driftdesk.v1.Desktop
-	33,  // 137: driftdesk.v1.ListDesktopsResponse.tokens:type_name -> driftdesk.v1.Token
-	203, // 138: driftdesk.v1.ListDesktopsResponse.user_sites:type_name -> driftdesk.v1.ListDesktopsResponse.UserSitesEntry
-	28,  // 139: driftdesk.v1.ListDesktopsResponse.departed:type_name -> driftdesk.v1.Desktop
-	204, // 140: driftdesk.v1.ListDesktopsResponse.user_sequels:type_name -> driftdesk.v1.ListDesktopsResponse.UserSequelsEntry
-	28,  // 141: driftdesk.v1.GetDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	28,  // 142: driftdesk.v1.StartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	214, // 143: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
-	28,  // 144: driftdesk.v1.StopDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	28,  // 145: driftdesk.v1.SetHardwareResponse.desktop:type_name -> driftdesk.v1.Desktop
-	214, // 146: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
-	30,  // 147: driftdesk.v1.DeleteDesktopResponse.deletion:type_name -> driftdesk.v1.Deletion
-	31,  // 148: driftdesk.v1.DeleteDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
-	28,  // 149: driftdesk.v1.RestoreDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	31,  // 150: driftdesk.v1.EraseDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
-	28,  // 151: driftdesk.v1.ListDeletedResponse.desktops:type_name -> driftdesk.v1.Desktop
-	31,  // 152: driftdesk.v1.ListDeletedResponse.waiting:type_name -> driftdesk.v1.Erasure
-	214, // 153: driftdesk.v1.SetCommuteRequest.leaves_home:type_name -> google.protobuf.Duration
-	214, // 154: driftdesk.v1.SetCommuteRequest.leaves_work:type_name -> google.protobuf.Duration
-	205, // 155: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
-	206, // 156: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
-	35,  // 157: driftdesk.v1.RequestMoveResponse.move:type_name -> driftdesk.v1.Move
-	35,  // 158: driftdesk.v1.WatchMoveResponse.move:type_name -> driftdesk.v1.Move
-	35,  // 159: driftdesk.v1.CancelMoveResponse.move:type_name -> driftdesk.v1.Move
-	214, // 160: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
-	214, // 161: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
-	214, // 162: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
-	213, // 163: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
-	150, // 164: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
-	150, // 165: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
-	213, // 166: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
-	28,  // 167: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	28,  // 168: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	33,  // 169: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
-	208, // 170: driftdesk.v1.IssueTokenResponse.revisions:type_name -> driftdesk.v1.IssueTokenResponse.RevisionsEntry
-	33,  // 171: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	33,  // 172: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	213, // 173: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
-	214, // 174: driftdesk.v1.RecordRevocationRequest.sweep_age:type_name -> google.protobuf.Duration
-	209, // 175: driftdesk.v1.RecordRevocationRequest.endorsements:type_name -> driftdesk.v1.RecordRevocationRequest.EndorsementsEntry
-	28,  // 176: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
-	214, // 177: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
-	33,  // 178: driftdesk.v1.RecordRevocationResponse.tokens:type_name -> driftdesk.v1.Token
-	175, // 179: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
-	178, // 180: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	179, // 181: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	213, // 182: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
-	179, // 183: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	178, // 184: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	178, // 185: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
-	28,  // 186: driftdesk.v1.RecoverDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	210, // 187: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
-	189, // 188: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
-	178, // 189: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
-	189, // 190: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
-	211, // 191: driftdesk.v1.ShareReadingsRequest.readings:type_name -> driftdesk.v1.ShareReadingsRequest.ReadingsEntry
-	212, // 192: driftdesk.v1.ShareReadingsResponse.readings:type_name -> driftdesk.v1.ShareReadingsResponse.ReadingsEntry
-	27,  // 193: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
-	67,  // 194: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
-	207, // 195: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
-	178, // 196: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
-	28,  // 197: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
-	79,  // 198: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
-	130, // 199: driftdesk.v1.DriftdeskService.GetRevision:input_type -> driftdesk.v1.GetRevisionRequest
-	77,  // 200: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
-	38,  // 201: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
-	41,  // 202: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
-	43,  // 203: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
-	46,  // 204: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
-	50,  // 205: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
-	55,  // 206: driftdesk.v1.DriftdeskService.MeasureRush:input_type -> driftdesk.v1.MeasureRushRequest
-	64,  // 207: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
-	68,  // 208: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
-	73,  // 209: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
-	81,  // 210: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
-	83,  // 211: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
-	85,  // 212: driftdesk.v1.DriftdeskService.InspectImage:input_type -> driftdesk.v1.InspectImageRequest
-	100, // 213: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
-	87,  // 214: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
-	89,  // 215: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
-	96,  // 216: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
-	91,  // 217: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
-	93,  // 218: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
-	98,  // 219: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
-	102, // 220: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
-	103, // 221: driftdesk.v1.DriftdeskService.HoldName:input_type -> driftdesk.v1.HoldNameRequest
-	106, // 222: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
-	108, // 223: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
-	110, // 224: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
-	112, // 225: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
-	114, // 226: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
-	116, // 227: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
-	118, // 228: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
-	120, // 229: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
-	122, // 230: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
-	124, // 231: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
-	132, // 232: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
-	134, // 233: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
-	136, // 234: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
-	138, // 235: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
-	140, // 236: driftdesk.v1.DriftdeskService.GetFullHash:input_type -> driftdesk.v1.GetFullHashRequest
-	142, // 237: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
-	144, // 238: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
-	146, // 239: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
-	148, // 240: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
-	151, // 241: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
-	153, // 242: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
-	155, // 243: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
-	157, // 244: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
-	159, // 245: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
-	161, // 246: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
-	163, // 247: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
-	165, // 248: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
-	167, // 249: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
-	169, // 250: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
-	171, // 251: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
-	173, // 252: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
-	10,  // 253: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
-	12,  // 254: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
-	14,  // 255: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
-	16,  // 256: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
-	18,  // 257: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
-	21,  // 258: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
-	23,  // 259: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
-	25,  // 260: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
-	176, // 261: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
-	190, // 262: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
-	180, // 263: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
-	187, // 264: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
-	182, // 265: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
-	184, // 266: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
-	194, // 267: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
-	192, // 268: driftdesk.v1.DriftdeskService.ShareReadings:input_type -> driftdesk.v1.ShareReadingsRequest
-	60,  // 269: driftdesk.v1.ForecastService.ForecastRush:input_type -> driftdesk.v1.ForecastRushRequest
-	80,  // 270: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
-	131, // 271: driftdesk.v1.DriftdeskService.GetRevision:output_type -> driftdesk.v1.GetRevisionResponse
-	78,  // 272: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
-	39,  // 273: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
-	42,  // 274: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
-	44,  // 275: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
-	47,  // 276: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
-	51,  // 277: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
-	56,  // 278: driftdesk.v1.DriftdeskService.MeasureRush:output_type -> driftdesk.v1.MeasureRushResponse
-	65,  // 279: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
-	69,  // 280: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
-	74,  // 281: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
-	82,  // 282: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
-	84,  // 283: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
-	86,  // 284: driftdesk.v1.DriftdeskService.InspectImage:output_type -> driftdesk.v1.InspectImageResponse
-	101, // 285: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
-	88,  // 286: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
-	90,  // 287: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
-	97,  // 288: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
-	92,  // 289: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
-	94,  // 290: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
-	99,  // 291: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
-	105, // 292: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
-	104, // 293: driftdesk.v1.DriftdeskService.HoldName:output_type -> driftdesk.v1.HoldNameResponse
-	107, // 294: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
-	109, // 295: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
-	111, // 296: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
-	113, // 297: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
-	115, // 298: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
-	117, // 299: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
-	119, // 300: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
-	121, // 301: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
-	123, // 302: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
-	125, // 303: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
-	133, // 304: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
-	135, // 305: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
-	137, // 306: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
-	139, // 307: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
-	141, // 308: driftdesk.v1.DriftdeskService.GetFullHash:output_type -> driftdesk.v1.GetFullHashResponse
-	143, // 309: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
-	145, // 310: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
-	147, // 311: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
-	149, // 312: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
-	152, // 313: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
-	154, // 314: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
-	156, // 315: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
-	158, // 316: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
-	160, // 317: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
-	162, // 318: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
-	164, // 319: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
-	166, // 320: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
-	168, // 321: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
-	170, // 322: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
-	172, // 323: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
-	174, // 324: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
-	11,  // 325: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
-	13,  // 326: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
-	15,  // 327: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
-	17,  // 328: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
-	19,  // 329: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
-	22,  // 330: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
-	24,  // 331: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
-	26,  // 332: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
-	177, // 333: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
-	191, // 334: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
-	181, // 335: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
-	188, // 336: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
-	183, // 337: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
-	185, // 338: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
-	195, // 339: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
-	193, // 340: driftdesk.v1.DriftdeskService.ShareReadings:output_type -> driftdesk.v1.ShareReadingsResponse
-	61,  // 341: driftdesk.v1.ForecastService.ForecastRush:output_type -> driftdesk.v1.ForecastRushResponse
-	270, // [270:342] is the sub-list for method output_type
-	198, // [198:270] is the sub-list for method input_type
-	198, // [198:198] is the sub-list for extension type_name
-	198, // [198:198] is the sub-list for extension extendee
-	0,   // [0:198] is the sub-list for field type_name
+	12,  // 0: driftdesk.v1.Site.nodes:type_name -> driftdesk.v1.Node
+	50,  // 1: driftdesk.v1.Site.out:type_name -> driftdesk.v1.LinkLoad
+	50,  // 2: driftdesk.v1.Site.in:type_name -> driftdesk.v1.LinkLoad
+	9,   // 3: driftdesk.v1.Site.offsite:type_name -> driftdesk.v1.OffsiteCopies
+	251, // 4: driftdesk.v1.OffsiteCopies.goal:type_name -> google.protobuf.Duration
+	251, // 5: driftdesk.v1.OffsiteCopies.oldest:type_name -> google.protobuf.Duration
+	252, // 6: driftdesk.v1.OffsiteCopy.as_of:type_name -> google.protobuf.Timestamp
+	252, // 7: driftdesk.v1.OffsiteCopy.none_since:type_name -> google.protobuf.Timestamp
+	233, // 8: driftdesk.v1.OffsiteReport.desktops:type_name -> driftdesk.v1.OffsiteReport.Entry
+	0,   // 9: driftdesk.v1.Member.state:type_name -> driftdesk.v1.MemberState
+	252, // 10: driftdesk.v1.Member.joined:type_name -> google.protobuf.Timestamp
+	13,  // 11: driftdesk.v1.ListMembersResponse.members:type_name -> driftdesk.v1.Member
+	251, // 12: driftdesk.v1.InviteNodeRequest.life:type_name -> google.protobuf.Duration
+	252, // 13: driftdesk.v1.InviteNodeResponse.expires:type_name -> google.protobuf.Timestamp
+	2,   // 14: driftdesk.v1.Credential.state:type_name -> driftdesk.v1.TokenState
+	252, // 15: driftdesk.v1.Credential.issued:type_name -> google.protobuf.Timestamp
+	252, // 16: driftdesk.v1.Credential.expires:type_name -> google.protobuf.Timestamp
+	251, // 17: driftdesk.v1.SetProviderRequest.recheck:type_name -> google.protobuf.Duration
+	251, // 18: driftdesk.v1.SetProviderRequest.life:type_name -> google.protobuf.Duration
+	38,  // 19: driftdesk.v1.SignInResponse.desktops:type_name -> driftdesk.v1.Desktop
+	252, // 20: driftdesk.v1.IssueCredentialRequest.expires:type_name -> google.protobuf.Timestamp
+	24,  // 21: driftdesk.v1.IssueCredentialResponse.credential:type_name -> driftdesk.v1.Credential
+	24,  // 22: driftdesk.v1.ListCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
+	24,  // 23: driftdesk.v1.RevokeCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
+	1,   // 24: driftdesk.v1.Desktop.state:type_name -> driftdesk.v1.DesktopState
+	45,  // 25: driftdesk.v1.Desktop.moves:type_name -> driftdesk.v1.Move
+	44,  // 26: driftdesk.v1.Desktop.stalls:type_name -> driftdesk.v1.Stall
+	43,  // 27: driftdesk.v1.Desktop.tokens:type_name -> driftdesk.v1.Token
+	42,  // 28: driftdesk.v1.Desktop.pin:type_name -> driftdesk.v1.Pin
+	251, // 29: driftdesk.v1.Desktop.leaves_home:type_name -> google.protobuf.Duration
+	251, // 30: driftdesk.v1.Desktop.leaves_work:type_name -> google.protobuf.Duration
+	140, // 31: driftdesk.v1.Desktop.usual_days:type_name -> driftdesk.v1.Weekdays
+	143, // 32: driftdesk.v1.Desktop.bookings:type_name -> driftdesk.v1.Booking
+	146, // 33: driftdesk.v1.Desktop.expected_reboot:type_name -> driftdesk.v1.Span
+	252, // 34: driftdesk.v1.Desktop.came_ahead:type_name -> google.protobuf.Timestamp
+	141, // 35: driftdesk.v1.Desktop.outlook:type_name -> driftdesk.v1.Outlook
+	40,  // 36: driftdesk.v1.Desktop.deletion:type_name -> driftdesk.v1.Deletion
+	252, // 37: driftdesk.v1.Desktop.fails_over:type_name -> google.protobuf.Timestamp
+	39,  // 38: driftdesk.v1.Desktop.held_flows:type_name -> driftdesk.v1.HeldFlow
+	10,  // 39: driftdesk.v1.Desktop.offsite:type_name -> driftdesk.v1.OffsiteCopy
+	252, // 40: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
+	252, // 41: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
+	252, // 42: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
+	252, // 43: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
+	2,   // 44: driftdesk.v1.Token.state:type_name -> driftdesk.v1.TokenState
+	252, // 45: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
+	252, // 46: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
+	252, // 47: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
+	251, // 48: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
+	251, // 49: driftdesk.v1.Stall.length_at_most:type_name -> google.protobuf.Duration
+	3,   // 50: driftdesk.v1.Move.state:type_name -> driftdesk.v1.MoveState
+	252, // 51: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
+	252, // 52: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
+	251, // 53: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
+	251, // 54: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
+	86,  // 55: driftdesk.v1.Move.source:type_name -> driftdesk.v1.Checksums
+	86,  // 56: driftdesk.v1.Move.destination:type_name -> driftdesk.v1.Checksums
+	251, // 57: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
+	47,  // 58: driftdesk.v1.Move.rounds:type_name -> driftdesk.v1.Round
+	44,  // 59: driftdesk.v1.Move.reboot:type_name -> driftdesk.v1.Stall
+	251, // 60: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
+	46,  // 61: driftdesk.v1.Move.time_spent:type_name -> driftdesk.v1.TimeSpent
+	4,   // 62: driftdesk.v1.Move.punctuality:type_name -> driftdesk.v1.Punctuality
+	7,   // 63: driftdesk.v1.Move.kind:type_name -> driftdesk.v1.MoveKind
+	251, // 64: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
+	251, // 65: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
+	251, // 66: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
+	251, // 67: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
+	8,   // 68: driftdesk.v1.ObserveSiteResponse.site:type_name -> driftdesk.v1.Site
+	50,  // 69: driftdesk.v1.ObserveSiteResponse.out:type_name -> driftdesk.v1.LinkLoad
+	50,  // 70: driftdesk.v1.ObserveSiteResponse.in:type_name -> driftdesk.v1.LinkLoad
+	45,  // 71: driftdesk.v1.ObserveSiteResponse.moves:type_name -> driftdesk.v1.Move
+	234, // 72: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
+	49,  // 73: driftdesk.v1.WatchSitesResponse.observations:type_name -> driftdesk.v1.ObserveSiteResponse
+	5,   // 74: driftdesk.v1.SearchDesktopsRequest.filter:type_name -> driftdesk.v1.DesktopFilter
+	55,  // 75: driftdesk.v1.SearchDesktopsResponse.desktops:type_name -> driftdesk.v1.DesktopSummary
+	1,   // 76: driftdesk.v1.DesktopSummary.state:type_name -> driftdesk.v1.DesktopState
+	45,  // 77: driftdesk.v1.DesktopSummary.move:type_name -> driftdesk.v1.Move
+	40,  // 78: driftdesk.v1.DesktopSummary.deletion:type_name -> driftdesk.v1.Deletion
+	10,  // 79: driftdesk.v1.DesktopSummary.offsite:type_name -> driftdesk.v1.OffsiteCopy
+	252, // 80: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
+	252, // 81: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
+	45,  // 82: driftdesk.v1.ListMovesResponse.moves:type_name -> driftdesk.v1.Move
+	58,  // 83: driftdesk.v1.ListMovesResponse.traffic:type_name -> driftdesk.v1.Traffic
+	252, // 84: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
+	251, // 85: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
+	59,  // 86: driftdesk.v1.Traffic.in:type_name -> driftdesk.v1.LinkUse
+	59,  // 87: driftdesk.v1.Traffic.out:type_name -> driftdesk.v1.LinkUse
+	251, // 88: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
+	252, // 89: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
+	252, // 90: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
+	252, // 91: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
+	252, // 92: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
+	251, // 93: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
+	62,  // 94: driftdesk.v1.ReportRushResponse.total:type_name -> driftdesk.v1.MoveFigures
+	64,  // 95: driftdesk.v1.ReportRushResponse.links:type_name -> driftdesk.v1.LinkReport
+	45,  // 96: driftdesk.v1.ReportRushResponse.slowest:type_name -> driftdesk.v1.Move
+	252, // 97: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
+	251, // 98: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
+	63,  // 99: driftdesk.v1.MoveFigures.wait:type_name -> driftdesk.v1.Spread
+	63,  // 100: driftdesk.v1.MoveFigures.freeze:type_name -> driftdesk.v1.Spread
+	46,  // 101: driftdesk.v1.MoveFigures.time_spent:type_name -> driftdesk.v1.TimeSpent
+	251, // 102: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
+	251, // 103: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
+	251, // 104: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
+	62,  // 105: driftdesk.v1.LinkReport.moves:type_name -> driftdesk.v1.MoveFigures
+	59,  // 106: driftdesk.v1.LinkReport.use:type_name -> driftdesk.v1.LinkUse
+	252, // 107: driftdesk.v1.MeasureRushResponse.time:type_name -> google.protobuf.Timestamp
+	251, // 108: driftdesk.v1.MeasureRushResponse.due_within:type_name -> google.protobuf.Duration
+	68,  // 109: driftdesk.v1.MeasureRushResponse.sites:type_name -> driftdesk.v1.SiteMeasures
+	70,  // 110: driftdesk.v1.MeasureRushResponse.desktops:type_name -> driftdesk.v1.DesktopMeasures
+	67,  // 111: driftdesk.v1.MeasureRushResponse.slow_routes:type_name -> driftdesk.v1.SlowRoute
+	251, // 112: driftdesk.v1.SlowRoute.wait:type_name -> google.protobuf.Duration
+	69,  // 113: driftdesk.v1.SiteMeasures.core_use:type_name -> driftdesk.v1.CoreUse
+	251, // 114: driftdesk.v1.SiteMeasures.move_cost:type_name -> google.protobuf.Duration
+	252, // 115: driftdesk.v1.CoreUse.start:type_name -> google.protobuf.Timestamp
+	251, // 116: driftdesk.v1.CoreUse.length:type_name -> google.protobuf.Duration
+	235, // 117: driftdesk.v1.DesktopMeasures.lacking_bytes:type_name -> driftdesk.v1.DesktopMeasures.LackingBytesEntry
+	251, // 118: driftdesk.v1.ForecastRushRequest.ahead:type_name -> google.protobuf.Duration
+	236, // 119: driftdesk.v1.ForecastRushRequest.link_mbit:type_name -> driftdesk.v1.ForecastRushRequest.LinkMbitEntry
+	61,  // 120: driftdesk.v1.ForecastRushResponse.expected:type_name -> driftdesk.v1.ReportRushResponse
+	73,  // 121: driftdesk.v1.ForecastRushResponse.sites:type_name -> driftdesk.v1.SiteForecast
+	45,  // 122: driftdesk.v1.ForecastRushResponse.late:type_name -> driftdesk.v1.Move
+	74,  // 123: driftdesk.v1.SiteForecast.in:type_name -> driftdesk.v1.LinkDemand
+	74,  // 124: driftdesk.v1.SiteForecast.out:type_name -> driftdesk.v1.LinkDemand
+	252, // 125: driftdesk.v1.LinkDemand.by:type_name -> google.protobuf.Timestamp
+	78,  // 126: driftdesk.v1.ListStandbysResponse.standbys:type_name -> driftdesk.v1.Standby
+	77,  // 127: driftdesk.v1.ListStandbysResponse.content:type_name -> driftdesk.v1.StandbyContent
+	252, // 128: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
+	252, // 129: driftdesk.v1.Standby.disk_as_of:type_name -> google.protobuf.Timestamp
+	81,  // 130: driftdesk.v1.GetImageSkewResponse.images:type_name -> driftdesk.v1.ImageSkew
+	82,  // 131: driftdesk.v1.ImageSkew.sites:type_name -> driftdesk.v1.SiteSkew
+	83,  // 132: driftdesk.v1.SiteSkew.lacks:type_name -> driftdesk.v1.Lack
+	237, // 133: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
+	238, // 134: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
+	252, // 135: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
+	251, // 136: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
+	251, // 137: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
+	252, // 138: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
+	252, // 139: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
+	87,  // 140: driftdesk.v1.ListEventsResponse.events:type_name -> driftdesk.v1.Event
+	8,   // 141: driftdesk.v1.StatusResponse.sites:type_name -> driftdesk.v1.Site
+	239, // 142: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
+	240, // 143: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
+	37,  // 144: driftdesk.v1.ImportImageResponse.image:type_name -> driftdesk.v1.Image
+	37,  // 145: driftdesk.v1.StackImageResponse.image:type_name -> driftdesk.v1.Image
+	37,  // 146: driftdesk.v1.PushImageResponse.images:type_name -> driftdesk.v1.Image
+	37,  // 147: driftdesk.v1.RemoveImageResponse.images:type_name -> driftdesk.v1.Image
+	37,  // 148: driftdesk.v1.FindImageResponse.image:type_name -> driftdesk.v1.Image
+	37,  // 149: driftdesk.v1.FindImageResponse.removed:type_name -> driftdesk.v1.Image
+	37,  // 150: driftdesk.v1.RecordImageRequest.image:type_name -> driftdesk.v1.Image
+	6,   // 151: driftdesk.v1.LayerCheck.state:type_name -> driftdesk.v1.LayerState
+	106, // 152: driftdesk.v1.VerifyImageResponse.checks:type_name -> driftdesk.v1.LayerCheck
+	37,  // 153: driftdesk.v1.VerifyImageResponse.missing:type_name -> driftdesk.v1.Image
+	106, // 154: driftdesk.v1.VerifyLayersResponse.checks:type_name -> driftdesk.v1.LayerCheck
+	37,  // 155: driftdesk.v1.ListImagesResponse.images:type_name -> driftdesk.v1.Image
+	38,  // 156: driftdesk.v1.CreateDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	38,  // 157: driftdesk.v1.ListDesktopsResponse.desktops:type_name -> driftdesk.v1.Desktop
+	43,  // 158: driftdesk.v1.ListDesktopsResponse.tokens:type_name -> driftdesk.v1.Token
+	241, // 159: driftdesk.v1.ListDesktopsResponse.user_sites:type_name -> driftdesk.v1.ListDesktopsResponse.UserSitesEntry
+	38,  // 160: driftdesk.v1.ListDesktopsResponse.departed:type_name -> driftdesk.v1.Desktop
+	242, // 161: driftdesk.v1.ListDesktopsResponse.user_sequels:type_name -> driftdesk.v1.ListDesktopsResponse.UserSequelsEntry
+	38,  // 162: driftdesk.v1.GetDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	38,  // 163: driftdesk.v1.StartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	38,  // 164: driftdesk.v1.RestartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	38,  // 165: driftdesk.v1.ListOwnDesktopsResponse.desktops:type_name -> driftdesk.v1.Desktop
+	251, // 166: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
+	38,  // 167: driftdesk.v1.StopDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	38,  // 168: driftdesk.v1.SetHardwareResponse.desktop:type_name -> driftdesk.v1.Desktop
+	251, // 169: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
+	40,  // 170: driftdesk.v1.DeleteDesktopResponse.deletion:type_name -> driftdesk.v1.Deletion
+	41,  // 171: driftdesk.v1.DeleteDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
+	38,  // 172: driftdesk.v1.RestoreDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	41,  // 173: driftdesk.v1.EraseDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
+	38,  // 174: driftdesk.v1.ListDeletedResponse.desktops:type_name -> driftdesk.v1.Desktop
+	41,  // 175: driftdesk.v1.ListDeletedResponse.waiting:type_name -> driftdesk.v1.Erasure
+	251, // 176: driftdesk.v1.SetCommuteRequest.leaves_home:type_name -> google.protobuf.Duration
+	251, // 177: driftdesk.v1.SetCommuteRequest.leaves_work:type_name -> google.protobuf.Duration
+	140, // 178: driftdesk.v1.SetCommuteRequest.usual_days:type_name -> driftdesk.v1.Weekdays
+	142, // 179: driftdesk.v1.Outlook.trips:type_name -> driftdesk.v1.ExpectedTrip
+	252, // 180: driftdesk.v1.Outlook.goes_ahead:type_name -> google.protobuf.Timestamp
+	252, // 181: driftdesk.v1.ExpectedTrip.time:type_name -> google.protobuf.Timestamp
+	252, // 182: driftdesk.v1.Booking.begins:type_name -> google.protobuf.Timestamp
+	252, // 183: driftdesk.v1.Booking.ends:type_name -> google.protobuf.Timestamp
+	143, // 184: driftdesk.v1.BookRequest.bookings:type_name -> driftdesk.v1.Booking
+	143, // 185: driftdesk.v1.BookResponse.bookings:type_name -> driftdesk.v1.Booking
+	252, // 186: driftdesk.v1.Span.from:type_name -> google.protobuf.Timestamp
+	252, // 187: driftdesk.v1.Span.until:type_name -> google.protobuf.Timestamp
+	146, // 188: driftdesk.v1.ExpectRebootRequest.reboot:type_name -> driftdesk.v1.Span
+	140, // 189: driftdesk.v1.SetCommuteResponse.usual_days:type_name -> driftdesk.v1.Weekdays
+	243, // 190: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
+	244, // 191: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
+	252, // 192: driftdesk.v1.Snapshot.taken:type_name -> google.protobuf.Timestamp
+	156, // 193: driftdesk.v1.ListSnapshotsResponse.snapshots:type_name -> driftdesk.v1.Snapshot
+	156, // 194: driftdesk.v1.TakeSnapshotResponse.snapshot:type_name -> driftdesk.v1.Snapshot
+	38,  // 195: driftdesk.v1.RollBackDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	156, // 196: driftdesk.v1.RollBackDesktopResponse.to:type_name -> driftdesk.v1.Snapshot
+	156, // 197: driftdesk.v1.RollBackDesktopResponse.undo:type_name -> driftdesk.v1.Snapshot
+	38,  // 198: driftdesk.v1.CloneSnapshotResponse.desktop:type_name -> driftdesk.v1.Desktop
+	251, // 199: driftdesk.v1.RequestMoveRequest.waited:type_name -> google.protobuf.Duration
+	45,  // 200: driftdesk.v1.RequestMoveResponse.move:type_name -> driftdesk.v1.Move
+	45,  // 201: driftdesk.v1.WatchMoveResponse.move:type_name -> driftdesk.v1.Move
+	45,  // 202: driftdesk.v1.CancelMoveResponse.move:type_name -> driftdesk.v1.Move
+	251, // 203: driftdesk.v1.SetUplinkRequest.offsite_goal:type_name -> google.protobuf.Duration
+	251, // 204: driftdesk.v1.SetUplinkResponse.offsite_goal:type_name -> google.protobuf.Duration
+	251, // 205: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
+	251, // 206: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
+	251, // 207: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
+	252, // 208: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
+	185, // 209: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
+	185, // 210: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
+	252, // 211: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
+	38,  // 212: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	38,  // 213: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	43,  // 214: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
+	246, // 215: driftdesk.v1.IssueTokenResponse.revisions:type_name -> driftdesk.v1.IssueTokenResponse.RevisionsEntry
+	43,  // 216: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
+	43,  // 217: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
+	252, // 218: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
+	251, // 219: driftdesk.v1.RecordRevocationRequest.sweep_age:type_name -> google.protobuf.Duration
+	247, // 220: driftdesk.v1.RecordRevocationRequest.endorsements:type_name -> driftdesk.v1.RecordRevocationRequest.EndorsementsEntry
+	38,  // 221: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
+	251, // 222: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
+	43,  // 223: driftdesk.v1.RecordRevocationResponse.tokens:type_name -> driftdesk.v1.Token
+	212, // 224: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
+	215, // 225: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	216, // 226: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	252, // 227: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
+	216, // 228: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	215, // 229: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	215, // 230: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
+	38,  // 231: driftdesk.v1.RecoverDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	248, // 232: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
+	226, // 233: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
+	215, // 234: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
+	226, // 235: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
+	249, // 236: driftdesk.v1.ShareReadingsRequest.readings:type_name -> driftdesk.v1.ShareReadingsRequest.ReadingsEntry
+	250, // 237: driftdesk.v1.ShareReadingsResponse.readings:type_name -> driftdesk.v1.ShareReadingsResponse.ReadingsEntry
+	10,  // 238: driftdesk.v1.OffsiteReport.Entry.offsite:type_name -> driftdesk.v1.OffsiteCopy
+	37,  // 239: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
+	78,  // 240: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
+	142, // 241: driftdesk.v1.Readiness.Trip.expected:type_name -> driftdesk.v1.ExpectedTrip
+	245, // 242: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
+	215, // 243: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
+	38,  // 244: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
+	90,  // 245: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
+	154, // 246: driftdesk.v1.DriftdeskService.GetRevision:input_type -> driftdesk.v1.GetRevisionRequest
+	88,  // 247: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
+	48,  // 248: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
+	51,  // 249: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
+	53,  // 250: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
+	56,  // 251: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
+	60,  // 252: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
+	65,  // 253: driftdesk.v1.DriftdeskService.MeasureRush:input_type -> driftdesk.v1.MeasureRushRequest
+	75,  // 254: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
+	79,  // 255: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
+	84,  // 256: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
+	92,  // 257: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
+	94,  // 258: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
+	96,  // 259: driftdesk.v1.DriftdeskService.InspectImage:input_type -> driftdesk.v1.InspectImageRequest
+	111, // 260: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
+	98,  // 261: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
+	100, // 262: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
+	107, // 263: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
+	102, // 264: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
+	104, // 265: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
+	109, // 266: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
+	113, // 267: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
+	114, // 268: driftdesk.v1.DriftdeskService.HoldName:input_type -> driftdesk.v1.HoldNameRequest
+	117, // 269: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
+	119, // 270: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
+	121, // 271: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
+	127, // 272: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
+	123, // 273: driftdesk.v1.DriftdeskService.RestartDesktop:input_type -> driftdesk.v1.RestartDesktopRequest
+	125, // 274: driftdesk.v1.DriftdeskService.ListOwnDesktops:input_type -> driftdesk.v1.ListOwnDesktopsRequest
+	129, // 275: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
+	131, // 276: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
+	133, // 277: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
+	135, // 278: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
+	137, // 279: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
+	139, // 280: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
+	144, // 281: driftdesk.v1.DriftdeskService.Book:input_type -> driftdesk.v1.BookRequest
+	147, // 282: driftdesk.v1.DriftdeskService.ExpectReboot:input_type -> driftdesk.v1.ExpectRebootRequest
+	167, // 283: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
+	169, // 284: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
+	157, // 285: driftdesk.v1.DriftdeskService.ListSnapshots:input_type -> driftdesk.v1.ListSnapshotsRequest
+	159, // 286: driftdesk.v1.DriftdeskService.TakeSnapshot:input_type -> driftdesk.v1.TakeSnapshotRequest
+	161, // 287: driftdesk.v1.DriftdeskService.DeleteSnapshot:input_type -> driftdesk.v1.DeleteSnapshotRequest
+	163, // 288: driftdesk.v1.DriftdeskService.RollBackDesktop:input_type -> driftdesk.v1.RollBackDesktopRequest
+	165, // 289: driftdesk.v1.DriftdeskService.CloneSnapshot:input_type -> driftdesk.v1.CloneSnapshotRequest
+	171, // 290: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
+	173, // 291: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
+	175, // 292: driftdesk.v1.DriftdeskService.GetFullHash:input_type -> driftdesk.v1.GetFullHashRequest
+	177, // 293: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
+	179, // 294: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
+	181, // 295: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
+	183, // 296: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
+	186, // 297: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
+	188, // 298: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
+	190, // 299: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
+	192, // 300: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
+	194, // 301: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
+	196, // 302: driftdesk.v1.DriftdeskService.RebalanceSite:input_type -> driftdesk.v1.RebalanceSiteRequest
+	198, // 303: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
+	200, // 304: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
+	202, // 305: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
+	204, // 306: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
+	206, // 307: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
+	208, // 308: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
+	210, // 309: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
+	14,  // 310: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
+	16,  // 311: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
+	18,  // 312: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
+	20,  // 313: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
+	22,  // 314: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
+	31,  // 315: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
+	33,  // 316: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
+	35,  // 317: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
+	25,  // 318: driftdesk.v1.DriftdeskService.GetCapabilities:input_type -> driftdesk.v1.GetCapabilitiesRequest
+	27,  // 319: driftdesk.v1.DriftdeskService.SetProvider:input_type -> driftdesk.v1.SetProviderRequest
+	29,  // 320: driftdesk.v1.DriftdeskService.SignIn:input_type -> driftdesk.v1.SignInRequest
+	213, // 321: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
+	227, // 322: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
+	217, // 323: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
+	224, // 324: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
+	219, // 325: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
+	221, // 326: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
+	231, // 327: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
+	229, // 328: driftdesk.v1.DriftdeskService.ShareReadings:input_type -> driftdesk.v1.ShareReadingsRequest
+	71,  // 329: driftdesk.v1.ForecastService.ForecastRush:input_type -> driftdesk.v1.ForecastRushRequest
+	91,  // 330: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
+	155, // 331: driftdesk.v1.DriftdeskService.GetRevision:output_type -> driftdesk.v1.GetRevisionResponse
+	89,  // 332: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
+	49,  // 333: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
+	52,  // 334: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
+	54,  // 335: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
+	57,  // 336: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
+	61,  // 337: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
+	66,  // 338: driftdesk.v1.DriftdeskService.MeasureRush:output_type -> driftdesk.v1.MeasureRushResponse
+	76,  // 339: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
+	80,  // 340: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
+	85,  // 341: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
+	93,  // 342: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
+	95,  // 343: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
+	97,  // 344: driftdesk.v1.DriftdeskService.InspectImage:output_type -> driftdesk.v1.InspectImageResponse
+	112, // 345: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
+	99,  // 346: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
+	101, // 347: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
+	108, // 348: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
+	103, // 349: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
+	105, // 350: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
+	110, // 351: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
+	116, // 352: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
+	115, // 353: driftdesk.v1.DriftdeskService.HoldName:output_type -> driftdesk.v1.HoldNameResponse
+	118, // 354: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
+	120, // 355: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
+	122, // 356: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
+	128, // 357: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
+	124, // 358: driftdesk.v1.DriftdeskService.RestartDesktop:output_type -> driftdesk.v1.RestartDesktopResponse
+	126, // 359: driftdesk.v1.DriftdeskService.ListOwnDesktops:output_type -> driftdesk.v1.ListOwnDesktopsResponse
+	130, // 360: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
+	132, // 361: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
+	134, // 362: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
+	136, // 363: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
+	138, // 364: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
+	149, // 365: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
+	145, // 366: driftdesk.v1.DriftdeskService.Book:output_type -> driftdesk.v1.BookResponse
+	148, // 367: driftdesk.v1.DriftdeskService.ExpectReboot:output_type -> driftdesk.v1.ExpectRebootResponse
+	168, // 368: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
+	170, // 369: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
+	158, // 370: driftdesk.v1.DriftdeskService.ListSnapshots:output_type -> driftdesk.v1.ListSnapshotsResponse
+	160, // 371: driftdesk.v1.DriftdeskService.TakeSnapshot:output_type -> driftdesk.v1.TakeSnapshotResponse
+	162, // 372: driftdesk.v1.DriftdeskService.DeleteSnapshot:output_type -> driftdesk.v1.DeleteSnapshotResponse
+	164, // 373: driftdesk.v1.DriftdeskService.RollBackDesktop:output_type -> driftdesk.v1.RollBackDesktopResponse
+	166, // 374: driftdesk.v1.DriftdeskService.CloneSnapshot:output_type -> driftdesk.v1.CloneSnapshotResponse
+	172, // 375: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
+	174, // 376: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
+	176, // 377: driftdesk.v1.DriftdeskService.GetFullHash:output_type -> driftdesk.v1.GetFullHashResponse
+	178, // 378: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
+	180, // 379: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
+	182, // 380: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
+	184, // 381: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
+	187, // 382: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
+	189, // 383: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
+	191, // 384: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
+	193, // 385: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
+	195, // 386: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
+	197, // 387: driftdesk.v1.DriftdeskService.RebalanceSite:output_type -> driftdesk.v1.RebalanceSiteResponse
+	199, // 388: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
+	201, // 389: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
+	203, // 390: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
+	205, // 391: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
+	207, // 392: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
+	209, // 393: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
+	211, // 394: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
+	15,  // 395: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
+	17,  // 396: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
+	19,  // 397: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
+	21,  // 398: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
+	23,  // 399: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
+	32,  // 400: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
+	34,  // 401: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
+	36,  // 402: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
+	26,  // 403: driftdesk.v1.DriftdeskService.GetCapabilities:output_type -> driftdesk.v1.GetCapabilitiesResponse
+	28,  // 404: driftdesk.v1.DriftdeskService.SetProvider:output_type -> driftdesk.v1.SetProviderResponse
+	30,  // 405: driftdesk.v1.DriftdeskService.SignIn:output_type -> driftdesk.v1.SignInResponse
+	214, // 406: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
+	228, // 407: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
+	218, // 408: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
+	225, // 409: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
+	220, // 410: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
+	222, // 411: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
+	232, // 412: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
+	230, // 413: driftdesk.v1.DriftdeskService.ShareReadings:output_type -> driftdesk.v1.ShareReadingsResponse
+	72,  // 414: driftdesk.v1.ForecastService.ForecastRush:output_type -> driftdesk.v1.ForecastRushResponse
+	330, // [330:415] is the sub-list for method output_type
+	245, // [245:330] is the sub-list for method input_type
+	245, // [245:245] is the sub-list for extension type_name
+	245, // [245:245] is the sub-list for extension extendee
+	0,   // [0:245] is the sub-list for field type_name
 }
 
 func init() { file_driftdesk_v1_driftdesk_proto_init() }
@@ -16410,14 +19585,14 @@ func file_driftdesk_v1_driftdesk_proto_init() {
 	if File_driftdesk_v1_driftdesk_proto != nil {
 		return
 	}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[45].OneofWrappers = []any{}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[55].OneofWrappers = []any{}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[74].OneofWrappers = []any{
+	file_driftdesk_v1_driftdesk_proto_msgTypes[54].OneofWrappers = []any{}
+	file_driftdesk_v1_driftdesk_proto_msgTypes[65].OneofWrappers = []any{}
+	file_driftdesk_v1_driftdesk_proto_msgTypes[84].OneofWrappers = []any{
 		(*ImportImageRequest_Header_)(nil),
 		(*ImportImageRequest_Extent_)(nil),
 		(*ImportImageRequest_End)(nil),
 	}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[123].OneofWrappers = []any{
+	file_driftdesk_v1_driftdesk_proto_msgTypes[146].OneofWrappers = []any{
 		(*GetRevisionRequest_Site)(nil),
 		(*GetRevisionRequest_EverySite)(nil),
 		(*GetRevisionRequest_DesktopName)(nil),
@@ -16425,15 +19600,16 @@ func file_driftdesk_v1_driftdesk_proto_init() {
 		(*GetRevisionRequest_Roster)(nil),
 		(*GetRevisionRequest_Recovery)(nil),
 	}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[137].OneofWrappers = []any{}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[139].OneofWrappers = []any{}
+	file_driftdesk_v1_driftdesk_proto_msgTypes[171].OneofWrappers = []any{}
+	file_driftdesk_v1_driftdesk_proto_msgTypes[173].OneofWrappers = []any{}
+	file_driftdesk_v1_driftdesk_proto_msgTypes[174].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftdesk_v1_driftdesk_proto_rawDesc), len(file_driftdesk_v1_driftdesk_proto_rawDesc)),
-			NumEnums:      7,
-			NumMessages:   206,
+			NumEnums:      8,
+			NumMessages:   243,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

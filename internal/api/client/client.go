@@ -66,7 +66,7 @@ func New(c config.Client, opts ...Option) *Client {
 		opt(&o)
 	}
 	made := newClient(route{NewTransport(c.Authority, o.dialer).shunRemoved(c.API), c.Token, c.API}, o.patience)
-	made.via, made.onSilence = c.Via, o.onSilence
+	made.via, made.onSilence, made.route.transport.identity = c.Via, o.onSilence, c.Identity
 	return made
 }
 
@@ -86,7 +86,6 @@ func newClient(r route, patience time.Duration) *Client {
 	c := &Client{route: r, patience: patience}
 	c.DriftdeskServiceClient = apiv1.NewDriftdeskServiceClient(r, "https://driftdesk",
 		connect.WithReadMaxBytes(maxResponse),
-		connect.WithAcceptCompression("gzip", nil, nil), // or a disk's every reply would go through it
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(c.bindUnary), connect.UnaryInterceptorFunc(c.repeatUnary), streamRanker{r.transport}, subjects{r.transport}),
 	)
 	return c
@@ -128,9 +127,17 @@ func Refused(err error) bool {
 	}
 }
 
+// Recoverable reports whether a desktop was not found because it is lost, so that an operator may yet bring it back.
+func Recoverable(err error) bool {
+	_, ok := detail[*apiv1.LostDesktop](err)
+	return ok
+}
+
 // Message returns an error's text without its code.
 func Message(err error) string {
-	if e, ok := errors.AsType[*connect.Error](err); ok {
+	if e, ok := errors.AsType[*connect.Error](err); ok && e.Code() == connect.CodeUnimplemented && strings.HasPrefix(e.Message(), "404 ") {
+		return "a node that this needs does not know the call: upgrade it to this release"
+	} else if ok {
 		return e.Message()
 	}
 	return err.Error()

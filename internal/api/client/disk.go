@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -18,11 +20,12 @@ import (
 // Disk opens a desktop's disk as a device that follows the desktop wherever it goes. The
 // Client's patience bounds only this call. Later requests wait for as long as their contexts
 // last, and fail for good once the cluster refuses the disk, as it does a deleted desktop's.
+// NAME@SNAPSHOT opens a snapshot, which refuses writes.
 func (c *Client) Disk(ctx context.Context, desktop string) (*nbd.Client, error) {
 	var opened atomic.Pointer[nbd.Client]
 	deadline := time.Now().Add(c.patience)
 	q := &apiv1.OpenDiskRequest{Name: desktop}
-	if err := Bind(ctx, c, q); err != nil { // or writes could follow the name to another desktop
+	if err := c.bindDisk(ctx, q); err != nil {
 		return nil, err
 	}
 	judge := func(err error) error {
@@ -50,6 +53,26 @@ func (c *Client) Disk(ctx context.Context, desktop string) (*nbd.Client, error) 
 	}, "")
 	opened.Store(device)
 	return device, err
+}
+
+// bindDisk keeps a later connection from following a name to another desktop or snapshot.
+func (c *Client) bindDisk(ctx context.Context, q *apiv1.OpenDiskRequest) error {
+	desktop, snapshot, ok := strings.Cut(q.GetName(), "@")
+	if !ok {
+		return Bind(ctx, c, q)
+	}
+	id, err := c.SnapshotID(ctx, desktop, snapshot)
+	q.Name = desktop + "@" + id
+	return err
+}
+
+// SnapshotID returns the ID of a desktop's one snapshot with a name. Any other text is returned as it is, for a node to judge.
+func (c *Client) SnapshotID(ctx context.Context, desktop, name string) (string, error) {
+	list, err := c.ListSnapshots(ctx, &apiv1.ListSnapshotsRequest{Name: desktop})
+	if named := slices.DeleteFunc(list.GetSnapshots(), func(s *apiv1.Snapshot) bool { return s.GetName() != name }); len(named) == 1 {
+		return named[0].GetId(), nil
+	}
+	return name, err
 }
 
 type judgedConn struct {

@@ -12,19 +12,19 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/page"
 )
 
-// Export writes a desktop's disk, as it was at one moment, to what begin returns, which must read as zeros.
+// Export writes a desktop's disk, as it was at one moment, to what begin returns, which must read as zeros or as the request's earlier snapshot.
 // An export that breaks off, as when the desktop moves, starts again with another call to begin, but never on another desktop of the name.
-func (c *Client) Export(ctx context.Context, desktop string, begin func(size int64) (io.WriterAt, error)) error {
+func (c *Client) Export(ctx context.Context, q *apiv1.ExportDiskRequest, begin func(head *apiv1.ExportDiskResponse) (io.WriterAt, error)) error {
 	const forgiven = 3 // tries that had begun, and after which the client's patience is whole again
 	var begun int
-	first, err := c.GetDesktop(ctx, &apiv1.GetDesktopRequest{Name: desktop})
+	first, err := c.GetDesktop(ctx, &apiv1.GetDesktopRequest{Name: q.GetName()})
 	if err != nil {
 		return err
 	}
 	return c.repeat(ctx, func(progressed func()) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		stream, err := c.ExportDisk(ctx, &apiv1.ExportDiskRequest{Name: desktop})
+		stream, err := c.ExportDisk(ctx, q)
 		if err != nil {
 			return err
 		}
@@ -42,7 +42,7 @@ func (c *Client) Export(ctx context.Context, desktop string, begin func(size int
 		if size == 0 || size > hashtree.MaxPages*page.Size {
 			return fmt.Errorf("the node announced a disk of %d bytes", size)
 		}
-		disk, err := begin(int64(size))
+		disk, err := begin(stream.Msg())
 		for err == nil && stream.Receive() {
 			off, data := stream.Msg().GetOffset(), stream.Msg().GetData()
 			if off > size || uint64(len(data)) > size-off {

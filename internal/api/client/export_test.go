@@ -43,7 +43,7 @@ func TestAnExportStartsAgainOnlyOnItsOwnDesktop(t *testing.T) {
 		api := client.New(c.Settings)
 		t.Cleanup(api.Close)
 		var begun bool
-		err := api.Export(t.Context(), "pc7", func(int64) (io.WriterAt, error) {
+		err := api.Export(t.Context(), &apiv1.ExportDiskRequest{Name: "pc7"}, func(*apiv1.ExportDiskResponse) (io.WriterAt, error) {
 			begun = true
 			return io.NewOffsetWriter(nil, 0), nil
 		})

@@ -36,8 +36,8 @@ type Finder interface {
 func Subject(order Order) *apiv1.GetRevisionRequest {
 	q := new(apiv1.GetRevisionRequest)
 	switch order := order.(type) {
-	case *apiv1.CreateDesktopRequest:
-		q.Subject = &apiv1.GetRevisionRequest_DesktopName{DesktopName: order.GetName()}
+	case *apiv1.CreateDesktopRequest, *apiv1.CloneSnapshotRequest:
+		q.Subject = &apiv1.GetRevisionRequest_DesktopName{DesktopName: order.(DesktopOrder).GetName()}
 	case *apiv1.PauseMovesRequest, *apiv1.PushImageRequest, *apiv1.RemoveImageRequest:
 		q.Subject = &apiv1.GetRevisionRequest_EverySite{EverySite: true}
 	case *apiv1.StartDrainRequest, *apiv1.EndDrainRequest:
@@ -52,7 +52,7 @@ func Subject(order Order) *apiv1.GetRevisionRequest {
 			return nil
 		}
 		q.Subject = &apiv1.GetRevisionRequest_User{User: order.GetUser()}
-	case *apiv1.ReaddressNodeRequest, *apiv1.RevokeCredentialsRequest, *apiv1.IssueCredentialRequest:
+	case *apiv1.ReaddressNodeRequest, *apiv1.RevokeCredentialsRequest, *apiv1.IssueCredentialRequest, *apiv1.SetProviderRequest:
 		q.Subject = &apiv1.GetRevisionRequest_Roster{Roster: true}
 	case *apiv1.RecoverSiteRequest:
 		if !order.GetConfirm() {

@@ -17,6 +17,7 @@ import (
 	"connectrpc.com/connect"
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/cork"
 	"github.com/driftdesk/driftdesk/internal/base/parallel"
@@ -52,6 +53,7 @@ type Transport struct {
 	http      *http.Transport
 	tls       *tls.Config
 	dialer    Dialer
+	identity  func() string                   // config.Client's; nil in a node
 	removals  *removals                       // nil in a node, which has the roster
 	clients   *lru.Cache[passage, *Client]    // each takes longer to make than a call does
 	nonces    *lru.Cache[pki.Nonce, struct{}] // of the nodes whose clocks differ from this one
@@ -218,6 +220,11 @@ func unreachable(errs []error) error {
 	return connect.NewError(connect.CodeUnavailable, fmt.Errorf("no node can be reached (%d tried): %s", len(errs), errs[i].Error()))
 }
 
+// longLists are the only answers that are compressed. They come to megabytes of the same few words, and a disk's blocks would only be slowed.
+var longLists = []string{
+	apiv1.DriftdeskServiceListDesktopsProcedure, apiv1.DriftdeskServiceSearchDesktopsProcedure, apiv1.DriftdeskServiceListMovesProcedure,
+}
+
 // A route sends one token's requests to the first of its addresses that takes a connection.
 type route struct {
 	transport *Transport
@@ -233,6 +240,10 @@ func (r route) Do(request *http.Request) (*http.Response, error) {
 		address := left[0]
 		body := &heldBody{ReadCloser: request.Body}
 		attempt := request.Clone(ctx)
+		if !slices.Contains(longLists, attempt.URL.Path) {
+			attempt.Header.Del("Accept-Encoding")
+			attempt.Header.Del("Connect-Accept-Encoding")
+		}
 		sign, err := r.authorize(attempt)
 		if err != nil {
 			request.Body.Close()

@@ -15,13 +15,18 @@ func figures(moves []*apiv1.Move) *apiv1.MoveFigures {
 	var sending time.Duration
 	queued, held := causes{}, causes{}
 	for _, m := range moves {
+		if countGuess(f, m); m.GetState() == apiv1.MoveState_MOVE_STATE_ARRIVED {
+			f.BytesSaved += m.GetBytesSaved()
+		}
 		switch m.GetPunctuality() {
 		case apiv1.Punctuality_PUNCTUALITY_ON_TIME:
 			f.OnTime++
 		case apiv1.Punctuality_PUNCTUALITY_LATE:
 			f.Late++
 		default:
-			f.Uncounted++
+			if m.GetKind() == apiv1.MoveKind_MOVE_KIND_UNSPECIFIED {
+				f.Uncounted++
+			}
 			continue
 		}
 		switch {
@@ -49,6 +54,17 @@ func figures(moves []*apiv1.Move) *apiv1.MoveFigures {
 	}
 	f.Wait, f.Freeze = spread(waits), spread(freezes)
 	return f
+}
+
+func countGuess(f *apiv1.MoveFigures, m *apiv1.Move) {
+	switch kind, arrived := m.GetKind(), m.GetState() == apiv1.MoveState_MOVE_STATE_ARRIVED; {
+	case kind == apiv1.MoveKind_MOVE_KIND_AHEAD && arrived:
+		f.MovedAhead++
+	case kind == apiv1.MoveKind_MOVE_KIND_FOUND:
+		f.Found++
+	case kind == apiv1.MoveKind_MOVE_KIND_CORRECTION, kind == apiv1.MoveKind_MOVE_KIND_RETREAT && arrived:
+		f.WrongGuesses++
+	}
 }
 
 // causes is the time that each cause has cost. The empty one stands for all that are unknown.

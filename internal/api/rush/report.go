@@ -46,7 +46,9 @@ func Report(moves []*apiv1.Move, traffic map[string][]*apiv1.Traffic, until time
 		default:
 			continue
 		}
-		report.Slowest = append(report.Slowest, m)
+		if m.GetKind() != apiv1.MoveKind_MOVE_KIND_FOUND {
+			report.Slowest = append(report.Slowest, m)
+		}
 	}
 	slices.SortFunc(report.Slowest, Slower)
 	report.Slowest = report.Slowest[:min(len(report.Slowest), slowestShown)]

@@ -64,3 +64,13 @@ func Twin[Name ~string](name Name, known []Name) Name {
 	}
 	return known[i]
 }
+
+const importPrefix = "import-"
+
+var importName = regexp.MustCompile("^" + importPrefix + "[a-z2-7]{16}$")
+
+// ImportName returns the name that a user's disk has among the images while the request with that ID makes a desktop of it.
+func ImportName(id string) string { return importPrefix + id }
+
+// IsImportName reports whether an image's name is such a one.
+func IsImportName(name string) bool { return importName.MatchString(name) }

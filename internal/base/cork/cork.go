@@ -7,6 +7,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/idle"
 )
 
 const (
@@ -20,9 +22,10 @@ const (
 	longestHold = time.Millisecond
 )
 
-var buffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, mostHeld) }}
+var buffers idle.Pool[bufio.Writer]
 
-type conn struct {
+// A Conn is what Wrap returns.
+type Conn struct {
 	net.Conn
 
 	mu    sync.Mutex    // guards the rest
@@ -32,24 +35,26 @@ type conn struct {
 
 // Wrap returns a connection to put beneath TLS. It holds full records until a shorter one follows, as
 // one does when TLS closes. So a failure may be reported by a later Write than the one that it hit.
-func Wrap(c net.Conn) net.Conn { return &conn{Conn: c} }
+func Wrap(c net.Conn) *Conn { return &Conn{Conn: c} }
 
 // Unwrap returns the connection beneath any cork, for reading.
 func Unwrap(c net.Conn) net.Conn {
-	if corked, ok := c.(*conn); ok {
+	if corked, ok := c.(*Conn); ok {
 		return corked.Conn
 	}
 	return c
 }
 
-func (c *conn) Write(p []byte) (int, error) {
+func (c *Conn) Write(p []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.held == nil {
 		if len(p) <= fullRecord {
 			return c.Conn.Write(p)
 		}
-		c.held, c.timer = buffers.Get().(*bufio.Writer), time.AfterFunc(longestHold, c.expire)
+		if c.held, c.timer = buffers.Get(), time.AfterFunc(longestHold, c.expire); c.held == nil {
+			c.held = bufio.NewWriterSize(nil, mostHeld)
+		}
 		c.held.Reset(c.Conn)
 	}
 	n, err := c.held.Write(p)
@@ -59,15 +64,23 @@ func (c *conn) Write(p []byte) (int, error) {
 	return n, err
 }
 
-func (c *conn) expire() {
+// Flush sends what is held now.
+func (c *Conn) Flush() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.held != nil && c.release() != nil {
+	if c.held == nil {
+		return nil
+	}
+	return c.release()
+}
+
+func (c *Conn) expire() {
+	if c.Flush() != nil {
 		c.Close() // there may be no later Write to tell
 	}
 }
 
-func (c *conn) release() error {
+func (c *Conn) release() error {
 	c.timer.Stop()
 	if err := c.held.Flush(); err != nil {
 		return err

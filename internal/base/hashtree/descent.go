@@ -121,7 +121,7 @@ func (d *Descent) differs(b Branch, remote page.Hash) {
 		d.open = append(d.open, question{b, remote})
 		return
 	}
-	differences(nil, d.guess.find(b), b, func(n page.Number, _ page.Hash) bool {
+	differences(node{}, d.guess.find(b), b, func(n page.Number, _ page.Hash) bool {
 		d.learnt.Set(n, page.Absent)
 		return true
 	})

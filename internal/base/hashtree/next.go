@@ -10,8 +10,8 @@ func (t *Tree) Next(n page.Number) (page.Number, bool) {
 	return t.root.next(Branch{Level: t.top}, n)
 }
 
-func (n *node) next(at Branch, from page.Number) (page.Number, bool) {
-	for i := 0; n != nil && i < Fanout; i++ {
+func (n node) next(at Branch, from page.Number) (page.Number, bool) {
+	for i := 0; n.hashes != nil && i < Fanout; i++ {
 		switch first := at.firstPage(i); {
 		case first+span(at.Level)/Fanout <= int(from):
 		case at.Level > 0:

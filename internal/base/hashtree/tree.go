@@ -29,27 +29,27 @@ const (
 // A Tree maps every page to a hash, which is page.Absent until it is set.
 //
 // A Tree is for one goroutine at a time, with one exception: a clone that has
-// never been Set is not modified by any method, and may be read by many.
+// never been Set is modified by no method but Share, and may be read by many.
 type Tree struct {
 	pages int
 	count int   // pages that are not Absent
 	top   uint8 // the root's level
 
-	root  *node // nil if empty
+	root  node
 	hash  page.Hash
 	stale bool // hash is out of date
 	owned bool // no other tree refers to root
 }
 
 // A node may be modified only if every edge from the root down to it is owned.
-// A node that two trees can reach has nothing stale beneath it.
+// A node that two trees can reach has nothing stale beneath it. The zero node is empty.
 type node struct {
-	subtrees *subtrees // nil at level 0, where most nodes are
-	hashes   [Fanout]page.Hash
+	hashes   *[Fanout]page.Hash // apart, so that they fill a size class and the collector need not read them
+	subtrees *subtrees          // nil at level 0, where most nodes are
 }
 
 type subtrees struct {
-	children [Fanout]*node
+	children [Fanout]node
 	stale    uint16 // children whose entry in hashes is out of date
 	owned    uint16 // children that no other node refers to
 }
@@ -86,6 +86,14 @@ func (t *Tree) Get(n page.Number) page.Hash {
 	return t.find(Branch{Index: uint32(n / Fanout)}).hashes[n%Fanout]
 }
 
+// GetRun is Get for the pages from first on, which must be within the capacity.
+func (t *Tree) GetRun(first page.Number, hashes []page.Hash) {
+	for len(hashes) > 0 {
+		count := copy(hashes, t.find(Branch{Index: uint32(first / Fanout)}).hashes[first%Fanout:])
+		first, hashes = first+page.Number(count), hashes[count:]
+	}
+}
+
 // Set changes the hash of page n. It panics if n is beyond the capacity.
 func (t *Tree) Set(n page.Number, h page.Hash) {
 	if int(n) >= t.pages {
@@ -117,12 +125,19 @@ func (t *Tree) Set(n page.Number, h page.Hash) {
 	at.hashes[slot(n, 0)] = h
 }
 
+// SetAll sets each of the pages to the hash with its index.
+func (t *Tree) SetAll(numbers []page.Number, hashes []page.Hash) {
+	for i, n := range numbers {
+		t.Set(n, hashes[i])
+	}
+}
+
 // Root returns the hash of the whole tree, rehashing only the branches that changed.
 func (t *Tree) Root() page.Hash {
 	if t.stale {
 		t.hash, t.stale = t.root.rehash(), false
 		if t.hash == page.Absent {
-			t.root, t.owned = nil, false
+			t.root, t.owned = node{}, false
 		}
 	}
 	return t.hash
@@ -153,7 +168,7 @@ func (t *Tree) Clone() *Tree {
 // All yields the pages that are not Absent, in ascending order, as they are at the call.
 func (t *Tree) All() iter.Seq2[page.Number, page.Hash] {
 	root, top := t.Clone().root, Branch{Level: t.top}
-	return func(yield func(page.Number, page.Hash) bool) { differences(root, nil, top, yield) }
+	return func(yield func(page.Number, page.Hash) bool) { differences(root, node{}, top, yield) }
 }
 
 // Diff yields the pages whose hashes differ, in ascending order, as they are at
@@ -170,7 +185,7 @@ func Diff(a, b *Tree) iter.Seq[page.Number] {
 
 // differences yields a's hash for each page beneath at where b's is another.
 // Neither may be stale. It reports whether yield wants more.
-func differences(a, b *node, at Branch, yield func(page.Number, page.Hash) bool) bool {
+func differences(a, b node, at Branch, yield func(page.Number, page.Hash) bool) bool {
 	a, b = a.orEmpty(), b.orEmpty()
 	for i := range Fanout {
 		switch {
@@ -186,18 +201,18 @@ func differences(a, b *node, at Branch, yield func(page.Number, page.Hash) bool)
 	return true
 }
 
-// empty is what a nil node reads as. It is never modified.
-var empty = &node{subtrees: &subtrees{}}
+// empty is what the zero node reads as. It is never modified.
+var empty = node{new([Fanout]page.Hash), new(subtrees)}
 
-func (n *node) orEmpty() *node {
-	if n == nil {
+func (n node) orEmpty() node {
+	if n.hashes == nil {
 		return empty
 	}
 	return n
 }
 
 // find returns the node of a branch that is in range, for reading only.
-func (t *Tree) find(b Branch) *node {
+func (t *Tree) find(b Branch) node {
 	at, first := t.root.orEmpty(), page.Number(b.firstPage(0))
 	for level := t.top; level > b.Level; level-- {
 		at = at.subtrees.children[slot(first, level)].orEmpty()
@@ -206,9 +221,9 @@ func (t *Tree) find(b Branch) *node {
 }
 
 // copy returns a node that has n's children and owns none of them.
-func (n *node) copy(level uint8) *node {
+func (n node) copy(level uint8) node {
 	n = n.orEmpty()
-	c := &node{hashes: n.hashes}
+	c := node{hashes: new(*n.hashes)}
 	if level > 0 {
 		c.subtrees = &subtrees{children: n.subtrees.children}
 	}
@@ -216,21 +231,21 @@ func (n *node) copy(level uint8) *node {
 }
 
 // rehash brings an owned node up to date, frees its empty children, and returns its hash.
-func (n *node) rehash() page.Hash {
+func (n node) rehash() page.Hash {
 	for l := n.subtrees; l != nil && l.stale != 0; l.stale &= l.stale - 1 {
 		i := bits.TrailingZeros16(l.stale)
 		n.hashes[i] = l.children[i].rehash()
 		if n.hashes[i] == page.Absent {
-			l.children[i] = nil
+			l.children[i] = node{}
 			l.owned &^= 1 << i
 		}
 	}
-	return sum(&n.hashes)
+	return sum(n.hashes)
 }
 
 // sum returns the hash of a branch with the given children.
 func sum(children *[Fanout]page.Hash) page.Hash {
-	if *children == empty.hashes {
+	if *children == *empty.hashes {
 		return page.Absent
 	}
 	var joined [Fanout * sha256.Size]byte

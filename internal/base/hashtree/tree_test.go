@@ -73,6 +73,7 @@ func TestTreesAndTheirClonesBehaveAsMaps(t *testing.T) {
 			"change": func(t *rapid.T) { pick(t).change(t) },
 			"root":   func(t *rapid.T) { pick(t).tree.Root() },
 			"clone":  func(t *rapid.T) { pairs = append(pairs, pick(t).clone()) },
+			"share":  func(t *rapid.T) { pick(t).tree.Share(pick(t).tree) },
 			"diff": func(t *rapid.T) {
 				a, b := pick(t), pick(t)
 				either := maps.Clone(a.want)

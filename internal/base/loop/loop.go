@@ -56,3 +56,11 @@ func (a *Alarm) By(t clock.Time) {
 
 // In makes the alarm ring within d.
 func (a *Alarm) In(d time.Duration) { a.By(a.loop.Now().Add(d)) }
+
+// UntilPoll returns how long a poll on the loop should wait for its next turn. On the machine's clock that is clock.TowardsBeat.
+func UntilPoll(l Loop, every time.Duration) time.Duration {
+	if _, ok := l.(*Real); ok {
+		return clock.TowardsBeat(every)
+	}
+	return every
+}

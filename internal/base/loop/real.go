@@ -85,6 +85,11 @@ func (r *Real) Do(f func()) {
 		<-c.done
 		return
 	}
+	r.runHere(f)
+}
+
+// runHere is called with mu, on a loop that is idle, and releases it.
+func (r *Real) runHere(f func()) {
 	r.busy = true
 	r.mu.Unlock()
 	defer func() {
@@ -105,6 +110,16 @@ func (r *Real) Post(f func()) {
 	} else if len(r.waiting[r.priority]) < maxPosted {
 		r.waiting[r.priority] = append(r.waiting[r.priority], call{f: f})
 	}
+}
+
+// Offer is Post for a brief callback, which runs in the caller's goroutine if the loop is idle.
+func (r *Real) Offer(f func()) {
+	if r.mu.Lock(); !r.busy {
+		r.runHere(f)
+		return
+	}
+	r.mu.Unlock()
+	r.Post(f)
 }
 
 // next takes the callback whose turn it is. If there is none, the loop is idle.

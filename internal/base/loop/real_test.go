@@ -81,3 +81,14 @@ func TestCallbacksRunOneAtATime(t *testing.T) {
 	all.Wait()
 	r.Do(func() { require.Equal(t, 2*callers*calls, count) })
 }
+
+func TestAnOfferRunsAtOnceOnAnIdleLoopAndDoesNotWaitForABusyOne(t *testing.T) {
+	r, release, ran := NewReal(), make(chan struct{}), 0
+	r.Offer(func() { ran++ })
+	require.Equal(t, 1, ran)
+	r.Post(func() { <-release })
+	r.Offer(func() { ran++ })
+	close(release)
+	r.Stop()
+	require.Equal(t, 2, ran)
+}

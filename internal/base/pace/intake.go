@@ -16,9 +16,12 @@ const (
 	// Starts are this far apart, so that a signal can show the first few before the rest have begun.
 	intakeEvery = 100 * time.Millisecond
 
-	// A job that takes longer most likely waits for something of its own, such as a silent site. Were this not far longer
-	// than a job takes on a crowded disk, it would let work in faster than the disk ends it.
+	// A job that takes longer in a calm process most likely waits for something of its own, such as a silent site.
 	intakeWithin = 5 * time.Second
+
+	// LongestIntake is how long a job's turn can last while the process stays strained. Were this not far longer
+	// than a job takes on a crowded disk, it would let work in faster than the disk ends it.
+	LongestIntake = 6 * intakeWithin
 )
 
 // An Intake admits jobs that each make many syncs on several nodes, such as creates: a few at a time,
@@ -32,10 +35,18 @@ type Intake struct {
 
 // NewIntake returns one with no job under way.
 func NewIntake() *Intake {
-	return &Intake{
+	in := &Intake{
 		pacer: &process, turn: semaphore.NewWeighted(1),
 		starts: rate.NewLimiter(rate.Every(intakeEvery), 1), places: NewPlaces(intakePlaces, intakeWithin),
 	}
+	in.places.keeps = func(held time.Duration) bool { return held < LongestIntake && in.pacer.cutWithin(intakeWithin/2) }
+	return in
+}
+
+func (p *pacer) cutWithin(d time.Duration) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return time.Since(p.cut) < d
 }
 
 // Admit waits for a job's turn, which lasts until it calls end. It fails only if ctx ends.

@@ -41,6 +41,23 @@ func TestACrowdOfCreatesOnlyQueues(t *testing.T) {
 	})
 }
 
+func TestASlowJobKeepsItsTurnWhileTheProcessStaysStrained(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in, began := NewIntake(), time.Now()
+		in.pacer = newPacer()
+		for at := time.Second / 2; at < 2*LongestIntake; at += time.Second {
+			defer time.AfterFunc(at, func() { in.pacer.slowDown(dire) }).Stop()
+		}
+		in.pacer.slowDown(dire)
+		_, err := in.Admit(t.Context())
+		require.NoError(t, err)
+		end, err := in.Admit(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, LongestIntake, time.Since(began))
+		end()
+	})
+}
+
 func TestAJobThatIsStuckOrGivenUpHoldsUpNoOtherForLong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		in, began := NewIntake(), time.Now()

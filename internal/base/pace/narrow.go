@@ -25,7 +25,7 @@ func Narrow(ctx context.Context) error {
 func (p *pacer) narrow(ctx context.Context) {
 	all := runtime.GOMAXPROCS(0)
 	few, narrow := min(max(all/narrowPart, leastProcessors), all), false
-	for clock.Sleep(ctx, time.Second) == nil {
+	for clock.Sleep(ctx, clock.UntilBeat(time.Second)) == nil {
 		switch share := p.allowed(); {
 		case !narrow && share <= narrowAt:
 			narrow = true

@@ -11,6 +11,7 @@
 package pace
 
 import (
+	"context"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -68,10 +69,11 @@ type Piece struct {
 // Begin starts a piece.
 func Begin() Piece { return process.begin() }
 
-// End rests, if desktops have lately had to wait. The caller should hold no lock that they need.
+// End rests, if desktops have lately had to wait or there is a Hush. The caller should hold no lock that they need.
 func (p Piece) End() {
 	defer p.pacer.count(-1)
-	for ended := time.Now(); ; {
+	ended := time.Now()
+	for p.pacer.sitOut(); ; {
 		left := p.pacer.rest(ended.Sub(p.began)) - time.Since(ended)
 		if left <= 0 {
 			return
@@ -91,6 +93,7 @@ type pacer struct {
 	workers int       // pieces that have not ended, resting or not
 	share   float64   // as of cut
 	cut     time.Time // zero if there has been none
+	hushes  []context.Context
 }
 
 func (p *pacer) begin() Piece {

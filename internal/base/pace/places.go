@@ -13,11 +13,14 @@ import (
 type Places struct {
 	room     *semaphore.Weighted
 	patience time.Duration
+
+	// keeps, unless it is nil, may give such work the same time again.
+	keeps func(held time.Duration) bool
 }
 
 // NewPlaces returns so many places, all free.
 func NewPlaces(count int64, patience time.Duration) *Places {
-	return &Places{semaphore.NewWeighted(count), patience}
+	return &Places{room: semaphore.NewWeighted(count), patience: patience}
 }
 
 // Take waits for some of the places. It fails only if ctx ends.
@@ -26,7 +29,20 @@ func (p *Places) Take(ctx context.Context, count int64) (leave func(), _ error) 
 		return nil, err
 	}
 	release := sync.OnceFunc(func() { p.room.Release(count) })
-	overdue := time.AfterFunc(p.patience, release)
+	var mu sync.Mutex // guards overdue
+	mu.Lock()
+	defer mu.Unlock()
+	var overdue *time.Timer
+	taken := time.Now()
+	overdue = time.AfterFunc(p.patience, func() {
+		mu.Lock()
+		defer mu.Unlock()
+		if p.keeps != nil && p.keeps(time.Since(taken)) {
+			overdue.Reset(p.patience)
+		} else {
+			release()
+		}
+	})
 	return func() {
 		overdue.Stop()
 		release()

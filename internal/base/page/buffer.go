@@ -9,7 +9,7 @@ import (
 
 // Buffers of 2^i pages are in class i. Only small ones are worth keeping on each processor.
 var (
-	small [7]sync.Pool
+	small [9]sync.Pool
 	large [24]idle.Pool[[]byte]
 )
 

@@ -7,9 +7,9 @@ import (
 	"io"
 	"strconv"
 	"strings"
-	"text/tabwriter"
 	"time"
 	"unicode"
+	"unicode/utf8"
 
 	"github.com/dustin/go-humanize"
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -18,6 +18,9 @@ import (
 
 // Safe escapes all that could break a line, move the cursor or turn the text around.
 func Safe(s string) string {
+	if !strings.ContainsFunc(s, func(r rune) bool { return r < ' ' || r > '~' }) {
+		return s
+	}
 	var b strings.Builder
 	for _, r := range s {
 		if unicode.IsGraphic(r) {
@@ -34,17 +37,29 @@ func Line(w io.Writer, format string, args ...any) {
 	fmt.Fprintln(w, Safe(fmt.Sprintf(format, args...)))
 }
 
-// Table prints safe cells in columns. An empty cell shows a dash.
+// Table prints safe cells in columns. An empty cell shows a dash. The layout is text/tabwriter's, which is too slow for a fleet's desktops.
 func Table(w io.Writer, rows [][]string) {
-	columns := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	for _, row := range rows {
-		cells := make([]string, len(row))
-		for i, cell := range row {
-			cells[i] = cmp.Or(Safe(cell), "-")
+	const gap = 2
+	text := func(cell string) string { return cmp.Or(Safe(cell), "-") }
+	var widths []int // of the columns that the row before had, but for its last
+	var line []byte
+	for i, row := range rows {
+		widths, line = widths[:min(len(widths), max(len(row)-1, 0))], line[:0]
+		for column := len(widths); column < len(row)-1; column++ {
+			widths = append(widths, 0)
+			for j := i; j < len(rows) && column < len(rows[j])-1; j++ {
+				widths[column] = max(widths[column], utf8.RuneCountInString(text(rows[j][column])))
+			}
 		}
-		fmt.Fprintln(columns, strings.Join(cells, "\t"))
+		for column, cell := range row {
+			cell = text(cell)
+			line = append(line, cell...)
+			for n := utf8.RuneCountInString(cell); column < len(widths) && n < widths[column]+gap; n++ {
+				line = append(line, ' ')
+			}
+		}
+		fmt.Fprintf(w, "%s\n", line)
 	}
-	columns.Flush()
 }
 
 // Section prints a further table, unless it has nothing but its heading.

@@ -27,9 +27,14 @@ type Record struct {
 	Trips   []Trip       // oldest first
 	Hints   []Hint       // oldest first
 	Commute Commute
+
+	Came     time.Time `cbor:",omitzero"`  // when a move ahead brought it to Site; zero if its last move was a trip
+	Uses     []Use     `cbor:",omitempty"` // oldest first
+	Bookings []Booking `cbor:",omitempty"` // by date
+	Reboot   Reboot    `cbor:",omitzero"`
 }
 
-// A Trip is a move between sites that arrived.
+// A Trip is a move between sites that arrived, and that somebody asked for. A move ahead is none, or it would teach the habit that caused it.
 type Trip struct {
 	_        struct{} `cbor:",toarray"`
 	From, To cluster.Site
@@ -74,4 +79,27 @@ type Commute struct {
 
 	// When the user usually leaves each, until trips have shown that: the time since midnight in UTC, from above zero to a day. Zero if it is not known.
 	LeavesHome, LeavesWork DayTime `cbor:",omitempty"`
+
+	// Days are those on which the user usually goes to work, by the date in UTC at LeavesHome.
+	Days Weekdays `cbor:",omitempty"`
 }
+
+// Weekdays is a set of days of the week. Zero says that it is not known, which differs from the empty set.
+type Weekdays uint8
+
+const knownDays Weekdays = 1 << 7
+
+// WeekdaysOf returns a known set.
+func WeekdaysOf(days ...time.Weekday) Weekdays {
+	w := knownDays
+	for _, day := range days {
+		w |= 1 << day
+	}
+	return w
+}
+
+// Has reports whether the set holds a day.
+func (w Weekdays) Has(day time.Weekday) bool { return w>>day&1 != 0 }
+
+// A Reboot says that a desktop will be restarted at some time in a span, which discards its memory.
+type Reboot struct{ From, Until time.Time }

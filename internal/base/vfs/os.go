@@ -62,6 +62,9 @@ func (osFS) SyncDir(dir string) error {
 
 type osFile struct{ *os.File }
 
+// Adopt returns an open file as OS would have.
+func Adopt(f *os.File) File { return osFile{f} }
+
 func openFile(path string, flags int) (File, error) {
 	f, err := os.OpenFile(path, flags, 0o600)
 	if err != nil {

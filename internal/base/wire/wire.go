@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 )
@@ -33,7 +34,16 @@ func Append(dst []byte, v any) []byte {
 	return buf.Bytes()
 }
 
-// Decode fills v from data, which it does not keep.
+// Bulk is encoded as any other bytes are. Decoding leaves it where it lies in the data.
+type Bulk []byte
+
+// UnmarshalBinary is how the decoder sets it.
+func (b *Bulk) UnmarshalBinary(data []byte) error {
+	*b = slices.Clip(data)
+	return nil
+}
+
+// Decode fills v from data, which only Bulk fields keep.
 func Decode(data []byte, v any) error { return decoder.Unmarshal(data, v) }
 
 // DecodeArray fills the values that the fields point to from an array, such as Append makes of the same pointers.
@@ -89,7 +99,7 @@ func (u *Union) Append(dst []byte, v any) []byte {
 	return dst
 }
 
-// Decode returns the value that Append encoded. Only a Carrier may keep data.
+// Decode returns the value that Append encoded. Only a Carrier or a Bulk field may keep data.
 func (u *Union) Decode(data []byte) (any, error) {
 	if len(data) == 0 {
 		return nil, errors.New("empty message")

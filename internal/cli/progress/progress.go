@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -115,21 +116,30 @@ func Arrival(w io.Writer, m *apiv1.Move) {
 	if spent := TimeSpent(m.GetTimeSpent()); spent != "" {
 		rows = [][]string{{"time", spent}}
 	}
-	show.Table(w, append(rows, [][]string{
+	show.Table(w, slices.Concat(rows, [][]string{
 		{"freeze", show.Duration(m.GetFreeze())},
 		{"sent", show.Bytes(m.GetBytesSent())},
+	}, Saved(m.GetBytesSaved()), [][]string{
 		{"rounds", fmt.Sprint(m.GetRound())},
 		{"memory at source", source.GetMemory()},
 		{"memory at destination", destination.GetMemory()},
 		{"disk at source", source.GetDisk()},
 		{"disk at destination", destination.GetDisk()},
 		{"checksums", verdict(m)},
-	}...))
+	}))
 	for _, warning := range []string{m.GetReason(), Reboot(m)} {
 		if warning != "" {
 			show.Line(w, "WARNING: %s", warning)
 		}
 	}
+}
+
+// Saved returns a row for the bytes that published images supplied, if they did.
+func Saved(bytes uint64) [][]string {
+	if bytes == 0 {
+		return nil
+	}
+	return [][]string{{"saved", show.Bytes(bytes) + " by published images, before compression"}}
 }
 
 // Reboot says that the desktop lost its memory during the move, if it did.

@@ -23,9 +23,11 @@ const (
 	Memory Column = "memory"
 	Guest  Column = "guest"
 	CPUs   Column = "cpus"
+	SSHKey Column = "ssh key"
 
 	LeavesHome Column = "leaves home"
 	LeavesWork Column = "leaves work"
+	Days       Column = "days"
 )
 
 // A meaning says how a column is headed. Headings are compared in lower case, by their letters and digits alone.
@@ -46,8 +48,10 @@ var meanings = []meaning{
 	{Memory, strings.Fields("memory ram mem memorysize ramsize"), strings.Fields("memory ram mem vram"), regexp.MustCompile(`(?i)^[\d.,]+ ?[mg]i?b$`)},
 	{Guest, strings.Fields("guest guestkind guesttype kind"), strings.Fields("guest hypervisor"), regexp.MustCompile(`(?i)^(qemu|stand-?in)$`)},
 	{CPUs, strings.Fields("cpus cpu vcpus vcpu cores cpucores cpucount processors numberofcpus"), strings.Fields("cpu cpus vcpu vcpus core cores processor processors threads"), nil},
+	{SSHKey, strings.Fields("sshkey sshkeys publickey publickeys sshpublickey pubkey authorizedkeys"), strings.Fields("ssh"), regexp.MustCompile(`^(ssh|ecdsa|sk)-\S+ AAAA`)},
 	{LeavesHome, strings.Fields("leaveshome leavehome leaveshomeat homedeparture departshome"), strings.Fields("leaves leave departs departure"), nil},
 	{LeavesWork, strings.Fields("leaveswork leavework leavesworkat workdeparture departswork"), strings.Fields("leaves leave departs departure"), nil},
+	{Days, strings.Fields("days officedays usualdays daysinoffice inofficedays daysatwork onsitedays"), nil, regexp.MustCompile(`(?i)^(mon|tue|wed|thu|fri)([a-z]*day)?\W+(tue|wed|thu|fri|sat|sun)`)},
 }
 
 // unsupported has words for settings that someone may expect a sheet to take, and that it does not.
@@ -100,7 +104,7 @@ func (t *table) assign(o Options) (map[Column]int, error) {
 		column, _ := recognize(heading)
 		first, repeated := at[column]
 		switch {
-		case heading == "" || slices.ContainsFunc(o.Ignore, func(h string) bool { return strings.EqualFold(h, heading) }):
+		case o.ignores(heading):
 		case column == "":
 			others = append(others, i)
 		case !repeated:

@@ -1,4 +1,4 @@
-// Package sheet reads a list of desktops from a CSV file, as a spreadsheet saves it.
+// Package sheet reads a list of desktops or of bookings from a CSV file, as a spreadsheet saves it.
 package sheet
 
 import (
@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/travel"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu"
 	"github.com/driftdesk/driftdesk/internal/guest/standin"
 	"github.com/driftdesk/driftdesk/internal/net/config"
@@ -23,7 +24,9 @@ type Row struct {
 	Name, Home, Work, User, Image, Guest string
 	Memory                               config.Size
 	CPUs                                 int
+	SSHKeys                              string // a line each
 	LeavesHome, LeavesWork               TimeOfDay
+	Days                                 travel.Weekdays // by the date in the sheet's own zone
 }
 
 // Errorf returns an error that names the row's line.
@@ -46,10 +49,17 @@ type Options struct {
 	Ignored func(heading string)
 }
 
+func (o Options) ignores(heading string) bool {
+	return heading == "" || slices.ContainsFunc(o.Ignore, func(h string) bool { return strings.EqualFold(h, heading) })
+}
+
 // Read returns every row, or else an error that joins one for each bad row.
 // The text is UTF-8, or UTF-16 with a byte order mark.
 func Read(r io.Reader, o Options) ([]Row, error) {
-	t, err := readTable(r, o.Required)
+	t, err := readTable(r, o.Required, func(heading string) bool {
+		column, _ := recognize(heading)
+		return column != ""
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -88,10 +98,8 @@ func Read(r io.Reader, o Options) ([]Row, error) {
 
 func (t *table) row(record record, at map[Column]int, o Options) (Row, error) {
 	r := Row{Line: record.line}
-	for i, cell := range record.cells {
-		if cell != "" && t.header.cell(i) == "" {
-			return r, r.Errorf("%.80q is in column %d, which has no heading", cell, i+1)
-		}
+	if err := t.errIfStray(record); err != nil {
+		return r, err
 	}
 	for _, m := range meanings {
 		i, ok := at[m.column]
@@ -128,11 +136,18 @@ func (r *Row) set(column Column, cell, unit string) (err error) {
 		}
 		r.CPUs = int(n)
 		return nil
+	case SSHKey:
+		keys, err := qemu.ParseSSHKeys([]byte(cell))
+		r.SSHKeys = strings.Join(keys, "\n")
+		return err
 	case LeavesHome:
 		r.LeavesHome, err = parseTimeOfDay(cell)
 		return err
 	case LeavesWork:
 		r.LeavesWork, err = parseTimeOfDay(cell)
+		return err
+	case Days:
+		r.Days, err = parseWeekdays(cell)
 		return err
 	case Guest:
 		if r.Guest = plain(cell); r.Guest != qemu.Command && r.Guest != standin.Command {

@@ -149,3 +149,12 @@ func TestATitleMayHaveCommas(t *testing.T) {
 		require.ErrorContains(t, err, "line 2: ", row)
 	}
 }
+
+func TestACellHasAnyNumberOfSSHKeys(t *testing.T) {
+	key := "ssh-ed25519 AAAAC3NzaC1lZDI1NTE5AAAAI" + strings.Repeat("A", 43)
+	rows, err := Read(strings.NewReader("name,SSH key\r\na,\""+key+" one\r\n"+key+" two\"\r\nb,\r\n"), Options{Required: []Column{Name}})
+	require.NoError(t, err)
+	require.Equal(t, []string{key + " one\n" + key + " two", ""}, []string{rows[0].SSHKeys, rows[1].SSHKeys})
+	_, err = Read(strings.NewReader("name,public key\na,"+key[:40]), Options{Required: []Column{Name}})
+	require.ErrorContains(t, err, "line 2: column ssh key")
+}

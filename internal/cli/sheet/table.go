@@ -41,13 +41,13 @@ type table struct {
 }
 
 // readTable takes the separator under which the header has the most known headings.
-func readTable(r io.Reader, required []Column) (*table, error) {
+func readTable(r io.Reader, required []Column, knows func(heading string) bool) (*table, error) {
 	text, err := io.ReadAll(io.LimitReader(transform.NewReader(r, textunicode.BOMOverride(textunicode.UTF8.NewDecoder())), maxBytes+1))
 	switch {
 	case err != nil:
 		return nil, err
 	case len(text) > maxBytes:
-		return nil, fmt.Errorf("a list of desktops is at most %s", config.Size(maxBytes))
+		return nil, fmt.Errorf("a list of desktops or bookings is at most %s", config.Size(maxBytes))
 	case bytes.IndexByte(text, 0) >= 0:
 		return nil, errors.New("this is not text: save the sheet as CSV in UTF-8")
 	}
@@ -57,7 +57,7 @@ func readTable(r io.Reader, required []Column) (*table, error) {
 	for _, separator := range ",;\t|" {
 		reader := csv.NewReader(strings.NewReader(lines))
 		reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = separator, -1, separator != '\t'
-		if top, known := findHeader(reader, len(required)); known > most {
+		if top, known := findHeader(reader, len(required), knows); known > most {
 			t, rest, most = top, reader, known
 		}
 	}
@@ -77,7 +77,7 @@ func readTable(r io.Reader, required []Column) (*table, error) {
 }
 
 // findHeader reads past any titles, and returns them and the header, with how many of its headings are known. That is 0 if there is none.
-func findHeader(reader *csv.Reader, required int) (top table, known int) {
+func findHeader(reader *csv.Reader, required int, knows func(string) bool) (top table, known int) {
 	reader.LazyQuotes = true
 	defer func() { reader.LazyQuotes = false }()
 	for {
@@ -88,7 +88,7 @@ func findHeader(reader *csv.Reader, required int) (top table, known int) {
 		filled := slices.DeleteFunc(slices.Clone(header.cells), func(cell string) bool { return cell == "" })
 		known := 0
 		for _, cell := range filled {
-			if column, _ := recognize(cell); column != "" {
+			if knows(cell) {
 				known++
 			}
 		}
@@ -140,4 +140,14 @@ func (t *table) column(i int) (cells []string) {
 		}
 	}
 	return cells
+}
+
+// errIfStray refuses a record that has a cell under no heading.
+func (t *table) errIfStray(r record) error {
+	for i, cell := range r.cells {
+		if cell != "" && t.header.cell(i) == "" {
+			return Row{Line: r.line}.Errorf("%.80q is in column %d, which has no heading", cell, i+1)
+		}
+	}
+	return nil
 }

@@ -430,7 +430,7 @@ func (m *Member) discountAbsence(now clock.Time) {
 }
 
 func (m *Member) tick() {
-	m.ticker.In(tick)
+	m.ticker.In(loop.UntilPoll(m.cfg.Loop, tick))
 	now := m.cfg.Loop.Now()
 	m.discountAbsence(now)
 	m.takeCensus(now)
@@ -439,7 +439,7 @@ func (m *Member) tick() {
 	}
 	m.log.mendMark(now)
 	m.askLeader()
-	if overdue := m.leased.Sub(now) < Lease-2*Renewal; overdue || now.Sub(m.asked) >= Renewal {
+	if overdue := m.leased.Sub(now) < Lease-2*Renewal; overdue || now.Sub(m.asked) >= Renewal-tick/10 { // a tick may come that much early
 		m.Renew()
 	}
 	switch {

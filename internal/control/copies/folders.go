@@ -39,6 +39,9 @@ type Port interface {
 	// InDoubt reports whether the desktop may already run at another site, and the verdict is late.
 	InDoubt(name string, patience time.Duration) bool
 
+	// HasSnapshots reports whether the node has any of a desktop's, which outlive its replica.
+	HasSnapshots(name, id string) bool
+
 	// Space returns that of the file system, as last measured.
 	Space() ledger.Space
 }
@@ -150,6 +153,9 @@ func diskDir(dir string) string { return path.Join(dir, "disk") }
 
 // Dir returns the folder of all that this node stores for a desktop. It is removed with the replica.
 func (f *Folders) Dir(name, id string) string { return path.Join(f.desktopsDir(), Folder(name, id)) }
+
+// DiskDir returns the folder of the replica's store.
+func (f *Folders) DiskDir(name, id string) string { return diskDir(f.Dir(name, id)) }
 
 func (f *Folders) spillDir(dir string) string { return path.Join(f.cfg.SpillDir, path.Base(dir)) }
 

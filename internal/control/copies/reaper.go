@@ -33,6 +33,7 @@ type (
 		ledger.Sighting
 		Descent     ledger.Descent     `cbor:",omitzero"`
 		Resumptions ledger.Resumptions `cbor:",omitempty"`
+		Offsite     bool               `cbor:",omitempty"` // the site has its off-site copy
 	}
 
 	// Purged says that all its nodes have.
@@ -153,11 +154,12 @@ func (s *reaper) purges() (letters []outbox.Letter) {
 	}
 	state := s.node.State()
 	for _, e := range state.ErasuresOf(func(e ledger.Erasure) bool { return len(e.Sites) > 0 && !state.Unsettled(state.Desktop(e.Name)) }) {
-		purge := Purge{Sighting: e.Sighting}
-		if rec := state.Desktop(e.Name); rec.Spec.ID == e.ID {
+		purge, rec := Purge{Sighting: e.Sighting}, state.Desktop(e.Name)
+		if rec.Spec.ID == e.ID {
 			purge.Descent, purge.Resumptions = rec.Descent(), rec.Resumptions
 		}
 		for _, site := range e.Sites {
+			purge.Offsite = !e.Deleted && rec.Spec.ID == e.ID && rec.Offsite.Site == site
 			letters = append(letters, outbox.Letter{To: site, About: deletion{e.Key(), e.Epoch}, Message: purge})
 		}
 	}
@@ -171,7 +173,7 @@ func (s *reaper) owes(e ledger.Erasure) bool { return slices.Contains(e.Nodes, s
 func (s *reaper) erase(e ledger.Erasure, c *chore) {
 	rec, h, dir := s.node.State().Desktop(e.Name), s.folders.holdings[e.Name], s.folders.Dir(e.Name, e.ID)
 	wanted := rec.Spec.ID == e.ID && slices.Contains(rec.Copies(), s.node.Self.Node)
-	if !wanted && (!s.folders.swept || s.folders.removing[dir] || h != nil && h.replica != nil && h.replicaID == e.ID || s.folders.asides.holdsUp(e)) {
+	if !wanted && (!s.folders.swept || s.folders.removing[dir] || h != nil && h.replica != nil && h.replicaID == e.ID || s.folders.asides.holdsUp(e) || s.folders.port.HasSnapshots(e.Name, e.ID)) {
 		return
 	}
 	c.busy, s.busy = true, s.busy+1
@@ -215,7 +217,11 @@ func (s *reaper) purge(from cluster.Node, p Purge) {
 		if s.awaitsUpgrade(rec, p) {
 			return
 		}
-		if !s.folders.trace(ledger.Trace{Name: p.Name, ID: p.ID, Descent: p.Descent, Resumptions: p.Resumptions}, func() { s.purge(from, p) }) {
+		switch {
+		case s.folders.trace(ledger.Trace{Name: p.Name, ID: p.ID, Descent: p.Descent, Resumptions: p.Resumptions}, func() { s.purge(from, p) }):
+		case p.Offsite && s.node.State().Version >= ledger.Version6:
+			port.ProposeOnce(s.node, ledger.PurgeMemory{Sighting: p.Sighting}, nil)
+		default:
 			port.ProposeOnce(s.node, ledger.Purge{Sighting: p.Sighting}, nil)
 		}
 	} else if e, _ := s.node.State().Erasure(p.Name, p.ID); p.Deleted && s.node.State().MustEraseAside(p.Name, p.ID) {

@@ -42,6 +42,7 @@ type Directory struct {
 	standing *Standing
 
 	searches  map[uint64]*search
+	polls     map[uint64]func(Polled, error)
 	questions map[string]*Questions // by name
 	nameSync  nameSync
 	muster    muster
@@ -51,7 +52,7 @@ type Directory struct {
 
 // New returns a directory that tells the standing of the losses that it hears of.
 func New(node *port.Node, p Port, standing *Standing, revocations Revocations) *Directory {
-	d := &Directory{node: node, port: p, standing: standing, searches: map[uint64]*search{}, questions: map[string]*Questions{}}
+	d := &Directory{node: node, port: p, standing: standing, searches: map[uint64]*search{}, polls: map[uint64]func(Polled, error){}, questions: map[string]*Questions{}}
 	d.nameSync = nameSync{node: node, standing: standing, revocations: revocations, alarm: loop.NewAlarm(node.Loop, d.nameSync.repeat)}
 	d.muster = muster{node: node, alarm: loop.NewAlarm(node.Loop, d.muster.ask)}
 	d.lodging = lodging{node: node, alarm: loop.NewAlarm(node.Loop, d.lodging.repeat)}
@@ -101,6 +102,10 @@ func (d *Directory) Receive(from cluster.Node, msg any) {
 		} else if q != nil {
 			q.canvassed(from.Site(), msg)
 		}
+	case Poll:
+		d.polled(from, msg)
+	case Polled:
+		d.endPoll(msg, nil)
 	case Overtaken:
 		d.overtaken(msg)
 	case AmILost:

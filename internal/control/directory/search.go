@@ -25,6 +25,9 @@ const (
 var (
 	ErrNotFound    = errors.New("does not exist")
 	ErrUnreachable = errors.New("cannot be reached")
+
+	// ErrRecoverable is the ErrNotFound of a desktop that is lost, and may yet come back.
+	ErrRecoverable = fmt.Errorf("%w unless it is recovered", ErrNotFound)
 )
 
 // A search's messages. Any node answers for its site.
@@ -200,6 +203,12 @@ func (s *search) repeat() {
 	s.node.Loop.After(locateRepeat*time.Duration(1+len(s.directory.searches)/fewSearches), s.repeat)
 }
 
+// An ErasedError is the ErrNotFound of a name whose last desktop has been erased.
+type ErasedError struct{ Name, ID string }
+
+func (e *ErasedError) Error() string { return fmt.Sprint("desktop ", e.Name, " ", ErrNotFound) }
+func (e *ErasedError) Unwrap() error { return ErrNotFound }
+
 func (s *search) answered(l Located) {
 	s.informed = s.informed || l.Registrar
 	switch {
@@ -208,9 +217,11 @@ func (s *search) answered(l Located) {
 	case l.Node != "":
 		s.end(l, nil)
 	case l.Final && !l.Deleted && l.Site == ledger.Nowhere:
-		s.end(Located{}, fmt.Errorf("desktop %s %w unless it is recovered, since its site has forgotten it or lost its replicas: see 'driftdesk desktop recover'", s.query.Name, ErrNotFound))
+		s.end(Located{}, fmt.Errorf("desktop %s %w, since its site has forgotten it or lost its replicas: see 'driftdesk desktop recover'", s.query.Name, ErrRecoverable))
 	case l.Final && !l.Deleted && s.node.State().LostSites[l.Site]:
-		s.end(Located{}, fmt.Errorf("desktop %s %w unless it is recovered, since its site %s was %w: see 'driftdesk desktop recover'", s.query.Name, ErrNotFound, l.Site, ledger.ErrLost))
+		s.end(Located{}, fmt.Errorf("desktop %s %w, since its site %s was %w: see 'driftdesk desktop recover'", s.query.Name, ErrRecoverable, l.Site, ledger.ErrLost))
+	case l.Final && l.Deleted:
+		s.end(Located{}, &ErasedError{s.query.Name, l.ID})
 	case l.Final:
 		s.end(Located{}, fmt.Errorf("desktop %s %w", s.query.Name, ErrNotFound))
 	case l.Epoch > 0:

@@ -107,8 +107,9 @@ func Start(cfg Config) *Monitor {
 func (m *Monitor) Steady() clock.Time { return m.steady }
 
 func (m *Monitor) wait() {
-	m.due = m.cfg.Loop.Now().Add(tick)
-	m.cfg.Loop.After(tick, m.tick)
+	wait := loop.UntilPoll(m.cfg.Loop, tick)
+	m.due = m.cfg.Loop.Now().Add(wait)
+	m.cfg.Loop.After(wait, m.tick)
 }
 
 // Receive takes a Ping or a Pong.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
@@ -25,7 +26,7 @@ type Open struct {
 func (c Open) apply(t *txn) error {
 	return t.editSettled(c.Name, func(d *Desktop) error {
 		m := d.Pending()
-		if !d.HostedBy(t.by) || d.Epoch != c.Epoch || !d.Started || d.Provisional != nil || m == nil || m.ID != c.MoveID || d.Unwitnessed != 0 {
+		if !d.HostedBy(t.by) || d.Epoch != c.Epoch || !d.Started || d.Provisional != nil || m == nil || m.ID != c.MoveID || d.Unwitnessed != 0 || d.RollingBack() {
 			return ErrStale
 		}
 		if err := t.ErrIfPaused(d, c.To.Site()); err != nil {
@@ -92,10 +93,11 @@ func (c Accept) apply(t *txn) error {
 		if t.Version < Version5 {
 			a.History.Halted = ""
 		}
-		if t.Version < Version4 {
-			a.History.Booted, a.History.Undeleted = 0, false
+		if t.Version < Version6 {
+			a.History.withoutAgenda()
 		}
 		if t.Version < Version4 {
+			a.History.Booted, a.History.Undeleted = 0, false
 			a.History.Lineage, a.History.Stalls = nil, slices.Clone(a.History.Stalls)
 			for i := range a.History.Stalls {
 				a.History.Stalls[i].Slack = 0
@@ -237,6 +239,9 @@ func (t *txn) arrive(d *Desktop, a *Attempt) {
 		}
 		d.Replicas, d.History, d.UserUnproven = a.Replicas, a.History.clone(), 0
 		d.Hints = slices.DeleteFunc(d.Hints, func(h Hint) bool { return h.Site == t.Site })
+		if d.Came, d.Awaits = (time.Time{}), d.GoingAhead(); d.Awaits {
+			d.Came = t.now
+		}
 		d.spread(from)
 		d.dropTwin(t.Site)
 		t.Revoked.enforce(&d.Access)
@@ -246,6 +251,7 @@ func (t *txn) arrive(d *Desktop, a *Attempt) {
 	d.Presence, d.Site, d.Epoch, d.Term = Resident, t.Site, a.Epoch, a.Term()
 	if a.From.Node.Site() != t.Site {
 		t.land(d)
+		t.coverByOrigin(d, a.From.Node.Site())
 	}
 	d.Host, d.Revoked, d.Shunned = a.Replicas[0], a.Revoked, nil
 	d.Floor, d.Stopped, d.Started, d.Overlap = a.Floor, a.Stopped, true, 0
@@ -253,6 +259,7 @@ func (t *txn) arrive(d *Desktop, a *Attempt) {
 		d.Outage = Stall{}
 	}
 	d.end(t.now, Arrived, "")
+	d.Awaits = d.Awaits && d.lastSeen() != t.Site
 	t.questionArrival(d, a)
 }
 

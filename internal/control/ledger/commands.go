@@ -26,4 +26,10 @@ var commands = wire.NewUnion(map[byte]any{
 	180: OweMismatch{}, 181: MismatchDelivered{}, 182: LearnUsers{}, 183: UsersDelivered{}, 184: RetellUsers{},
 	195: SetDetours{},
 	200: EndSiteLease{}, 201: BoundSiteLeases{}, 202: WaiveSiteLease{}, 203: GiveUpCutover{}, 204: NoteHeeding{}, 205: SwitchedOff{},
+	225: StartRebalance{}, 226: Rebalance{},
+	230: Book{}, 231: NoteUse{}, 232: MoveAhead{}, 233: ExpectReboot{},
+	210: NoteOffsite{}, 211: Uncover{}, 212: PurgeMemory{}, 213: SpreadDisk{},
+	215: RollBack{}, 216: AdvanceRollback{}, 217: NoteShortage{},
+	244: SignIn{},
+	250: PowerCycle{},
 })

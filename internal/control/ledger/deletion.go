@@ -74,7 +74,7 @@ func (d *Desktop) ErrIfDeleted() error {
 		d.Name, ErrDeleted, d.Deletion.Until.UTC().Format(time.RFC3339))
 }
 
-// Trash stops a desktop, ends its tokens, gives up its standbys, and keeps its disk for a time.
+// Trash stops a desktop, ends its tokens, gives up its standbys, and keeps its disk and its off-site copy for a time.
 // For one that is deleted already, it only counts that time afresh, and only if Renew is set.
 type Trash struct {
 	Name  string
@@ -97,6 +97,7 @@ func (c Trash) apply(t *txn) error {
 			return nil
 		}
 		d.Stopped, d.PoweredOff, d.Crowded, d.Outage, d.Tokens, d.Hints = true, false, false, Stall{}, nil, nil
+		d.Rollback.Start = false
 		d.Unasked, d.Presumed = nil, nil
 		t.setTenancy(d, d.Generation, true)
 		d.cancelMoves(t.now, reasonDeleted, func(m *Move) bool { return m.Drain == 0 })

@@ -100,12 +100,18 @@ func (t *txn) root(d *Desktop) {
 	if len(d.Lineage) == 0 {
 		t.fork(d, startOf(d.Epoch))
 	}
+	if t.Version >= Version6 && d.Offsite.At.IsZero() {
+		d.Offsite.At = t.now
+	}
 }
 
 // land follows a desktop's coming to the site, in its present epoch.
 func (t *txn) land(d *Desktop) {
 	if t.root(d); t.Version >= Version4 {
-		d.Landed, d.Traced = d.Epoch, 0
+		if d.Landed, d.Traced = d.Epoch, 0; t.Version >= Version6 {
+			d.DiskOnly, d.Offsite = false, Offsite{At: t.now}
+		}
+		d.Rollback = Rollback{}
 	}
 }
 

@@ -138,6 +138,9 @@ func (t *txn) divert(d *Desktop) {
 	case m.Drain == 0 && t.hosts(m.ToNode) != nil:
 		d.end(t.now, Refused, t.hosts(m.ToNode).Error())
 	case m.Drain == 0:
+	case m.Rebalance && (!t.open(m.ToNode) || t.Pause.On):
+		d.end(t.now, Cancelled, "the rebalancing no longer needs it")
+	case m.Rebalance:
 	case m.To == t.Site && (!t.Draining(d.Host.Node) || !t.open(m.ToNode)), m.To != t.Site && !slices.Contains(t.Drains[WholeSite].To, m.To):
 		d.end(t.now, Cancelled, "the drain no longer needs it")
 	}

@@ -118,7 +118,7 @@ func (s *State) ErasuresOf(match func(Erasure) bool) (found []Erasure) {
 func (t *txn) track(old, d *Desktop) {
 	held, kept := slices.Concat(old.Former, old.Copies()), d.Copies()
 	if d.Presence == Away {
-		d.Unproven, d.Held = 0, false
+		d.Unproven, d.Held, d.Offsite = 0, false, Offsite{}
 	}
 	if len(d.Stale) > 0 {
 		d.Stale = slices.DeleteFunc(slices.Clone(d.Stale), func(n cluster.Node) bool { return slices.Contains(kept, n) })
@@ -192,7 +192,16 @@ func (s *State) Heeded(deletion Sighting) bool {
 // Purge gives up the standby of a desktop that another site has deleted, unless that has been sent to since a restore.
 type Purge struct{ Sighting }
 
-func (c Purge) apply(t *txn) error {
+func (c Purge) apply(t *txn) error { return t.purge(c, false) }
+
+// PurgeMemory is Purge for the standby that is the desktop's off-site copy, whose disk stays until the desktop is erased.
+type PurgeMemory Purge
+
+func (PurgeMemory) needs() int { return Version6 }
+
+func (c PurgeMemory) apply(t *txn) error { return t.purge(Purge(c), true) }
+
+func (t *txn) purge(c Purge, sparesDisk bool) error {
 	if t.Heeded(c.Sighting) {
 		return nil
 	}
@@ -205,6 +214,10 @@ func (c Purge) apply(t *txn) error {
 			return nil
 		}
 		err := d.learn(c.Sighting)
+		if sparesDisk && d.Presence == Away && len(d.Replicas) > 0 {
+			d.Purged, d.DiskOnly, d.Worth, d.Valued = c.Epoch, true, OffsiteWorth, t.now
+			return err
+		}
 		if d.vacate(); t.Guarded() {
 			d.Recovery = nil
 		}

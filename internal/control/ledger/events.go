@@ -20,6 +20,7 @@ const (
 // The actions of the events that a ledger records by itself. The end of a move is [Outcome.Action].
 const (
 	ActionRequest  = "move.request"
+	ActionAhead    = "move.ahead"    // the beginning of one that nobody has asked for
 	ActionLeft     = "move.left"     // at the source of a move between sites
 	ActionMeasured = "move.measured" // the figures of a move whose end was recorded without them
 	ActionStalled  = "desktop.stalled"
@@ -49,10 +50,13 @@ type Event struct {
 	Freeze time.Duration `cbor:"10,keyasint,omitempty"`
 	Bytes  int64         `cbor:"11,keyasint,omitempty"`
 
+	Published int64 `cbor:"23,keyasint,omitempty"` // as in a Report
+
 	// Of a move.
 	User     string    `cbor:"12,keyasint,omitempty"` // the desktop's
 	Drain    int       `cbor:"13,keyasint,omitempty"`
 	Timeline *Timeline `cbor:"14,keyasint,omitempty"` // never changed
+	Kind     Kind      `cbor:"20,keyasint,omitempty"`
 }
 
 // Events is a site's history, each list oldest first. The lists are only ever appended to, so a copy may be read from any goroutine.
@@ -108,8 +112,12 @@ func (t *txn) chronicle(old, d *Desktop) {
 		switch before := old.Move(latest.ID); {
 		case before == nil && latest.Outcome != Pending && latest.Ended.Equal(t.now):
 			t.noteEnd(d, latest, latest.By)
+		case before == nil && latest.Rebalance:
+			t.noteMove(d, ActionRequest, latest, latest.By, "to rebalance the site")
 		case before == nil && latest.Drain > 0:
 			t.noteMove(d, ActionRequest, latest, latest.By, "for a drain")
+		case before == nil && latest.Kind.Unasked():
+			t.noteMove(d, ActionAhead, latest, "", "")
 		case before != nil && before.Outcome == Arrived && !before.Report.measured() && latest.Report.measured():
 			t.noteMove(d, ActionMeasured, latest, latest.By, "")
 		}
@@ -130,6 +138,7 @@ func (t *txn) noteEnd(d *Desktop, m *Move, by string) {
 	remark := m.Reason
 	if m.Outcome == Arrived {
 		remark = "now on " + string(d.Host.Node)
+		remark += map[Kind]string{Ahead: ", ahead of its user", Retreat: ", since its user had not come"}[m.Kind]
 	}
 	t.noteMove(d, m.Outcome.Action(), m, by, remark)
 }
@@ -137,7 +146,7 @@ func (t *txn) noteEnd(d *Desktop, m *Move, by string) {
 func (t *txn) noteMove(d *Desktop, action string, m *Move, by, remark string) {
 	e := Event{
 		By: Actor{by, m.ByUser}, Action: action, Subject: d.Name, Move: m.ID, Detail: fmt.Sprintf("from %s to %s", m.From, m.Target()),
-		Length: max(t.now.Sub(m.Requested), 0), Freeze: m.Report.Freeze, Bytes: m.Report.BytesSent,
+		Length: max(t.now.Sub(m.Requested), 0), Freeze: m.Report.Freeze, Bytes: m.Report.BytesSent, Published: m.Report.Published, Kind: m.Kind,
 	}
 	if remark != "" {
 		e.Detail += ": " + remark

@@ -29,6 +29,8 @@ func (c SetHardware) apply(t *txn) error {
 		switch {
 		case spec.Equal(d.Spec):
 			return nil
+		case d.RollingBack():
+			return d.ErrIfRollingBack()
 		case !d.Stopped:
 			return fmt.Errorf("desktop %s %w", d.Name, ErrNotStopped)
 		case spec.DiskBytes < d.Spec.DiskBytes:

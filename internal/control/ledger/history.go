@@ -56,6 +56,7 @@ type History struct {
 	Twins []Twin `cbor:",omitempty"` // replaced, never changed
 
 	Access
+	Agenda
 	Setbacks
 }
 
@@ -78,13 +79,16 @@ type Move struct {
 	ID        string
 	From, To  cluster.Site
 	ToNode    cluster.Node `cbor:",omitempty"`
-	By        string       `cbor:",omitempty"` // who asked; before askersSince, only the latest move keeps it
+	By        string       `cbor:",omitempty"` // who asked, or cancelled a move ahead; before askersSince, only the latest move keeps it
 	ByUser    bool         `cbor:",omitempty"`
 	Following bool         `cbor:",omitempty"` // an operator's connect asked for it
 	Drain     int          `cbor:",omitempty"` // which of a drain's tries it is, from 1
+	Rebalance bool         `cbor:",omitempty"` // it is no drain's, and only treated as one
+	Kind      Kind         `cbor:",omitempty"`
 	Outcome   Outcome
 	Reason    string `cbor:",omitempty"`
 	Requested time.Time
+	Waited    time.Duration `cbor:",omitempty"` // by its user, before that
 	Ended     time.Time
 	Report    Report
 
@@ -110,6 +114,9 @@ type Report struct {
 
 	// Ahead is what was copied ahead to the destination, since the desktop came to its source.
 	Ahead int64 `cbor:",omitempty"`
+
+	// Published is how much of that and of the move came from other images than the desktop's, before compression.
+	Published int64 `cbor:",omitempty"`
 
 	// Whole is what a plain copy would have sent, and LastDelta what was left at the pause, before encoding.
 	Whole, LastDelta int64 `cbor:",omitempty"`
@@ -192,6 +199,11 @@ type RequestMove struct {
 
 	// Following means that it is no decision of the one who asks, and so gives way to a pin.
 	Following bool `cbor:",omitempty"`
+
+	// Gap is as in NoteUse, since a request shows where the user is.
+	Gap time.Duration `cbor:",omitempty"`
+
+	Waited time.Duration `cbor:",omitempty"` // as in Move
 }
 
 func (c RequestMove) apply(t *txn) error {
@@ -214,7 +226,17 @@ func (c RequestMove) apply(t *txn) error {
 			return err
 		}
 		d.end(t.now, Superseded, "a later request sent it to "+string(c.To))
-		t.begin(d, c.move(t))
+		m := c.move(t)
+		if d.Awaits && c.To != t.Site {
+			m.Kind, d.Awaits = Correction, false
+		}
+		if t.Version >= Version6 && (c.To != t.Site || c.ToNode == "") {
+			t.use(d, travel.UseOf(c.To, t.now, t.now), c.Gap)
+		}
+		if t.Version >= Version6 {
+			m.Waited = c.Waited
+		}
+		t.begin(d, m)
 		d.skipIfThere(t.now)
 		return t.forgetMoves(d)
 	})
@@ -311,7 +333,9 @@ func (c EndMove) apply(t *txn) error {
 			c.ID = d.MeantBy(c.ID)
 		}
 		if m := d.Pending(); m != nil && m.ID == c.ID {
-			m.Report = t.kept(c.Report)
+			if m.Report = t.kept(c.Report); m.Kind.Unasked() {
+				m.By = t.actor
+			}
 			d.end(t.now, c.Outcome, c.Reason)
 		} else if m := d.deferred(); m != nil && m.ID == c.ID && c.Outcome == Cancelled {
 			m.Outcome, m.Reason = c.Outcome, c.Reason

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -27,6 +28,41 @@ func (c NameImage) apply(t *txn) error {
 	}
 	t.Images[c.Name] = c.Image
 	return nil
+}
+
+// Lend records that other sites are about to be told to fetch an image that this one has.
+type Lend struct{ Layers []page.Hash }
+
+func (Lend) needs() int { return Version6 }
+
+func (c Lend) apply(t *txn) error {
+	if len(c.Layers) == 0 {
+		return errors.New("an image has at least one layer")
+	}
+	t.lend(c.Layers)
+	return nil
+}
+
+func (t *txn) lend(layers []page.Hash) {
+	for _, layer := range layers {
+		if !slices.Contains(t.LentLayers, layer) {
+			t.LentLayers = append(t.LentLayers, layer)
+		}
+	}
+}
+
+// lendAll follows the upgrade from a version that recorded no pushes.
+func (t *txn) lendAll() {
+	layers, _ := t.Rollout()
+	for _, w := range t.Withdrawals {
+		layers = append(layers, w.Image.Layers...)
+	}
+	t.lend(layers)
+}
+
+// Lent reports whether a site that does not answer may be counting on this one for the layer.
+func (s *State) Lent(layer page.Hash) bool {
+	return s.Version < Version6 || slices.Contains(s.LentLayers, layer)
 }
 
 // ForgetImage takes a name away, and ends the image's rollout at this site. Desktops that exist keep their layers.
@@ -151,4 +187,47 @@ func (s *State) LayersUnder(node cluster.Node) []page.Hash {
 		}
 	}
 	return slices.Collect(maps.Keys(layers))
+}
+
+// PublicLayers returns the layers that hold no user's data. Those of the site's images are true.
+// The others are under disks that the node holds. A disk that is being imported for a desktop is listed for a moment, and is not an image.
+func (s *State) PublicLayers(node cluster.Node) map[page.Hash]bool {
+	public := map[page.Hash]bool{}
+	for _, d := range s.Desktops {
+		if d.Joining == node || indexOf(d.Replicas, node) >= 0 {
+			for i, layer := range d.Spec.Layers {
+				if !d.Spec.Private || i < len(d.Spec.Layers)-1 {
+					public[layer] = false
+				}
+			}
+		}
+	}
+	for name, image := range s.Images {
+		if !image.Private && !cluster.IsImportName(name) {
+			for _, layer := range image.Layers {
+				public[layer] = true
+			}
+		}
+	}
+	return public
+}
+
+// Travellers counts, for each layer of the site's images, the desktops that come and go and may install what it holds.
+// They are those whose image has the same bottom layer. A disk far smaller than theirs is taken to be a set of files for them too.
+func (s *State) Travellers() map[page.Hash]int {
+	const smallPart = 4
+	counts := map[page.Hash]int{}
+	for _, image := range s.Images {
+		count := 0
+		for _, d := range s.Desktops {
+			travels := len(d.Replicas) > 0 && (d.Presence != Resident || len(d.Standbys) > 0 || d.Commute.Home != d.Commute.Work)
+			if travels && (image.Size <= d.Spec.DiskBytes/smallPart || len(image.Layers) > 0 && slices.Contains(d.Spec.Layers, image.Layers[0])) {
+				count++
+			}
+		}
+		for _, layer := range image.Layers {
+			counts[layer] = max(counts[layer], count)
+		}
+	}
+	return counts
 }

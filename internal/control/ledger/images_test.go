@@ -44,3 +44,25 @@ func TestARolloutHasOnePorterThatIsUp(t *testing.T) {
 	_, porters = f.Rollout()
 	require.EqualValues(t, "a/2", porters[0])
 }
+
+func TestNoUsersDiskIsPublic(t *testing.T) {
+	f := newFixture(t, 3)
+	f.do(NameImage{Name: "patched", Image: Image{Layers: []page.Hash{{1}, {2}}}})
+	f.do(NameImage{Name: "import-abcdefghij234567", Image: Image{Layers: []page.Hash{{1}, {3}}}})
+	spec := Spec{ID: "bob0", MemoryBytes: 1, Layers: []page.Hash{{4}, {5}}, Private: true}
+	f.do(Keep{Sighting: Sighting{Name: "bob", ID: "bob0", Site: "b", Epoch: 1}, Spec: spec})
+	require.Equal(t, map[page.Hash]bool{{1}: true, {2}: true, {4}: false}, f.PublicLayers("a/1"))
+}
+
+func TestTravellersAreCountedForTheImagesThatMayPatchThem(t *testing.T) {
+	f := newFixture(t, 3)
+	f.do(NameImage{Name: "patched", Image: Image{Layers: []page.Hash{{1}, {2}}, Size: 100}})
+	f.do(NameImage{Name: "files", Image: Image{Layers: []page.Hash{{3}}, Size: 10}})
+	f.do(NameImage{Name: "unrelated", Image: Image{Layers: []page.Hash{{4}}, Size: 100}})
+	spec := Spec{ID: "bob0", MemoryBytes: 1, DiskBytes: 100, Layers: []page.Hash{{1}}}
+	f.do(Keep{Sighting: Sighting{Name: "bob", ID: "bob0", Site: "b", Epoch: 1}, Spec: spec})
+	spec.ID = "ann0"
+	f.do(Create{Name: "ann", Spec: spec})
+	f.do(Grant{Name: "ann", ID: "ann0", Epoch: 1})
+	require.Equal(t, map[page.Hash]int{{1}: 1, {2}: 1, {3}: 1, {4}: 0}, f.Travellers())
+}

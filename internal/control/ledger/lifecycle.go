@@ -156,7 +156,7 @@ type SetPower struct {
 
 func (c SetPower) apply(t *txn) error {
 	return t.editInUse(c.Name, func(d *Desktop) error {
-		d.PoweredOff = false
+		d.PoweredOff, d.Rollback.Start = false, false
 		return t.power(d, c.On)
 	})
 }
@@ -202,7 +202,9 @@ func (c Start) apply(t *txn) error {
 		d.Unbootable = nil
 		idle := t.Version >= Version5 && d.Stopped && d.Booted == 0 // so that it still NeverRanHere
 		if t.root(d); t.Version >= Version4 && !idle {
-			d.Booted = d.Epoch
+			if d.Booted = d.Epoch; t.Version >= Version6 {
+				d.BootedAt = t.now
+			}
 		}
 		return nil
 	})

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -8,10 +9,12 @@ import (
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
-// A desktop's user may ask for this many moves at once, and then for one in each interval. The same goes for hints.
+// A desktop's user may ask for this many moves at once, and then for one in each interval. The same goes for hints, and for restarts.
 const (
 	AllowanceBurst    = 12
 	AllowanceInterval = 2 * time.Minute
+
+	bookingBurst = 100 // a month of dates, each changed by itself a few times
 )
 
 // The reasons for which a user's request is refused, besides a *LimitError.
@@ -22,7 +25,7 @@ var (
 
 // A LimitError refuses a request that comes too soon after others.
 type LimitError struct {
-	What string // "moves" or "hints"
+	What string // "moves", "hints", "bookings" or "restarts"
 	Wait time.Duration
 }
 
@@ -35,16 +38,16 @@ type Allowance struct {
 	Full time.Time // when it will be
 }
 
-func (a *Allowance) spend(what string, now time.Time) error {
+func (a *Allowance) spend(what string, burst int, now time.Time) error {
 	owed := max(a.Full.Sub(now), 0)
-	if wait := owed - (AllowanceBurst-1)*AllowanceInterval; wait > 0 {
+	if wait := owed - time.Duration(burst-1)*AllowanceInterval; wait > 0 {
 		return &LimitError{what, (wait + time.Second - 1).Truncate(time.Second)}
 	}
 	a.Full = now.Add(owed + AllowanceInterval)
 	return nil
 }
 
-// A Pin keeps a desktop's user from moving it. Operators still can.
+// A Pin keeps a desktop from going ahead, and its user from moving it. Operators still can.
 type Pin struct {
 	By, Reason string
 	Since      time.Time
@@ -81,7 +84,7 @@ func (d *Desktop) Refuses(r Request, now time.Time) error { return r.charge(d.cl
 func (c RequestMove) charge(d *Desktop, now time.Time) error {
 	// A drain gives way to a user who takes the desktop out of the site.
 	for _, m := range []*Move{d.deferred(), d.Pending()} {
-		if !c.Token.IsOperator() && m != nil && !m.ByUser && (m.Drain == 0 || c.To == d.Site) {
+		if !c.Token.IsOperator() && m != nil && !m.ByUser && !m.Kind.Unasked() && (m.Drain == 0 || c.To == d.Site) {
 			return fmt.Errorf("desktop %s %w", d.Name, ErrOperatorMove)
 		}
 	}
@@ -92,16 +95,33 @@ func (c Prepare) charge(d *Desktop, now time.Time) error {
 	return d.charge(c.Token, &d.HintAllowance, "hints", now)
 }
 
+// A booking is taken in spite of a pin, which may be gone by its date.
+func (c Book) charge(d *Desktop, now time.Time) error {
+	if c.Token.IsOperator() {
+		return nil
+	}
+	return cmp.Or(d.errIfUnwelcome(c.Token), d.BookingAllowance.spend("bookings", bookingBurst, now))
+}
+
+func (c PowerCycle) charge(d *Desktop, now time.Time) error {
+	if c.Token.IsOperator() {
+		return nil
+	}
+	return cmp.Or(d.errIfUnwelcome(c.Token), d.RestartAllowance.spend("restarts", AllowanceBurst, now))
+}
+
 func (d *Desktop) charge(id pki.TokenID, allowance *Allowance, what string, now time.Time) error {
-	switch {
+	switch err := d.errIfUnwelcome(id); {
 	case id.IsOperator():
 		return nil
-	case d.Standing(id) == Banned:
-		return pki.ErrRevoked
-	case d.Standing(id) == Stranger:
-		return ErrStranger
+	case err != nil:
+		return err
 	case d.Pin != nil:
 		return fmt.Errorf("desktop %s %w", d.Name, ErrPinned)
 	}
-	return allowance.spend(what, now)
+	return allowance.spend(what, AllowanceBurst, now)
+}
+
+func (d *Desktop) errIfUnwelcome(id pki.TokenID) error {
+	return map[Standing]error{Banned: pki.ErrRevoked, Stranger: ErrStranger}[d.Standing(id)]
 }

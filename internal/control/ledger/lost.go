@@ -119,6 +119,7 @@ func (c LoseSite) apply(t *txn) error {
 		if !d.LeavingFor(c.Site) {
 			t.failMove(d, c.Site)
 		}
+		t.uncover(d, c.Site)
 		d.Owed = slices.DeleteFunc(d.Owed, func(o Owed) bool { return o.Site == c.Site })
 		d.Tell = slices.DeleteFunc(d.Tell, func(s cluster.Site) bool { return s == c.Site })
 	})

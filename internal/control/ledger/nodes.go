@@ -38,7 +38,8 @@ type Node struct {
 	Version     int    `cbor:",omitempty"` // of the protocol, that it speaks
 	Memory      int64  // for desktops
 	Space       Space
-	Ailment     Ailment `cbor:",omitzero"`
+	Ailment     Ailment  `cbor:",omitzero"`
+	Shortage    Shortage `cbor:",omitzero"`
 	Health      Health
 	Heard       time.Time     // when it was last heard from, if it is not up
 	Slack       time.Duration `cbor:",omitempty"` // how much earlier that may have been
@@ -83,7 +84,7 @@ func (s *State) errIfLost(site cluster.Site) error {
 // join admits a daemon. One in a new incarnation has none of its node's desktops (X3).
 func (t *txn) join(b batch) {
 	old := t.Nodes[t.by.Node]
-	t.Nodes[t.by.Node] = Node{Incarnation: t.by.Incarnation, Joined: t.Index, Daemon: b.Daemon, Release: b.Release, Version: b.Version, Memory: b.Memory, Space: old.Space, Unable: old.Unable, Health: Up}
+	t.Nodes[t.by.Node] = Node{Incarnation: t.by.Incarnation, Joined: t.Index, Daemon: b.Daemon, Release: b.Release, Version: b.Version, Memory: b.Memory, Space: old.Space, Shortage: old.Shortage, Unable: old.Unable, Health: Up}
 	since, slack := t.now, time.Duration(0)
 	switch {
 	case old.Health > Up:

@@ -46,6 +46,7 @@ const (
 	aspectHardware
 	aspectTokens // marked by a revocation of all its user's tokens
 	aspectHost   // marked by a change of host, on which no order depends
+	aspectDisk
 )
 
 // A mark is the latest order that changed an aspect or a setting.
@@ -109,8 +110,10 @@ func aspects(c Command) (changes aspect, dependsOn []aspect) {
 		return aspectPower, []aspect{aspectDeletion, aspectPower, aspectUser, aspectMove}
 	case SetHardware:
 		return aspectHardware, []aspect{aspectDeletion, aspectHardware}
-	case Wake:
+	case Wake, PowerCycle:
 		return aspectPower, []aspect{aspectDeletion, aspectPower, aspectUser}
+	case RollBack:
+		return aspectDisk, []aspect{aspectDeletion, aspectUser, aspectDisk}
 	case SetUser:
 		return aspectUser, []aspect{aspectDeletion, aspectUser}
 	case SetPin:
@@ -131,9 +134,9 @@ func (h *History) Revision() (revision uint64) {
 	return revision
 }
 
-// Discontinued reports whether the desktop has been deleted, restored or recovered since it was seen.
+// Discontinued reports whether the desktop has been deleted, restored, recovered or rolled back since it was seen.
 func (h *History) Discontinued(since *Seen) bool {
-	return h.Marks[aspectDeletion].acted(since)
+	return h.Marks[aspectDeletion].acted(since) || h.Marks[aspectDisk].acted(since)
 }
 
 // overtaker returns the first aspect that the order depends on and that has changed since the sender looked, if any.

@@ -75,9 +75,11 @@ func (s *State) room(hosts []cluster.Node, peers func(host cluster.Node) []clust
 }
 
 // seat refuses to run a desktop on one of its replicas unless there is room there, and at another for its heir.
-// A desktop that leaves a drained node may use the room that is kept for a failover, since that is what it is kept for.
+// A desktop that leaves a drained node may use the room that is kept for a failover, since that is what it is kept for. So may one that goes back.
 func (t *txn) seat(d *Desktop, host cluster.Node, replicas []cluster.Member) error {
-	if d.Presence == Resident && t.hosts(d.Host.Node) != nil && host != d.Host.Node && t.Free(host) >= d.memory() {
+	m := d.Pending()
+	relieving := t.hosts(d.Host.Node) != nil || m != nil && m.Rebalance
+	if d.Presence == Resident && relieving && host != d.Host.Node && t.Free(host) >= d.memory() {
 		return nil
 	}
 	at, err := t.room([]cluster.Node{host}, func(host cluster.Node) []cluster.Node { return among(t.heirsOf(d, host), NodesOf(replicas)) }, d.Spec, d.memory())

@@ -1,11 +1,13 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
 // PowerOffSince is the version from which a guest that shuts itself down stays off.
@@ -48,10 +50,31 @@ func (c Wake) apply(t *txn) error {
 	})
 }
 
+// PowerCycle cuts a desktop's power, and is then a Wake.
+type PowerCycle struct {
+	Name  string
+	Token pki.TokenID `cbor:",omitzero"` // of who asks
+}
+
+func (PowerCycle) needs() int { return Version6 }
+
+func (c PowerCycle) apply(t *txn) error {
+	return t.editInUse(c.Name, func(d *Desktop) error {
+		if err := cmp.Or(d.ErrIfStoppedByOperator(), c.charge(d, t.now)); err != nil {
+			return err
+		}
+		d.Stopped, d.PoweredOff = true, false
+		return t.power(d, true)
+	})
+}
+
 // ErrIfStoppedByOperator says why Wake would be refused, if it would.
 func (d *Desktop) ErrIfStoppedByOperator() error {
 	if d.Halted != "" {
 		return fmt.Errorf("desktop %s %w: %s", d.Name, ErrHalted, d.Halted)
+	}
+	if d.RollingBack() {
+		return d.ErrIfRollingBack()
 	}
 	if d.Stopped && !d.PoweredOff {
 		return fmt.Errorf("desktop %s %w", d.Name, ErrStoppedByOperator)
@@ -64,7 +87,7 @@ func (t *txn) power(d *Desktop, on bool) error {
 	if d.Stopped != on {
 		return nil
 	}
-	if err := d.errIfContested(); err != nil && on {
+	if err := cmp.Or(d.errIfContested(), d.ErrIfRollingBack()); err != nil && on {
 		return err
 	}
 	d.Stopped, d.Crowded, d.Outage, d.Overhead = !on, false, Stall{}, t.overhead(d.Spec)

@@ -70,3 +70,31 @@ func TestADesktopStartsOnAnotherNodeIfItsOwnIsFull(t *testing.T) {
 	require.NotContains(t, []cluster.Node{"", host, f.Desktop("cy").Heir}, ann.Heir)
 	require.ErrorIs(t, f.try(SetPower{Name: "bob", On: true}), ErrFull, "what is left is kept for a failover")
 }
+
+func TestAPowerCycleBootsAnewUnlessAnOperatorHasStoppedTheDesktop(t *testing.T) {
+	f := newFixture(t, 3).upgraded()
+	first := f.create("ann")
+	order := Order{Command: PowerCycle{Name: "ann"}, Event: Event{Action: "desktop.restart", Subject: "ann"}, Seen: &Seen{Revision: first.Revision()}}
+	require.NoError(t, f.give(order))
+	second := f.Desktop("ann")
+	require.Greater(t, second.Epoch, first.Epoch)
+	require.False(t, second.Stopped || second.Started)
+	require.NoError(t, f.give(order))
+	require.Equal(t, second.Epoch, f.Desktop("ann").Epoch, "a repeat of the call rebooted it again")
+	f.do(SetPower{Name: "ann"})
+	require.ErrorIs(t, f.try(PowerCycle{Name: "ann"}), ErrStoppedByOperator)
+}
+
+func TestAUsersRestartsAreLimited(t *testing.T) {
+	f := goingAhead(t)
+	f.do(SetPin{Name: "ann", Pinned: true})
+	restart := PowerCycle{Name: "ann", Token: f.issue(0)}
+	for range AllowanceBurst {
+		require.NoError(t, f.at(0, restart))
+	}
+	require.ErrorAs(t, f.at(0, restart), new(*LimitError))
+	require.NoError(t, f.at(0, PowerCycle{Name: "ann"}), "an operator's")
+	require.NoError(t, f.at(AllowanceInterval, restart))
+	f.do(SetUser{Name: "ann", User: "bob"})
+	require.ErrorIs(t, f.at(2*AllowanceInterval, restart), ErrStranger)
+}

@@ -25,6 +25,9 @@ func (t *txn) kept(r Report) Report {
 	if r.Checked = false; t.Version < timelinesSince {
 		r.Time, r.Ahead = Timeline{}, 0
 	}
+	if t.Version < Version6 {
+		r.Published = 0
+	}
 	return r
 }
 
@@ -47,13 +50,16 @@ func (m *Move) Took(now time.Time) time.Duration {
 }
 
 // Punctuality judges a move that is due within the given time. One that was withdrawn counts only if it was overdue by then.
+// So does a correction, since a wrong guess must not raise the share.
 func (m *Move) Punctuality(due time.Duration, now time.Time) Punctuality {
 	switch {
-	case m.From == m.To || m.Drain > 0 || m.Outcome == Skipped:
+	case m.Kind == Found:
+		return OnTime
+	case m.From == m.To || m.Drain > 0 || m.Outcome == Skipped || m.Kind.Unasked():
 		return Uncounted
 	case m.Took(now) > due || m.Outcome == Refused || m.Outcome == Failed:
 		return Late
-	case m.Outcome == Arrived:
+	case m.Outcome == Arrived && m.Kind != Correction:
 		return OnTime
 	}
 	return Uncounted
@@ -109,7 +115,7 @@ func (e Event) Ending() (MoveRecord, bool) {
 	route, remark, _ := strings.Cut(e.Detail, ": ")
 	from, to, _ := strings.Cut(strings.TrimPrefix(route, "from "), " to ")
 	m := Move{
-		ID: e.Move, From: cluster.Site(from), To: cluster.Node(to).Site(), By: e.By.Name, ByUser: e.By.User, Drain: e.Drain,
+		ID: e.Move, From: cluster.Site(from), To: cluster.Node(to).Site(), By: e.By.Name, ByUser: e.By.User, Drain: e.Drain, Kind: e.Kind,
 		Outcome: outcome, Requested: e.Time.Add(-e.Length), Ended: e.Time, Report: e.report(),
 	}
 	if to != string(m.To) {
@@ -122,7 +128,7 @@ func (e Event) Ending() (MoveRecord, bool) {
 }
 
 func (e Event) report() Report {
-	r := Report{Freeze: e.Freeze, BytesSent: e.Bytes}
+	r := Report{Freeze: e.Freeze, BytesSent: e.Bytes, Published: e.Published}
 	if e.Timeline != nil {
 		r.Time = *e.Timeline
 	}

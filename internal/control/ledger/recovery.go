@@ -24,6 +24,7 @@ type Checkpoint struct {
 	Epoch   cluster.Epoch // of its sighting, which unlike its own is above any that lost entries have used
 	At      time.Time     // by its host's clock
 	Stopped bool          `cbor:",omitempty"`
+	Deleted bool          `cbor:",omitempty"`
 	Commute Commute       `cbor:",omitzero"`
 	Access  Access        `cbor:",omitzero"`
 	Rewound cluster.Epoch `cbor:",omitempty"`
@@ -41,7 +42,7 @@ type Checkpoint struct {
 // Checkpoint describes a resident whose overlay had the root at the given time. The caller adds the disk's position.
 func (d *Desktop) Checkpoint(root page.Hash, at time.Time) Checkpoint {
 	return Checkpoint{
-		Root: root, Epoch: d.Sighting().Epoch, At: at, Stopped: d.Stopped, Commute: d.Commute, Access: Access{User: d.User, Tokens: d.Tokens, Pin: d.Pin, Tenancy: d.Tenancy},
+		Root: root, Epoch: d.Sighting().Epoch, At: at, Stopped: d.Stopped, Deleted: d.Deletion != nil, Commute: d.Commute, Access: Access{User: d.User, Tokens: d.Tokens, Pin: d.Pin, Tenancy: d.Tenancy},
 		Disk: lineage.Copy[store.Position]{Lineage: d.Lineage}, Rewound: d.Rewound, Resumptions: d.Resumptions, HandedOver: d.HandedOver,
 	}
 }
@@ -49,7 +50,8 @@ func (d *Desktop) Checkpoint(root page.Hash, at time.Time) Checkpoint {
 // Orphaned reports whether the site holds a standby of a desktop that was lost with another site.
 // Such a copy stays as it is until an operator decides (R2).
 func (s *State) Orphaned(d *Desktop) bool {
-	return s.Version >= CheckpointsSince && d.Presence == Away && len(d.Replicas) > 0 && (s.Vanished(d.Site) || d.Site == s.Site || d.Recovery != nil)
+	left := len(d.Replicas) > 0 || s.Version >= Version6 && d.Recovery != nil && d.Recovery.Discard
+	return s.Version >= CheckpointsSince && d.Presence == Away && left && (s.Vanished(d.Site) || d.Site == s.Site || d.Recovery != nil)
 }
 
 // A Recovery is an operator's decision about an orphaned standby. It takes effect once the name's registrar has granted it (R3).
@@ -78,7 +80,7 @@ type Adopt struct {
 func (Adopt) needs() int { return CheckpointsSince }
 
 func (c Adopt) apply(t *txn) error {
-	return t.editOrphan(c.Sighting, func(d *Desktop) error {
+	return t.editOrphan(c.Sighting, false, func(d *Desktop) error {
 		i := indexOf(d.Replicas, t.by.Node)
 		if i < 0 {
 			return fmt.Errorf("desktop %s %w", c.Name, ErrNotLost)
@@ -95,12 +97,12 @@ func (c Adopt) apply(t *txn) error {
 	})
 }
 
-func (t *txn) editOrphan(latest Sighting, change func(*Desktop) error) error {
+func (t *txn) editOrphan(latest Sighting, orNoStandby bool, change func(*Desktop) error) error {
 	return t.edit(latest.Name, func(d *Desktop) error {
 		switch {
 		case d.Attempt != nil || d.Recovery != nil:
 			return fmt.Errorf("desktop %s is %w", d.Name, ErrBusy)
-		case d.Spec.ID != latest.ID || d.learn(latest) != nil || !t.Orphaned(d):
+		case d.Spec.ID != latest.ID || d.learn(latest) != nil || !t.Orphaned(d) && (!orNoStandby || d.Presence != Away || !t.Vanished(d.Site)):
 			return fmt.Errorf("desktop %s %w", d.Name, ErrNotLost)
 		}
 		return change(d)
@@ -122,7 +124,11 @@ func (c Recover) apply(t *txn) error {
 	if t.Version < Version5 {
 		c.Recovery.Checkpoint.Access.Tenancy = Tenancy{}
 	}
-	return t.editOrphan(c.Sighting, func(d *Desktop) error {
+	if t.Version < Version6 { // some nodes would drop them
+		c.Recovery.Checkpoint.Commute.Days, c.Recovery.Checkpoint.Deleted = 0, false
+	}
+	// A site that has only snapshots, of which its ledger knows nothing, may discard the desktop too.
+	return t.editOrphan(c.Sighting, c.Recovery.Discard && t.Version >= Version6, func(d *Desktop) error {
 		if d.Recovery = &c.Recovery; c.Recovery.Discard {
 			return nil
 		}

@@ -22,7 +22,7 @@ type (
 // trip returns the move as a trip, if it was one.
 func (m *Move) trip() (travel.Trip, bool) {
 	return travel.Trip{From: m.From, To: m.To, Asked: m.Requested, Took: m.Ended.Sub(m.Requested), Bytes: m.Report.Ahead + m.Report.BytesSent},
-		m.Outcome == Arrived && m.From != m.To
+		m.Outcome == Arrived && m.From != m.To && !m.Kind.Unasked()
 }
 
 // Travels returns what is known of a resident's comings and goings.
@@ -32,6 +32,7 @@ func (d *Desktop) Travels() *travel.Record {
 		return r
 	}
 	r.Trips, r.Hints, r.Commute = slices.Clone(d.Trips), d.Hints, d.Commute
+	r.Came, r.Uses, r.Bookings, r.Reboot = d.Came, d.Uses, d.Bookings, d.RebootDue
 	for i := range d.Moves {
 		if trip, ok := d.Moves[i].trip(); ok {
 			r.Trips = append(r.Trips, trip)
@@ -76,6 +77,9 @@ type SetCommute struct {
 }
 
 func (c SetCommute) needs() int {
+	if c.Commute.Days != 0 {
+		return Version6
+	}
 	if c.Commute.LeavesHome != 0 || c.Commute.LeavesWork != 0 {
 		return routinesSince
 	}

@@ -86,7 +86,7 @@ func (d *Desktop) WritableBy(nodes []cluster.Node) bool {
 	return d.Presence == Resident && len(slices.DeleteFunc(NodesOf(d.Replicas), func(n cluster.Node) bool { return !slices.Contains(nodes, n) })) >= 2
 }
 
-// grantRecovery takes the registrar's answer. A desktop whose checkpoint is from before its deletion comes back deleted.
+// grantRecovery takes the registrar's answer. A desktop whose checkpoint is from before its deletion, or from while it was deleted, comes back deleted.
 func (t *txn) grantRecovery(c Grant) error {
 	was := t.Desktop(c.Name)
 	err := t.edit(c.Name, func(d *Desktop) error {
@@ -95,7 +95,7 @@ func (t *txn) grantRecovery(c Grant) error {
 		}
 		return t.recover(d, c.Epoch)
 	})
-	if err == nil && t.Guarded() && t.Desktop(c.Name).Presence == Resident && was.Recovery.Checkpoint.Epoch < t.Desktop(c.Name).Trashed {
+	if err == nil && t.Guarded() && t.Desktop(c.Name).Presence == Resident && (was.Recovery.Checkpoint.Deleted || was.Recovery.Checkpoint.Epoch < t.Desktop(c.Name).Trashed) {
 		return Trash{Name: c.Name, For: max(was.Recovery.KeepFor, leastKeep)}.apply(t)
 	}
 	return err

@@ -76,6 +76,9 @@ type Keep struct {
 
 	Worth float64
 	Bytes int64 // about what a new copy takes on a node's disk
+
+	// DiskOnly is for an off-site copy, which needs no room for the memory, and takes nothing from a standby that is there.
+	DiskOnly bool `cbor:",omitempty"`
 }
 
 func (c Keep) apply(t *txn) error {
@@ -100,7 +103,13 @@ func (c Keep) change(t *txn, d *Desktop) (cluster.Node, error) {
 		return "", err
 	}
 	t.feed(d, c.Epoch)
-	d.Worth, d.Valued, d.Overhead = c.Worth, t.now, t.overhead(d.Spec)
+	if d.Overhead = t.overhead(d.Spec); c.DiskOnly && t.Version >= Version6 {
+		if d.DiskOnly = d.DiskOnly || len(d.Replicas) == 0; d.DiskOnly || d.WorthAt(t.now) < c.Worth {
+			d.Worth, d.Valued = c.Worth, t.now
+		}
+		return t.rekeep(d, c.On, 0, t.storing(d.Spec, c.Bytes))
+	}
+	d.Worth, d.Valued, d.DiskOnly = c.Worth, t.now, false
 	return t.rekeep(d, c.On, d.memory(), t.storing(d.Spec, c.Bytes))
 }
 

@@ -68,7 +68,8 @@ type State struct {
 	Outlived map[string][]cluster.Site `cbor:",omitempty"`
 
 	// Sequels has, for each name, the persons who have turned out to be an earlier one. The inner maps are replaced, never changed.
-	Sequels map[string]map[uint64]uint64 `cbor:",omitempty"`
+	Sequels     map[string]map[uint64]uint64 `cbor:",omitempty"`
+	Rebalancing Rebalancing                  `cbor:",omitzero"`
 
 	Drains     map[cluster.Node]Drain `cbor:",omitempty"`
 	Pause      Pause                  `cbor:",omitzero"`
@@ -91,6 +92,7 @@ type State struct {
 
 	Erasures map[string]Erasure `cbor:",omitempty"` // whose slices are replaced, never changed
 
+	LentLayers   []page.Hash `cbor:",omitempty"` // that have been pushed from this site
 	ErasedLayers []page.Hash `cbor:",omitempty"` // the latest private ones, which a restored data folder may bring back
 
 	ReplacedLayers []page.Hash `cbor:",omitempty"` // the latest of images that were replaced, which only collection removes

@@ -29,6 +29,7 @@ type Staffing struct {
 }
 
 // Run is what keeps Epoch from running. Only a Resident that is not Stopped is Crowded, and Overlap is no later than Highest.
+// One that is RollingBack is Stopped, and has no Attempt.
 type Run struct {
 	// Overhead is what its emulator takes beside its memory. It is set as the desktop is admitted, so that an upgrade uses up no room that was promised.
 	Overhead int64 `cbor:",omitempty"`
@@ -47,6 +48,8 @@ type Run struct {
 	Outage Stall
 
 	Holdup Holdup `cbor:",omitzero"`
+
+	Rollback Rollback `cbor:",omitzero"`
 }
 
 // Integrity is whether the disk has every acknowledged write, and an operator's leave to do without some.
@@ -114,6 +117,12 @@ type Remains struct {
 	// Worth is how likely a standby was to be used, when its desktop's host last said, at Valued.
 	Worth  float64
 	Valued time.Time
+
+	// DiskOnly means that the standby is kept for its checkpoint, and has no memory.
+	DiskOnly bool `cbor:",omitempty"`
+
+	// Offsite is set only for a Resident.
+	Offsite Offsite `cbor:",omitzero"`
 
 	// Recovery waits for the name's registrar. It is replaced, never changed.
 	Recovery *Recovery `cbor:",omitempty"`

@@ -42,6 +42,7 @@ func (t *txn) edit(name string, change func(*Desktop) error) error {
 	t.keepGrave(old, d)
 	t.recoverRevoked(d)
 	t.replaceKeeper(d)
+	t.callOff(d)
 	t.divert(d)
 	t.resumeMove(d)
 	t.bequeath(d)

@@ -122,7 +122,7 @@ func PlanSiteLoss(state *ledger.State, lost cluster.Site, off bool) Plan {
 		p.Say("if it is only cut off, none of its desktops boots elsewhere until it has paused them")
 	}
 	p.Say("every desktop at %s loses its memory; 'driftdesk desktop recover' can then boot those that have a checkpoint, as their disks were at that time", lost)
-	p.Say("a desktop that has a standby keeps its name until it is recovered or discarded, and any other is lost for good")
+	p.Say("a desktop that has a standby or snapshots keeps its name until it is recovered or discarded, and any other is lost for good")
 	return p
 }
 

@@ -39,6 +39,8 @@ type Checkpoint struct {
 	User   string
 	Layers []string // under the disk, if the node lacks any
 	Keeper bool
+
+	Deleted bool // the desktop was, then
 }
 
 // A Report is what one site knows of a name.

@@ -28,7 +28,7 @@ func TestAnAppendArrivesWholeOrNotAtAll(t *testing.T) {
 		require.Error(t, err)
 	}
 	_, err = union.Decode(append(encoded, 0))
-	require.ErrorIs(t, err, errCargo)
+	require.ErrorIs(t, err, store.ErrCargo)
 }
 
 func FuzzLoad(f *testing.F) {

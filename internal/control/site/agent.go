@@ -29,6 +29,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/port"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
 	"github.com/driftdesk/driftdesk/internal/control/sitelease"
+	"github.com/driftdesk/driftdesk/internal/control/snapshots"
 	"github.com/driftdesk/driftdesk/internal/control/vouch"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
@@ -49,6 +50,7 @@ type Agent struct {
 	voucher *vouch.Voucher
 	folders *copies.Folders
 	logbook *logbook.Book
+	shelf   *snapshots.Shelf
 	member  *consensus.Member
 	ledger  *ledger.Ledger
 	joined  uint64     // the index at which this daemon joined; it does nothing before
@@ -70,6 +72,7 @@ type Agent struct {
 	failureDetector  failureDetector
 	directory        *directory.Directory
 	orderRunner      *orderRunner
+	balancer         *balancer
 	met              map[cluster.Node]cluster.Member // the site's nodes that spoke before this one had joined
 	newcomers        map[cluster.Node]newcomer
 	starters         map[cluster.Node]starter
@@ -107,7 +110,7 @@ func Open(cfg Config) (*Agent, error) {
 	a.copying, a.tidying = replica.Throttle{Loop: cfg.Loop, Rest: cfg.Rest, Cutover: a.anyCutover}, replica.Throttle{Loop: cfg.Loop, Rest: cfg.Rest}
 	a.failureDetector.a = a
 	a.siteLeases, a.grantor = sitelease.NewHolder(a.node, siteLeasePort{a}, cfg.SiteLease), sitelease.NewGrantor(a.node, siteLeasePort{a}, cfg.SiteLease)
-	a.orderRunner = newOrderRunner(a)
+	a.orderRunner, a.balancer = newOrderRunner(a), newBalancer(a)
 	a.voucher = vouch.New(a.node, a.Votes, a.refresh)
 	a.guard, a.chimes = access.New(a.node, guardPort{a}, access.Config{Outbox: a.outbox, FS: cfg.SpillFS, AgesPath: path.Join(cfg.MarkDir, "ages")}), chimes{}
 	if a.stopped = lastStopped(cfg); a.stopped.After(cfg.Loop.Wall()) { // after a quick restart
@@ -133,6 +136,9 @@ func Open(cfg Config) (*Agent, error) {
 		Outbox: a.outbox, FS: cfg.FS, Dir: cfg.Dir, SpillFS: cfg.SpillFS, SpillDir: cfg.SpillDir, MarkDir: cfg.MarkDir, Intact: cfg.Intact, Erase: cfg.Erase, HasLayers: cfg.HasLayers,
 	})
 	if err != nil {
+		return nil, err
+	}
+	if a.shelf, err = snapshots.Open(a.node, shelfPort{a}, snapshots.Config{FS: cfg.FS, Dir: cfg.Dir, Folders: a.folders, Schedule: cfg.Schedule, Ship: cfg.Ship, Speaks: cfg.Speaks}); err != nil {
 		return nil, err
 	}
 	a.ran, a.logbook = lastRan(cfg), logbook.Open(a.node, cfg.LedgerFS, cfg.Dir, logbook.Host{Steady: a.steadyTime, Filled: a.filled, Reminded: a.reminded, Speaks: cfg.Speaks})
@@ -179,6 +185,9 @@ func (a *Agent) State() *ledger.State { return a.ledger.State }
 
 // Copies returns what the node stores of desktops' disks.
 func (a *Agent) Copies() *copies.Folders { return a.folders }
+
+// Snapshots returns the node's part in desktops' snapshots.
+func (a *Agent) Snapshots() *snapshots.Shelf { return a.shelf }
 
 // Access returns the node's judge of tokens.
 func (a *Agent) Access() *access.Guard { return a.guard }
@@ -229,12 +238,16 @@ func (a *Agent) changed(names []string) {
 		a.cfg.Log.Info("joined the site", "incarnation", a.cfg.Self.Incarnation, "adopted", len(a.cfg.Adopted))
 		a.adopt()
 		a.folders.Start()
+		a.shelf.Start()
 		a.guard.Start()
 		names = slices.Concat(a.ledger.Names(), slices.Sorted(maps.Keys(a.ledger.Claims)))
 		defer a.leased(a.lease)
 	}
 	for _, name := range names {
 		record := a.ledger.Desktop(name)
+		if d := a.desktops[name]; d != nil {
+			a.reportEviction(d.record, record)
+		}
 		if a.desktops[name] != nil || slices.Contains(record.Copies(), a.cfg.Self.Node) {
 			a.desktop(name).reconcile()
 		}
@@ -242,14 +255,18 @@ func (a *Agent) changed(names []string) {
 		a.outbox.Post("desktop "+name, func() []outbox.Letter { return lettersOf(a.ledger.Desktop(name)) })
 		a.outbox.Post("matches of "+name, func() []outbox.Letter { return a.matches.letters(name) })
 		a.guard.FollowDesktop(record)
+		a.shelf.FollowDesktop(record)
+		a.balancer.note(record)
 		a.cfg.Changed(record)
 	}
 	a.inherits = false
 	a.directory.Follow()
 	a.orderRunner.follow()
+	a.balancer.follow()
 	a.mismatches.follow()
 	a.folders.Follow()
 	a.logbook.Follow()
+	a.shelf.Follow()
 	a.guard.Follow()
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
 	"github.com/driftdesk/driftdesk/internal/guest"
+	"github.com/driftdesk/driftdesk/internal/policy"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
@@ -90,6 +91,8 @@ func (d *desktop) accept(from cluster.Member, p handoff.Prepare) {
 		decline(fmt.Sprintf("site %s has already seen epoch %d", d.agent.site(), rec.Highest))
 	case !rec.KeptBy(d.agent.cfg.Self) || w == nil:
 		decline(fmt.Sprintf("%s no longer keeps a copy of the desktop", d.agent.cfg.Self.Node))
+	case p.History.GoingAhead() && d.agent.ErrIfNoneAhead(rec.Spec) != nil:
+		decline(d.agent.ErrIfNoneAhead(rec.Spec))
 	case w.Copying() && d.agent.now().Sub(d.asked.since) < catchUpWithin:
 	case !p.Stopped && d.mayPause(d.inStep(), p.Pairs) != nil:
 		d.rebuffs.noteUnready(d.agent.now())
@@ -340,4 +343,12 @@ func (v *arrival) Run(frozeAt clock.Time) {
 	v.ran, v.d.resumed = true, 0
 	v.d.reconcile()
 	v.report(frozeAt, cmp.Or(v.d.resumed, v.d.agent.now()))
+}
+
+// ErrIfNoneAhead says why the site does not take a desktop that nobody has asked for.
+func (a *Agent) ErrIfNoneAhead(spec ledger.Spec) error {
+	if err := a.ledger.ErrIfNoneAhead(); err != nil || policy.RoomAhead(a.ledger.RoomAfter(spec)) {
+		return err
+	}
+	return fmt.Errorf("site %s keeps the rest of its memory for requested moves and a failover", a.site())
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/snapshots"
 	"github.com/driftdesk/driftdesk/internal/guest"
 )
 
@@ -55,9 +56,6 @@ type Config struct {
 	// Send carries one of Messages to another node, or loses it.
 	Send func(to cluster.Node, msg any)
 
-	// Speaks, unless it is nil, returns the protocol version that a node was last heard to speak, or zero.
-	Speaks func(cluster.Node) int
-
 	// Boot creates a guest, paused, to boot the desktop in.
 	Boot func(d *ledger.Desktop, done func(guest.Control, error))
 
@@ -67,14 +65,29 @@ type Config struct {
 	// HasLayers, unless it is nil, reports whether the node has all of an image's layers.
 	HasLayers func([]page.Hash) bool
 
+	// Schedule says which snapshots are taken unasked.
+	Schedule snapshots.Schedule
+
+	// Ship, unless it is nil, takes Send's place for the parts of snapshots that go to other sites.
+	Ship snapshots.Ship
+
+	// Speaks, unless it is nil, returns the protocol version that a node was last heard to speak, or zero.
+	Speaks func(cluster.Node) int
+
 	// Rest, unless it is nil, returns how long to hold back after a piece of repair or compaction that took so long.
 	Rest func(took time.Duration) time.Duration
 
 	// Remaining, unless it is nil, returns the bytes that a desktop's move has yet to send, once it is under way.
 	Remaining func(name string) (bytes int64, ok bool)
 
+	// Lull is how long the site must be calm before this node, as its leader, rebalances it unasked. Zero means never.
+	Lull time.Duration
+
 	// Stuck, unless it is nil, reports whether a desktop's move cannot send, for anything but its turn on a link.
 	Stuck func(name string) bool
+
+	// Stays, unless it is nil, says why a desktop may not go ahead of its user to a site. It is asked just before the pause.
+	Stays func(*ledger.Desktop, cluster.Site) error
 
 	// PutBack, unless it is nil, reports whether the machine is known to have been loaded from a snapshot in this incarnation.
 	PutBack func() bool

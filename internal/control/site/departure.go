@@ -148,7 +148,7 @@ func (d *desktop) inStep() []cluster.Member {
 func (p *Departure) Pause(trip time.Duration, done func(paused bool)) {
 	d := p.d
 	defer d.reconcile()
-	if err := d.steady(); err != nil {
+	if err := cmp.Or(d.steady(), p.errIfUnwanted()); err != nil {
 		p.Abandon(err.Error())
 	}
 	pause := func() {
@@ -160,6 +160,13 @@ func (p *Departure) Pause(trip time.Duration, done func(paused bool)) {
 	} else {
 		pause()
 	}
+}
+
+func (p *Departure) errIfUnwanted() error {
+	if rec, stays := p.d.record, p.d.agent.cfg.Stays; rec.GoingAhead() && stays != nil {
+		return stays(rec, rec.Pending().To)
+	}
+	return nil
 }
 
 // Drain blocks the paused desktop's writes, and calls done with the disk's hashes once none is in flight.

@@ -44,14 +44,17 @@ func OpenHandle(cfg Config) (*Handle, error) {
 // At returns a handle whose calls wait for the loop at another priority.
 func (h *Handle) At(p loop.Priority) *Handle { return &Handle{h.Real.At(p), h.Agent, h.changes} }
 
-// Deliver gives the agent one of Messages. Only a replica's message, which may be large, makes the caller wait:
+// Deliver gives the agent one of Messages. Only a replica's message, which may be large, makes the caller wait its turn:
 // datagrams share one reader with users' packets.
 func (h *Handle) Deliver(from cluster.Member, msg any) {
 	receive := func() { h.Agent.Receive(from, msg) }
-	if Lane(msg) == wan.Bulk {
+	switch p := priority(msg); {
+	case Lane(msg) == wan.Bulk:
 		h.Do(receive)
-	} else {
-		h.Real.At(priority(msg)).Post(receive)
+	case p == loop.High: // these are most of what an idle node hears, and the datagrams among them are brief
+		h.Real.At(p).Offer(receive)
+	default:
+		h.Real.At(p).Post(receive)
 	}
 }
 

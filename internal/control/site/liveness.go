@@ -206,6 +206,7 @@ const spaceSteps = 16
 func (a *Agent) ReportSpace(space ledger.Space) {
 	a.space = space
 	a.diskRoom.Set(space.Free, space.Floor())
+	a.shelf.ReportSpace(space)
 	known := a.ledger.Nodes[a.cfg.Self.Node].Space
 	if change := space.Free - known.Free; a.Current() && !a.reporting && (space.Size != known.Size || space.Short() != known.Short() || max(change, -change) > known.Free/spaceSteps) {
 		a.reporting = true

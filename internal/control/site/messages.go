@@ -12,6 +12,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/logbook"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
 	"github.com/driftdesk/driftdesk/internal/control/sitelease"
+	"github.com/driftdesk/driftdesk/internal/control/snapshots"
 	"github.com/driftdesk/driftdesk/internal/control/vouch"
 	"github.com/driftdesk/driftdesk/internal/net/wan"
 )
@@ -36,6 +37,7 @@ var Messages = wire.NewUnion(map[byte]any{
 
 	50: directory.Claim{}, 51: directory.Taken{}, 52: directory.Notice{}, 53: directory.Noticed{}, 54: directory.Locate{}, 55: directory.Located{}, 56: access.Revoked{}, 57: access.RevokedHeard{},
 	58: directory.ListNames{}, 59: directory.NameList{}, 68: directory.Prove{}, 69: directory.Proven{}, 170: directory.Overtaken{}, 140: directory.Lodge{}, 141: directory.Lodged{}, 142: directory.Declare{}, 143: directory.Declared{},
+	186: directory.Poll{}, 187: directory.Polled{},
 
 	64: access.AskTokens{}, 65: access.TokenList{}, 66: access.AskAges{}, 67: access.Ages{}, 180: access.UserNews{}, 181: access.UsersHeard{},
 
@@ -46,6 +48,9 @@ var Messages = wire.NewUnion(map[byte]any{
 	90: copies.Checkpoint{}, 91: directory.AmILost{}, 92: directory.NotLost{},
 
 	93: copies.AskKept{}, 94: copies.Kept{}, 95: copies.Borrow{}, 96: copies.AskPart{}, 97: copies.Part{},
+
+	210: Evicted{},
+	200: snapshots.Ask{}, 201: snapshots.Holds{}, 202: snapshots.Order{}, 203: snapshots.Nudge{}, 204: snapshots.AskPart{}, 205: snapshots.Part{}, 206: snapshots.NoPart{},
 
 	215: vouch.Ask{}, 216: vouch.Answer{},
 
@@ -60,7 +65,7 @@ func Lane(msg any) wan.Lane {
 	switch msg.(type) {
 	case consensus.Raft, consensus.Census, consensus.Standing, consensus.Reset, consensus.Leaving, consensus.Ticket, Heartbeat:
 		return wan.Control
-	case Sounding, replica.Message, copies.Checkpoint, copies.AskKept, copies.Kept, copies.Borrow, copies.AskPart, copies.Part:
+	case Sounding, replica.Message, copies.Checkpoint, copies.AskKept, copies.Kept, copies.Borrow, copies.AskPart, copies.Part, snapshots.Part:
 		return wan.Bulk
 	case handoff.Release, handoff.No, handoff.Inquiry, handoff.Verdict, handoff.Closed, handoff.Doubt, handoff.Cede:
 		return wan.Relayed
@@ -73,7 +78,7 @@ func priority(msg any) loop.Priority {
 	switch msg.(type) {
 	case consensus.Raft, consensus.Census, consensus.Standing, consensus.Reset, Heartbeat, health.Ping, health.Pong:
 		return loop.High
-	case directory.Locate, directory.Claim, directory.Notice, directory.Noticed, access.AskTokens: // their number goes by that of requests, and each is repeated until answered
+	case directory.Locate, directory.Poll, directory.Claim, directory.Notice, directory.Noticed, access.AskTokens, snapshots.Ask, snapshots.Nudge: // their number goes by that of requests, and each is repeated until answered
 		return loop.Low
 	}
 	return loop.Normal

@@ -55,6 +55,20 @@ func (p foldersPort) Unreleased(name string) bool {
 	return d != nil && p.a.ledger.Desktop(name).HostedBy(p.a.cfg.Self) && d.departure != nil && d.departure.source != nil && !d.departure.source.Released()
 }
 
+func (p foldersPort) HasSnapshots(name, id string) bool { return p.a.shelf.Has(name, id) }
+
+type shelfPort struct{ a *Agent }
+
+func (p shelfPort) Find(name string, done func(cluster.Node, error)) { p.a.directory.Find(name, done) }
+
+func (p shelfPort) Writer(name string) *replica.Writer {
+	d := p.a.desktops[name]
+	if d == nil || !p.a.Current() || !d.record.HostedBy(p.a.cfg.Self) || d.record.Attempt != nil || d.writer() == nil || d.writer().Term() != d.opened {
+		return nil
+	}
+	return d.writer()
+}
+
 type holdingPort struct{ d *desktop }
 
 func (p holdingPort) Reconcile()                                   { p.d.reconcile() }

@@ -99,6 +99,8 @@ func (a *Agent) dispatch(from cluster.Member, local bool, msg any) {
 		} else {
 			a.grantor.Asked(from.Node, msg)
 		}
+	case Evicted:
+		a.evictedCame(from.Node.Site(), msg)
 	case Read:
 		a.read(from.Node, msg)
 	case Reading:
@@ -108,6 +110,7 @@ func (a *Agent) dispatch(from cluster.Member, local bool, msg any) {
 		a.matches.receive(msg, a.cfg.Stragglers)
 		a.orderRunner.receive(from.Node, msg)
 		a.folders.Receive(from.Node, msg)
+		a.shelf.Receive(from.Node, msg)
 		a.guard.Receive(from.Node, msg)
 		a.directory.Receive(from.Node, msg)
 	}

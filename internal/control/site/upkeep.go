@@ -15,6 +15,7 @@ import (
 
 const (
 	orderRepeat = 200 * time.Millisecond
+	orderSoon   = 5 * time.Millisecond
 	pauseRepeat = time.Second
 )
 
@@ -32,7 +33,9 @@ type (
 type orderRunner struct {
 	agent     *Agent
 	draining  *loop.Alarm
-	proposals int // in flight
+	proposals int  // in flight
+	drains    int  // as of the last change
+	queued    bool // a desktop waits for another's move to end
 }
 
 func newOrderRunner(a *Agent) *orderRunner {
@@ -41,16 +44,27 @@ func newOrderRunner(a *Agent) *orderRunner {
 	return s
 }
 
-// follow sets the alarm for as long as there are orders.
+// follow is told of each change in the ledger. A new drain, or one that may have a free place now, does not wait for the next repeat.
 func (s *orderRunner) follow() {
+	if s.queued || len(s.agent.ledger.Drains) > s.drains {
+		s.repeat(orderSoon)
+	} else {
+		s.repeat(orderRepeat)
+	}
+	s.drains = len(s.agent.ledger.Drains)
+}
+
+// repeat sets the alarm for as long as there are orders.
+func (s *orderRunner) repeat(after time.Duration) {
 	if s.agent.joined != 0 && len(s.agent.ledger.Drains) > 0 {
-		s.draining.In(orderRepeat)
+		s.draining.In(after)
 	}
 	s.agent.outbox.Post("pauses", s.pauses)
 }
 
 func (s *orderRunner) drain() {
-	defer s.follow()
+	defer s.repeat(orderRepeat)
+	s.queued = false
 	_, leading := s.agent.member.Leading()
 	if s.proposals > 0 || !s.agent.Current() || !leading && !s.anyStuck() {
 		return
@@ -61,6 +75,7 @@ func (s *orderRunner) drain() {
 		s.agent.member.HandOver(nodes[i])
 	}
 	for _, step := range s.agent.ledger.EvacuationPast(s.agent.cfg.Loop.Wall(), s.stuck) {
+		s.queued = s.queued || !step.Due && step.Obstacle == "" && step.Pending() == nil
 		if step.Due && (leading || step.Presence == ledger.Resident && step.HostedBy(s.agent.cfg.Self)) {
 			s.proposals++
 			s.agent.Propose(ledger.Evacuate{Name: step.Name, MoveID: fmt.Sprintf("drain-%012x", s.agent.cfg.Rand.Uint64()>>16)}, func(error) { s.proposals-- })

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/control/consensus"
@@ -48,7 +49,7 @@ func startVitals(a *Agent) *vitals {
 const checkEvery, checkAtOnce = time.Second, 16
 
 func (v *vitals) check() {
-	v.agent.cfg.Loop.After(checkEvery, v.check)
+	v.agent.cfg.Loop.After(loop.UntilPoll(v.agent.cfg.Loop, checkEvery), v.check)
 	if len(v.unchecked) == 0 {
 		v.unchecked = slices.Sorted(maps.Keys(v.agent.desktops))
 	}

@@ -48,6 +48,9 @@ func (t *ComparingTracker) Scan() ([]page.Number, error) {
 	return t.scan()
 }
 
+// Peek implements Tracker.
+func (t *ComparingTracker) Peek() ([]page.Number, error) { return t.Scan() }
+
 func (t *ComparingTracker) scan() ([]page.Number, error) {
 	if t.seen == nil {
 		return nil, os.ErrClosed
@@ -94,6 +97,11 @@ func (t *ComparingTracker) Visit(first page.Number, count int, use func([]byte))
 	}
 	use(t.seen[first.Offset():][:size])
 	return nil
+}
+
+// Read implements Tracker.
+func (t *ComparingTracker) Read(first page.Number, dst []byte) error {
+	return t.Visit(first, len(dst)/page.Size, func(run []byte) { copy(dst, run) })
 }
 
 // Reset implements Tracker.

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -109,6 +110,7 @@ func TestTrackersAgree(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		pages := rapid.IntRange(1, 1500).Draw(t, "pages")
 		r, guest, kernel, comparing := tracked(t, pages)
+		kernel.views[0].Nested = rapid.Bool().Draw(t, "nested")
 		anyPage := rapid.Custom(func(t *rapid.T) page.Number { return page.Number(rapid.IntRange(0, pages-1).Draw(t, "page")) })
 		var want []page.Number
 		serial := 0
@@ -120,6 +122,8 @@ func TestTrackersAgree(t *testing.T) {
 		check := func(t *rapid.T) {
 			slices.Sort(want)
 			want = slices.Compact(want)
+			_, err := kernel.Peek()
+			require.NoError(t, err)
 			if got := scan(t, kernel); !slices.Equal(want, got) {
 				require.Subset(t, got, want)
 				require.IsIncreasing(t, got)
@@ -165,7 +169,6 @@ func TestTrackersAgree(t *testing.T) {
 	})
 }
 
-// The guest flips bytes back and forth, which a comparison with the region itself would miss.
 func TestALargeViewIsScannedInParts(t *testing.T) {
 	const pages = 2*partPages + 3
 	r := newRegion(t, pages)
@@ -179,9 +182,16 @@ func TestALargeViewIsScannedInParts(t *testing.T) {
 	require.Empty(t, scan(t, kernel))
 }
 
+// The guest flips bytes back and forth, which a comparison with the region itself would miss.
 func TestCopyConvergesWhileGuestWrites(t *testing.T) {
+	copyConverges(t, false)
+	copyConverges(t, true)
+}
+
+func copyConverges(t *testing.T, nested bool) {
 	const pages = 64
 	_, guest, kernel, comparing := tracked(t, pages)
+	kernel.views[0].Nested = nested
 	copies := map[Tracker][]byte{kernel: make([]byte, len(guest)), comparing: make([]byte, len(guest))}
 	round := func() {
 		for tracker, copied := range copies {
@@ -216,8 +226,9 @@ func BenchmarkScan(b *testing.B) {
 			guest[n*page.Size] = 1
 		}
 	}
-	for name, tracker := range map[string]Tracker{"kernel": kernel, "comparing": comparing} {
+	for name, tracker := range map[string]Tracker{"kernel": kernel, "nested": kernel, "comparing": comparing} {
 		b.Run(name, func(b *testing.B) {
+			kernel.views[0].Nested, kernel.parts = name == "nested", nil
 			require.NoError(b, tracker.Reset())
 			for b.Loop() {
 				b.StopTimer()
@@ -229,4 +240,35 @@ func BenchmarkScan(b *testing.B) {
 			}
 		})
 	}
+}
+
+// BenchmarkScanOfARunningGuest has another core in the address space, whose TLB each protection must flush.
+func BenchmarkScanOfARunningGuest(b *testing.B) {
+	var guest sync.WaitGroup
+	defer guest.Wait()
+	var stopped atomic.Bool
+	defer stopped.Store(true)
+	guest.Go(func() {
+		for !stopped.Load() { //nolint:revive // it only keeps a core busy
+		}
+	})
+	BenchmarkScan(b)
+}
+
+func TestAMappingLastsUntilTheLastHoldIsClosed(t *testing.T) {
+	first, err := Create(page.Size)
+	require.NoError(t, err)
+	ones, back := bytes.Repeat([]byte{1}, page.Size), make([]byte, page.Size)
+	require.NoError(t, first.Write(0, ones))
+	second, err := first.Dup()
+	require.NoError(t, err)
+	require.NoError(t, first.Close())
+	require.ErrorIs(t, first.Close(), os.ErrClosed)
+	require.ErrorIs(t, first.Peek(0, back), os.ErrClosed)
+	_, err = first.Dup()
+	require.Error(t, err)
+	require.NoError(t, second.Peek(0, back))
+	require.Equal(t, ones, back)
+	require.NoError(t, second.Close())
+	require.Zero(t, second.holds)
 }

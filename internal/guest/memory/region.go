@@ -20,10 +20,21 @@ const sizeSeals = unix.F_SEAL_GROW | unix.F_SEAL_SHRINK
 type Region struct {
 	file  *os.File
 	pages int
+	huge  *huge
 
+	*mapped
+	closed bool // guarded by viewing
+}
+
+// mapped is what a region shares with those that Dup has made of it.
+type mapped struct {
 	viewing sync.RWMutex // read-held while view is in use
-	view    *Mapping     // made on first use
-	closed  bool
+	view    *window      // made on first use
+	holds   int          // that are open
+}
+
+func regionOf(f *os.File, size int64) *Region {
+	return &Region{file: f, pages: page.Count(size), huge: newHuge(page.Count(size)), mapped: &mapped{holds: 1}}
 }
 
 // Create returns a region of zeros.
@@ -42,7 +53,7 @@ func Create(size int64) (*Region, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("size memory: %w", err), f.Close())
 	}
-	return &Region{file: f, pages: page.Count(size)}, nil
+	return regionOf(f, size), nil
 }
 
 // Open returns the region behind a file that Create made, in this process or another.
@@ -59,7 +70,22 @@ func Open(f *os.File) (*Region, error) {
 	if err := page.CheckMemorySize(info.Size()); err != nil {
 		return nil, err
 	}
-	return &Region{file: f, pages: page.Count(info.Size())}, nil
+	return regionOf(f, info.Size()), nil
+}
+
+// Dup returns another hold on the same memory. The two share this process's mapping of it, which is dear to make and to undo.
+func (r *Region) Dup() (other *Region, _ error) {
+	r.viewing.Lock()
+	defer r.viewing.Unlock()
+	err := control(r.file, func(fd int) error {
+		fd, err := unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0)
+		if err == nil {
+			other = &Region{file: os.NewFile(uintptr(fd), r.file.Name()), pages: r.pages, huge: r.huge, mapped: r.mapped}
+			r.holds++
+		}
+		return os.NewSyscallError("fcntl", err)
+	})
+	return other, err
 }
 
 // Pages returns the size of the region in pages.
@@ -72,10 +98,12 @@ func (r *Region) File() *os.File { return r.file }
 func (r *Region) Close() (err error) {
 	r.viewing.Lock()
 	defer r.viewing.Unlock()
-	if r.view != nil {
-		err = r.view.Close()
+	if r.closed {
+		return os.ErrClosed
 	}
-	r.view, r.closed = nil, true
+	if r.closed, r.holds = true, r.holds-1; r.holds == 0 && r.view != nil {
+		err = r.view.close()
+	}
 	return errors.Join(err, r.file.Close())
 }
 
@@ -86,9 +114,9 @@ func (r *Region) access(first page.Number, size int, use func([]byte)) error {
 		return err
 	}
 	r.viewing.RLock()
-	if r.view != nil {
+	if r.view != nil && !r.closed {
 		defer r.viewing.RUnlock()
-		use(r.view.Bytes[first.Offset():][:size])
+		use(r.view.bytes[first.Offset():][:size])
 		return nil
 	}
 	r.viewing.RUnlock()
@@ -105,7 +133,7 @@ func (r *Region) mapView() (err error) {
 		return os.ErrClosed
 	}
 	if r.view == nil {
-		r.view, err = r.Map()
+		r.view, err = r.openWindow()
 	}
 	return err
 }
@@ -134,15 +162,27 @@ func (r *Region) Write(first page.Number, src []byte) error {
 	return r.access(first, len(src), func(run []byte) { copy(run, src) })
 }
 
-// Zero turns count pages into a hole.
+// Zero turns count pages into a hole, or clears them if that would split a huge page, which takes far longer.
 func (r *Region) Zero(first page.Number, count int) error {
 	if err := r.checkRun(first, count*page.Size); err != nil || count == 0 {
 		return err
+	}
+	if count < hugePages && r.huge.has(first) {
+		return r.access(first, count*page.Size, func(run []byte) { clear(run) })
 	}
 	return control(r.file, func(fd int) error {
 		const punch = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_KEEP_SIZE
 		return os.NewSyscallError("fallocate", unix.Fallocate(fd, punch, first.Offset(), int64(count)*page.Size))
 	})
+}
+
+// NextData returns the first page from n on that is not a hole, or else the size in pages.
+func (r *Region) NextData(n page.Number) (page.Number, error) {
+	at, err := r.file.Seek(n.Offset(), unix.SEEK_DATA)
+	if errors.Is(err, unix.ENXIO) {
+		return page.Number(r.pages), nil
+	}
+	return page.Number(at / page.Size), err
 }
 
 // Data returns, ascending, the pages that are not holes. Some may hold zeros.

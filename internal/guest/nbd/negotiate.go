@@ -150,7 +150,13 @@ func optionReply(option, kind uint32, data []byte) []byte {
 	return encode(optionReplyHeader{magicOptionReply, option, kind, uint32(len(data))}, data)
 }
 
+// ReadOnly is a Client of a disk that refuses changes. Those to whom it is served are told so.
+type ReadOnly struct{ *Client }
+
 func describe(d Device) exportInfo {
+	if _, ok := d.(ReadOnly); ok {
+		return exportInfo{uint64(d.Size()), hasFlags | readOnly | canFlush}
+	}
 	return exportInfo{uint64(d.Size()), hasFlags | canFlush | canFUA | canTrim | canZeroes}
 }
 

@@ -36,6 +36,7 @@ const (
 // Transmission flags.
 const (
 	hasFlags  = 1 << 0
+	readOnly  = 1 << 1
 	canFlush  = 1 << 2
 	canFUA    = 1 << 3
 	canTrim   = 1 << 5

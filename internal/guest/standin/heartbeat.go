@@ -38,7 +38,7 @@ func (d *desktop) beat(now clock.Time) {
 	if now.Sub(d.pulse.due) >= stall {
 		d.report(probe.Event{Kind: probe.Stalled, At: now, Epoch: d.epoch, Since: d.pulse.due})
 	}
-	every := coarseReports
+	every := coarseReports + d.orders.Hush
 	if d.orders.Fine {
 		every = fineReports
 	}

@@ -4,6 +4,7 @@ package depot
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"iter"
 	"math/rand/v2"
@@ -13,8 +14,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/net/uplink"
 	"github.com/driftdesk/driftdesk/internal/net/wan"
 	"github.com/driftdesk/driftdesk/internal/policy"
@@ -22,7 +25,8 @@ import (
 )
 
 const (
-	// The name of a stream tells its sender how the layer ranks on the uplinks.
+	// The name of a stream tells its sender how the layer ranks on the uplinks. From protocol version 4,
+	// an idle one begins with a byte that says whether the layer goes before copies ahead.
 	urgentService = "layer"
 	idleService   = "layer-idle"
 
@@ -58,11 +62,15 @@ type Depot struct {
 
 // New serves the library to other nodes.
 func New(library *image.Library, self cluster.Node, roster *cluster.Roster, transport *wan.Transport, link *uplink.Link) *Depot {
-	for service, class := range map[string]policy.Class{urgentService: policy.MoveClass, idleService: policy.AheadClass} {
+	for _, service := range []string{urgentService, idleService} {
 		transport.Handle(service, func(ctx context.Context, from cluster.Node, conn *wan.Conn) {
+			need, err := needOf(service, conn)
+			if err != nil {
+				return
+			}
 			flow := link.Open(from)
 			defer flow.Close()
-			_ = library.Serve(ctx, &scheduled{conn, ctx, flow, class, time.Now()}) // the node that asked reports the failure, and tries another
+			_ = library.Serve(ctx, &scheduled{conn, ctx, flow, need, time.Now()}) // the node that asked reports the failure, and tries another
 		})
 	}
 	d := &Depot{
@@ -75,12 +83,27 @@ func New(library *image.Library, self cluster.Node, roster *cluster.Roster, tran
 	return d
 }
 
-// scheduled is a stream whose writes take their turn on the uplinks. It has no worth, which puts it last among copies ahead.
+// OutrunsZstd implements image.Line.
+func (s *scheduled) OutrunsZstd() bool { return s.flow.MayOutrun() && s.flow.Line().Fast() }
+
+// needOf returns how the layer that a stream asks for ranks on the uplinks.
+func needOf(service string, conn *wan.Conn) (_ policy.Need, err error) {
+	if service == urgentService {
+		return policy.Need{Class: policy.MoveClass, Bytes: nominalFetch, Blocks: true}, nil
+	}
+	var repays bool
+	if conn.Version() >= ledger.Version6 {
+		err = cmp.Or(conn.SetReadDeadline(time.Now().Add(starveAfter)), binary.Read(conn, binary.LittleEndian, &repays))
+	}
+	return policy.RolloutNeed(nominalFetch, repays), err
+}
+
+// scheduled is a stream whose writes take their turn on the uplinks.
 type scheduled struct {
 	*wan.Conn
 	ctx   context.Context
 	flow  *uplink.Flow
-	class policy.Class
+	need  policy.Need
 	since time.Time
 }
 
@@ -90,7 +113,7 @@ func (s *scheduled) Write(p []byte) (int, error) {
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, starveAfter)
 	defer cancel()
-	s.flow.Want(policy.Need{Class: s.class, Bytes: nominalFetch, Spare: s.class == policy.AheadClass, Blocks: s.class == policy.MoveClass}, s.since)
+	s.flow.Want(s.need, s.since)
 	if err := s.flow.Write(ctx, s.Conn, p); err != nil {
 		return 0, err
 	}
@@ -123,6 +146,23 @@ func (d *Depot) stack(ctx context.Context, layers []page.Hash, sources iter.Seq[
 	return d.Open(layers)
 }
 
+// ImageIdly is Readable for a copy that nobody waits for: it fetches in the uplinks' idle time.
+func (d *Depot) ImageIdly(ctx context.Context, layers []page.Hash, likely cluster.Site) (*image.Image, error) {
+	defer d.Hold(layers...)()
+	for _, layer := range layers {
+		for !d.Has(layer) && !d.stayGone(layer) {
+			err := d.ensureIdly(image.Unhurried(ctx), layer, d.sources([]cluster.Site{likely}), false)
+			if errors.Is(err, errYielded) {
+				err = clock.Sleep(ctx, lookEvery)
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
+	}
+	return d.Readable(ctx, layers)
+}
+
 // ensure gets a layer at the rank of a move. It takes over from an idle fetch, and keeps what that has brought.
 func (d *Depot) ensure(ctx context.Context, layer page.Hash, sources iter.Seq[cluster.Node]) error {
 	defer d.Hold(layer)()
@@ -142,7 +182,7 @@ func (d *Depot) ensure(ctx context.Context, layer page.Hash, sources iter.Seq[cl
 			delete(d.urgent, layer)
 		}
 	}()
-	return d.fetch(ctx, layer, sources, urgentService)
+	return d.fetch(ctx, layer, sources, urgentService, false)
 }
 
 // stayGone reports whether the layer was erased, and is not needed again. A reader that has it open takes the erasure for rot.
@@ -162,8 +202,8 @@ func (d *Depot) Readmit(layers ...page.Hash) {
 	}
 }
 
-// ensureIdly gets a layer in the uplinks' idle time, or fails with errYielded.
-func (d *Depot) ensureIdly(ctx context.Context, layer page.Hash, sources iter.Seq[cluster.Node]) error {
+// ensureIdly gets a layer in the uplinks' idle time, or before copies ahead if it repays that. It may fail with errYielded.
+func (d *Depot) ensureIdly(ctx context.Context, layer page.Hash, sources iter.Seq[cluster.Node], repays bool) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	d.mu.Lock()
@@ -173,7 +213,7 @@ func (d *Depot) ensureIdly(ctx context.Context, layer page.Hash, sources iter.Se
 	}
 	d.idle[layer] = cancel
 	d.mu.Unlock()
-	err := d.fetch(ctx, layer, sources, idleService)
+	err := d.fetch(ctx, layer, sources, idleService, repays)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	delete(d.idle, layer)
@@ -181,12 +221,6 @@ func (d *Depot) ensureIdly(ctx context.Context, layer page.Hash, sources iter.Se
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	return nil
-}
-
-func (d *Depot) dialer(service string) func(context.Context, cluster.Node) (net.Conn, error) {
-	return func(ctx context.Context, node cluster.Node) (net.Conn, error) {
-		return d.transport.Dial(ctx, node, service)
-	}
 }
 
 // Mend reads every block of the node's copy of a layer, and repairs it from other nodes. It returns what was
@@ -224,5 +258,15 @@ func (d *Depot) nodesOf(sites ...cluster.Site) iter.Seq[cluster.Node] {
 				asked[nodes[i]] = true
 			}
 		}
+	}
+}
+
+func (d *Depot) dialer(service string, repays bool) func(context.Context, cluster.Node) (net.Conn, error) {
+	return func(ctx context.Context, node cluster.Node) (net.Conn, error) {
+		conn, err := d.transport.Dial(ctx, node, service)
+		if err == nil && service == idleService && conn.Version() >= ledger.Version6 {
+			_ = binary.Write(conn, binary.LittleEndian, repays) // the request would fail too
+		}
+		return conn, err
 	}
 }

@@ -21,7 +21,7 @@ type Care struct {
 	// Read calls f with the site's ledger and reports true, unless this node's copy may be out of date.
 	Read func(f func(*ledger.State)) bool
 
-	// Aside, unless it is nil, returns the layers of the copies that the node has set aside, and whether some copy may need any. It is called inside Read.
+	// Aside, unless it is nil, returns the layers of the node's snapshots and of the copies that it has set aside, and whether some copy may need any. It is called inside Read.
 	Aside func() (layers []page.Hash, unknown bool)
 
 	// Intact means that an earlier daemon ran in this incarnation, on the same data folder.

@@ -14,6 +14,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
 // Every node keeps the layers of its site's images, and of each disk that it has a replica of. It copies them from its neighbours.
@@ -112,7 +113,7 @@ func (c *Maintainer) copyNear(ctx context.Context, layer page.Hash) error {
 		return nil
 	}
 	defer c.takeStock()
-	return c.depot.ensureIdly(ctx, layer, c.depot.nodesOf(c.depot.self.Site()))
+	return c.depot.ensureIdly(ctx, layer, c.depot.nodesOf(c.depot.self.Site()), false)
 }
 
 func (c *Maintainer) unsound(ctx context.Context, layers []page.Hash) []page.Hash {
@@ -123,6 +124,9 @@ func (c *Maintainer) unsound(ctx context.Context, layers []page.Hash) []page.Has
 func (c *Maintainer) rollOut(ctx context.Context) {
 	for clock.Sleep(ctx, lookEvery) == nil {
 		layers, last := c.toCarry(ctx)
+		if first := c.repaying(layers); len(first) > 0 {
+			layers = first
+		}
 		for _, layer := range layers {
 			switch err := c.carry(ctx, layer); {
 			case err == nil:
@@ -161,19 +165,37 @@ func (c *Maintainer) toCarry(ctx context.Context) (layers []page.Hash, last bool
 
 // carry brings a layer into the site. It asks the other sites at random, so that those which have it by now share
 // the sending. It yields once the site stops lacking the layer, as when a move has brought it or the image is removed.
+// One that waits for idle time also yields once any layer should go before copies ahead, which may be this one.
 func (c *Maintainer) carry(ctx context.Context, layer page.Hash) error {
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	repays := len(c.repaying([]page.Hash{layer})) > 0
 	watching.Go(func() {
 		for clock.Sleep(ctx, lookEvery) == nil {
-			if len(c.depot.lackedAt(ctx, c.depot.self.Site(), []page.Hash{layer})) == 0 {
+			if len(c.depot.lackedAt(ctx, c.depot.self.Site(), []page.Hash{layer})) == 0 || !repays && c.outranked(ctx) {
 				cancel(errYielded)
 			}
 		}
 	})
 	sites := slices.Clone(c.depot.roster.Sites())
 	rand.Shuffle(len(sites), func(i, j int) { sites[i], sites[j] = sites[j], sites[i] })
-	return c.depot.ensureIdly(ctx, layer, c.depot.sources(sites))
+	return c.depot.ensureIdly(ctx, layer, c.depot.sources(sites), repays)
+}
+
+// outranked passes over the layers that could not be got, or each new try would interrupt the others.
+func (c *Maintainer) outranked(ctx context.Context) bool {
+	layers, _ := c.toCarry(ctx)
+	failed := c.failed(func(failure) bool { return true })
+	return slices.ContainsFunc(c.repaying(layers), func(layer page.Hash) bool { return !slices.Contains(failed, layer) })
+}
+
+// repaying returns those of the layers that should save the site's link more than they cost it.
+func (c *Maintainer) repaying(layers []page.Hash) []page.Hash {
+	var travellers map[page.Hash]int
+	if len(layers) > 0 {
+		c.Read(func(state *ledger.State) { travellers = state.Travellers() })
+	}
+	return slices.DeleteFunc(slices.Clone(layers), func(layer page.Hash) bool { return !policy.RolloutRepays(travellers[layer]) })
 }

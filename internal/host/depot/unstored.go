@@ -18,8 +18,8 @@ import (
 const unstoredFor = 2 * retryAfter
 
 // fetch is Ensure, and remembers if this node's own disk was at fault.
-func (d *Depot) fetch(ctx context.Context, layer page.Hash, sources iter.Seq[cluster.Node], service string) error {
-	err := d.Ensure(ctx, layer, sources, d.dialer(service))
+func (d *Depot) fetch(ctx context.Context, layer page.Hash, sources iter.Seq[cluster.Node], service string, repays bool) error {
+	err := d.Ensure(ctx, layer, sources, d.dialer(service, repays))
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if _, own := errors.AsType[*image.StoreError](err); own {

@@ -3,6 +3,7 @@ package disk
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
 	"github.com/driftdesk/driftdesk/internal/base/page"
@@ -11,6 +12,7 @@ import (
 
 const (
 	extentBlocks = 256
+	readBlocks   = 64 // of the image at a time, which stay in a core's cache
 
 	// roundBlocks are read from the overlay in one step, and held in memory until they are sent.
 	roundBlocks = 8192
@@ -67,12 +69,23 @@ func (d *Disk) export(ctx context.Context, perRound int, write func(off int64, d
 	return ErrOutrun
 }
 
+// exportImage leaves out the blocks of zeros.
 func (d *Disk) exportImage(ctx context.Context, out *extents) error {
-	for n, ok := d.image.Next(0); ok; n, ok = d.image.Next(n + 1) {
-		if d.image.Hash(n) != page.Zero {
-			if err := d.exportBlock(ctx, out, store.Block{Number: n, Hash: page.Absent}); err != nil {
-				return err
+	room, end := make([]byte, readBlocks*page.Size), page.Number(page.Count(d.image.Size()))
+	for n, ok := d.image.Next(0); ok && n < end; n, ok = d.image.Next(n) {
+		run := room[:min(readBlocks, end-n).Offset()]
+		if err := d.readImage(ctx, n, run); err != nil {
+			return err
+		}
+		for block := range slices.Chunk(run, page.Size) {
+			if !page.IsZero(block) {
+				dst, err := out.add(n)
+				if err != nil {
+					return err
+				}
+				copy(dst, block)
 			}
+			n++
 		}
 	}
 	return nil

@@ -38,3 +38,17 @@ func TestAnExportThatIsOutrunGivesUp(t *testing.T) {
 		return d.WriteAt(t.Context(), bytes.Repeat([]byte{fill}, 8*page.Size), 0)
 	}), ErrOutrun)
 }
+
+func TestAnExportHasAllOfAnImageButItsZeros(t *testing.T) {
+	want, filled := make([]byte, (4*readBlocks+3)*page.Size), []int{1, 2, readBlocks, readBlocks + 1, 3 * readBlocks, 4*readBlocks + 2}
+	for _, n := range filled {
+		page.At(want, n)[n] = 1
+	}
+	got, sent := make([]byte, len(want)), 0
+	require.NoError(t, stoppedDisk(t, want).Export(t.Context(), func(off int64, data []byte) error {
+		sent += copy(got[off:], data)
+		return nil
+	}))
+	require.Equal(t, want, got)
+	require.Equal(t, len(filled)*page.Size, sent)
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/guest/port"
+	"github.com/driftdesk/driftdesk/internal/host/presence"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/users/access"
 	"github.com/driftdesk/driftdesk/internal/net/users/session"
@@ -132,7 +133,11 @@ func (g *Gateway) deliver(m relay) {
 		}
 		if b, due := h.note(m); due {
 			label = b.Packet()
+			g.visit(m, b, time.Now())
 		}
+	}
+	if farewell || label != nil {
+		g.cfg.Heard(time.Now(), presence.Sign{Desktop: m.desktop, Session: session.IDOf(m.body), Site: m.gateway.Site(), Operator: m.token.IsOperator(), Farewell: farewell})
 	}
 	route := encodeRoute(m.channel, m.gateway)
 	for _, machine := range guests {

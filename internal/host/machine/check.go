@@ -4,11 +4,9 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
+	"github.com/driftdesk/driftdesk/internal/base/hashtree"
 	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/parallel"
@@ -17,34 +15,18 @@ import (
 // Pages that a check takes between rests, and that one core takes at a time.
 const checkPiece, checkChunk = 8192, 256
 
-// prints holds, for each page, a fingerprint of the very bytes whose hash a tree has. That of zeros is zero.
-// A fingerprint takes about a fifth of a hash's time, which lets a pause read all of a memory. It is not cryptographic,
-// so it only adds to the tracker: a page which that reports is always hashed.
-type prints []atomic.Uint64
-
-var zerosPrint = xxh3.Hash(make([]byte, page.Size))
-
-func fingerprint(content []byte) uint64 { return xxh3.Hash(content) ^ zerosPrint }
-
-// sum is Sum, and notes the page's fingerprint unless p is nil. The content may be changing.
-func (p prints) sum(n page.Number, content []byte) page.Hash {
-	if p == nil {
-		return Sum(content)
-	}
-	still := [page.Size]byte(content)
-	p[n].Store(fingerprint(still[:]))
-	return Sum(still[:])
-}
-
 // Check reads all of the memory, trusting no tracker, and has the next Scan hash each page that is not as it was last hashed.
 // If the guest is still and Check succeeds, that Scan is exact whatever the tracker has missed.
 //
 // Unless it is in a hurry, it gives way to desktops. It returns for how long it has worked.
 func (m *Machine) Check(ctx context.Context, hurry bool) (worked time.Duration, _ error) {
 	m.mu.Lock()
-	prints := m.prints
+	tree := m.tree
+	if tree != nil {
+		tree = tree.Clone()
+	}
 	m.mu.Unlock()
-	if prints == nil { // the first Scan hashes every page
+	if tree == nil { // the first Scan hashes every page
 		return 0, nil
 	}
 	began := time.Now()
@@ -52,7 +34,7 @@ func (m *Machine) Check(ctx context.Context, hurry bool) (worked time.Duration, 
 	if err != nil {
 		return 0, err
 	}
-	m.suspects.add(prints.outside(data)...)
+	m.suspects.add(outside(tree, data)...)
 	worked = time.Since(began)
 	for some := range slices.Chunk(data, checkPiece) {
 		rest := func() {}
@@ -60,36 +42,13 @@ func (m *Machine) Check(ctx context.Context, hurry bool) (worked time.Duration, 
 			rest = pace.Begin().End
 		}
 		began = time.Now()
-		err := parallel.Chunks(len(some), checkChunk, func(from, to int) error { return m.check(ctx, prints, some[from:to]) })
+		err := parallel.Chunks(len(some), checkChunk, func(from, to int) error { return m.check(ctx, tree, some[from:to]) })
 		worked += time.Since(began)
 		if rest(); err != nil {
 			return worked, err
 		}
 	}
 	return worked, nil
-}
-
-func (m *Machine) check(ctx context.Context, p prints, numbers []page.Number) error {
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	return visitPages(numbers, m.Memory().Visit, func(i int, content []byte) {
-		if fingerprint(content) != p[numbers[i]].Load() {
-			m.suspects.add(numbers[i])
-		}
-	})
-}
-
-// outside returns the pages that were not zeros, and are not among the given ones, which are ascending.
-func (p prints) outside(data []page.Number) (holes []page.Number) {
-	for n := range page.Number(len(p)) {
-		if len(data) > 0 && data[0] == n {
-			data = data[1:]
-		} else if p[n].Load() != 0 {
-			holes = append(holes, n)
-		}
-	}
-	return holes
 }
 
 // suspects are the pages that checks have found changed since the last scan. It is safe for concurrent use.
@@ -114,7 +73,11 @@ func (s *suspects) take() (numbers []page.Number) {
 // written returns, ascending, the pages that the tracker reports and those that checks have found.
 func (m *Machine) written() ([]page.Number, error) {
 	suspects := m.suspects.take()
-	tracked, err := m.Tracker().Scan()
+	scan := m.Tracker().Scan
+	if m.Paused() {
+		scan = m.Tracker().Peek
+	}
+	tracked, err := scan()
 	if err != nil {
 		return nil, err
 	}
@@ -127,4 +90,28 @@ func (m *Machine) written() ([]page.Number, error) {
 	}
 	err = visitPages(missed, m.Memory().Visit, func(i int, content []byte) { m.Tracker().Wrote(missed[i], content) }) // it may keep a copy
 	return slices.Compact(slices.Sorted(slices.Values(append(tracked, missed...)))), err
+}
+
+func (m *Machine) check(ctx context.Context, tree *hashtree.Tree, numbers []page.Number) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	prints := m.fingerprints()
+	return visitPages(numbers, m.Memory().Visit, func(i int, content []byte) {
+		if h := tree.Get(numbers[i]); !prints.vouch(numbers[i], content, h) && (h != page.Absent || !page.IsZero(content)) {
+			m.suspects.add(numbers[i])
+		}
+	})
+}
+
+// outside returns the pages that were not zeros, and are not among the given ones, which are ascending.
+func outside(tree *hashtree.Tree, data []page.Number) (holes []page.Number) {
+	for n := range page.Number(tree.Pages()) {
+		if len(data) > 0 && data[0] == n {
+			data = data[1:]
+		} else if tree.Get(n) != page.Absent {
+			holes = append(holes, n)
+		}
+	}
+	return holes
 }

@@ -35,9 +35,8 @@ func TestAScanAfterACheckIsExactWhateverTheTrackerMissed(t *testing.T) {
 			require.NoError(t, m.FillHashed(numbers, sums(content, page.Sum), content))
 		}
 		for range 4 {
-			m.KeepScanned(rapid.Bool().Draw(t, "keep"))
 			numbers, content := want.change(t)
-			require.NoError(t, m.write(numbers, content))
+			require.NoError(t, m.write(numbers, content, func(int, int, bool) error { return nil }))
 
 			// Neither of these may pass a page for one that the tree has.
 			require.NoError(t, m.ReadHashed(numbers, make([]page.Hash, len(numbers)), content))

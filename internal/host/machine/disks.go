@@ -113,7 +113,7 @@ func errIfUnsettled(r *ledger.Desktop, owned cluster.Epoch) error {
 	switch {
 	case owned == 0:
 		return fmt.Errorf("desktop %s is %w", r.Name, ledger.ErrNotHere)
-	case r.Epoch != owned || r.Presence != ledger.Resident:
+	case r.Epoch != owned || r.Presence != ledger.Resident || r.RollingBack():
 		return fmt.Errorf("desktop %s is %w", r.Name, ledger.ErrBusy)
 	}
 	return nil

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
+	"golang.org/x/sys/unix"
 	"pgregory.net/rapid"
 
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
@@ -36,6 +37,7 @@ type puppet struct {
 func (p *puppet) Config() guest.Config    { return p.config }
 func (p *puppet) Memory() *memory.Region  { return p.region }
 func (p *puppet) Tracker() memory.Tracker { return &p.tracker }
+func (p *puppet) Paused() bool            { return false }
 func (p *puppet) Done() <-chan struct{}   { return p.done }
 
 func (p *puppet) Close() error {
@@ -44,7 +46,11 @@ func (p *puppet) Close() error {
 }
 
 func newPuppet(t require.TestingT, c guest.Config) *puppet {
-	region, err := memory.Create(pages * page.Size)
+	create := func() (*memory.Region, error) { return memory.Create(pages * page.Size) }
+	if c.Memory != nil {
+		create = c.Memory.Dup
+	}
+	region, err := create()
 	require.NoError(t, err)
 	tracker, err := memory.NewComparingTracker(region)
 	require.NoError(t, err)
@@ -104,7 +110,6 @@ func TestTheTreeFollowsMemoryThroughAnArrivalAndARun(t *testing.T) {
 
 		written := []page.Number{0}
 		for range 4 {
-			m.KeepScanned(rapid.Bool().Draw(t, "keep"))
 			numbers, content := want.change(t)
 			for i, n := range numbers {
 				require.NoError(t, p.region.Write(n, page.At(content, i)))
@@ -156,6 +161,45 @@ func TestAnAuditTrustsNoEarlierHash(t *testing.T) {
 	require.Equal(t, want.root(), tree.Root())
 }
 
+func TestWritesThatTheTrackerMissesShowInAnAuditAndInReads(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		p := newPuppet(t, guest.Config{})
+		defer p.Close()
+		m, want := &Machine{Guest: p}, new(model)
+		require.NoError(t, m.Fill(want.change(t)))
+		require.NoError(t, m.Settle())
+		for range 3 {
+			numbers, content := want.change(t)
+			require.NoError(t, m.write(numbers, content, func(int, int, bool) error { return nil })) // which makes holes too
+			require.NoError(t, p.tracker.Reset())
+			if rapid.Bool().Draw(t, "read") {
+				hashes := make([]page.Hash, len(numbers))
+				require.NoError(t, m.ReadHashed(numbers, hashes, make([]byte, len(content))))
+				require.Equal(t, sums(content, Sum), hashes)
+			}
+			tree, err := m.Audit()
+			require.NoError(t, err)
+			require.Equal(t, want.root(), tree.Root())
+		}
+	})
+}
+
+func TestAnAuditFindsAnyOneBit(t *testing.T) {
+	p := newPuppet(t, guest.Config{})
+	defer p.Close()
+	m, content := &Machine{Guest: p}, bytes.Repeat([]byte{7}, page.Size)
+	require.NoError(t, m.Fill([]page.Number{pages - 1}, content))
+	rapid.Check(t, func(t *rapid.T) {
+		require.NoError(t, m.Settle())
+		bit := rapid.IntRange(0, 8*page.Size-1).Draw(t, "bit")
+		content[bit/8] ^= 1 << (bit % 8)
+		require.NoError(t, p.region.Write(pages-1, content))
+		tree, err := m.Audit()
+		require.NoError(t, err)
+		require.Equal(t, Sum(content), tree.Get(pages-1))
+	})
+}
+
 type puppeteer struct {
 	guest.Driver
 	t    *testing.T
@@ -190,4 +234,27 @@ func TestAPoolReportsExitsAndLetsTheLivingGo(t *testing.T) {
 	pool.Close()
 	<-created.Guest.(*puppet).closed
 	require.Empty(t, exits)
+}
+
+// To the kernel's two counts, a page that is allocated and never written is as one that is swapped out.
+func TestAnAuditFillsNoHolesWhetherOrNotTheKernelCanListThem(t *testing.T) {
+	for _, listed := range []bool{true, false} {
+		p := newPuppet(t, guest.Config{})
+		defer p.Close()
+		m, want := &Machine{Guest: p}, model{1: 7, pages - 1: 7}
+		for _, n := range []page.Number{1, pages - 1} {
+			require.NoError(t, p.region.Write(n, bytes.Repeat([]byte{7}, page.Size)))
+		}
+		if !listed {
+			require.NoError(t, unix.Fallocate(int(p.region.File().Fd()), 0, 0, page.Size))
+			_, known := p.region.Held(nil, 0, pages)
+			require.False(t, known)
+		}
+		tree, err := m.Audit()
+		require.NoError(t, err)
+		require.Equal(t, want.root(), tree.Root())
+		data, err := p.region.Data()
+		require.NoError(t, err)
+		require.Equal(t, []page.Number{1, pages - 1}, data)
+	}
 }

@@ -15,6 +15,8 @@ import (
 
 // A Pool is all the guests of a node.
 type Pool struct {
+	Leftovers Leftovers
+
 	stragglers guest.Stragglers // that Adopt has left
 
 	drivers map[string]guest.Driver
@@ -61,6 +63,22 @@ func (p *Pool) Check(name string, spec ledger.Spec) error {
 	return driver.Check(configOf(name, spec))
 }
 
+// Match says why this node cannot continue a desktop that booted with an accelerator, if it cannot.
+func (p *Pool) Match(spec ledger.Spec, booted guest.Accelerator) error {
+	if driver, ok := p.drivers[spec.Guest].(guest.Accelerated); ok {
+		return driver.Match(booted)
+	}
+	return nil
+}
+
+// Fastest returns the best accelerator that this node has for a desktop.
+func (p *Pool) Fastest(spec ledger.Spec) guest.Accelerator {
+	if driver, ok := p.drivers[spec.Guest].(guest.Accelerated); ok {
+		return driver.Fastest()
+	}
+	return ""
+}
+
 // Unable says why, for each kind of guest that this node cannot run.
 func (p *Pool) Unable() map[string]string { return guest.Unable(p.drivers) }
 
@@ -76,11 +94,21 @@ func (p *Pool) Create(ctx context.Context, name string, spec ledger.Spec) (*Mach
 	return p.create(ctx, spec, configOf(name, spec))
 }
 
-// Receive is Create for a desktop whose memory is coming from another node.
-func (p *Pool) Receive(ctx context.Context, name string, spec ledger.Spec) (*Machine, error) {
+// Receive is Create for a desktop whose memory is coming from another node. The guest starts with any leftover of that desktop.
+func (p *Pool) Receive(ctx context.Context, name string, spec ledger.Spec, booted guest.Accelerator) (*Machine, error) {
 	c := configOf(name, spec)
-	c.Arriving = true
-	return p.create(ctx, spec, c)
+	c.Arriving, c.Accelerator = true, booted
+	left := p.Leftovers.take(c)
+	if left == nil {
+		return p.create(ctx, spec, c)
+	}
+	defer left.free()
+	c.Memory = left.region
+	m, err := p.create(ctx, spec, c)
+	if err == nil {
+		m.prints.Store(left.prints)
+	}
+	return m, err
 }
 
 func (p *Pool) create(ctx context.Context, spec ledger.Spec, c guest.Config) (*Machine, error) {
@@ -146,4 +174,5 @@ func (p *Pool) Find(id string) *Machine {
 func (p *Pool) Close() {
 	close(p.closing)
 	p.watchers.Wait()
+	p.Leftovers.KeepOnly(func(string) bool { return false })
 }

@@ -47,7 +47,11 @@ func (t *Timeline) aim(e *Event) {
 	if len(among) == 0 {
 		among = e.Nodes
 	}
-	node := among[t.Rand("event", e.Kind, e.Day, e.At, e.Sites).IntN(len(among))]
+	e.Hit(t.Scenario, among[t.Rand("event", e.Kind, e.Day, e.At, e.Sites).IntN(len(among))])
+}
+
+// Hit sets what the fault hits, given the one of its Nodes that has been drawn.
+func (e *Event) Hit(s *scenario.Scenario, node cluster.Node) {
 	if e.HitSites = e.Sites; e.Kind.OnNode() || len(e.Sites) == 0 {
 		e.HitSites = []cluster.Site{node.Site()}
 	}
@@ -55,7 +59,7 @@ func (t *Timeline) aim(e *Event) {
 	case e.Kind.OnNode():
 		e.HitNodes = []cluster.Node{node}
 	case e.Kind == scenario.PowerCut:
-		e.HitNodes = t.Nodes(e.HitSites)
+		e.HitNodes = s.Nodes(e.HitSites)
 	}
 }
 
@@ -73,4 +77,21 @@ func (t *Timeline) drawPatches() {
 			}
 		}
 	}
+}
+
+// A Window is the hours in which a desktop will be patched and restarted. The operator knows its day, and not its moment.
+type Window struct {
+	Person      *Person
+	From, Until time.Duration
+}
+
+// Windows returns what nodes may be told of a patch's reboots, once it is published.
+func (t *Timeline) Windows(e *Event) (windows []Window) {
+	for _, s := range t.Steps {
+		if s.Action == Patch && s.Event == e {
+			from := t.Midnight(s.Day) + t.LabTime(e.At)
+			windows = append(windows, Window{s.Person, from, from + t.LabTime(e.Rollout.Over)})
+		}
+	}
+	return windows
 }

@@ -45,6 +45,7 @@ type Fault struct {
 
 // A World is what the lab knows of a run.
 type World struct {
+	Hush   time.Duration // as in probe.Setup
 	Faults []Fault
 	End    clock.Time              // when the lab stopped listening
 	When   func(clock.Time) string // names an instant for people

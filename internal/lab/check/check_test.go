@@ -340,3 +340,14 @@ func BenchmarkCheckOverlayOf128MiB(b *testing.B) {
 		s.verdict()
 	}
 }
+
+func TestARareHeartbeatLetsNoLaterFaultExplainADeath(t *testing.T) {
+	for gone, violations := range map[int]int{1000: 1, 9001: 0} {
+		s, a := begin()
+		a.beat(400).die(gone)
+		s.hit("a/1", 9000, 9500)
+		s.on("a/2", 2).boot(12_000).beat(end)
+		verdict := s.Check(World{Faults: s.faults, End: ms(end), When: func(clock.Time) string { return "" }, Hush: 10 * time.Second})
+		require.Len(t, verdict.Violations, violations)
+	}
+}

@@ -27,6 +27,7 @@ type stop struct {
 	heirs    []cluster.Node // to which ownership may have passed during it
 	sites    []cluster.Site // at the ends of the attempt that paused it
 	killed   bool           // from is only the last that was heard
+	gone     clock.Time     // when its process was seen to have ended
 	paused   bool
 	rebooted bool
 }
@@ -50,7 +51,7 @@ func (c *checker) checkStops() (outages []outage) {
 	defer func() { outages = append(outages, orders...) }()
 	var reported clock.Time // stops that begin before this are part of a violation already
 	for _, s := range stops {
-		if s.rebooted && c.rebooting(min(s.from.Add(silence), s.to)) && c.rebooting(s.to) {
+		if s.rebooted && c.rebooting(min(c.deadBy(s), s.to)) && c.rebooting(s.to) {
 			orders = append(orders, outage{stop: s, fault: noFault})
 			continue
 		}
@@ -83,7 +84,7 @@ func (c *checker) checkStops() (outages []outage) {
 	}
 	if len(c.runs) == 0 {
 		c.violate(KeepsRunning, c.End, "never ran")
-	} else if last := c.runs[len(c.runs)-1]; last.stop != nil || c.End.Sub(last.until) > silence+Limit || last.gone < c.End {
+	} else if last := c.runs[len(c.runs)-1]; last.stop != nil || c.End.Sub(last.until) > silence+c.Hush+Limit || last.gone < c.End {
 		c.violate(KeepsRunning, last.until, "stopped on %s, and never ran again", last.node)
 	}
 	return outages
@@ -103,7 +104,7 @@ func merge(outages []outage, o outage) []outage {
 func (c *checker) gaps() []stop {
 	var gaps []stop
 	for before, after := range c.successions() {
-		s := stop{what: "stopped", from: before.until, to: max(before.until, after.start.At), node: before.node, killed: before.stop == nil}
+		s := stop{what: "stopped", from: before.until, to: max(before.until, after.start.At), node: before.node, killed: before.stop == nil, gone: before.gone}
 		moved := after.process != before.process && !after.start.Booted
 		if s.paused = !s.killed && (moved || !before.stop.LeaseExpired); s.paused {
 			s.what = "was frozen"
@@ -143,11 +144,16 @@ func (c *checker) diskWaits() []stop {
 	return waits
 }
 
+// deadBy returns the last instant at which a desktop can have been killed. Its connection's end says more than a rare heartbeat does.
+func (c *checker) deadBy(s stop) clock.Time {
+	return min(s.from.Add(c.Hush), max(s.from, s.gone)).Add(silence)
+}
+
 // explain finds a fault that was under way before the stop had passed the limit.
 func (c *checker) explain(s stop) (outage, bool) {
 	latest := s.from.Add(Limit)
 	if s.killed {
-		latest = s.from.Add(silence)
+		latest = c.deadBy(s)
 	}
 	latest = min(latest, s.to)
 	// A node that is well enough to pause a desktop has got over any fault that has ended.

@@ -59,10 +59,23 @@ func (s *agingStandIn) age() {
 }
 
 // patch writes so much to new places on the disk. The desktop must be halted, or a round under way would count as sending it.
-func (s *agingStandIn) patch(sizeMiB float64) {
-	bytes := pagesOf(sizeMiB*s.size) * bytesOf(s.profile.OverlayMix)
-	s.whole.bytes += bytes
+//
+// The part that all desktops share goes as references, to a site that holds it as a layer by now, from one that does too.
+func (s *agingStandIn) patch(p *scenario.Rollout, holds func(*site) bool) {
+	cost := func(shared bool) float64 {
+		perBlock := bytesOf(s.profile.OverlayMix)
+		if private := p.PrivatePercent / 100; shared {
+			perBlock = private*perBlock + (1-private)*referenceBytes
+		}
+		return pagesOf(p.MiB*s.size) * perBlock
+	}
+	everywhere := true
+	for _, site := range s.world.sites {
+		everywhere = everywhere && holds(site)
+	}
+	s.whole.bytes += cost(everywhere)
 	for _, r := range s.state.copies {
+		bytes := cost(holds(s.site) && holds(r.site))
 		r.still, r.patch = r.still+bytes, r.patch+bytes
 	}
 }
@@ -72,15 +85,16 @@ func (s *agingStandIn) boot() {
 	s.age()
 	s.state.discardMemory()
 	s.whole = bulk{s.whole.bytes - s.whole.memory + s.bootedMemory(), s.bootedMemory()}
+	s.situation.Booted = s.world.wall()
 	s.reboot()
 }
 
 // update writes a patch, and then reboots.
-func (s *agingStandIn) update(sizeMiB float64) {
+func (s *agingStandIn) update(p *scenario.Rollout, holds func(*site) bool) {
 	wasStopped := s.stopped
 	s.stopped = true
 	s.aim()
-	s.patch(sizeMiB)
+	s.patch(p, holds)
 	s.boot()
 	s.stopped = wasStopped
 	s.aim()

@@ -4,23 +4,28 @@ import (
 	"cmp"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/lab/calendar"
 	"github.com/driftdesk/driftdesk/internal/lab/report"
 	"github.com/driftdesk/driftdesk/internal/lab/scenario"
 	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
-// A Bound is the most trips of a calendar that could be on time, by the simulator's counts of bytes.
-// It is for a policy that knows every regular's future, is told of published patches, and wastes nothing. So none will reach it.
+// A Bound is the most trips of a calendar that could arrive within some time, by the simulator's counts of bytes.
+// It is for a policy that knows every regular's future and every fault, and is told of published patches. So none will reach it.
 type Bound struct {
-	// MovingAhead has only first visits to send, and trips home that a cut stops.
+	// MovingAhead counts first visits, trips home that a cut stops, and what must leave an office in a working day. Nights cost nothing.
 	MovingAhead report.Punctuality
 
 	// Staying moves no desktop until it is asked for, so all that changes between two visits to an office must enter there.
 	Staying report.Punctuality
+
+	// Never is how many desktops cannot come before their user has gone elsewhere, since a cut parts them for all that time.
+	Never int
 }
 
 // A job is bytes that must enter an office between two times, for a trip to be on time.
@@ -36,6 +41,7 @@ type bounder struct {
 	cutOff          int // and these, unless they have gone ahead
 	visits          map[visitDay][]job
 	all             map[*site][]job
+	stays           map[visitDay][]stay
 	left            map[*replica]time.Duration // when its desktop last left it behind
 	returns         map[shiftOf]time.Duration
 }
@@ -48,27 +54,34 @@ type (
 	shiftOf struct{ person, day int }
 )
 
-// BoundOf returns a calendar's.
-func BoundOf(s *scenario.Scenario) (Bound, error) {
+// BoundOf returns a calendar's, for trips that may take so long.
+func BoundOf(s *scenario.Scenario, within policy.DayTime) (Bound, error) {
 	if s.Calendar == nil {
 		return Bound{}, errors.New("only a calendar has a bound")
 	}
 	b := bounder{
 		month:  &month{world: worldOf(s, startOf(s)), timeline: calendar.Draw(s)},
 		visits: map[visitDay][]job{}, all: map[*site][]job{}, left: map[*replica]time.Duration{}, returns: map[shiftOf]time.Duration{},
+		stays: map[visitDay][]stay{},
 	}
+	b.due = b.scale.Clock(within)
 	b.collect()
-	var visitsLate, allLate float64
+	whole := func(late float64) int { return int(math.Ceil(late - 1e-6)) }
+	var daysLate, allLate int
 	for _, planned := range s.Sites {
 		office := b.sites[planned.Name]
 		for day := range s.Calendar.LastDay() + 2 {
-			visitsLate += b.leastLate(office, b.visits[visitDay{office, day}], policy.Minute)
+			daysLate += whole(b.leastLate(office, b.visits[visitDay{office, day}], policy.Minute))
+			if stays := b.stays[visitDay{office, day}]; len(stays) > 0 {
+				daysLate += whole(b.leastLateOut(office, stays))
+			}
 		}
-		allLate += b.leastLate(office, b.all[office], policy.Hour)
+		allLate += whole(b.leastLate(office, b.all[office], policy.Hour))
 	}
 	return Bound{
-		MovingAhead: report.Punctuality{Trips: b.trips, Late: b.stranded + int(visitsLate)},
-		Staying:     report.Punctuality{Trips: b.trips, Late: b.stranded + b.cutOff + int(max(visitsLate, allLate))},
+		MovingAhead: report.Punctuality{Trips: b.trips, Late: b.stranded + daysLate},
+		Staying:     report.Punctuality{Trips: b.trips, Late: b.stranded + b.cutOff + max(daysLate, allLate)},
+		Never:       b.leastNever(),
 	}, nil
 }
 
@@ -104,8 +117,7 @@ func (b *bounder) collect() {
 				b.left[d.state.copyAt(office, bulk{})] = s.At
 			}
 		case calendar.Patch:
-			r := s.Event.Rollout
-			d.patch(r.MiB * map[bool]float64{true: r.PrivatePercent / 100, false: 1}[r.Published])
+			d.patch(s.Event.Rollout, func(*site) bool { return s.Event.Rollout.Published })
 			d.boot()
 		default:
 		}
@@ -127,10 +139,72 @@ func (b *bounder) arrive(d *agingStandIn, s calendar.Step) {
 		b.visits[key], b.all[office] = append(b.visits[key], visit), append(b.all[office], visit)
 	case carries(d.home, office, s.At) == 0:
 		b.cutOff++
-	case i >= 0:
-		lack, _ := d.state.lack(d.state.copies[i], nil)
-		b.all[office] = append(b.all[office], job{b.left[d.state.copies[i]], s.At + b.due, lack})
+	default:
+		if i >= 0 {
+			lack, _ := d.state.lack(d.state.copies[i], nil)
+			b.all[office] = append(b.all[office], job{b.left[d.state.copies[i]], s.At + b.due, lack})
+		}
+		if key := (visitDay{office, s.Day}); returns && back > s.At+b.due {
+			b.stays[key] = append(b.stays[key], b.stayOf(d, office.nodes[s.Person.Index%len(office.nodes)], s.At+b.due, back))
+		}
 	}
+}
+
+// stayOf describes the time in which a desktop is in use on a node. If that dies, only the memory that it boots with need leave.
+func (b *bounder) stayOf(d *agingStandIn, host cluster.Node, from, leaves time.Duration) stay {
+	s, booted, memory := stay{from: from, leaves: leaves, by: leaves + b.due}, from, &d.state.pools[memoryPool]
+	for _, e := range b.timeline.Events {
+		if slices.Contains(fatal, e.Kind) && slices.Contains(e.HitNodes, host) && e.From < leaves {
+			booted = max(booted, e.From)
+		}
+	}
+	rewrites := memory.replaced + memory.spread
+	if booted > from {
+		s.stocks = append(s.stocks, stock{from: booted, bytes: d.bootedMemory(), lacking: 1, excused: rewrites})
+	}
+	for i, p := range d.state.pools {
+		next := stock{from: booted, bytes: p.size, spoilt: p.replaced + p.spread}
+		if p.disk {
+			next.from = from
+		} else if i == touchPool {
+			next.excused = rewrites
+		}
+		s.stocks = append(s.stocks, next)
+	}
+	return s
+}
+
+// leastNever returns Bound.Never. A desktop spends all of a cut on one side of it, so its user's stays on the other side go without.
+// Cuts may overlap, so only a person's worst counts.
+func (b *bounder) leastNever() (never int) {
+	asks := make([][]*calendar.Step, len(b.timeline.People))
+	for i := range b.timeline.Steps {
+		if s := &b.timeline.Steps[i]; s.Action.Asks() && s.At >= b.timeline.MeasuredAfter {
+			asks[s.Person.Index] = append(asks[s.Person.Index], s)
+		}
+	}
+	for _, steps := range asks {
+		var worst int
+		for _, e := range b.timeline.Events {
+			if !severs(e) {
+				continue
+			}
+			inside := map[bool]int{}
+			for i, s := range steps {
+				next := slices.IndexFunc(steps[i:], func(later *calendar.Step) bool { return later.Site != s.Site })
+				if s.At > e.From && next > 0 && steps[i+next].At < e.Until {
+					inside[slices.Contains(e.HitSites, s.Site)]++
+				}
+			}
+			worst = max(worst, min(inside[true], inside[false]))
+		}
+		never += worst
+	}
+	return never
+}
+
+func severs(e *calendar.Event) bool {
+	return e.Kind == scenario.IsolateSite || e.Kind == scenario.PowerCut
 }
 
 // capacity returns the bytes that one direction of a site's link could carry between two times.
@@ -145,7 +219,7 @@ func (b *bounder) capacity(s *site, inwards bool, from, until time.Duration) (by
 				next = min(next, e.From)
 			case e.Kind == scenario.SlowLink:
 				mbit, next = min(mbit, e.Mbit), min(next, e.Until)
-			case e.Kind == scenario.IsolateSite || e.Kind == scenario.PowerCut:
+			case severs(e):
 				mbit, next = 0, min(next, e.Until)
 			}
 		}

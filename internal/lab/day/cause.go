@@ -69,8 +69,8 @@ func (u *user) cause() cause {
 // explain gives each late trip its cause.
 func (m *month) explain() {
 	for i, t := range m.report.Trips {
-		if m.report.IsLate(t) {
-			m.report.Trips[i].Why = string(m.causes[tripKey{t.Desktop, time.Duration(t.At)}])
+		if why, known := m.causes.Load(tripKey{t.Desktop, time.Duration(t.At)}); known && m.report.IsLate(t) {
+			m.report.Trips[i].Why = string(why.(cause))
 		}
 	}
 }

@@ -16,6 +16,9 @@ const ledgerTime = 5 * time.Millisecond
 // clockChecks is how many times the schedulers of a waiting move plan before it is due, if nothing else makes them. A real one plans all the time.
 const clockChecks = 16
 
+// mostReviewsSkipped is how many of a host's reviews one stands for, at most, in a terse world.
+const mostReviewsSkipped = 6
+
 // A desktop is one, with what its host does for it.
 type desktop struct {
 	world   *world
@@ -30,16 +33,22 @@ type desktop struct {
 	previous *site
 	routine  policy.Routine
 	senders  []*sender // by site, for this stay and any earlier one here
+	cover    *cover    // nil if it is to have no off-site copy
 	review   timer
 	pending  *request
 	watched  clock.Time // since when its host has
-	arrived  func()     // if not nil, is called after each move
+
+	situation policy.Situation
+	arrived   func()         // if not nil, is called after each move
+	advance   func(to *site) // asks for a move ahead, if the situation ever allows one
 }
 
 // A request is for a move.
 type request struct {
 	to      *site
+	ahead   bool // of its user, who has not asked
 	asked   clock.Time
+	waited  time.Duration // by its user, before that
 	pauses  []report.Millis
 	bytes   float64
 	ended   func(outcome report.Outcome, reason string)
@@ -56,6 +65,7 @@ func (r *request) describe(entry report.Move, now clock.Time, outcome report.Out
 func (w *world) addDesktop(number int, at *site, memory int64, whole bulk, pools []pool) *desktop {
 	d := &desktop{world: w, number: number, memory: memory, whole: whole, site: at, previous: at, watched: w.now}
 	d.routine.Site, d.state.at = at.name, w.now
+	at.hold(memory)
 	for _, p := range pools {
 		d.state.add(p)
 	}
@@ -67,8 +77,15 @@ func (d *desktop) aim() {
 	w := d.world
 	var prospects []policy.Prospect
 	free := !d.stopped && !d.site.silent && !d.site.held
-	if d.review.stop(); d.pending == nil && free {
-		prospects = d.routine.Prospects(w.wall(), w.scale, w.due)
+	if d.review.stop(); free && (d.pending == nil || d.pending.ahead) {
+		prospects = d.routine.Plan(w.wall(), w.scale, w.due, d.situation)
+	}
+	if r := d.pending; r != nil && r.ahead {
+		if !r.to.silent && slices.ContainsFunc(prospects, func(p policy.Prospect) bool { return p.Site == r.to.name && !p.Goes.IsZero() }) {
+			prospects = nil
+		} else {
+			d.end(report.Superseded, "")
+		}
 	}
 	for _, s := range d.senders {
 		wanted := d.pending != nil && d.pending.to == s.flow.to || slices.ContainsFunc(prospects, func(p policy.Prospect) bool { return p.Site == s.flow.to.name })
@@ -87,19 +104,29 @@ func (d *desktop) aim() {
 			d.senderTo(to).copyAhead(p)
 		}
 	}
+	if d.cover != nil {
+		d.cover.aim(prospects, free)
+	}
 	if len(prospects) > 0 {
-		d.review.set(w, w.stretch(w.scale.Clock(policy.ReviewEvery), prospects[0].Leaves), d.aim)
+		wait, leaves := w.scale.Clock(policy.ReviewEvery), prospects[0].Leaves
+		if w.terse { // a plan hardly changes until its time is near
+			wait = min(max(wait, leaves.Sub(w.wall())/2), mostReviewsSkipped*wait)
+		}
+		d.review.set(w, w.stretch(wait, leaves), d.aim)
 	}
 }
 
-func (d *desktop) senderTo(to *site) *sender {
-	for _, s := range d.senders {
+func (d *desktop) senderTo(to *site) *sender { return d.senderAmong(&d.senders, to) }
+
+func (d *desktop) senderAmong(senders *[]*sender, to *site) *sender {
+	for _, s := range *senders {
 		if s.flow.from == d.site && s.flow.to == to {
 			return s
 		}
 	}
-	d.senders = append(d.senders, newSender(d, to))
-	return d.senders[len(d.senders)-1]
+	s := newSender(d, to)
+	*senders = append(*senders, s)
+	return s
 }
 
 // ask requests a move, in place of any other. It is cancelled once it has taken longer than limit, unless that is zero.
@@ -144,9 +171,17 @@ func (d *desktop) arrive(to *site, asked clock.Time, bytes float64) {
 	d.state.copies = slices.DeleteFunc(d.state.copies, func(r *replica) bool { return r.site == to })
 	d.state.copyAt(d.site, bulk{})
 	d.state.forget()
+	d.cover.arrived(d.site, w.wallOf(asked))
+	d.site.hold(-d.memory)
+	to.hold(d.memory)
+	if d.routine.Came = (time.Time{}); d.pending.ahead {
+		d.routine.Came = w.wall()
+	} else {
+		d.routine.Trips = travel.WithTrip(d.routine.Trips, policy.Trip{From: d.site.name, To: to.name, Asked: w.wallOf(asked), Took: w.now.Sub(asked), Bytes: int64(bytes)}, 0)
+	}
 	d.end(report.Arrived, "")
 	d.routine.Hints = slices.DeleteFunc(d.routine.Hints, func(h policy.Hint) bool { return h.Site == to.name })
-	d.routine.Site, d.routine.Trips = to.name, travel.WithTrip(d.routine.Trips, policy.Trip{From: d.site.name, To: to.name, Asked: w.zero.Add(time.Duration(asked)), Took: w.now.Sub(asked), Bytes: int64(bytes)}, 0)
+	d.routine.Site, d.situation.Booted = to.name, time.Time{}
 	d.previous, d.site, d.watched = d.site, to, w.now
 	if d.rehost(); d.arrived != nil {
 		d.arrived()

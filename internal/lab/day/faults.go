@@ -19,7 +19,7 @@ func (r *run) inject(phase *scenario.Phase, f *scenario.Fault) {
 		if f.Kind == scenario.SlowLink && (site.Name == node.Site() || slices.Contains(f.Sites, site.Name)) {
 			entry.Target = string(site.Name)
 			w.setRates(site, f.Mbit, phase.Shaped)
-			w.after(f.For, func() { w.setRates(site, site.UplinkMbit, phase.Shaped) })
+			w.after(f.For, func() { w.setRates(site, unimpaired, phase.Shaped) })
 		}
 	}
 	r.report.Faults = append(r.report.Faults, entry)

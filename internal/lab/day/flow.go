@@ -30,6 +30,7 @@ type flow struct {
 	from, to *site
 	meters   [2]*meter // up, then down
 	open     bool
+	ahead    bool // it is a copy ahead
 	touched  bool
 
 	rate    int64
@@ -66,6 +67,14 @@ func (f *flow) progress(now clock.Time) {
 	sent := min(float64(min(f.rate, cmp.Or(f.most, f.rate)))*now.Sub(f.since).Seconds(), f.left)
 	f.since = now
 	f.count(sent)
+}
+
+// hasProgressed reports whether its schedulers should hear how far it has come. A copy ahead keeps its place whatever it has left.
+func (f *flow) hasProgressed(terse bool) bool {
+	if terse && f.ahead {
+		return f.left < f.told/2
+	}
+	return f.left < f.told*0.9
 }
 
 func (f *flow) count(sent float64) {

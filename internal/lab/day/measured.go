@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/travel"
 	"github.com/driftdesk/driftdesk/internal/lab/report"
 	"github.com/driftdesk/driftdesk/internal/policy"
 )
@@ -46,6 +47,16 @@ type Desktop struct {
 	Hot     float64                  // what any move sends, however fresh its standby
 	Lacks   map[cluster.Site]float64 // by each site that has a standby
 	Legs    []Leg
+
+	User  cluster.Site // where its user is
+	Free  bool         // as in policy.Situation
+	Patch Patch
+}
+
+// A Patch is bytes that all of a desktop's standbys come to lack at once.
+type Patch struct {
+	At    time.Time
+	Bytes float64
 }
 
 // A Leg is a stay and the trip that ends it.
@@ -53,6 +64,8 @@ type Leg struct {
 	Churn float64 // bytes a second, during the stay
 	To    cluster.Site
 	Asked time.Time
+
+	Homewards bool
 }
 
 // An Outcome is what became of a Leg's trip.
@@ -79,7 +92,7 @@ func Play(ctx context.Context, c Cluster) (Result, error) {
 	for _, name := range slices.Sorted(maps.Keys(c.Sites)) {
 		s := w.addSite(name, c.Sites[name].Nodes, measuredDelay)
 		w.setUplink(&s.up, c.Sites[name].Uplink)
-		w.setUplink(&s.down, c.Sites[name].Uplink)
+		w.setUplink(&s.down, c.Sites[name].Uplink.Inwards())
 	}
 	r := Result{Outcomes: make([][]Outcome, len(c.Desktops)), Period: c.Until.Sub(c.Now) / measuredPeriods, Traffic: map[cluster.Site][]Traffic{}}
 	desktops := make([]*desktop, len(c.Desktops))
@@ -129,9 +142,27 @@ func (w *world) addMeasured(number int, m Desktop, outcomes []Outcome) *desktop 
 	for _, name := range slices.Sorted(maps.Keys(m.Lacks)) {
 		d.state.copyAt(w.sites[name], bulk{bytes: m.Lacks[name]})
 	}
+	d.situation.Free, d.situation.Connected = m.Free, m.Legs[0].Homewards
+	d.advance = func(to *site) { d.ask(&request{to: to, ahead: true, ended: func(report.Outcome, string) {}}, 0) }
 	w.after(0, d.aim)
+	if m.Patch.Bytes > 0 {
+		w.after(m.Patch.At.Sub(w.wall()), func() {
+			for _, standby := range d.state.copies {
+				standby.still += m.Patch.Bytes
+			}
+		})
+	}
+	at, since := m.User, w.wall()
 	for i, leg := range m.Legs {
 		w.after(leg.Asked.Sub(w.wall()), func() {
+			if m.Free { // and so its user is seen at work, and is taken to leave it alone at home
+				gap := w.scale.Clock(policy.UseGap)
+				if leg.Homewards {
+					d.routine.Uses = travel.WithUse(d.routine.Uses, travel.UseOf(at, since, w.wall()), gap)
+				}
+				at, since, d.situation.Connected = leg.To, w.wall(), !leg.Homewards
+				d.routine.Uses = travel.WithUse(d.routine.Uses, travel.UseOf(at, since, since), gap)
+			}
 			move := &request{to: w.sites[leg.To]}
 			move.ended = func(outcome report.Outcome, _ string) {
 				outcomes[i] = Outcome{Arrived: outcome == report.Arrived || outcome == report.Skipped, Took: w.now.Sub(move.asked), Sent: move.bytes}
@@ -139,7 +170,9 @@ func (w *world) addMeasured(number int, m Desktop, outcomes []Outcome) *desktop 
 					d.state.replace(0, changing(m.Legs[i+1]))
 				}
 			}
-			d.state.copyAt(move.to, d.whole).still += m.Hot
+			if move.to != d.site {
+				d.state.copyAt(move.to, d.whole).still += m.Hot
+			}
 			d.ask(move, 0)
 		})
 	}

@@ -5,10 +5,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/travel"
 	"github.com/driftdesk/driftdesk/internal/lab/calendar"
 	"github.com/driftdesk/driftdesk/internal/lab/report"
 	"github.com/driftdesk/driftdesk/internal/lab/scenario"
@@ -28,27 +30,36 @@ type month struct {
 	report   *report.Report
 
 	began   clock.Time
+	day     int
 	users   []*user // by their person's index; nil while there is no desktop
 	runs    [][]calendar.Run
 	moves   [][]report.Move
 	waiting atomic.Int64 // users whose desktop is not running where they are
-	causes  map[tripKey]cause
+	causes  sync.Map     // a cause for each tripKey
+	census  census
 	outages outages
+	fetches []*fetch
+	layers  map[layerAt]bool
 }
 
 func newMonth(s *scenario.Scenario, size float64, o Options, result *report.Report) *month {
 	t := calendar.Draw(s)
 	m := &month{
 		world: worldOf(s, startOf(s)), timeline: t, options: o, size: size, report: result,
-		users: make([]*user, len(t.People)), runs: make([][]calendar.Run, len(t.People)), moves: make([][]report.Move, len(t.People)), causes: map[tripKey]cause{},
+		users: make([]*user, len(t.People)), runs: make([][]calendar.Run, len(t.People)), moves: make([][]report.Move, len(t.People)),
+		layers: map[layerAt]bool{},
 	}
 	m.began, m.outages = m.now, newOutages(m)
 	var step time.Duration
 	if step, m.terse = o.pace(t); step > 0 {
 		m.stepper = newStepper(m.world, t, step)
 	}
+	for _, site := range m.inOrder {
+		site.up.schedule.Terse, site.down.schedule.Terse = m.terse, m.terse
+	}
 	for _, site := range s.Sites {
-		m.setRates(site, site.UplinkMbit, true)
+		m.setRates(site, unimpaired, true)
+		m.sites[site.Name].nodeMemory = o.NodeGiB[string(site.Name)] << 30
 	}
 	for _, p := range t.People {
 		if !p.FirstVisit {
@@ -69,6 +80,9 @@ func startOf(s *scenario.Scenario) time.Time {
 // elapsed returns the time on the timeline's clock.
 func (m *month) elapsed() time.Duration { return m.now.Sub(m.began) }
 
+// wallAt returns a time of the timeline as nodes' clocks have it.
+func (m *month) wallAt(at time.Duration) time.Time { return m.wall().Add(at - m.elapsed()) }
+
 func (m *month) play(ctx context.Context) error {
 	t, steps, worlds := m.timeline, m.timeline.Steps, []*world{m.world}
 	if m.stepper != nil {
@@ -82,10 +96,12 @@ func (m *month) play(ctx context.Context) error {
 	over := func() bool { return m.elapsed() >= t.Length && m.waiting.Load() == 0 || m.elapsed() >= last }
 	for day := 0; !over(); day++ {
 		began := m.elapsed()
+		m.day = day
 		for midnight := t.Midnight(day + 1); m.elapsed() < midnight && !over(); {
 			if err := context.Cause(ctx); err != nil {
 				return fmt.Errorf("stopped on day %d: %w", day, err)
 			}
+			m.takeCensus()
 			next := min(midnight, m.elapsed()+m.scale.Clock(policy.Minute))
 			if m.elapsed() < t.Length {
 				next = min(next, t.Length)
@@ -94,7 +110,7 @@ func (m *month) play(ctx context.Context) error {
 				next = min(next, steps[0].At)
 			}
 			for m.advance(m.began.Add(next)); len(steps) > 0 && steps[0].At <= m.elapsed(); steps = steps[1:] {
-				m.take(&steps[0])
+				m.hand(&steps[0])
 			}
 		}
 		m.report.Phases = append(m.report.Phases, report.Phase{Name: fmt.Sprint("day-", day), Length: report.Millis(m.elapsed() - began), Links: traffic(worlds...)})
@@ -108,6 +124,7 @@ func (m *month) play(ctx context.Context) error {
 	slices.SortStableFunc(m.report.Moves, func(a, b report.Move) int { return cmp.Compare(a.At, b.At) })
 	t.Score(m.report, m.runs)
 	m.explain()
+	m.report.CopyAges = m.census.ages()
 	return nil
 }
 
@@ -131,6 +148,17 @@ func (m *month) worldOf(p *calendar.Person) *world {
 	return m.stepper.shards[p.Index%shards].world
 }
 
+// hand leaves a step to its user's shard if it concerns nobody else, since a large calendar has too many to take between steps.
+// Past the calendar's end the run may be over before that shard plays again.
+func (m *month) hand(s *calendar.Step) {
+	private := []calendar.Action{calendar.Arrive, calendar.Sit, calendar.Rest, calendar.Return, calendar.Book}
+	if m.stepper != nil && slices.Contains(private, s.Action) && m.elapsed() < m.timeline.Length {
+		m.worldOf(s.Person).after(0, func() { m.take(s) })
+	} else {
+		m.take(s)
+	}
+}
+
 func (m *month) take(s *calendar.Step) {
 	var u *user
 	if s.Person != nil {
@@ -147,25 +175,40 @@ func (m *month) take(s *calendar.Step) {
 		u.goTo(s)
 	case calendar.Rest:
 		u.connect(false)
+		u.noteUse()
 	case calendar.Return:
 		u.goTo(s)
 	case calendar.Patch:
-		u.update(s.Event.Rollout.MiB)
+		u.update(s.Event.Rollout, func(at *site) bool { return m.layers[layerAt{s.Event, at}] })
 	case calendar.Fail:
 		m.outages.begin(s.Event)
 	case calendar.Recover:
 		m.outages.end(s.Event)
-	case calendar.Book, calendar.Publish:
-		// Nodes have no way to be told of either. So nobody is expected for a booking, and each standby is sent all of a patch.
+	case calendar.Book:
+		u.book(travel.BookingOf(s.Site, m.wallAt(m.timeline.Midnight(s.Day)), m.wallAt(m.timeline.Midnight(s.Day+1))))
+	case calendar.Publish:
+		m.publish(s.Event)
+		for _, w := range m.timeline.Windows(s.Event) {
+			u := m.users[w.Person.Index]
+			u.routine.Reboot = travel.Reboot{From: m.wallAt(w.From), Until: m.wallAt(w.Until)}
+			u.aim()
+		}
 	}
 }
 
-// commuteOf returns what nodes take from a row of the sheet, which has no column for usual days.
+// commuteOf returns what nodes take from a row of the sheet.
 func commuteOf(row *calendar.Row) policy.Commute {
 	c := policy.Commute{Home: row.Home, Work: row.Office}
 	if usual := row.Usual; usual != nil {
 		ofDay := func(at time.Duration) policy.DayTime { return cmp.Or(policy.DayTime(at)%policy.Day, policy.Day) }
 		c.LeavesHome, c.LeavesWork = ofDay(usual.Arrive), ofDay(usual.Leave)
+		var days []time.Weekday
+		for i, goes := range usual.Days {
+			if goes {
+				days = append(days, (time.Monday+time.Weekday(i)+time.Weekday(usual.Arrive/scenario.Day))%7)
+			}
+		}
+		c.Days = travel.WeekdaysOf(days...)
 	}
 	return c
 }

@@ -62,8 +62,14 @@ func parse(t require.TestingT, events string, changes ...string) *scenario.Scena
 	return s
 }
 
+// playMonday leaves desktops where their users are and makes no off-site copies, so that each direction of a link has only its own bytes.
 func playMonday(t *testing.T, events string, changes ...string) *report.Report {
-	return simulate(t, parse(t, events, changes...), Options{})
+	return simulate(t, parse(t, events, changes...), Options{NoMovingAhead: true, NoOffsiteCopies: true})
+}
+
+// playCopiedMonday has off-site copies, as clusters do by default.
+func playCopiedMonday(t *testing.T, events string, changes ...string) *report.Report {
+	return simulate(t, parse(t, events, changes...), Options{NoMovingAhead: true})
 }
 
 // waits returns those of a kind of trip, ascending. One that never ended is infinite.
@@ -114,24 +120,25 @@ func TestNodesTakeTheSheetsTimesOnTheCalendarsClock(t *testing.T) {
 func TestEachDirectionHasTheRateThatNodesWouldUse(t *testing.T) {
 	const patch = "{kind = 'patch', target = 'staff', at = '%s', mib = 1024}"
 	bytes := 3 * (bootedBytes + overlayBytes)
-	for link, mbit := range map[string][2]float64{"downlink_mbit = 20": {20, 100}, "uplink_mbit = 20\ndownlink_mbit = 300": {20, 20}} {
-		r := playMonday(t, fmt.Sprintf(patch+","+patch, "8h", "17h"), `name = "town"`, "name = 'town'\n"+link)
+	for link, mbit := range map[string][2]float64{"downlink_mbit = 20": {20, 100}, "uplink_mbit = 20\ndownlink_mbit = 300": {100, 20}} {
+		r := playCopiedMonday(t, fmt.Sprintf(patch+","+patch, "8h", "17h"), `name = "town"`, "name = 'town'\n"+link)
 		for i, kind := range []report.TripKind{report.Morning, report.Evening} {
 			require.InEpsilon(t, bytes/(0.945*mbit[i]*policy.Mbit), slices.Max(waits(r, kind)), 0.02, link)
 		}
 	}
 }
 
-func TestAPatchCostsItsBytesAndTheMemoryWhetherOrNotItIsPublished(t *testing.T) {
-	for _, published := range []string{"never", "1h"} {
+func TestAPatchCostsTheMemoryAndWhatHasNotBeenPublished(t *testing.T) {
+	for published, share := range map[string]float64{"never": 1, "1h": 0.2} {
 		r := playMonday(t, "{kind = 'patch', target = 'staff', at = '2h', mib = 2048, published = '"+published+"'}")
-		require.InEpsilon(t, 3*(bootedBytes+2*overlayBytes), inbound(r), 0.001)
+		require.InEpsilon(t, 3*(bootedBytes+2*share*overlayBytes+2*(1-share)*262144*referenceBytes), inbound(r), 0.001)
+		require.InDelta(t, 2*2*(1-share)*overlayBytes, float64(r.Phases[0].Links["town"].UpBytes)*payloadShare, mib, "the layer goes once to each other site")
 	}
 }
 
 func TestARebootDiscardsWhatAStandbyLackedOfTheMemory(t *testing.T) {
 	const reboot = "{kind = 'patch', target = 'staff', at = '%dh', mib = 0},"
-	r := playMonday(t, fmt.Sprintf(reboot+reboot, 1, 7)+"{kind = 'isolate-site', target = 'town', for = '7h'}",
+	r := playCopiedMonday(t, fmt.Sprintf(reboot+reboot, 1, 7)+"{kind = 'isolate-site', target = 'town', for = '7h'}",
 		"[[group]]", "churn_idle.memory_percent = 10\n[[group]]", `length = "24h"`, `length = "7h30m"`)
 	require.InEpsilon(t, 3*(bootedBytes+0.05*262144*1034), inbound(r), 0.05)
 }
@@ -144,7 +151,7 @@ func TestADesktopChurnsByItsUse(t *testing.T) {
 
 func TestOnlyAConnectedUserWhoWaitsIsSentAScreen(t *testing.T) {
 	const patch = "{kind = 'patch', target = 'staff', at = '%s', mib = 1024}"
-	r := playMonday(t, fmt.Sprintf(patch+","+patch, "8h", "17h"), "[[group]]", "screen_kbit_s = 4000\n[[group]]")
+	r := playCopiedMonday(t, fmt.Sprintf(patch+","+patch, "8h", "17h"), "[[group]]", "screen_kbit_s = 4000\n[[group]]")
 	desktops := 3 * (bootedBytes + overlayBytes)
 	require.InEpsilon(t, desktops+sum(waits(r, report.Morning))*4e6/8, inbound(r), 0.005)
 	require.InEpsilon(t, desktops, float64(r.Phases[0].Links["town"].UpBytes)*payloadShare, 0.005)
@@ -197,7 +204,7 @@ func TestFaultsOverlap(t *testing.T) {
 				"{kind = 'patch', target = 'staff', at = '8h', mib = 1024}", 3 * (bootedBytes + overlayBytes) / (0.945 * 10 * policy.Mbit) / 60, 0,
 		},
 	} {
-		r := playMonday(t, c.events)
+		r := playCopiedMonday(t, c.events)
 		require.InDelta(t, c.minutes, slices.Max(waits(r, report.Morning))/60, 0.3, name)
 		require.Equal(t, c.reboots, reboots(r), name)
 		require.Less(t, slices.Max(waits(r, report.Evening)), 2.0, name)
@@ -205,7 +212,7 @@ func TestFaultsOverlap(t *testing.T) {
 }
 
 func TestAMoveThatACutOutlastsIsAskedForAgain(t *testing.T) {
-	r := playMonday(t, "{kind = 'patch', target = 'staff', at = '8h', mib = 8000}, {kind = 'isolate-site', target = 'town', at = '8h1m', for = '11m'}")
+	r := playCopiedMonday(t, "{kind = 'patch', target = 'staff', at = '8h', mib = 8000}, {kind = 'isolate-site', target = 'town', at = '8h1m', for = '11m'}")
 	outcomes := map[report.Outcome]int{}
 	for _, m := range r.Moves {
 		outcomes[m.Outcome]++
@@ -215,12 +222,12 @@ func TestAMoveThatACutOutlastsIsAskedForAgain(t *testing.T) {
 }
 
 func TestTheRunGoesOnUntilTheLastMoveHasEnded(t *testing.T) {
-	r := playMonday(t, "{kind = 'isolate-site', target = 'town', at = '16h', for = '400h'}")
+	r := playCopiedMonday(t, "{kind = 'isolate-site', target = 'town', at = '16h', for = '400h'}")
 	require.InDelta(t, 399*3600, waits(r, report.Evening)[2], 2)
 }
 
 func TestADesktopThatCanNeverMoveEndsTheRunToo(t *testing.T) {
-	r := playMonday(t, "", "dirty_mib_s = 0", "dirty_mib_s = 200\nrewrite_percent = 100", `length = "24h"`, `length = "9h"`, "count = 3", "count = 1", "[calendar]", "time_scale = 100\n[calendar]")
+	r := playCopiedMonday(t, "", "dirty_mib_s = 0", "dirty_mib_s = 200\nrewrite_percent = 100", `length = "24h"`, `length = "9h"`, "count = 3", "count = 1", "[calendar]", "time_scale = 100\n[calendar]")
 	require.Equal(t, []float64{math.Inf(1)}, waits(r, report.Morning))
 	require.Equal(t, report.Refused, r.Moves[0].Outcome)
 }

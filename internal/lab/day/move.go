@@ -1,6 +1,7 @@
 package day
 
 import (
+	"errors"
 	"math"
 	"time"
 
@@ -14,9 +15,14 @@ const (
 	// A receiver starts a process in this long, and then loads so many bytes of memory a second.
 	startTime, loadRate = 30 * time.Millisecond, 1.5e9
 
+	// toldWithin is how soon a real flow says that its round has ended.
+	toldWithin = 20 * time.Millisecond
+
 	// A sprint's parity adds a share to it, and at least so many bytes.
 	parityShare, leastParity = 0.2, 6 << 10
 )
+
+var errNoRoom = errors.New("the site lacks the memory")
 
 // A migration carries out what a policy.Move says.
 type migration struct {
@@ -35,7 +41,7 @@ func (s *sender) move(r *request) {
 	s.endRound()
 	s.look.stop()
 	s.prospect, s.request = nil, r
-	(&migration{sender: s}).next()
+	(&migration{sender: s, policy: policy.Move{Ahead: r.ahead, Undoes: s.desktop.routine.Unclaimed()}}).next()
 }
 
 // show sends the desktop's screen to a user who waits for it, or ends that if there is no screen any more.
@@ -67,6 +73,9 @@ func (m *migration) next() {
 		_ = m.policy.Stayed(w.wall(), 0, nil) // it refuses only after pauses
 	}
 	action, err := m.policy.Next(w.wall(), m.opened != 0 && w.now.Sub(m.opened) >= trip+2*ledgerTime, true)
+	if !s.flow.to.takes(s.desktop.memory, s.request.ahead) {
+		err = errNoRoom
+	}
 	if err != nil {
 		s.desktop.end(report.Refused, err.Error())
 		s.desktop.aim()
@@ -74,7 +83,7 @@ func (m *migration) next() {
 	}
 	need := m.policy.Need(int64(bytes))
 	need.Screen = s.desktop.screen
-	w.want(s.flow, need, s.request.asked)
+	w.want(s.flow, need, s.request.asked.Add(-s.request.waited))
 	switch action {
 	case policy.SendRound:
 		m.answered = 0
@@ -99,9 +108,9 @@ func (m *migration) next() {
 // round sends on the stream. A long one leaves out the pools that keep changing.
 func (m *migration) round(bytes float64) {
 	s, w, st := m.sender, m.sender.world, &m.sender.desktop.state
-	cold := make(choice, len(st.pools))
+	cold, now := make(choice, len(st.pools)), w.wall()
 	for i := range st.pools {
-		if !typical(w.wall(), math.MaxInt, max(st.pools[i].gap(), time.Second)).Hot(w.wall()) {
+		if !typical(now, math.MaxInt, max(st.pools[i].gap(), time.Second)).Hot(now) {
 			cold[i] = everyHistory
 		}
 	}
@@ -123,6 +132,10 @@ func (m *migration) round(bytes float64) {
 		}
 		if m.policy.Brief() {
 			wait = max(wait, s.flow.roundTrip())
+		}
+		if wait > toldWithin { // or its schedulers would keep the link for bytes that have gone
+			s.flow.wants = true
+			w.tell(s.flow, false)
 		}
 		s.look.set(w, wait, m.next)
 	}

@@ -43,7 +43,7 @@ func (w *world) meterOf(d *direction) *meter {
 }
 
 func (w *world) want(f *flow, need policy.Need, since clock.Time) {
-	f.open = true
+	f.open, f.ahead = true, need.Class == policy.AheadClass
 	f.wants = f.claim.Want(w.now, need, since) || f.wants
 	w.touch(f)
 }
@@ -66,11 +66,19 @@ func (w *world) close(f *flow) {
 }
 
 func (w *world) tell(f *flow, done bool) {
+	both := !w.terse || done || f.wants || !f.mustTell() // and otherwise it is only to correct a limit
 	f.progress(w.now)
 	up, down, _ := f.claim.Tell(w.now, policy.Unhindered, done)
-	f.told = f.left
-	w.post(&f.from.up, &up, f.ends[0].hears(&up, f.wants))
-	w.post(&f.to.down, &down, f.ends[1].hears(&down, f.wants))
+	if both {
+		f.told = f.left
+	}
+	post := func(to *direction, end *flowEnd, d *policy.Demand) {
+		if both || end.misled(d.Limit) {
+			w.post(to, d, end.hears(d, f.wants))
+		}
+	}
+	post(&f.from.up, &f.ends[0], &up)
+	post(&f.to.down, &f.ends[1], &down)
 	f.wants = false
 }
 
@@ -127,7 +135,7 @@ func (w *world) settle() {
 func (w *world) report() {
 	for _, d := range w.stale {
 		for _, f := range d.meter.sending {
-			if f.progress(w.now); f.most == 0 && f.left < f.told*0.9 {
+			if f.progress(w.now); f.most == 0 && f.hasProgressed(w.terse) {
 				w.tell(f, false)
 			}
 		}
@@ -139,7 +147,8 @@ func (w *world) plan() bool {
 	for _, d := range w.stale {
 		d.stale = false
 		d.soon.stop()
-		w.grants = d.schedule.AppendPlan(w.grants[:0], w.now, d.uplink)
+		w.grants = d.plan(w.grants[:0], w.now)
+		d.acknowledge()
 		for i := range w.grants {
 			f := w.flows[w.grants[i].Flow.Number]
 			f.granted(w.now, &w.grants[i])

@@ -16,9 +16,11 @@ import (
 const MostDays = 366
 
 // DefaultStep is that of a calendar with over mostUnstepped commuters. journal/month-simulator.md compares others.
-const DefaultStep, mostUnstepped = 500 * time.Millisecond, 2000
+const DefaultStep, mostUnstepped = 1500 * time.Millisecond, 2000
 
 const shortestStep, longestStep = 10 * time.Millisecond, 10 * time.Second
+
+const mostNodeGiB = 1 << 20
 
 // Options change a scenario before it is played. Their zero value changes nothing.
 type Options struct {
@@ -34,6 +36,17 @@ type Options struct {
 
 	// Those that are not zero replace the scenario's own keys. Recurring churn is only in phases without moves.
 	RecurringPercent, WrongHints, ScreenKbitS float64
+
+	// NoMovingAhead leaves each desktop where it is until it is asked for, as a site's setting can.
+	// It is off because sites move desktops ahead by default. Turn it on to see what moving ahead gains. See journal/moving-ahead.md.
+	NoMovingAhead bool
+
+	// NoOffsiteCopies leaves those out, which frees the links for trips. It is off because no real cluster can.
+	// Turn it on to see what they cost. See journal/off-site-schedule.md.
+	NoOffsiteCopies bool
+
+	// NodeGiB is the memory of each node at some of a calendar's sites. The others have all that they want.
+	NodeGiB map[string]int64
 
 	// Step, unless it is nil, says how often a calendar's schedulers plan. At zero they hear every demand and plan at each, as for phases.
 	Step *time.Duration
@@ -61,6 +74,16 @@ func (o Options) check(s *scenario.Scenario) error {
 	}
 	if step := o.Step; step != nil && *step != 0 && (s.Calendar == nil || *step < shortestStep || *step > longestStep) {
 		return fmt.Errorf("a step must be 0, or for a calendar from %v to %v", shortestStep, longestStep)
+	}
+	for name, gib := range o.NodeGiB {
+		switch {
+		case s.Calendar == nil || o.Step != nil && *o.Step != 0:
+			return errors.New("nodes' memory can be limited only in a calendar that is played without steps")
+		case !slices.ContainsFunc(s.Sites, func(site scenario.Site) bool { return string(site.Name) == name }):
+			return fmt.Errorf("the scenario has no site %q", name)
+		case gib < 1 || gib > mostNodeGiB:
+			return fmt.Errorf("a node of %s has %d GiB, and must have from 1 to %d", name, gib, mostNodeGiB)
+		}
 	}
 	var length time.Duration
 	for _, phase := range s.Phases {
@@ -91,7 +114,7 @@ func (o Options) pace(t *calendar.Timeline) (step time.Duration, terse bool) {
 			commuters += g.Count
 		}
 	}
-	if commuters > mostUnstepped {
+	if commuters > mostUnstepped && len(o.NodeGiB) == 0 {
 		return DefaultStep, true
 	}
 	return 0, true

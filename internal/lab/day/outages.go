@@ -18,6 +18,9 @@ const (
 
 	// leastNodes is how many a site needs, for its ledger and for a disk.
 	leastNodes = 2
+
+	// leastWitnessed is how many sites a cluster needs for its moves to have witnesses.
+	leastWitnessed = 4
 )
 
 var (
@@ -92,8 +95,11 @@ func (o *outages) assess() {
 		}
 	}
 	changed := o.assessSites()
+	for _, f := range o.fetches {
+		f.aim()
+	}
 	for _, u := range o.users {
-		if u != nil && (o.assessDesktop(u) || changed && u.person.Group.Habit != nil) {
+		if u != nil && (o.assessDesktop(u) || changed) {
 			o.assessMove(u)
 			u.aim()
 			u.pursue()
@@ -105,17 +111,20 @@ func (o *outages) assess() {
 func (o *outages) assessSites() (changed bool) {
 	var all []*site
 	for _, planned := range o.timeline.Sites {
-		s, mbit := o.sites[planned.Name], planned.UplinkMbit
+		s, mbit := o.sites[planned.Name], unimpaired
 		for _, e := range o.hitting(s, scenario.SlowLink) {
 			mbit = min(mbit, e.Mbit)
 		}
 		o.setRates(planned, mbit, true)
 		silent := o.paralysis(s) != nil || len(o.hitting(s, scenario.IsolateSite)) > 0
+		if s.silent {
+			s.reached = o.now
+		}
 		all, changed, s.silent = append(all, s), changed || silent != s.silent, silent
 	}
-	// A site whose nodes have all restarted cannot tell that from a restore. It lets nothing leave until every other has answered.
+	// A site whose nodes have all restarted cannot tell that from a restore. With no witnesses, it lets nothing leave until every other has answered.
 	for _, s := range all {
-		if !slices.ContainsFunc(s.nodes, func(n cluster.Node) bool { return !o.dead(n) }) {
+		if len(all) < leastWitnessed && !slices.ContainsFunc(s.nodes, func(n cluster.Node) bool { return !o.dead(n) }) {
 			o.awaits[s] = slices.Clone(all)
 		}
 		o.awaits[s] = slices.DeleteFunc(o.awaits[s], func(other *site) bool { return !s.silent && !other.silent })

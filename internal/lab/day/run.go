@@ -20,6 +20,7 @@ type run struct {
 	options  Options
 	standIns map[*scenario.Desktop]*standIn
 	report   *report.Report
+	census   census
 	pending  int // requests
 	day      int // from 0
 }
@@ -36,7 +37,11 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report, 
 	}
 	r := &run{world: worldOf(s, sunday), plan: s.Plan(), options: o, standIns: map[*scenario.Desktop]*standIn{}, report: result}
 	for i, d := range r.plan.Desktops {
-		r.standIns[d] = newStandIn(r.world, i, d, size, o.ScreenKbitS)
+		standIn := newStandIn(r.world, i, d, size, o.ScreenKbitS)
+		if r.standIns[d] = standIn; !o.NoOffsiteCopies {
+			standIn.protect(d.Name)
+			standIn.aim()
+		}
 	}
 	return r.report, r.play(ctx)
 }
@@ -57,6 +62,7 @@ func (r *run) play(ctx context.Context) error {
 		r.playPhase(phases[0])
 	}
 	visitors := slices.DeleteFunc(slices.Clone(r.plan.Desktops), func(d *scenario.Desktop) bool { return len(r.standIns[d].routine.Trips) > 0 })
+	r.takeCensuses()
 	for began := w.wall(); r.day < max(r.options.Days, 1); r.day++ {
 		// What the phases leave of a day is skipped, so that it gives the links no more time than the scenario does.
 		w.zero = w.zero.Add(began.Add(w.scale.Clock(policy.Day * policy.DayTime(r.day))).Sub(w.wall()))
@@ -71,6 +77,7 @@ func (r *run) play(ctx context.Context) error {
 		}
 	}
 	w.runUntil(w.now, func() bool { return r.pending == 0 })
+	r.report.CopyAges = r.census.ages()
 	return nil
 }
 
@@ -98,7 +105,7 @@ func (r *run) lastDay() bool { return r.day+1 >= r.options.Days }
 // prepare does all that comes before a phase's clock starts.
 func (r *run) prepare(phase *scenario.Phase) {
 	for _, site := range r.plan.Sites {
-		r.world.setRates(site, site.UplinkMbit, phase.Shaped)
+		r.world.setRates(site, unimpaired, phase.Shaped)
 	}
 	switches := r.plan.Switches(phase)
 	for _, d := range r.plan.Desktops {

@@ -21,6 +21,9 @@ type sender struct {
 	look     timer
 	choices  choice // of all tiers, at the last look
 
+	scanned  clock.Time
+	nextTurn clock.Time // see giveRenewalATurn
+
 	session   session
 	connected clock.Time
 	round     *round
@@ -41,6 +44,7 @@ const (
 type round struct {
 	bytes  float64
 	choice choice // of a long round, whose pages are read as they go; a short one's were read at once
+	disk   bool   // it renews the off-site copy instead
 	done   func()
 }
 
@@ -72,7 +76,7 @@ func (s *sender) scan() {
 	d := s.desktop
 	s.endRound()
 	d.state.advance(s.world.now)
-	s.replica = d.state.copyAt(s.flow.to, d.whole)
+	s.replica, s.scanned = d.state.copyAt(s.flow.to, d.whole), s.world.now
 }
 
 // startRound sends bytes once there is a grant and a session.
@@ -128,7 +132,9 @@ func (s *sender) endRound() {
 	} else {
 		s.refresh.Sent(int64(sent))
 	}
-	if r.choice != nil {
+	if r.disk {
+		s.desktop.state.deliverDisk(s.replica, sent)
+	} else if r.choice != nil {
 		s.desktop.state.deliver(s.replica, r.choice, sent)
 	}
 }
@@ -152,10 +158,29 @@ func (s *sender) lookAhead() {
 		s.lookIn(policy.ShortestLook)
 		return
 	}
+	if s.leavesFullLink(); s.prospect == nil {
+		return
+	}
+	renewing := s.round != nil && s.round.disk && s.session != closed && s.flow.rate > 0
 	s.scan()
 	s.refresh.Look(w.wall(), *s.prospect)
 	choices, lack := s.sort()
 	bid, due := s.refresh.Bid(lack)
+	var lacking int64
+	for _, tier := range lack {
+		lacking += tier.Bytes
+	}
+	if s.goAhead(lacking) {
+		return
+	}
+	if need, stale := s.renewal(); stale && (renewing || !due || !bid.Need.Outbids(need)) {
+		s.lookIn(s.refresh.NextLook().Sub(w.wall()))
+		s.sendDisk(need, func() {
+			s.refresh.Confirmed(w.wall())
+			s.rest()
+		})
+		return
+	}
 	if !due && s.session == closed {
 		s.rest()
 		return
@@ -163,9 +188,22 @@ func (s *sender) lookAhead() {
 	w.want(s.flow, bid.Need, w.now)
 	s.lookIn(s.refresh.NextLook().Sub(w.wall()))
 	s.startRound(&round{bytes: float64(bid.Need.Bytes), choice: choices[bid.Through], done: func() {
-		s.refresh.Confirmed(w.wall())
-		s.rest()
+		if s.refresh.Confirmed(w.wall()); !s.goAhead(lacking - bid.Need.Bytes) {
+			s.rest()
+			s.giveRenewalATurn()
+		}
 	}})
+}
+
+// goAhead asks for a move ahead if one is due, and reports whether it has.
+func (s *sender) goAhead(lacking int64) bool {
+	d := s.desktop
+	goes := d.pending == nil && s.prospect.GoesAhead(s.world.wall(), lacking, d.memory)
+	if goes {
+		s.stop()
+		d.advance(s.flow.to)
+	}
+	return goes
 }
 
 func (s *sender) rest() {
@@ -179,19 +217,30 @@ func (s *sender) sort() (choices [policy.Fleeting]choice, lack policy.Lack) {
 	faded := policy.Faded(s.world.now.Sub(s.desktop.watched), s.world.scale)
 	s.choices = append(s.choices[:0], make(choice, len(choices)*len(st.pools))...)
 	var bytes, pages [policy.Fleeting]float64
-	for tier := range choices {
-		choices[tier], bytes[tier], pages[tier] = s.choices[tier*len(st.pools):][:len(st.pools)], s.replica.still, s.replica.still/textBytes
+	still := s.replica.still
+	if s.prospect.Reboots {
+		still = s.replica.stillDisk()
 	}
-	var low [policy.Fleeting + 1]uint16 // the histories of each tier, but for the last levels, which differ between pools
+	for tier := range choices {
+		choices[tier], bytes[tier], pages[tier] = s.choices[tier*len(st.pools):][:len(st.pools)], still, still/textBytes
+	}
+	scattered := st.scattered(faded)
+	var lowDisk, lowMemory [policy.Fleeting + 1]uint16 // the histories of each tier, but for the last levels, which differ between pools
 	for k := range histories {
 		if level := k % levels; level < levels-1 {
-			low[s.tierOf(float64(level), k, faded)] |= 1 << k
+			lowDisk[s.tierOf(float64(level), k, faded, 0)] |= 1 << k
+			lowMemory[s.tierOf(float64(level), k, faded, scattered)] |= 1 << k
 		}
 	}
 	for i := range st.pools {
-		p, chosen, held := &st.pools[i], low, &s.replica.holds[i]
+		p, chosen, excused, held := &st.pools[i], lowMemory, scattered, &s.replica.holds[i]
+		if p.disk {
+			chosen, excused = lowDisk, 0
+		} else if s.prospect.Reboots {
+			continue
+		}
 		for _, k := range [...]int{levels - 1, histories - 1} {
-			chosen[s.tierOf(max(levels-1, p.changes), k, faded)] |= 1 << k
+			chosen[s.tierOf(max(levels-1, p.changes), k, faded, excused)] |= 1 << k
 		}
 		var through uint16
 		var lacking, lackingPages float64
@@ -213,8 +262,8 @@ func (s *sender) sort() (choices [policy.Fleeting]choice, lack policy.Lack) {
 }
 
 // tierOf sorts the pages of a history, in which scans have seen so many changes.
-func (s *sender) tierOf(seen float64, history int, faded float64) policy.Tier {
-	return s.refresh.Tier(positive(seen-1)*faded, history >= levels)
+func (s *sender) tierOf(seen float64, history int, faded, scattered float64) policy.Tier {
+	return s.refresh.Tier(positive(seen-1)*faded-scattered, history >= levels)
 }
 
 // typical returns the history of a page that has changed so many times at a steady gap, and is halfway to its next change.

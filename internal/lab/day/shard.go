@@ -81,7 +81,7 @@ func (s *shard) backdate(f *flow, rate int64) {
 func (s *shard) reportLater(f *flow) {
 	w := s.world
 	f.reports.set(w, reportEvery, func() {
-		if f.progress(w.now); f.left < f.told*0.9 {
+		if f.progress(w.now); f.hasProgressed(w.terse) {
 			w.tell(f, false)
 		}
 		s.reportLater(f)

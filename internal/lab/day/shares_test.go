@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/lab/report"
+	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
 func TestOverAWeekEveryMoveArrivesAndNobodyIsAlwaysLate(t *testing.T) {
@@ -59,4 +60,14 @@ func TestNoDaysOnTimeShareFalls(t *testing.T) {
 			assert.GreaterOrEqual(t, mean, c.floor)
 		})
 	}
+}
+
+func TestNoRunBeatsItsBound(t *testing.T) {
+	b, err := BoundOf(load(t, "month-day"), policy.OnTime)
+	require.NoError(t, err)
+	played := simulate(t, load(t, "month-day"), Options{}).Punctuality(nil)
+	require.Equal(t, played.Trips, b.Staying.Trips)
+	require.LessOrEqual(t, b.MovingAhead.Late, played.Late)
+	require.LessOrEqual(t, b.Staying.Late, simulate(t, load(t, "month-day"), Options{NoMovingAhead: true}).Punctuality(nil).Late)
+	require.Positive(t, b.MovingAhead.Late)
 }

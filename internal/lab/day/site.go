@@ -21,8 +21,25 @@ type site struct {
 	up, down direction
 	reported report.Traffic
 
-	silent bool // no other site can reach it
-	held   bool // its desktops may not leave, nor be copied ahead
+	silent  bool       // no other site can reach it
+	held    bool       // its desktops may not leave, nor be copied ahead
+	reached clock.Time // when it last ceased to be silent
+
+	nodeMemory, used int64 // both are zero if it has all the memory that it wants
+}
+
+// hold counts a desktop's memory against the site, or with a negative size frees it.
+func (s *site) hold(memory int64) {
+	if s.nodeMemory > 0 {
+		s.used += memory
+	}
+}
+
+// takes reports whether the site has the memory for one more desktop. One that nobody has asked for must leave a node's, and more.
+func (s *site) takes(memory int64, ahead bool) bool {
+	room := s.nodeMemory * int64(len(s.nodes)-1)
+	free := room - s.used - memory
+	return s.nodeMemory == 0 || policy.RoomAhead(free, room) || !ahead && free+s.nodeMemory >= 0
 }
 
 type direction struct {
@@ -33,7 +50,8 @@ type direction struct {
 
 type scheduler struct {
 	schedule policy.Schedule
-	stale    bool // it must plan again
+	reverse  int64 // as in policy.Uplink
+	stale    bool  // it must plan again
 
 	// Of a world that is no shard.
 	meter meter
@@ -43,6 +61,22 @@ type scheduler struct {
 	due  clock.Time // when that must, at the latest, unless zero
 }
 
+// plan appends the grants that are news.
+func (d *direction) plan(grants []policy.Grant, now clock.Time) []policy.Grant {
+	uplink := d.uplink
+	uplink.Reverse = d.reverse
+	return d.schedule.AppendPlan(grants, now, uplink)
+}
+
+// acknowledge has the other direction leave room for the acknowledgements of the latest plan.
+func (d *direction) acknowledge() {
+	other := &d.site.up
+	if d == other {
+		other = &d.site.down
+	}
+	other.reverse = d.schedule.InUse()
+}
+
 // setUplink changes what one of a site's schedulers shares out.
 func (w *world) setUplink(d *direction, uplink policy.Uplink) {
 	uplink.OnTime, uplink.Scale = w.due, w.scale
@@ -50,14 +84,16 @@ func (w *world) setUplink(d *direction, uplink policy.Uplink) {
 	w.replan(d)
 }
 
-// setRates holds a site's link to a rate, or to its own if that is lower. Nodes have one setting for both directions, the scenario's uplink_mbit,
-// so a faster way in goes unused. They are taken to find a slower one, and other tenants' share, at once.
+// unimpaired is a rate that slows no link, in Mbit/s.
+const unimpaired = 1e9
+
+// setRates holds a site's link to a rate, or to its own if that is lower. Nodes are taken to find that, and other tenants' share, at once.
 func (w *world) setRates(site scenario.Site, mbit float64, copyAhead bool) {
 	set := func(d *direction, mbit float64) {
 		w.setUplink(d, policy.Uplink{Rate: int64(max(mbit-site.OtherMbit, 0.1) * policy.Mbit), CopyAhead: copyAhead})
 	}
 	set(&w.sites[site.Name].up, min(mbit, site.UplinkMbit))
-	set(&w.sites[site.Name].down, min(mbit, site.UplinkMbit, site.DownlinkMbit))
+	set(&w.sites[site.Name].down, min(mbit, site.DownlinkMbit))
 }
 
 // carriedBy returns the bytes that the world's flows have ever put on a direction.
@@ -92,6 +128,6 @@ func (w *world) addSite(name cluster.Site, nodes int, delay time.Duration) *site
 	for _, d := range [...]*direction{&s.up, &s.down} {
 		*d = direction{site: s, scheduler: &scheduler{schedule: policy.Schedule{Reliable: true}}}
 	}
-	w.sites[name] = s
+	w.sites[name], w.inOrder = s, append(w.inOrder, s)
 	return s
 }

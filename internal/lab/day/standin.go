@@ -96,6 +96,12 @@ func (s *standIn) churn(c *scenario.Churn, recurEvery time.Duration) {
 func (s *standIn) renew() {
 	if s.site == s.home && s.pending == nil {
 		s.routine, s.whole = policy.Routine{Site: s.home.name}, s.firstVisit()
+		if c := s.cover; c != nil {
+			for _, old := range c.senders {
+				old.stop()
+			}
+			s.protect(c.name)
+		}
 		s.rehost()
 		s.state.copies = nil
 	}

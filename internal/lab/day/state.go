@@ -3,9 +3,11 @@ package day
 import (
 	"math"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
 // A pool's pages are told apart by how many scans have seen them change: none, one, and so on, with all the rest in the last level.
@@ -62,6 +64,7 @@ type state struct {
 // A replica is what one site holds.
 type replica struct {
 	site  *site
+	held  bool        // something has reached it
 	still float64     // bytes that it lacks of what does not change, such as all of a first visit
 	holds []byHistory // of each pool
 
@@ -107,16 +110,11 @@ func (s *state) advance(now clock.Time) {
 
 // change replaces a share of a pool's bytes, and touches a share of its pages. The share replaced may differ for those that have yet to change.
 func (s *state) change(i int, first, replaced, touched float64) {
-	p := &s.pools[i]
-	p.bytes.rise(1-(1-first)*(1-touched), 1-(1-replaced)*(1-touched))
-	p.changes += 1 - (1-replaced)*(1-touched)
+	p, changed := &s.pools[i], 1-(1-replaced)*(1-touched)
+	p.bytes.rise(1, 1-(1-first)*(1-touched), 1, changed)
+	p.changes += changed
 	for _, r := range s.copies {
-		held := &r.holds[i]
-		held[0] *= 1 - first
-		for k := 1; k < histories; k++ {
-			held[k] *= 1 - replaced
-		}
-		held.rise(touched, touched)
+		r.holds[i].rise(1-first, touched, 1-replaced, touched)
 	}
 }
 
@@ -130,12 +128,18 @@ func (s *state) overwrite(share float64) {
 	}
 }
 
-func (b *byHistory) rise(first, rest float64) {
-	for k := levels - 2; k > 0; k-- {
-		b.shift(k, k+1, b[k]*rest)
-		b.shift(levels+k, levels+k+1, b[levels+k]*rest)
-	}
-	b.shift(0, 1, b[0]*first)
+// speck keeps a level that is emptying out of the subnormal numbers, which are slow.
+const speck = 1e-20
+
+// rise keeps a share of the bytes, and moves a share of those up a level. The first two are for pages that have yet to change.
+// It is written out for five levels, since every scan calls it for each pool and copy.
+func (b *byHistory) rise(firstKept, first, kept, rest float64) {
+	up, stay := kept*rest, kept*(1-rest)
+	b[4], b[9] = b[4]*kept+b[3]*up, b[9]*kept+b[8]*up
+	b[3], b[8] = b[3]*stay+b[2]*up, b[8]*stay+b[7]*up
+	b[2], b[7] = b[2]*stay+b[1]*up, b[7]*stay+b[6]*up
+	b[1], b[6] = b[1]*stay+b[0]*firstKept*first, b[6]*stay+speck
+	b[0] = b[0]*firstKept*(1-first) + speck
 }
 
 func (b *byHistory) shift(from, to int, bytes float64) { b[from], b[to] = b[from]-bytes, b[to]+bytes }
@@ -180,6 +184,13 @@ func (s *state) discardMemory() {
 	}
 }
 
+// scattered returns what a policy.Heat would make of the memory, if a repeat counts for so much.
+func (s *state) scattered(faded float64) float64 {
+	changes := s.pools[memoryPool].changes
+	mean := (changes + math.Expm1(-changes)) * faded
+	return policy.Scattered(positive(0.82*mean - 0.08)) // which is fitted to the mean without the hottest pages
+}
+
 // A bulk is bytes that do not change.
 type bulk struct{ bytes, memory float64 } // the second is a part of the first
 
@@ -190,12 +201,16 @@ func (s *state) copyAt(at *site, whole bulk) *replica {
 			return r
 		}
 	}
-	r := &replica{site: at, still: whole.bytes, memory: whole.memory}
+	r := &replica{site: at, held: whole.bytes == 0, still: whole.bytes, memory: whole.memory}
 	for _, p := range s.pools {
 		r.holds = append(r.holds, p.bytes)
 	}
 	s.copies = append(s.copies, r)
 	return r
+}
+
+func (s *state) heldAt(at *site) bool {
+	return slices.ContainsFunc(s.copies, func(r *replica) bool { return r.site == at && r.held })
 }
 
 // gap returns the mean time between two changes of a page.
@@ -253,12 +268,37 @@ func (s *state) deliver(r *replica, c choice, bytes float64) {
 		return
 	}
 	share := min(bytes/lacking, 1)
+	r.held = true
 	for _, bytes := range [...]*float64{&r.still, &r.memory, &r.boot, &r.patch} {
 		*bytes *= 1 - share
 	}
 	for i := range s.pools {
 		if chosen := c.of(i); chosen != 0 {
 			s.deliverPool(r, chosen, i, share)
+		}
+	}
+}
+
+// diskLack returns the bytes of the disk that a copy lacks.
+func (s *state) diskLack(r *replica) float64 {
+	bytes := r.stillDisk()
+	for i := range s.pools {
+		if p := &s.pools[i]; p.disk {
+			bytes += p.lack(&r.holds[i], everyHistory)
+		}
+	}
+	return bytes
+}
+
+func (r *replica) stillDisk() float64 { return positive(r.still - r.memory - r.boot) }
+
+// deliverDisk gives a copy so many bytes of the disk, evenly.
+func (s *state) deliverDisk(r *replica, bytes float64) {
+	share := min(bytes/max(s.diskLack(r), 1), 1)
+	r.held, r.still, r.patch = true, r.still-r.stillDisk()*share, r.patch*(1-share)
+	for i := range s.pools {
+		if s.pools[i].disk {
+			s.deliverPool(r, everyHistory, i, share)
 		}
 	}
 }

@@ -27,6 +27,7 @@ type stepper struct {
 // A desk plans for some directions.
 type desk struct {
 	directions []*direction
+	busy       []*direction // that it has planned in this step
 	planned    []policy.Grant
 	grants     [shards][]policy.Grant // for each shard
 }
@@ -106,7 +107,8 @@ func (s *stepper) plan(index int) {
 		if d.due == 0 || d.due > now {
 			continue
 		}
-		d.due, desk.planned = 0, d.schedule.AppendPlan(desk.planned[:0], now, d.uplink)
+		d.due, desk.planned = 0, d.plan(desk.planned[:0], now)
+		desk.busy = append(desk.busy, d)
 		for _, g := range desk.planned {
 			desk.grants[g.Flow.Number%shards] = append(desk.grants[g.Flow.Number%shards], g)
 		}
@@ -117,6 +119,12 @@ func (s *stepper) plan(index int) {
 func (s *stepper) play(index int) {
 	shard := s.shards[index]
 	empty(&shard.letters)
+	if desk := s.desks[index]; len(desk.busy) > 0 { // no desk is planning now
+		for _, d := range desk.busy {
+			d.acknowledge()
+		}
+		desk.busy = desk.busy[:0]
+	}
 	for _, desk := range s.desks {
 		for i := range desk.grants[index] {
 			shard.receive(&desk.grants[index][i])

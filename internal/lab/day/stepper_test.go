@@ -14,26 +14,29 @@ import (
 )
 
 // crowdedMorning is more than town's link can carry, with screens, first visits and faults.
-func crowdedMorning(t *testing.T, step *time.Duration) *report.Report {
+func crowdedMorning(t *testing.T, o Options) *report.Report {
 	s := parse(t, `{kind = "kill", target = "home-1", at = "7h50m"}, {kind = "isolate-site", target = "home-2", at = "8h", for = "12m"}`,
 		`length = "24h"`, "begins = 'Mon 7:00'\nlength = '2h'", `name = "home"`, "name = 'home'\ncount = 3", "count = 3", "count = 350",
 		`arrive = "8h"`, "arrive = ['7h30m', '8h30m']\nfirst_visit_percent = 5",
 		"dirty_mib_s = 0", "dirty_mib_s = 1\nscreen_kbit_s = 500\nchurn_idle.overlay_percent = [0, 99]")
-	return simulate(t, s, Options{Step: step})
+	return simulate(t, s, o)
 }
 
 func TestStepsGiveTheSameReportOnAnyNumberOfCores(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	alone := crowdedMorning(t, new(time.Second))
+	alone := crowdedMorning(t, Options{Step: new(time.Second)})
 	runtime.GOMAXPROCS(4)
-	require.Equal(t, alone, crowdedMorning(t, new(time.Second)))
+	require.Equal(t, alone, crowdedMorning(t, Options{Step: new(time.Second)}))
 }
 
 func TestStepsAndTerseFlowsHardlyChangeTheAnswer(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	exact := crowdedMorning(t, new(time.Duration(0)))
+	play := func(step *time.Duration) *report.Report {
+		return crowdedMorning(t, Options{Step: step, NoOffsiteCopies: true}) // or chance would decide which first copies enter town
+	}
+	exact := play(new(time.Duration(0)))
 	require.Less(t, exact.Punctuality(nil).Percent(), 90.0)
-	for _, r := range []*report.Report{crowdedMorning(t, nil), crowdedMorning(t, new(DefaultStep))} {
+	for _, r := range []*report.Report{play(nil), play(new(DefaultStep))} {
 		require.InDelta(t, exact.Punctuality(nil).Percent(), r.Punctuality(nil).Percent(), 2)
 		require.InEpsilon(t, inbound(exact)/float64(exact.Phases[0].Length), inbound(r)/float64(r.Phases[0].Length), 0.01)
 	}

@@ -46,10 +46,11 @@ func (f *terseFlow) mustTell() bool {
 	return f.wants || down.answered && up.misled(down.offer) || up.answered && down.misled(up.offer)
 }
 
-// misled reports whether the scheduler has made an offer on the strength of a limit that no longer holds.
+// misled reports whether the scheduler has made an offer on the strength of a limit that no longer holds. Any limit above the offer is as good as another.
 func (e *flowEnd) misled(limit int64) bool {
 	const part = 4 // as for a claim's news
-	return e.offer > 0 && max(e.limit, limit)-min(e.limit, limit) > min(e.limit, limit)/part
+	heard, limit := min(e.limit, e.offer), min(limit, e.offer)
+	return max(heard, limit)-min(heard, limit) > min(heard, limit)/part
 }
 
 // hears notes a demand, and returns its urgency.

@@ -3,12 +3,17 @@ package day
 import (
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/travel"
 	"github.com/driftdesk/driftdesk/internal/lab/calendar"
 	"github.com/driftdesk/driftdesk/internal/lab/report"
+	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
 // A user whose move is refused asks again after a wait that doubles, between these bounds, as `driftdesk connect` does.
 const firstBackoff, longestBackoff = 15 * time.Second, 10 * time.Minute
+
+// aheadPhase marks a move ahead in the report.
+const aheadPhase = "ahead"
 
 // A user is one of a calendar's people, with their desktop.
 // Its events may run beside those of other shards, so they change only its own part of the month.
@@ -18,7 +23,8 @@ type user struct {
 	person *calendar.Person
 	host   int // the desktop's node at its site
 
-	at      *site // where the user is
+	at      *site     // where the user is
+	since   time.Time // when they last came there, or sat down
 	trip    *calendar.Step
 	waits   bool
 	leaving bool // the desktop is to be deleted
@@ -31,11 +37,16 @@ func newUser(m *month, p *calendar.Person) *user {
 	planned := *p.Desktop
 	planned.Home = p.Start
 	u := &user{agingStandIn: newAgingStandIn(m.worldOf(p), p.Index, &planned, m.size, m.options), month: m, person: p}
-	u.at, u.arrived = u.site, u.settle
+	u.at, u.arrived, u.situation.Free = u.site, u.settle, !m.options.NoMovingAhead
+	u.advance = func(to *site) { u.request(&request{to: to, ahead: true}, aheadPhase, u.month.day, u.elapsed()) }
 	if p.Sheet != nil {
 		u.routine.Commute = commuteOf(p.Sheet)
 	}
+	if !m.options.NoOffsiteCopies {
+		u.protect(p.Name)
+	}
 	if p.Standby != "" {
+		u.cover.made(m.sites[p.Standby], m.wall())
 		u.state.copyAt(m.sites[p.Standby], bulk{})
 	}
 	u.settle()
@@ -58,15 +69,18 @@ func (u *user) noteRun() {
 		(*runs)[last].Until = min((*runs)[last].Until, now)
 	}
 	if !u.stopped {
-		*runs = append(*runs, calendar.Run{Site: u.site.name, From: now, Until: calendar.Forever, Asked: true})
+		*runs = append(*runs, calendar.Run{Site: u.site.name, From: now, Until: calendar.Forever, Asked: u.routine.Came.IsZero()})
 	}
 	u.check()
 }
 
+// parted reports whether the desktop has yet to come to where its user last wanted it.
+func (u *user) parted() bool { return u.site != u.at && !u.routine.Came.After(u.since) }
+
 // check keeps the count of users who wait, and deletes a desktop that is due for that.
 func (u *user) check() {
 	m := u.month
-	if waits := u.site != u.at || u.stopped; waits != u.waits {
+	if waits := u.parted() || u.stopped; waits != u.waits {
 		if u.waits = waits; waits {
 			m.waiting.Add(1)
 		} else {
@@ -77,12 +91,29 @@ func (u *user) check() {
 		u.leaving, u.stopped, m.users[u.person.Index] = false, true, nil
 		u.aim()
 		u.state.copies = nil
+		u.site.hold(-u.memory)
 	}
 }
 
 func (u *user) connect(connected bool) {
 	u.use(connected)
-	if u.pending != nil {
+	u.situation.Connected = connected
+}
+
+// noteUse records that the user has wanted the desktop until now.
+func (u *user) noteUse() {
+	w := u.world
+	if u.pending != nil && u.pending.ahead {
+		u.end(report.Superseded, "")
+	}
+	u.routine.Uses = travel.WithUse(u.routine.Uses, travel.UseOf(u.at.name, u.since, w.wall()), w.scale.Clock(policy.UseGap))
+	u.aim()
+}
+
+// book records a booking, unless the desktop's site is out of reach.
+func (u *user) book(b travel.Booking) {
+	if bookings, err := travel.WithBooking(u.routine.Bookings, b, u.world.wall()); err == nil && !u.site.silent {
+		u.routine.Bookings = bookings
 		u.aim()
 	}
 }
@@ -90,36 +121,48 @@ func (u *user) connect(connected bool) {
 // goTo takes a trip or a sitting.
 func (u *user) goTo(step *calendar.Step) {
 	u.at, u.trip, u.backoff = u.month.sites[step.Site], step, firstBackoff
+	if u.since = u.world.wall(); u.situation.Connected || u.site != u.at { // otherwise nodes hear nothing
+		u.noteUse()
+	}
 	u.check()
 	if u.waits && step.At >= u.month.timeline.MeasuredAfter {
-		u.month.causes[tripKey{u.person.Name, step.At}] = u.cause()
+		u.month.causes.Store(tripKey{u.person.Name, step.At}, u.cause())
 	}
 	u.pursue()
 }
 
 // pursue asks for the desktop, unless it is with the user or on its way. A request that cannot reach its site is made once it can.
 func (u *user) pursue() {
-	if u.retry.stop(); u.pending != nil && u.pending.to != u.at {
+	if u.retry.stop(); u.pending != nil && !u.pending.ahead && u.pending.to != u.at {
 		u.end(report.Superseded, "")
 		u.aim()
 	}
-	if u.pending != nil || u.site == u.at || u.site.silent || u.at.silent {
+	if u.pending != nil || !u.parted() || u.site.silent || u.at.silent {
 		return
 	}
+	u.request(&request{to: u.at}, string(u.trip.Action.Kind()), u.trip.Day, u.trip.At)
+}
+
+// request asks for a move that has been wanted since some time, and reports it as it ends.
+func (u *user) request(move *request, phase string, day int, wanted time.Duration) {
 	m := u.month
-	move := &request{to: u.at}
 	entry := report.Move{
-		Desktop: u.person.Name, Group: u.person.Group.Name, Phase: string(u.trip.Action.Kind()), Day: u.trip.Day, Measured: u.trip.At >= m.timeline.MeasuredAfter,
-		From: string(u.site.name), To: string(u.at.name), Expect: "arrive", At: report.Millis(u.elapsed()), SpeedPercent: 100,
+		Desktop: u.person.Name, Group: u.person.Group.Name, Phase: phase, Day: day, Measured: wanted >= m.timeline.MeasuredAfter,
+		From: string(u.site.name), To: string(move.to.name), Expect: "arrive", At: report.Millis(u.elapsed()), SpeedPercent: 100,
 	}
 	move.ended = func(outcome report.Outcome, reason string) {
 		if entry.Measured {
 			m.moves[u.person.Index] = append(m.moves[u.person.Index], move.describe(entry, u.world.now, outcome, reason))
 		}
-		if outcome == report.Refused {
+		if outcome == report.Refused && move.ahead {
+			declined := &u.situation.Declined
+			*declined = append(*declined, move.to.name)
+			u.world.after(u.world.scale.Clock(policy.AheadDeclinedFor), func() { *declined = (*declined)[1:] })
+		} else if outcome == report.Refused {
 			u.retry.set(u.world, u.backoff, u.pursue)
 			u.backoff = min(2*u.backoff, longestBackoff)
 		}
 	}
+	move.waited = m.scale.Waited(u.elapsed() - wanted)
 	u.ask(move, 0)
 }

@@ -26,7 +26,8 @@ type world struct {
 	seq    uint64
 
 	network
-	sites map[cluster.Site]*site
+	sites   map[cluster.Site]*site
+	inOrder []*site
 }
 
 func newWorld(start time.Time, scale policy.Scale, due time.Duration) *world {
@@ -34,7 +35,9 @@ func newWorld(start time.Time, scale policy.Scale, due time.Duration) *world {
 	return &world{scale: scale, due: due, zero: start.Add(-running), now: clock.Time(running), sites: map[cluster.Site]*site{}}
 }
 
-func (w *world) wall() time.Time { return w.zero.Add(time.Duration(w.now)) }
+func (w *world) wall() time.Time { return w.wallOf(w.now) }
+
+func (w *world) wallOf(t clock.Time) time.Time { return w.zero.Add(time.Duration(t)) }
 
 // after does something later. Events of one instant happen in the order of these calls.
 func (w *world) after(d time.Duration, do func()) { new(timer).set(w, d, do) }

@@ -104,7 +104,7 @@ func TestDeletion(t *testing.T) {
 		}
 		require.Contains(w.t, theirs.fails(refused, "desktop", "show", name), "opens no desktop")
 		w.waitsOn()
-		require.Equal(w.t, w.Nodes(south), w.having(name))
+		require.Equal(w.t, slices.Concat(w.Nodes(north), w.Nodes(south)), w.having(name), "north has its off-site copy")
 		w.eventually(func(c *assert.CollectT) {
 			memory := m.shelved("")
 			assert.Empty(c, memory)
@@ -184,8 +184,8 @@ func TestEveryCopyIsErasedInTimeAlsoOnNodesThatWereOffline(t *testing.T) {
 	peer := w.others(cluster.Node(m.show().GetHost()))[0]
 	restartKeeper, restartPeer := w.hit(w.Kill, keeper), w.hit(w.Kill, peer)
 	w.must("desktop", "delete", "alice")
-	require.Len(t, w.waitsOn("north", string(keeper)).GetDesktops(), 1)
-	require.Equal(t, append([]cluster.Node{keeper}, w.Nodes(south)...), w.having("alice", written))
+	require.Len(t, w.waitsOn().GetDesktops(), 1)
+	require.Equal(t, both, w.having("alice", written), "north has its off-site copy")
 
 	w.must("desktop", "delete", "alice", "--keep", "1s")
 	require.Empty(t, w.waitsOn("north", string(keeper), string(peer)).GetDesktops())

@@ -16,6 +16,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/lab/check"
+	"github.com/driftdesk/driftdesk/internal/lab/network"
 	"github.com/driftdesk/driftdesk/internal/lab/testbed"
 )
 
@@ -105,6 +106,29 @@ func TestAMoveArrivesWhileItsHostAndTheFarSchedulerHaveBothLostTheirWAN(t *testi
 	w.cutNode(d.host(), string(south), cutWays["both ways"])
 	w.cutNode(scheduler, string(north), cutWays["both ways"])
 	d.tour(w.others(scheduler)[0])
+}
+
+func TestAUserWorksAndTheirDesktopComesWhileTwoSitesHaveLostEachOther(t *testing.T) {
+	options := shaped(100)
+	options.Roamers = []network.Roamer{laptop}
+	w := newWorld(t, options)
+	d, user := w.commuter()
+	w.standAt(60)
+	c := user.connect("anns", "--follow=false")
+	conn := c.dial()
+	c.says("connected through south")
+
+	w.strike(check.Fault{}, func() (testbed.Undo, error) { return w.links().Cut(north, south) })
+	cut := time.Now()
+	w.works(conn)
+	worked := time.Since(cut)
+	w.alarm(north, "has no direct path to south")
+	asked := time.Now()
+	move(d, south)
+	t.Logf("the user worked again after %v, and the desktop came in %v", worked, time.Since(asked))
+	w.works(conn)
+	move(d, north)
+	w.works(conn)
 }
 
 // It needs nft.

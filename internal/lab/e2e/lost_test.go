@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
@@ -93,6 +94,8 @@ func TestALostSitesDesktopsAreRecoveredFromTheirStandbys(t *testing.T) {
 	w.alarm(north, "lost with their site.*alice and leaver")
 	require.Regexp(t, `(?s)alice +ann +south +north +north/\d .*native.*no checkpoint.*2 of 3 can be recovered.*Nothing has changed`, w.must("desktop", "recover"))
 	require.Contains(t, w.fails(refused, "desktop", "show", "alice"), "does not exist unless it is recovered")
+	_, missing := w.api.GetDesktop(w.soon(), &apiv1.GetDesktopRequest{Name: "alice"})
+	require.True(t, client.Recoverable(missing), "so an operator's session waits")
 	user.through(desk).fails(unreachable, "desktop", "show", "alice", "--retry-for", "0s")
 	create := func(name string) []string {
 		return []string{"desktop", "create", name, "--image", "base", "--site", "north", "--memory", "1MiB", "--workload", "off"}
@@ -118,7 +121,7 @@ func TestALostSitesDesktopsAreRecoveredFromTheirStandbys(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, stream.Send(&apiv1.OpenDiskRequest{Name: "alice", Seen: seen}))
 	_, err = stream.Receive()
-	require.ErrorContains(t, err, "recovered since its disk was opened")
+	require.ErrorContains(t, err, "recovered or rolled back since its disk was opened")
 	require.Contains(t, w.fails(refused, "desktop", "recover", "alice", "--yes"), "no lost desktop is named")
 
 	require.Regexp(t, "leaver +discarded", w.must("desktop", "recover", "leaver", "--discard", "--yes"))

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/lab/testbed"
 	"github.com/driftdesk/driftdesk/internal/net/config"
@@ -107,6 +108,22 @@ func TestDrainsAndRemovalsSendNoStandbyAgain(t *testing.T) {
 	require.Less(t, move(here, south).GetBytesSent(), little)
 	away.judge()
 	here.judge()
+}
+
+func TestADrainStartsFromTheHeirsCopyOfTheMemory(t *testing.T) {
+	w := onLoopback(t)
+	w.copyAhead(false, north, south)
+	d := w.bulky()
+	d.leave()
+	d.mended("")
+	move(d, north)
+	w.eventually(func(c *assert.CollectT) { assert.Equal(c, north, d.host().Site()) }) // its own word may come after the API's
+	host := d.host()
+	w.on(host).must("node", "drain", string(host))
+	drained := decode(w.on(host), new(apiv1.Move), "move", "watch", d.name)
+	require.NotEmpty(t, drained.GetToNode())
+	require.Less(t, drained.GetBytesSent(), little)
+	require.Equal(t, 3, d.judge().CutoversCompared)
 }
 
 func TestANodeOverItsQuotaPassesAStandbyOn(t *testing.T) {

@@ -31,6 +31,24 @@ func TestABCAComparingEverythingAtEachHop(t *testing.T) {
 	require.Equal(t, 3, busy.judge().CutoversCompared)
 }
 
+func TestMovesOverLinksThatOutrunZstd(t *testing.T) {
+	w := onLoopback(t)
+	for _, site := range []cluster.Site{north, south} {
+		w.must("site", "uplink", string(site), "--mbit", "10000")
+	}
+	busy, disk := w.boot("alice", light()), w.idle("bob").open(baseImage(baseKey))
+	var sent []uint64
+	for _, site := range []cluster.Site{south, north, west} {
+		busy.writes()
+		disk.scribble()
+		sent = append(sent, move(busy, site).GetBytesSent())
+		require.Contains(t, w.must("move", "bob", string(site)), "match")
+		disk.compare()
+	}
+	require.Less(t, sent[1], sent[0]/2, "the return found no standby")
+	require.Equal(t, len(sent), busy.judge().CutoversCompared)
+}
+
 func TestAMoveInsideASite(t *testing.T) {
 	sites := threeSites()
 	sites[0].Nodes = 4 // so that one node has no replica

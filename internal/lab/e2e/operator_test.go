@@ -98,7 +98,7 @@ func (d *mirror) recoverFrom(survivor, host string) {
 		assert.Equal(c, apiv1.DesktopState_DESKTOP_STATE_RUNNING, d.show().GetState())
 		assert.NotContains(c, d.show().GetReplicas(), host)
 	})
-	require.ErrorContains(d.t, d.device.ReadAt(d.soon(), make([]byte, 1), 0), "recovered since its disk was opened", "its client may have cached writes that were lost")
+	require.ErrorContains(d.t, d.device.ReadAt(d.soon(), make([]byte, 1), 0), "recovered or rolled back since its disk was opened", "its client may have cached writes that were lost")
 	d.open(d.want).compare()
 }
 

@@ -60,6 +60,12 @@ func TestLateOrders(t *testing.T) {
 		require.NoError(w.t, err)
 		require.Empty(w.t, drains.GetDrains())
 	})
+	w.each("each direction of an uplink has its own rate", func(w *world) {
+		require.Regexp(w.t, `Mbit/s +300 in, 30 out`, w.must("site", "uplink", "west", "--mbit", "30", "--downlink-mbit", "300"))
+		require.Regexp(w.t, `Mbit/s +20 in, 30 out`, w.must("site", "uplink", "west", "--downlink-mbit", "20"))
+		require.Regexp(w.t, `Mbit/s +40\n`, w.must("site", "uplink", "west", "--mbit", "40"))
+		w.must("site", "uplink", "west", "--mbit", "0")
+	})
 	w.each("no order for an image undoes a later import, and a repeat succeeds", func(w *world) {
 		importAs := func(content string) []string {
 			w.must("image", "import", w.write("disk.raw", baseImage(workload.NewKey(content))), "--name", "late", "--site", "north")

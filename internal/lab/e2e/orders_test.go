@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 
@@ -14,6 +15,8 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/base/travel"
+	"github.com/driftdesk/driftdesk/internal/base/wire"
 )
 
 func (d *desktop) revision() string {
@@ -26,6 +29,7 @@ func (d *desktop) revision() string {
 func (d *desktop) refusesAll(seen string) {
 	d.t.Helper()
 	ctx, api, name, before := d.soon(), d.api, d.name, d.show()
+	hints := d.hints()
 	late := func(_ any, err error) {
 		d.t.Helper()
 		require.Equal(d.t, connect.CodeFailedPrecondition, connect.CodeOf(err), "%v", err)
@@ -42,7 +46,20 @@ func (d *desktop) refusesAll(seen string) {
 	late(api.RequestMove(ctx, &apiv1.RequestMoveRequest{Name: name, Seen: seen, To: "west"}))
 	after := d.show()
 	after.OverlayBytes = before.GetOverlayBytes()
+	after.LikelySites, after.Outlook = before.GetLikelySites(), before.GetOutlook() // which also follow the clock, and a user who connects
 	require.Equal(d.t, before.String(), after.String())
+	require.Equal(d.t, hints, d.hints())
+}
+
+// hints returns those that the desktop's ledger has.
+func (d *desktop) hints() []travel.Hint {
+	all, err := d.api.MeasureRush(d.soon(), new(apiv1.MeasureRushRequest))
+	require.NoError(d.t, err)
+	i := slices.IndexFunc(all.GetDesktops(), func(m *apiv1.DesktopMeasures) bool { return m.GetName() == d.name })
+	require.GreaterOrEqual(d.t, i, 0)
+	var stored travel.Record
+	require.NoError(d.t, wire.Decode(all.GetDesktops()[i].GetRoutine(), &stored))
+	return stored.Hints
 }
 
 func TestOrders(t *testing.T) {

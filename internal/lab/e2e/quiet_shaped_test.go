@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/guest/standin/workload"
 )
 
 var quietFor = flag.Duration("quiet-for", 17*time.Second, "how long to count what standbys cost their link; it takes minutes to include the checks of their keepers")
@@ -69,4 +71,25 @@ func TestWaitingStandbysCostTheirLinkLittle(t *testing.T) {
 	for _, d := range all {
 		d.awaitFresh()
 	}
+}
+
+// The hashes of this memory's pages come to 512 KiB, and those of the image's blocks in it to 150.
+func TestAHostLearnsCheaplyWhatAStandbyHoldsAfterAReboot(t *testing.T) {
+	w := newWorld(t, shaped(100))
+	p := dense(64)
+	p.MemoryMix, p.DiskWriteKiBS = workload.Mix{Base: 30, Zero: 70}, 0
+	d := w.boot("alice", p)
+	w.must("prepare", d.name, string(south))
+	d.awaitFresh()
+	answered := func() uint64 {
+		stats, err := w.links().Stats()
+		require.NoError(t, err)
+		return stats.Traffic[south].Up
+	}
+	before := answered()
+	w.must("desktop", "stop", d.name)
+	w.must("desktop", "start", d.name)
+	move(d, south)
+	t.Log(answered()-before, "bytes came back")
+	require.Less(t, answered()-before, uint64(128<<10))
 }

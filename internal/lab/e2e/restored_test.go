@@ -173,6 +173,7 @@ func TestADesktopWhoseResizeARestoreHasUndoneStillMovesToItsStandby(t *testing.T
 	copyAhead := func() {
 		alice.scribble()
 		written := time.Now()
+		w.must("site", "uplink", "north", "--copy-ahead")
 		w.must("prepare", d.name, string(south))
 		alice.checkpointed(south, written)
 	}
@@ -181,6 +182,7 @@ func TestADesktopWhoseResizeARestoreHasUndoneStillMovesToItsStandby(t *testing.T
 	for _, node := range w.Nodes(north) {
 		require.NoError(t, w.Snapshot(node))
 	}
+	w.must("site", "uplink", "north", "--copy-ahead=false") // or the hint could level the standby before the writes end, and its next checkpoint would be a minute later
 	w.must("desktop", "stop", d.name)
 	w.must("desktop", "set", d.name, "--memory", "24MiB")
 	w.must("desktop", "start", d.name)

@@ -86,6 +86,9 @@ func TestAForecastStartsFromWhatHostsHaveMeasured(t *testing.T) {
 		measured, err := w.api.MeasureRush(w.soon(), new(apiv1.MeasureRushRequest))
 		require.NoError(c, err)
 		require.Len(c, measured.GetDesktops(), 2)
+		for _, site := range measured.GetSites() {
+			assert.NotEmpty(c, site.GetCoreUse())
+		}
 		assert.Positive(c, measured.GetDesktops()[0].GetChurnBytesPerSecond())
 		assert.Contains(c, measured.GetDesktops()[0].GetLackingBytes(), string(north))
 	})

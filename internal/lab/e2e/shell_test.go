@@ -64,7 +64,9 @@ func (w *world) on(node cluster.Node) shell {
 func (s shell) command(ctx context.Context, args ...string) *exec.Cmd {
 	text, err := toml.Marshal(s.client)
 	require.NoError(s.t, err)
-	return driftdesk(ctx, s.write("client-"+rand.Text(), text), args...)
+	cmd := driftdesk(ctx, s.write("client-"+rand.Text(), text), args...)
+	cmd.Env = append(cmd.Env, s.env...)
+	return cmd
 }
 
 func (s shell) start(cmd *exec.Cmd) error {

@@ -3,9 +3,11 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strconv"
+	"syscall"
 	"testing"
 	"time"
 
@@ -151,10 +153,24 @@ func TestALargeStandbyIsLoadedBeforeItsReturnAndGoesWithItsDesktop(t *testing.T)
 		})
 		return held
 	}
+	memory := func() (inode uint64) {
+		for _, pid := range w.guestsAt(d.host()) {
+			files, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
+			for _, file := range files {
+				if info, err := os.Stat(file); err == nil && info.Size() == p.MemoryBytes() {
+					inode = info.Sys().(*syscall.Stat_t).Ino
+				}
+			}
+		}
+		require.NotZero(t, inode)
+		return inode
+	}
+	first := memory()
 	held := loadedAfterLeaving(north, south)
 	d.writes()
 	loadedAfterLeaving(south, north)
 	require.Equal(t, held, w.guests(north), "it runs in the process that was loaded ahead")
+	require.Equal(t, first, memory(), "which began with the memory that it had left")
 	require.Equal(t, 2, d.judge().CutoversCompared)
 	w.flawless()
 

@@ -63,7 +63,7 @@ func onOldBinary(t *testing.T, from string) (w *world, install func()) {
 }
 
 // onBinary starts a cluster. Daemons that start after install is called run the binary that it is given.
-func onBinary(t *testing.T, first string) (w *world, install func(binary string)) {
+func onBinary(t *testing.T, first string, more ...testbed.Site) (w *world, install func(binary string)) {
 	installed := filepath.Join(t.TempDir(), "driftdesk")
 	install = func(binary string) {
 		content, err := os.ReadFile(binary)
@@ -72,7 +72,7 @@ func onBinary(t *testing.T, first string) (w *world, install func(binary string)
 		require.NoError(t, os.Rename(installed+".new", installed)) // as a package manager does
 	}
 	install(first)
-	return newWorld(t, testbed.Options{Sites: threeSites(), Loopback: true, Executable: installed}), install
+	return newWorld(t, testbed.Options{Sites: append(threeSites(), more...), Loopback: true, Executable: installed}), install
 }
 
 // upgrade starts a cluster on an old binary, and restarts each daemon on the present source while desktops write and move.
@@ -150,6 +150,22 @@ func TestAnUpgradeWithholdsNothingThatTheLastReleaseHas(t *testing.T) {
 }
 
 // West is upgraded, and north is held back by its last node. So the others there get what only the new release makes.
+func TestADesktopMovesInsideASiteOfTwoReleases(t *testing.T) {
+	w, install := onOldBinary(t, lastReleaseBinary(t))
+	install()
+	nodes := w.Nodes(north)
+	w.restart(nodes[0])
+	w.restart(nodes[1])
+	d := w.bulky()
+	d.leave()
+	d.mended("") // so that an heir has a copy
+	for _, to := range []cluster.Node{nodes[0], nodes[2], nodes[1], nodes[0]} {
+		move(d, to)
+		d.writes()
+	}
+	require.Equal(t, 5, d.judge().CutoversCompared)
+}
+
 func TestANodeGoesBackToTheLastReleaseUntilItsSiteIsUpgraded(t *testing.T) {
 	last, built := lastReleaseBinary(t), buildDriftdesk(t, repository)
 	w, install := onBinary(t, last)

@@ -70,6 +70,7 @@ type stage struct {
 	admin    config.Client
 	api      *client.Client // at the desk
 	observer *probe.Observer
+	env      []string // is added to that of each shell's commands
 
 	mu       sync.Mutex // guards what follows
 	desktops map[string]*desktop

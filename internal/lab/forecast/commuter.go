@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/travel"
 	"github.com/driftdesk/driftdesk/internal/base/wire"
 	"github.com/driftdesk/driftdesk/internal/lab/day"
 	"github.com/driftdesk/driftdesk/internal/policy"
@@ -24,13 +26,13 @@ type commuter struct {
 
 func (c *commuter) from(leg int) cluster.Site {
 	if leg == 0 {
-		return c.Routine.Site
+		return c.User
 	}
 	return c.Legs[leg-1].To
 }
 
 func (c *commuter) lackAt(site cluster.Site) float64 {
-	if bytes, ok := c.Lacks[site]; ok {
+	if bytes, ok := c.Lacks[site]; ok || site == c.Routine.Site {
 		return bytes
 	}
 	return c.Whole
@@ -53,7 +55,7 @@ func expect(desktops []*apiv1.DesktopMeasures, c day.Cluster, factor float64) (c
 		}
 		routine = within(routine, c.Sites)
 		for n := 0; n == 0 || owed >= 1; n++ {
-			legs := itinerary{c, routine, random}.legs(cluster.Site(m.GetMovingTo()), m.GetPinned())
+			legs := itinerary{c, *routine.User(c.Now, c.Scale), random}.legs(cluster.Site(m.GetMovingTo()), m.GetPinned())
 			if n == 0 && len(legs) == 0 {
 				staying++
 				break
@@ -71,11 +73,25 @@ func expect(desktops []*apiv1.DesktopMeasures, c day.Cluster, factor float64) (c
 	return commuters, staying, nil
 }
 
+// patch has each commuter's standbys fall behind by so many bytes, at some time in the next night.
+func patch(commuters []commuter, c day.Cluster, bytes float64) {
+	random, begins := rand.New(rand.NewPCG(2, 2)), nextAt(c, c.Now, local(c.Now, patchesFrom))
+	for i := range commuters {
+		d := &commuters[i]
+		d.Patch = day.Patch{At: begins.Add(time.Duration(random.Int64N(int64(c.Scale.Clock(patchesOver))))), Bytes: bytes}
+		if leg := slices.IndexFunc(d.Legs, func(l day.Leg) bool { return l.Asked.After(d.Patch.At) }); leg >= 0 {
+			d.due[leg] += bytes
+		}
+	}
+}
+
 // within forgets what a routine says of sites that are lost or silent, since no trip to them can be played.
 func within(r policy.Routine, sites map[cluster.Site]day.Site) policy.Routine {
 	gone := func(site cluster.Site) bool { _, ok := sites[site]; return !ok }
 	r.Trips = slices.DeleteFunc(r.Trips, func(t policy.Trip) bool { return gone(t.From) || gone(t.To) })
 	r.Hints = slices.DeleteFunc(r.Hints, func(h policy.Hint) bool { return gone(h.Site) })
+	r.Uses = slices.DeleteFunc(r.Uses, func(u travel.Use) bool { return gone(u.Site) })
+	r.Bookings = slices.DeleteFunc(r.Bookings, func(b travel.Booking) bool { return b.Site != "" && gone(b.Site) })
 	if gone(r.Commute.Home) || gone(r.Commute.Work) {
 		r.Commute = policy.Commute{}
 	}
@@ -111,6 +127,7 @@ func median(values []float64) float64 {
 func newCommuter(m *apiv1.DesktopMeasures, c day.Cluster, routine policy.Routine, legs []day.Leg, others usual, added bool) commuter {
 	memory := float64(m.GetMemoryBytes())
 	d := commuter{name: m.GetName(), user: m.GetUser(), added: added, Desktop: day.Desktop{
+		User: routine.User(c.Now, c.Scale).Site, Free: m.GetMayGoAhead(),
 		Routine: routine, Memory: int64(memory), Whole: float64(max(m.GetWholeBytes(), 1)),
 		Hot: cmp.Or(float64(m.GetHotBytes()), others.hot*memory), Lacks: map[cluster.Site]float64{}, Legs: legs,
 	}}

@@ -17,9 +17,9 @@ import (
 )
 
 // describe gives a result the form of the report that is expected of the same time.
-func (p plan) describe(result day.Result, slow ...*apiv1.SlowRoute) *apiv1.ForecastRushResponse {
-	c, answer, drag := p.cluster, new(apiv1.ForecastRushResponse), newDrag(slow)
-	var moves []*apiv1.Move
+func (p plan) describe(result day.Result, measured *apiv1.MeasureRushResponse) *apiv1.ForecastRushResponse {
+	c, answer, drag := p.cluster, new(apiv1.ForecastRushResponse), newDrag(measured.GetSlowRoutes())
+	var moves, named []*apiv1.Move // the second are of desktops that exist
 	in, out := map[cluster.Site]*demand{}, map[cluster.Site]*demand{}
 	for site := range c.Sites {
 		in[site], out[site] = new(demand), new(demand)
@@ -34,8 +34,8 @@ func (p plan) describe(result day.Result, slow ...*apiv1.SlowRoute) *apiv1.Forec
 			for n, leg := range g.typical().Legs {
 				m := p.describeMove(member, n, leg.Asked, result.Outcomes[i][n], len(g))
 				drag.delay(m)
-				if moves = append(moves, m); m.GetPunctuality() == apiv1.Punctuality_PUNCTUALITY_LATE && !member.added {
-					answer.Late = append(answer.Late, m)
+				if moves = append(moves, m); !member.added {
+					named = append(named, m)
 				}
 				in[member.Legs[n].To].add(member.due[n], began, leg.Asked.Add(c.Due))
 				out[member.from(n)].add(member.due[n], began, leg.Asked.Add(c.Due))
@@ -43,15 +43,19 @@ func (p plan) describe(result day.Result, slow ...*apiv1.SlowRoute) *apiv1.Forec
 			}
 		}
 	}
+	drag.queue(moves, measured.GetSites(), c.Due)
+	answer.Late = slices.DeleteFunc(named, func(m *apiv1.Move) bool { return m.GetPunctuality() != apiv1.Punctuality_PUNCTUALITY_LATE })
 	slices.SortFunc(answer.Late, rush.Slower)
 	report := rush.Report(moves, p.traffic(result, moves), c.Until)
 	report.Since, report.Until, report.DueWithin, report.Slowest = timestamppb.New(c.Now), timestamppb.New(c.Until), durationpb.New(c.Due), nil
 	answer.Expected = report
 	for i, site := range slices.Sorted(maps.Keys(c.Sites)) {
 		to, from, uplink := report.GetLinks()[2*i].GetMoves(), report.GetLinks()[2*i+1].GetMoves(), c.Sites[site].Uplink
+		inMbit, outMbit := float64(uplink.Inwards().Rate)/policy.Mbit, float64(uplink.Rate)/policy.Mbit
 		s := &apiv1.SiteForecast{
-			Site: string(site), Mbit: float64(uplink.Rate) / policy.Mbit, Late: to.GetLate() + from.GetLate(), Moves: to.GetOnTime() + from.GetOnTime() + to.GetLate() + from.GetLate(),
-			In: in[site].describe(uplink), Out: out[site].describe(uplink), LateWithRoom: drag.bySite[string(site)],
+			Site: string(site), Mbit: min(inMbit, outMbit), InMbit: inMbit, OutMbit: outMbit,
+			Late: to.GetLate() + from.GetLate(), Moves: to.GetOnTime() + from.GetOnTime() + to.GetLate() + from.GetLate(),
+			In: in[site].describe(uplink.Inwards()), Out: out[site].describe(uplink), LateWithRoom: drag.bySite[string(site)],
 		}
 		if s.GetMoves() > 0 {
 			s.OnTimePercent = new(100 * float64(s.GetMoves()-s.GetLate()) / float64(s.GetMoves()))
@@ -80,11 +84,12 @@ func (p plan) describeMove(c commuter, leg int, asked time.Time, o day.Outcome, 
 func (p plan) traffic(result day.Result, moves []*apiv1.Move) map[string][]*apiv1.Traffic {
 	traffic := map[string][]*apiv1.Traffic{}
 	for site, periods := range result.Traffic {
-		capacity := uint64(p.cluster.Sites[site].Uplink.Goodput())
+		link := p.cluster.Sites[site].Uplink
 		for i, t := range periods {
 			traffic[string(site)] = append(traffic[string(site)], &apiv1.Traffic{
 				Start: timestamppb.New(p.cluster.Now.Add(time.Duration(i) * result.Period)), Length: durationpb.New(result.Period),
-				In: &apiv1.LinkUse{CopyAheadBytes: uint64(t.In), Capacity: capacity}, Out: &apiv1.LinkUse{CopyAheadBytes: uint64(t.Out), Capacity: capacity},
+				In:  &apiv1.LinkUse{CopyAheadBytes: uint64(t.In), Capacity: uint64(link.Inwards().Goodput())},
+				Out: &apiv1.LinkUse{CopyAheadBytes: uint64(t.Out), Capacity: uint64(link.Goodput())},
 			})
 		}
 	}

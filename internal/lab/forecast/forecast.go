@@ -23,6 +23,7 @@ import (
 
 const (
 	longestAhead  = 7 * policy.Day
+	largestPatch  = 1 << 40
 	mostCommuters = 10 // times today's
 )
 
@@ -48,12 +49,13 @@ func Run(ctx context.Context, measured *apiv1.MeasureRushResponse, q *apiv1.Fore
 	if err != nil {
 		return nil, err
 	}
+	patch(commuters, c, float64(q.GetPatchBytes()))
 	p := plan{c, groupsOf(commuters, min(len(commuters)/playedSingly+1, largestGroup))}
 	result, err := p.play(ctx)
 	if err != nil {
 		return nil, err
 	}
-	answer := p.describe(result, measured.GetSlowRoutes()...)
+	answer := p.describe(result, measured)
 	answer.Staying, answer.Expected.UnreachableSites = uint32(staying), measured.GetUnreachableSites()
 	answer.Stranded, answer.Expected.LostSites = stranded(measured, c)
 	for _, s := range measured.GetSites() {
@@ -77,10 +79,16 @@ func clusterOf(measured *apiv1.MeasureRushResponse, q *apiv1.ForecastRushRequest
 	if n := q.GetCommuters(); !(n >= 0 && n <= mostCommuters) {
 		return c, fmt.Errorf("the factor for commuters is %v, and must be above 0 and at most %d", n, mostCommuters)
 	}
+	if q.GetPatchBytes() > largestPatch {
+		return c, errors.New("a supposed patch may be up to 1 TiB")
+	}
 	c.Until, c.Sites = c.Now.Add(ahead), map[cluster.Site]day.Site{}
 	for _, s := range measured.GetSites() {
-		mbit := cmp.Or(q.GetLinkMbit()[s.GetName()], s.GetMbit())
-		c.Sites[cluster.Site(s.GetName())] = day.Site{Nodes: max(int(s.GetNodes()), 1), Uplink: policy.Uplink{Rate: int64(mbit * policy.Mbit), CopyAhead: s.GetCopyAhead()}}
+		link := policy.Uplink{Rate: int64(s.GetMbit() * policy.Mbit), DownRate: int64(s.GetDownlinkMbit() * policy.Mbit), CopyAhead: s.GetCopyAhead()}
+		if mbit, ok := q.GetLinkMbit()[s.GetName()]; ok {
+			link = supposing(link, mbit)
+		}
+		c.Sites[cluster.Site(s.GetName())] = day.Site{Nodes: max(int(s.GetNodes()), 1), Uplink: link}
 	}
 	for _, site := range slices.Sorted(maps.Keys(q.GetLinkMbit())) {
 		if _, ok := c.Sites[cluster.Site(site)]; !ok {

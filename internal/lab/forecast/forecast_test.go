@@ -13,6 +13,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/travel"
 	"github.com/driftdesk/driftdesk/internal/base/wire"
 	"github.com/driftdesk/driftdesk/internal/lab/day"
 	"github.com/driftdesk/driftdesk/internal/policy"
@@ -174,7 +175,7 @@ func BenchmarkGrouping(b *testing.B) {
 				for p := (plan{c, groupsOf(commuters, size)}); b.Loop(); {
 					result, err := p.play(b.Context())
 					require.NoError(b, err)
-					b.ReportMetric(share(p.describe(result)), "%on-time")
+					b.ReportMetric(share(p.describe(result, nil)), "%on-time")
 				}
 			})
 		}
@@ -193,4 +194,58 @@ func BenchmarkNorthlake(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestEachDirectionOfALinkIsPlayedAtItsOwnRate(t *testing.T) {
+	m := city(60, 3, 1, 1, 500e6)
+	m.Sites[0].DownlinkMbit = 3
+	f := forecast(t, m, nil)
+	require.Less(t, share(f), 90.0)
+	for _, late := range f.GetLate() {
+		require.Equal(t, "centre-0", late.GetTo())
+	}
+	require.EqualValues(t, 3, f.GetSites()[0].GetMbit())
+
+	needed := f.GetSites()[0].GetNeededMbit()
+	f = forecast(t, m, &apiv1.ForecastRushRequest{LinkMbit: map[string]float64{"centre-0": needed}})
+	require.GreaterOrEqual(t, share(f), float64(Goal))
+	require.Equal(t, []float64{needed, 100}, []float64{f.GetSites()[0].GetInMbit(), f.GetSites()[0].GetOutMbit()})
+}
+
+// eachRoutine changes what is known of every desktop's user.
+func eachRoutine(t *testing.T, m *apiv1.MeasureRushResponse, change func(i int, r *policy.Routine)) {
+	for i, d := range m.GetDesktops() {
+		var routine policy.Routine
+		require.NoError(t, wire.Decode(d.GetRoutine(), &routine))
+		change(i, &routine)
+		d.Routine = wire.Append(nil, routine)
+	}
+}
+
+func TestOnlyThoseWhoseDayItIsAreExpected(t *testing.T) {
+	m := city(100, 3, 1, 1, 5e6)
+	eachRoutine(t, m, func(i int, r *policy.Routine) {
+		r.Commute = policy.Commute{Home: r.Site, Work: "centre-0", LeavesHome: 8 * policy.Hour, LeavesWork: 17 * policy.Hour, Days: travel.WeekdaysOf(time.Monday + time.Weekday(i%4))}
+		r.Trips = nil
+	})
+	require.InDelta(t, 2*25, forecast(t, m, nil).GetExpected().GetTotal().GetOnTime(), 25, "a quarter usually come on a Tuesday")
+}
+
+func TestAPatchNightCostsLessIfDesktopsMoveAhead(t *testing.T) {
+	m := city(60, 3, 1, 1, 100e6)
+	m.Sites[0].Mbit = 20
+	eachRoutine(t, m, func(_ int, r *policy.Routine) {
+		r.Commute = policy.Commute{Home: r.Site, Work: "centre-0", Days: travel.WeekdaysOf(time.Monday, time.Tuesday, time.Wednesday, time.Thursday, time.Friday)}
+	})
+	local := time.Local
+	time.Local = time.UTC
+	t.Cleanup(func() { time.Local = local })
+	patched := &apiv1.ForecastRushRequest{PatchBytes: 1500e6}
+	usual, left := share(forecast(t, m, nil)), share(forecast(t, m, patched))
+	for _, d := range m.GetDesktops() {
+		d.MayGoAhead = true
+	}
+	ahead := share(forecast(t, m, patched))
+	require.Less(t, left, usual-5)
+	require.Greater(t, ahead, left)
 }

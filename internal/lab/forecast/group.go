@@ -41,7 +41,7 @@ func groupsOf(commuters []commuter, size int) (groups []group) {
 }
 
 func (c *commuter) route() string {
-	route := []string{string(c.Routine.Site)}
+	route := []string{string(c.Routine.Site), string(c.User)}
 	for _, leg := range c.Legs {
 		route = append(route, string(leg.To))
 	}
@@ -53,11 +53,13 @@ func (g group) typical() commuter { return g[len(g)/2] }
 
 func (g group) desktop() day.Desktop {
 	typical := g.typical()
-	d := day.Desktop{Routine: typical.Routine, Memory: typical.Memory, Lacks: map[cluster.Site]float64{}}
+	d := day.Desktop{Routine: typical.Routine, Memory: typical.Memory, User: typical.User, Free: typical.Free, Lacks: map[cluster.Site]float64{}}
 	for site, bytes := range typical.Lacks {
 		d.Lacks[site] = bytes * float64(len(g))
 	}
 	d.Lacks[typical.Legs[0].To] = g.sum(func(c *commuter) float64 { return c.lackAt(c.Legs[0].To) })
+	delete(d.Lacks, d.Routine.Site)
+	d.Patch = day.Patch{At: typical.Patch.At, Bytes: typical.Patch.Bytes * float64(len(g))}
 	d.Whole, d.Hot = g.sum(func(c *commuter) float64 { return c.Whole }), g.sum(func(c *commuter) float64 { return c.Hot })
 	for i, leg := range typical.Legs {
 		leg.Churn = g.sum(func(c *commuter) float64 { return c.Legs[i].Churn })

@@ -23,6 +23,12 @@ const (
 	// A commute that gives no times is taken to have these, on this machine's clock.
 	leavesHome, leavesWork = 8 * time.Hour, 17 * time.Hour
 
+	// A supposed patch is installed in these hours, on this machine's clock.
+	patchesFrom, patchesOver = time.Hour, 6 * policy.Hour
+
+	// A user with this chance of coming has never been seen to stay away, and is counted on.
+	certain = 0.9
+
 	// A user with no habit at a site goes back after a working day.
 	visit = 9 * policy.Hour
 )
@@ -30,8 +36,28 @@ const (
 // An itinerary works out the trips that are expected of one desktop.
 type itinerary struct {
 	day.Cluster
-	routine policy.Routine
+	routine policy.Routine // its user's
 	random  *rand.Rand
+}
+
+// outings draws a user's trips from home in the next week, each by its chance.
+// It returns no home if nothing is known of their weekdays.
+func (it itinerary) outings() (home cluster.Site, trips []policy.Expected) {
+	r := it.routine
+	if r.Commute.Days == 0 && len(r.Bookings) == 0 && !it.weekly() {
+		return "", nil
+	}
+	week := r.Week(it.Now, it.Scale)
+	if home = r.Commute.Home; home == "" && len(week) > 0 {
+		home = week[len(week)-1].From
+	}
+	return home, slices.DeleteFunc(week, func(e policy.Expected) bool {
+		return e.From != home || e.Chance < certain && it.random.Float64() >= e.Chance
+	})
+}
+
+func (it itinerary) weekly() bool {
+	return len(it.routine.Trips) > 0 && it.Now.Sub(it.routine.Trips[0].Asked) > it.Scale.Clock(week-policy.Day/2)
 }
 
 // legs begins with the move in flight, if there is one. A pinned desktop makes no other.
@@ -40,8 +66,16 @@ func (it itinerary) legs(movingTo cluster.Site, pinned bool) (legs []day.Leg) {
 	if _, ok := it.Sites[movingTo]; ok {
 		legs, at, earliest = append(legs, day.Leg{To: movingTo, Asked: it.Now}), movingTo, it.Now
 	}
+	home, outings := it.outings()
 	for !pinned {
 		to, usual := it.next(at, earliest, len(legs) == 0)
+		if i := slices.IndexFunc(outings, func(e policy.Expected) bool { return e.At.After(earliest) }); at == home && (len(legs) > 0 || !it.announced()) {
+			if to = ""; i >= 0 {
+				to, usual = outings[i].To, outings[i].At
+			}
+		} else if home != "" && at != home && len(legs) > 0 {
+			to, usual = home, it.homecoming(earliest, to, usual)
+		}
 		if to == "" || !usual.Before(it.Until) {
 			break
 		}
@@ -57,9 +91,21 @@ func (it itinerary) legs(movingTo cluster.Site, pinned bool) (legs []day.Leg) {
 		if !asked.Before(it.Until) {
 			break
 		}
-		legs, at, earliest = append(legs, day.Leg{To: to, Asked: asked}), to, usual
+		legs, at, earliest = append(legs, day.Leg{To: to, Asked: asked, Homewards: to == cmp.Or(home, it.routine.Commute.Home)}), to, usual
 	}
 	return legs
+}
+
+func (it itinerary) announced() bool {
+	return slices.ContainsFunc(it.routine.Prospects(it.Now, it.Scale, it.Due), func(p policy.Prospect) bool { return p.Announced })
+}
+
+// homecoming returns when a user who has come to work leaves it: within a day, at the time of their next usual trip if there is one.
+func (it itinerary) homecoming(came time.Time, to cluster.Site, usual time.Time) time.Time {
+	if to == "" {
+		return came.Add(it.Scale.Clock(visit))
+	}
+	return came.Add(usual.Sub(came) % it.Scale.Clock(policy.Day))
 }
 
 // next returns the first trip out of a site that is usual after a time, if there is one.
@@ -92,7 +138,7 @@ func (it itinerary) habit(at cluster.Site, after time.Time) (to cluster.Site, wh
 		return "", when, false
 	}
 	period, end := it.Scale.Clock(policy.Day), trips[len(trips)-1].Asked
-	if weekly = it.Now.Sub(trips[0].Asked) > it.Scale.Clock(week-policy.Day/2); weekly {
+	if weekly = it.weekly(); weekly {
 		period, end = it.Scale.Clock(week), it.Now
 	}
 	for _, t := range trips {
@@ -110,11 +156,21 @@ func (it itinerary) habit(at cluster.Site, after time.Time) (to cluster.Site, wh
 // commute returns the next trip of the commute that an operator has given. From any site but home, that leads home.
 func (it itinerary) commute(at cluster.Site, after time.Time) (cluster.Site, time.Time) {
 	c := it.routine.Commute
-	to, given, local := c.Home, c.LeavesWork, leavesWork
+	to, given, usual := c.Home, c.LeavesWork, leavesWork
 	if at == c.Home {
-		to, given, local = c.Work, c.LeavesHome, leavesHome
+		to, given, usual = c.Work, c.LeavesHome, leavesHome
 	}
-	_, zone := it.Now.Local().Zone()
-	sinceMidnight, period := it.Scale.Clock(cmp.Or(given, policy.DayTime(local-time.Duration(zone)*time.Second))), it.Scale.Clock(policy.Day)
-	return to, after.Add(period - ((time.Duration(after.UnixNano())-sinceMidnight)%period+period)%period)
+	return to, nextAt(it.Cluster, after, cmp.Or(given, local(it.Now, usual)))
+}
+
+// local returns the time since midnight in UTC at which this machine's clock shows the given one.
+func local(now time.Time, sinceMidnight time.Duration) policy.DayTime {
+	_, zone := now.Local().Zone()
+	return policy.DayTime(sinceMidnight - time.Duration(zone)*time.Second)
+}
+
+// nextAt returns the first moment after the given one at a time of day.
+func nextAt(c day.Cluster, after time.Time, at policy.DayTime) time.Time {
+	sinceMidnight, period := c.Scale.Clock(at), c.Scale.Clock(policy.Day)
+	return after.Add(period - ((time.Duration(after.UnixNano())-sinceMidnight)%period+period)%period)
 }

@@ -74,6 +74,18 @@ func leastRate(mbit float64, enough func(float64) (bool, error)) (float64, error
 	return high, nil
 }
 
+// supposing returns a link with another rate. Of unequal directions, the faster is never lowered.
+func supposing(link policy.Uplink, mbit float64) policy.Uplink {
+	rate, out, in := int64(mbit*policy.Mbit), link.Rate, link.Inwards().Rate
+	switch link.Rate, link.DownRate = rate, rate; {
+	case out > in:
+		link.Rate = max(rate, out)
+	case in > out:
+		link.DownRate = max(rate, in)
+	}
+	return link
+}
+
 // crossing returns the plan with only the groups that use a site's link.
 func (p plan) crossing(site cluster.Site) plan {
 	p.groups = slices.DeleteFunc(slices.Clone(p.groups), func(g group) bool {
@@ -87,8 +99,10 @@ func (p plan) crossing(site cluster.Site) plan {
 func (p plan) meetsGoal(ctx context.Context, site cluster.Site, mbit float64) (bool, error) {
 	sites := map[cluster.Site]day.Site{}
 	for name, s := range p.cluster.Sites {
-		if s.Uplink.Rate = ampleMbit * policy.Mbit; name == site {
-			s.Uplink.Rate = int64(mbit * policy.Mbit)
+		if name == site {
+			s.Uplink = supposing(s.Uplink, mbit)
+		} else {
+			s.Uplink = supposing(s.Uplink, ampleMbit)
 		}
 		sites[name] = s
 	}

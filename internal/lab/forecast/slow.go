@@ -35,7 +35,13 @@ func (d drag) delay(m *apiv1.Move) {
 		return
 	}
 	d.owed[route]--
+	d.blame(m)
+	m.Took, m.Ended = r.GetWait(), timestamppb.New(m.GetRequested().AsTime().Add(r.GetWait().AsDuration()))
+}
+
+// blame makes a move late for its nodes' sake.
+func (d drag) blame(m *apiv1.Move) {
+	m.Punctuality = apiv1.Punctuality_PUNCTUALITY_LATE
 	d.bySite[m.GetFrom()]++
 	d.bySite[m.GetTo()]++
-	m.Punctuality, m.Took, m.Ended = apiv1.Punctuality_PUNCTUALITY_LATE, r.GetWait(), timestamppb.New(m.GetRequested().AsTime().Add(r.GetWait().AsDuration()))
 }

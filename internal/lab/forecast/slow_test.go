@@ -8,9 +8,6 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
-	"github.com/driftdesk/driftdesk/internal/base/wire"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
-	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
 func TestMovesThatWereLateWithRoomOnTheirLinksAreExpectedToBeLateAgain(t *testing.T) {
@@ -30,14 +27,17 @@ func TestMovesThatWereLateWithRoomOnTheirLinksAreExpectedToBeLateAgain(t *testin
 
 func TestAForecastForNodesThatOnlyJustCope(t *testing.T) {
 	m := city(20, 2, 1, 1, 5e6)
-	for _, d := range m.GetDesktops() {
-		var routine policy.Routine
-		require.NoError(t, wire.Decode(d.GetRoutine(), &routine))
-		for i := range routine.Trips {
-			routine.Trips[i].Took = 14 * time.Minute // for what the link carries in under a second
+	more := &apiv1.ForecastRushRequest{Commuters: 10}
+	require.EqualValues(t, 100, share(forecast(t, m, more)), "the links have room")
+	for _, s := range m.GetSites() {
+		if s.GetName() == "centre-0" {
+			s.MoveCost = durationpb.New(2 * time.Minute)
 		}
-		d.Routine = wire.Append(nil, routine)
 	}
-	f := forecast(t, m, &apiv1.ForecastRushRequest{Commuters: 10})
-	openbug.Shows(t, "forecast-ignores-cores", func(t openbug.T) { require.Less(t, share(f), float64(Goal)) })
+	require.EqualValues(t, 100, share(forecast(t, m, nil)))
+	f := forecast(t, m, more)
+	require.Less(t, share(f), 50.0)
+	centre := f.GetSites()[0]
+	require.Equal(t, centre.GetLate(), centre.GetLateWithRoom())
+	require.Equal(t, centre.GetMbit(), centre.GetNeededMbit(), "no faster link would help")
 }

@@ -1,4 +1,4 @@
-// Package report is the result of a lab run, in the JSON form that docs/scenarios.md defines.
+// Package report is the result of a lab run, in the JSON form that docs/scenarios.md and internal/lab/README.md define.
 package report
 
 import (
@@ -42,6 +42,20 @@ type Report struct {
 	// Only a calendar's report has these.
 	Trips               []Trip `json:"trips,omitzero"`
 	MovedWhileConnected *int   `json:"moved_while_connected,omitempty"` // moves away from a connected user that nobody asked for
+
+	// CopyAges is of all desktops' off-site copies, through the measured part of a simulated calendar.
+	CopyAges *Ages `json:"copy_age_minutes,omitempty"`
+}
+
+// Ages are percentiles, in true minutes.
+type Ages struct {
+	P50 int `json:"p50"`
+	P95 int `json:"p95"`
+	P99 int `json:"p99"`
+	Max int `json:"max"`
+
+	// CatchUp is the longest from the end of a cut until a copy was renewed. Those that waited for that are in no percentile.
+	CatchUp int `json:"longest_catch_up"`
 }
 
 // Millis is a duration that JSON shows in milliseconds.

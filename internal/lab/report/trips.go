@@ -105,6 +105,12 @@ func (r *Report) tripSummary() string {
 	if moved := r.MovedWhileConnected; moved != nil && *moved > 0 {
 		fmt.Fprintf(&out, "; %d were moved away from a connected user", *moved)
 	}
+	if a := r.CopyAges; a != nil {
+		fmt.Fprintf(&out, "\nAge of off-site copies, p50 / p95 / p99 / max: %d / %d / %d / %d minutes", a.P50, a.P95, a.P99, a.Max)
+		if a.CatchUp > 0 {
+			fmt.Fprintf(&out, "; after a cut, all were renewed within %d", a.CatchUp)
+		}
+	}
 	return out.String()
 }
 

@@ -32,12 +32,7 @@ func (p *parser) readEvent(t *table) *Event {
 	c := p.Calendar
 	e := &Event{Day: t.count("day", 0, 0, int(longestCalendar/Day))}
 	e.At = t.durationWithin("at", 0, 0, 2*Day)
-	if kind := Kind(t.text("kind", "")); kind.Between() {
-		t.fail("kind", "%s needs a move, which an event does not wait for; isolate-site cuts a site off", kind)
-	} else if kind == "" {
-		t.fail("kind", "an event needs one, such as %q", SlowLink)
-	}
-	e.Kind = oneOf(t, "kind", slices.Concat(nodeKinds, []Kind{IsolateSite, SlowLink, PowerCut, Patch})...)
+	e.Kind = readEventKind(t, Patch)
 	if !slices.Contains(nodeKinds, Kind(t.text("kind", ""))) && e.Kind.OnNode() {
 		t.known = t.keys() // which keys belong is unknown, and must not hide the error about the kind
 		return e
@@ -57,6 +52,21 @@ func (p *parser) readEvent(t *table) *Event {
 			c.Begins, c.Length-c.Since(c.LastDay(), 0), c.LastDay())
 	}
 	return e
+}
+
+func (p *parser) readPhaseEvent(t *table) *Fault {
+	f := &Fault{Kind: readEventKind(t), At: t.duration("at", 0, 0)}
+	p.readFailure(t, f)
+	return f
+}
+
+func readEventKind(t *table, more ...Kind) Kind {
+	if kind := Kind(t.text("kind", "")); kind.Between() {
+		t.fail("kind", "%s needs a move, which an event does not wait for; isolate-site cuts a site off", kind)
+	} else if kind == "" {
+		t.fail("kind", "an event needs one, such as %q", SlowLink)
+	}
+	return oneOf(t, "kind", slices.Concat(nodeKinds, []Kind{IsolateSite, SlowLink, PowerCut}, more)...)
 }
 
 func (p *parser) readFailure(t *table, f *Fault) {

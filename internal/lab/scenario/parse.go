@@ -218,6 +218,12 @@ func (p *parser) readPhase(t *table) {
 	for _, fault := range t.subs("fault") {
 		phase.Faults = append(phase.Faults, p.readFault(fault))
 	}
+	for _, event := range t.subs("event") {
+		phase.Events = append(phase.Events, p.readPhaseEvent(event))
+	}
+	if len(phase.Faults) > 0 && len(phase.Events) > 0 {
+		t.fail("event", "a phase has either faults, which take turns, or events, which may overlap")
+	}
 	p.Phases = append(p.Phases, phase)
 }
 

@@ -72,6 +72,7 @@ type Phase struct {
 	Churns   []Churn
 	Moves    []*Move
 	Faults   []*Fault
+	Events   []*Fault // which come at their times, whatever else is in force
 	profiles map[*Group]*profile
 }
 
@@ -137,7 +138,7 @@ const (
 	CutOneWay   Kind = "cut-one-way"
 	SlowLink    Kind = "slow-link"
 
-	// Only a calendar's events have these.
+	// Only events have these, and only a calendar's a patch.
 	PowerCut Kind = "power-cut" // every node of a site at once
 	Patch    Kind = "patch"
 )

@@ -18,7 +18,12 @@ type refresh struct {
 }
 
 // copyAhead has the desktop's host try once to give a site a checkpoint.
-func (d *desktop) copyAhead(to cluster.Site) {
+func (d *desktop) copyAhead(to cluster.Site) { d.sendCheckpoint(to, false) }
+
+// copyDisk is copyAhead by the sender of the disk alone. That goes on beside a move and after a deletion, and has the copy's age recorded.
+func (d *desktop) copyDisk(to cluster.Site) { d.sendCheckpoint(to, true) }
+
+func (d *desktop) sendCheckpoint(to cluster.Site, diskOnly bool) {
 	n := d.w.byName[d.record.Host.Node]
 	if n == nil || !n.serving() || n.site == to {
 		return
@@ -28,7 +33,10 @@ func (d *desktop) copyAhead(to cluster.Site) {
 		rec, r := host.agent.State().Desktop(d.name), host.agent.Replica(d.name)
 		switch {
 		case !host.agent.Current() || host.agent.Hosting(d.name).Epoch != rec.Epoch || rec.Spec.ID != d.id || r == nil || !r.Usable():
-		case rec.Held || !rec.Started || rec.Pending() != nil || rec.Deletion != nil:
+		case rec.Held || rec.RollingBack() || !rec.Started:
+		case diskOnly && rec.Attempt != nil, !diskOnly && (rec.Pending() != nil || rec.Deletion != nil):
+		case !slices.Contains(rec.Standbys, to) && diskOnly:
+			host.agent.Propose(ledger.SpreadDisk{Name: d.name, Site: to}, nil)
 		case !slices.Contains(rec.Standbys, to):
 			host.agent.Spread(d.name, to, func(error) {})
 		default:
@@ -37,23 +45,45 @@ func (d *desktop) copyAhead(to cluster.Site) {
 			if err == nil && !slices.ContainsFunc(disk, func(b store.Block) bool { return tree.Get(b.Number) != b.Hash }) {
 				c := host.agent.Copies().Moment(d.name, host.Wall())
 				c.Root = tree.Root()
+				host.agent.Snapshots().Checkpointing(d.name)
+				keep := ledger.Keep{Sighting: rec.Sighting(), Spec: rec.Spec, DiskOnly: diskOnly}
 				for _, keeper := range d.w.roster.Nodes(to) {
-					host.send(keeper, refresh{ledger.Keep{Sighting: rec.Sighting(), Spec: rec.Spec}, disk, c})
+					host.send(keeper, refresh{keep, disk, c})
 				}
 			}
 		}
 	})
 }
 
-func (m refresh) arrive(at *daemon, _ cluster.Node) {
+func (m refresh) arrive(at *daemon, from cluster.Node) {
 	rec := at.agent.State().Desktop(m.Name)
 	switch r := at.receiver(m.Name); {
 	case !at.agent.Current() || rec.Epoch > m.Epoch || r.feeding || r.sealed:
-	case rec.Epoch < m.Epoch || rec.Host.Node == "":
+	case rec.Epoch < m.Epoch || rec.Host.Node == "", m.DiskOnly && (rec.Fed < m.Epoch || rec.Revoked):
 		at.agent.Propose(m.Keep, nil)
 	case rec.Spec.ID == m.ID:
-		r.feed(rec.Term, m.disk, func() { at.agent.KeepCheckpoint(m.Name, rec.Term, m.checkpoint) })
+		r.feed(rec.Term, m.disk, func() {
+			if at.agent.KeepCheckpoint(m.Name, rec.Term, m.checkpoint); m.DiskOnly {
+				m.confirm(at, from, roundTries)
+			}
+		})
 	}
+}
+
+// confirm tells the host once the keeper's checkpoint is durable.
+func (m refresh) confirm(at *daemon, host cluster.Node, tries int) {
+	if c, ok := at.agent.Copies().Checkpoint(m.Name, m.ID); ok && !c.At.Before(m.checkpoint.At) {
+		at.send(host, renewed{Name: m.Name, Epoch: m.Epoch, Offsite: ledger.Offsite{Site: at.site, At: m.checkpoint.At}})
+	} else if tries > 0 {
+		at.After(deltaRepeat, func() { m.confirm(at, host, tries-1) })
+	}
+}
+
+// renewed answers a refresh of the disk alone.
+type renewed ledger.OffsiteNote
+
+func (m renewed) arrive(at *daemon, _ cluster.Node) {
+	at.agent.Propose(ledger.NoteOffsite{Notes: []ledger.OffsiteNote{ledger.OffsiteNote(m)}}, nil)
 }
 
 // errIfNoCheckpoint names a node of a site that has no checkpoint from the given time or later.

@@ -71,7 +71,7 @@ func (w *world) sent(p packet) {
 			d.pathsLost()
 		}
 	case handoff.Opened:
-		if d := w.named(msg.Desktop); d != nil && msg.Epoch > d.epoch {
+		if d := w.named(msg.Desktop); d != nil && msg.Epoch > d.epoch && d.running() == nil { // or it answers an attempt that was abandoned
 			if d.owner = p.to; p.to.trouble.count > 0 || p.to.trouble.until >= d.stoppedAt {
 				d.ownerHit()
 			}

@@ -224,6 +224,7 @@ func (w *world) strike(n *node, backups map[*node]*memfs.FS) *fault {
 		func() *fault { return w.cut(n.String(), pick(w, w.site(n.site)...).String(), way) },
 		func() *fault { return w.cut(string(n.site), string(w.anySite()), way) },
 		func() *fault { return w.cut(string(n.site), "", way) },
+		func() *fault { return w.partSites(n.site, w.anySite(), way) },
 		func() *fault {
 			if len(n.guests) > 0 {
 				p := pick(w, n.guests...)

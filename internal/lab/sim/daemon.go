@@ -70,8 +70,8 @@ func openDaemon(n *node) (*daemon, error) {
 		Self: d.self, Roster: d.known, Memory: int64(cmp.Or(w.room, ampleRoom)) * desktopMemory, FailoverAfter: w.failoverAfter, SnapshotEvery: w.snapshotEvery,
 		SiteLease: cmp.Or(w.siteLease, defaultSiteLease), Loop: d, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: n.logger(), FS: disk, LedgerFS: disk, Dir: dataDir,
 		SpillFS: n.ram, SpillDir: "spills", MarkDir: "marks", SpillLimit: w.spillLimit,
-		Remaining: d.remaining,
-		Intact:    n.witness, Adopted: adopted, Stragglers: n.stragglers,
+		Remaining: d.remaining, Stays: d.stays, Schedule: w.schedule,
+		Intact: n.witness, Adopted: adopted, Stragglers: n.stragglers,
 		Send: d.send, Boot: d.boot, Changed: d.changed, Failed: d.failed, Erase: d.erase,
 		Speaks: func(name cluster.Node) int {
 			if other := w.byName[name]; other != nil && other.daemon != nil {
@@ -86,6 +86,13 @@ func openDaemon(n *node) (*daemon, error) {
 		d.agent.State().Speak(n.speaks)
 	}
 	return d, err
+}
+
+func (w *world) speaks(name cluster.Node) int {
+	if n := w.byName[name]; n != nil {
+		return n.speaks
+	}
+	return 0
 }
 
 func (d *daemon) remaining(name string) (int64, bool) {

@@ -66,7 +66,8 @@ func (w *world) noteErasures(d *daemon) {
 // holds reports whether the node's disk has a folder of the desktop.
 func (n *node) holds(d *desktop) bool {
 	folders, _ := n.fs.List(path.Join(dataDir, "desktops"))
-	return slices.Contains(folders, copies.Folder(d.name, d.id)) || len(n.aside(d)) > 0
+	albums, _ := n.fs.List(path.Join(dataDir, "snapshots"))
+	return slices.Contains(append(folders, albums...), copies.Folder(d.name, d.id)) || len(n.aside(d)) > 0
 }
 
 // aside returns the folders of the desktop that the node has set aside.

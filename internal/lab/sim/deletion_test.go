@@ -58,8 +58,9 @@ func TestStandbysGoAtOnceAndTheDiskWhenItsTimeIsUp(t *testing.T) {
 		require.ErrorIs(s, s.wait(s.d.move("a")), ledger.ErrDeleted)
 		twin := s.create("ann", "b")
 		s.waitsOnlyOn(nil)
-		require.Equal(s, s.copies("c"), s.copies(""))
+		require.Zero(s, len(s.copies("a"))) //nolint:testifylint // a node takes too long to print
 		s.staysStopped(keep / 2)
+		require.Len(s, s.copies("b"), ledger.Replication, "it has the off-site copy")
 		require.Len(s, s.copies("c"), ledger.Replication)
 		require.False(s, twin.exists())
 		s.until("the disk is gone", keep, func() bool { return len(s.copies("")) == 0 })

@@ -26,6 +26,8 @@ const (
 
 // A desktop is what one desktop's processes have seen, on whichever nodes, and the judge of it.
 type desktop struct {
+	attended bool // its user is connected
+
 	w        *world
 	name, id string
 	layers   []page.Hash
@@ -39,6 +41,7 @@ type desktop struct {
 	lapses    int // of its lease
 
 	disk   history
+	past   past
 	reader *process // the last to have read the disk
 	writes int      // acknowledged
 	idle   bool     // its user types, but nothing is written
@@ -126,7 +129,7 @@ func (d *desktop) started(p *process) {
 // A node that lags may create that process after the answer, in an epoch that the order had already ended.
 func (d *desktop) shutDown() bool {
 	return d.last.exited && slices.ContainsFunc(d.w.orders, func(o *order) bool {
-		stops := d.trashedBy(o) || o.command == ledger.Command(ledger.SetPower{Name: d.name})
+		stops := d.trashedBy(o) || d.rolledBackBy(o) || o.command == ledger.Command(ledger.SetPower{Name: d.name})
 		return stops && (!o.done || o.doneAt >= d.last.created || o.stopped == d && o.epoch > d.last.epoch)
 	})
 }
@@ -158,6 +161,7 @@ func (d *desktop) answered(p *process, r *request) {
 			d.w.failf("C2: %v: %w", p, err)
 		}
 		d.writes++
+		d.noteDisk()
 	}
 	if p == d.last && !p.exited {
 		d.waited("waited for its disk", r.began)
@@ -211,6 +215,7 @@ func (w *world) observe(by *daemon, rec *ledger.Desktop) {
 		fallthrough
 	case rec.Epoch > d.record.Epoch || rec.Site == d.record.Site && index > d.index:
 		d.record, d.index = rec, index
+		d.followRollback()
 	}
 }
 

@@ -56,6 +56,11 @@ func (y *way) knock() {
 
 func (y *way) knockBy(via cluster.Node) {
 	net, third := &y.from.w.net, y.from.w.byName[via]
+	if net.blocked(y.from.node, y.to) || net.blocked(y.to, y.from.node) {
+		if third != nil && third.site != y.from.site && third.site != y.to.site {
+			return // a cut leaves no way round
+		}
+	}
 	answered := func() {
 		y.from.tell(y.to, func(f *detour.Finder, now clock.Time) {
 			if port := f.Answered(now, via); port != 0 { // no simulated cut tells TCP from UDP
@@ -106,4 +111,16 @@ func (n *node) loseWAN(way direction, touched ...*node) *fault {
 // loseNeighbour leaves both nodes all their other paths.
 func (n *node) loseNeighbour(other *node, way direction, touched ...*node) *fault {
 	return n.cutPath(other.String(), func(far *node) bool { return far == other }, way, touched...)
+}
+
+// partSites parts two sites, and leaves them their paths to the others.
+func (w *world) partSites(near, far cluster.Site, way direction) *fault {
+	if len(w.sites) < 3 {
+		return w.cut(string(near), string(far), way)
+	}
+	crosses := func(a, b *node) bool { return near != far && a.site == near && b.site == far }
+	undo := w.net.severIn(&w.net.paths, func(from, to *node) bool {
+		return way&outward != 0 && crosses(from, to) || way&inward != 0 && crosses(to, from)
+	})
+	return w.begin(fmt.Sprintf("%s has no path to %s, %v", near, far, way), undo)
 }

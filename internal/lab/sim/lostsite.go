@@ -204,5 +204,6 @@ func (d *desktop) goesBack(at *daemon) {
 		d.w.failf("C1: %s goes on at site %s, and %v still runs", d.name, rec.Site, p)
 	}
 	d.w.logf("world", "%s goes back", d.name)
+	d.noteDisk()
 	d.last, d.record, d.index = nil, rec, at.agent.State().Index
 }

@@ -155,6 +155,7 @@ func (p *process) use() {
 	case d.idle || len(p.requests) == maxInFlight || p.writing(block):
 	case d.reader == p && w.chance(0.85):
 		p.issue(&request{write: d.disk.begin(w, block)})
+		d.noteDisk()
 	case len(p.requests) == 0:
 		p.issue(&request{})
 	}

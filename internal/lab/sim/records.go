@@ -12,7 +12,7 @@ func brokenPart(d *ledger.Desktop) string {
 	switch {
 	case slices.Contains(ledger.NodesOf(d.Replicas), d.Joining) || d.Leaving != "" && d.Joining == "":
 		return "Staffing"
-	case d.Crowded && (d.Presence != ledger.Resident || d.Stopped) || d.Overlap > d.Highest:
+	case d.Crowded && (d.Presence != ledger.Resident || d.Stopped) || d.Overlap > d.Highest || d.RollingBack() && (!d.Stopped || d.Attempt != nil):
 		return "Run"
 	case d.Forfeited && d.Rot == store.RotError{} || d.Salvaged > d.Highest:
 		return "Integrity"

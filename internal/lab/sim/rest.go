@@ -196,6 +196,7 @@ func (w *world) unreplicated(rec *ledger.Desktop) error {
 
 // litter names a process, a folder or a disk's content that should not be there.
 func (w *world) litter() error {
+	spared := map[*desktop]cluster.Site{}
 	for _, n := range w.present() {
 		for _, p := range n.guests {
 			if p != p.desktop.running() {
@@ -212,6 +213,12 @@ func (w *world) litter() error {
 				if err := d.audit(n); err != nil {
 					return fmt.Errorf("the copy of %s on %s: %w", d.name, n, err)
 				}
+			} else if kept := n.daemon.agent.State().Desktop(d.name); d.exists() && kept.Spec.ID == d.id && kept.DiskOnly && slices.Contains(kept.Copies(), n.name) {
+				if other := spared[d]; d.record.Deletion != nil && other != "" && other != n.site {
+					return fmt.Errorf("%s is deleted, and has off-site copies at both %s and %s", d.name, other, n.site)
+				}
+				spared[d] = n.site
+				want = append(want, path.Base(n.daemon.agent.Copies().Dir(d.name, d.id))) // a deletion has spared it as the off-site copy
 			}
 		}
 		slices.Sort(want)

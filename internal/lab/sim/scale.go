@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -53,6 +52,8 @@ type Figures struct {
 	// The node that ran the most desktops died, and the last of those Orphans ran again this long after failover_after.
 	Orphans  int
 	Failover time.Duration
+
+	BadDay BadDay
 }
 
 // A Group describes the mean node of some sites.
@@ -115,9 +116,10 @@ func (c *city) measure(f *Figures) {
 
 	f.Search = c.search("")
 	f.CutOff = c.search(c.popular[0])
-	busiest := slices.MaxFunc(c.nodes, func(a, b *node) int { return cmp.Compare(len(a.guests), len(b.guests)) })
+	busiest := c.busiest()
 	f.Orphans, f.Failover = len(busiest.guests), busiest.die()-c.failoverAfter
 	c.settle()
+	f.BadDay = c.badDay(visitors)
 	heaps := c.weigh(popular, ordinary)
 	f.Popular.Heap, f.Ordinary.Heap = heaps[0], heaps[1]
 }
@@ -218,11 +220,15 @@ func (c *city) search(cutOff cluster.Site) RoundTrips {
 func (n *node) die() time.Duration {
 	w, began, orphans := n.w, n.w.now, slices.Clone(n.guests)
 	n.crash()
+	w.awaitReboots(orphans)
+	return w.now - began
+}
+
+func (w *world) awaitReboots(orphans []*process) {
 	w.await(w.failoverAfter+failoverWithin, func() error {
 		if slices.ContainsFunc(orphans, func(p *process) bool { return p.desktop.running() == nil }) {
 			return errors.New("a dead node's desktop has not booted")
 		}
 		return nil
 	})
-	return w.now - began
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
 )
 
@@ -26,6 +27,8 @@ func TestNodeCostsTheSameInALargerCluster(t *testing.T) {
 		require.Zero(t, f.Ordinary.Idle.WANBytes+f.Popular.Idle.WANBytes)
 		require.Less(t, f.Ordinary.Idle.LeaseBytes, 16.0*float64(sites))
 		require.Less(t, f.Popular.Idle.LeaseBytes, 16.0*float64(sites))
+		require.Less(t, f.BadDay.Run, 10*time.Second)
+		require.Less(t, f.BadDay.Left, 15*time.Second)
 		return f
 	}
 	small, large := measure(10), measure(20)
@@ -63,5 +66,16 @@ func TestBusiestNodeFailsOverInTimeAndRestartsItsDaemonUnharmed(t *testing.T) {
 			w.run(soon)
 			require.Empty(s, talk.packets, "idle desktops cost messages")
 		})
+	})
+}
+
+func TestAReviewOfManySilentSitesAsksEachLessOften(t *testing.T) {
+	playOn(t, config{sites: slices.Repeat([]int{3}, 33), failoverAfter: shortFailover}, min(*plays, 1), func(s stage) {
+		s.powerCut("a", func(*node) {})
+		s.cut("a", "", bothWays)
+		asked := see[directory.ListNames](s)
+		s.until("the review begins", soon, func() bool { return len(asked.packets) > 0 })
+		s.run(2 * time.Second)
+		require.LessOrEqual(s, len(asked.packets), 8*32)
 	})
 }

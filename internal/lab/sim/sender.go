@@ -193,3 +193,11 @@ func (c *cutover) repeat(last round) {
 		c.After(deltaRepeat, func() { c.repeat(last) })
 	}
 }
+
+// stays keeps a desktop from going ahead of a user who is at it.
+func (d *daemon) stays(rec *ledger.Desktop, _ cluster.Site) error {
+	if desktop := d.w.named(rec.Name); desktop != nil && desktop.attended {
+		return ledger.ErrInUse
+	}
+	return nil
+}

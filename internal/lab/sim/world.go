@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/snapshots"
 )
 
 // config describes a cluster. Its sites are a, b, c, ... and their nodes a/1, a/2, ...
@@ -34,7 +35,8 @@ type config struct {
 	metered       bool          // keep each node's usage
 	detours       bool          // nodes look for ways round cut paths
 	encode        bool          // pass messages through their wire format
-	version       int           // of the protocol that nodes speak at first; zero for the newest
+	schedule      snapshots.Schedule
+	version       int // of the protocol that nodes speak at first; zero for the newest
 }
 
 type world struct {

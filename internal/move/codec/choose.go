@@ -14,6 +14,9 @@ const (
 
 // choose decides how a page with content of its own goes, and adds it to d if that is as a diff.
 func (d *delta) choose(p *Page, primed bool) kind {
+	if k := p.heapKind(); k != whole {
+		return k
+	}
 	if p.Old == nil || page.IsZero(p.Old) && page.Size-bytes.Count(p.Content, []byte{0}) >= largeDiff {
 		return inFull(p, false)
 	}

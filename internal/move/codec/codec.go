@@ -2,7 +2,7 @@
 //
 // A batch depends only on what the receiver held before it. Numbers are unsigned varints:
 //
-//	batch  = version | pages | 16 bytes of digest | the eight streams, in order | in version 3, four more
+//	batch  = version | pages | 16 bytes of digest | the eight streams, in order | in version 3, four more | any heaps (see heaps.go) | any recipes (see recipe.go)
 //	stream = frames | frame...
 //	frame  = length | packed length | that much zstd, or the bytes themselves if the two are equal
 //
@@ -33,10 +33,10 @@ const (
 const (
 	gaps    = iota // for each page, how many numbers are skipped before it
 	kinds          // for each page, its kind
-	targets        // for each reference or twin, a signed step from the target of the last of that kind
+	targets        // for each reference or twin, a signed step from the target of the last of that kind; for fromLayer, after a step from its source
 	shapes         // for each diff, where its runs lie
 	changes        // for each diff, the bytes of its runs
-	splices        // for each page that is in full or modelled, the stretches that are left out
+	splices        // for each page that is in full, modelled or heaped, the stretches that are left out
 	wholes         // whole and rewritten pages; the dictionary is the old versions of the rewritten
 	noises         // noise pages
 
@@ -65,6 +65,9 @@ const (
 	noise      // in full, and not worth an effort to compress
 	modelled   // word by word, in version 3
 	remodelled // that, with its old version at hand
+	fromLayer  // a reference to a published layer, only for a receiver that has offered it
+	heaped     // through package heap, only for a receiver of protocol version 4
+	reheaped   // that, with its old version at hand
 	kindCount
 )
 
@@ -78,7 +81,7 @@ var (
 )
 
 // A Source is something that the receiver can copy pages from.
-type Source uint8
+type Source uint32
 
 // The sources.
 const (
@@ -86,7 +89,15 @@ const (
 	Base          // the image
 	Disk          // the receiver's copy of the overlay
 	Memory        // the receiver's copy of memory
+
+	firstLayer Source = 1 << 31
 )
+
+// Layer returns the source that stands for a published layer, whose blocks are numbered by their slots in its file.
+func Layer(name page.Hash) Source { return firstLayer | Source(binary.LittleEndian.Uint32(name[:])) }
+
+// IsLayer reports whether the source is a published layer.
+func (s Source) IsLayer() bool { return s >= firstLayer }
 
 // A Ref names a page that the receiver holds.
 type Ref struct {
@@ -101,7 +112,13 @@ type Page struct {
 	Content []byte    // not needed when Same is set
 	Same    Ref       // a page with this very content that the receiver holds before this batch
 	Old     []byte    // what Held.Old will give the receiver for this page, or nil if that is unknown
-	Splices []Splice  // ascending and disjoint, as Index.Match finds them
+	Splices []Splice  // ascending and disjoint, as Matcher.Match finds them
+
+	// Matcher.Recode sets these.
+	recipes []recipe // for this page and those that follow
+	partial bool     // Content may lack what recipes make
+
+	mayHeap bool // AllowHeaps sets this
 }
 
 // HasContent reports whether the page's hash, or a reference, is not enough to send it.

@@ -14,7 +14,7 @@ import (
 
 func TestEveryKindArrivesAtEveryLevel(t *testing.T) {
 	pages := everyKind()
-	for _, level := range append(allLevels, Dense) {
+	for _, level := range append(allLevels, Dense, Quick) {
 		roundTrip(t, pages, level)
 		roundTrip(t, nil, level)
 	}
@@ -61,7 +61,7 @@ func TestAnyBatchArrives(t *testing.T) {
 			}
 			pages = append(pages, p)
 		}
-		roundTrip(t, pages, rapid.SampledFrom([]Level{Fast, Better, Urgent}).Draw(t, "level"))
+		roundTrip(t, pages, rapid.SampledFrom([]Level{Fast, Better, Urgent, Quick}).Draw(t, "level"))
 	})
 }
 

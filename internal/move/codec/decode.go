@@ -17,13 +17,8 @@ import (
 func Decode(data []byte, limit int, held Held) (Batch, error) {
 	d := decoder{in: reader{rest: data}, held: held}
 	defer func() { giveBack(d.rooms...) }()
-	v := d.in.number(math.MaxInt)
-	if d.dense = v == denseVersion; v != version && !d.dense {
-		d.in.fail("version %d, but only %d and %d are known", v, version, denseVersion)
-	}
-	count := d.in.number(min(limit, MaxPages))
-	want := d.in.take(digestSize)
-	if err := d.readIndex(count, limit); err != nil {
+	want, err := d.readHead(limit)
+	if err != nil {
 		return Batch{}, err
 	}
 	if err := d.readContent(); err != nil {
@@ -33,7 +28,7 @@ func Decode(data []byte, limit int, held Held) (Batch, error) {
 	if err != nil {
 		return Batch{}, err
 	}
-	got := digest(count, func(i int) (page.Number, page.Hash) { return b.Numbers[i], b.Hashes[i] })
+	got := digest(len(b.Numbers), func(i int) (page.Number, page.Hash) { return b.Numbers[i], b.Hashes[i] })
 	if !bytes.Equal(got[:], want) {
 		return Batch{}, ErrMismatch
 	}
@@ -47,6 +42,7 @@ type decoder struct {
 	streams [denseStreams]reader
 	rooms   [][]byte // borrowed for them
 	entries []entry
+	recipes []recipe
 	counts  [kindCount]int
 }
 
@@ -54,6 +50,7 @@ type decoder struct {
 type entry struct {
 	number      page.Number
 	kind        kind
+	source      Source // of a reference
 	target      int    // of a reference or a twin
 	shape, data []byte // begin with a diff's shape, and with its changes or the page in full
 	splices     []Splice
@@ -72,27 +69,46 @@ func (d *decoder) readStreams(dictionary []byte, first int, limits ...int) error
 	return unpackAll(all, dictionary)
 }
 
+// readHead reads up to the end of the index, and returns the digest.
+func (d *decoder) readHead(limit int) ([]byte, error) {
+	v := d.in.number(math.MaxInt)
+	if d.dense = v == denseVersion; v != version && !d.dense {
+		d.in.fail("version %d, but only %d and %d are known", v, version, denseVersion)
+	}
+	count := d.in.number(min(limit, MaxPages))
+	want := d.in.take(digestSize)
+	return want, d.readIndex(count, limit)
+}
+
 // readIndex finds each page's number, kind and target.
 func (d *decoder) readIndex(count, limit int) error {
-	if err := d.readStreams(nil, gaps, count*binary.MaxVarintLen32, count, count*binary.MaxVarintLen32); err != nil {
+	if err := d.readStreams(nil, gaps, count*binary.MaxVarintLen32, count, 2*count*binary.MaxVarintLen32); err != nil {
 		return err
 	}
 	d.entries = make([]entry, count)
 	var last [kindCount]int
-	highest := noise
-	if d.dense {
-		highest = remodelled
-	}
+	var layer Source
 	for i, next := 0, 0; i < count; i, next = i+1, next+1 {
 		next += d.streams[gaps].number(min(limit-1, math.MaxUint32) - next)
-		k := kind(d.streams[kinds].number(int(highest)))
+		k := kind(d.streams[kinds].number(int(kindCount) - 1))
+		source := Source(k)
 		switch k {
+		case modelled, remodelled:
+			if !d.dense {
+				d.streams[kinds].fail("a modelled page in a batch that is not dense")
+			}
+		case fromLayer:
+			if layer = Source(d.streams[targets].step(int(layer), math.MaxUint32)); !layer.IsLayer() {
+				d.streams[targets].fail("source %d is not a layer", layer)
+			}
+			source = layer
+			fallthrough
 		case fromBase, fromDisk, fromMemory:
 			last[k] = d.streams[targets].step(last[k], math.MaxUint32)
 		case twin:
 			last[k] = d.streams[targets].step(last[k], i-1)
 		}
-		d.entries[i] = entry{number: page.Number(next), kind: k, target: last[k]}
+		d.entries[i] = entry{number: page.Number(next), kind: k, source: source, target: last[k]}
 		d.counts[k]++
 	}
 	return finish(&d.streams[gaps], &d.streams[kinds], &d.streams[targets])
@@ -105,7 +121,7 @@ func (d *decoder) readContent() error {
 		return err
 	}
 	size := func(k kind) int { return d.counts[k] * page.Size }
-	full := d.counts[whole] + d.counts[rewritten] + d.counts[noise] + d.counts[modelled] + d.counts[remodelled]
+	full := d.counts[whole] + d.counts[rewritten] + d.counts[noise] + d.counts[modelled] + d.counts[remodelled] + d.counts[heaped] + d.counts[reheaped]
 	if err := d.readStreams(dictionary, shapes, d.counts[diff]*maxShape, size(diff), full*maxSplices, size(whole)+size(rewritten), size(noise)); err != nil {
 		return err
 	}
@@ -123,15 +139,22 @@ func (d *decoder) readContent() error {
 			inFull(e, wholes)
 		case noise:
 			inFull(e, noises)
-		case modelled, remodelled:
+		case modelled, remodelled, heaped, reheaped:
 			e.splices, _ = lists.read(&d.streams[splices])
 		}
 	}
-	if d.dense && d.streams[splices].err == nil {
+	if err := d.streams[splices].err; err != nil {
+		return err
+	}
+	if d.dense {
 		if err := d.readModelled(); err != nil {
 			return err
 		}
 	}
+	if err := d.readHeaps(); err != nil {
+		return err
+	}
+	d.recipes = readRecipes(&d.in, len(d.entries))
 	return finish(&d.in, &d.streams[shapes], &d.streams[changes], &d.streams[splices], &d.streams[wholes], &d.streams[noises])
 }
 
@@ -161,6 +184,9 @@ func (d *decoder) rebuild() (Batch, error) {
 		}
 		return nil
 	})
+	if err == nil && len(d.recipes) > 0 {
+		err = cook(b, d.recipes, d.held)
+	}
 	for i, e := range d.entries {
 		if e.kind == twin {
 			b.Hashes[i] = b.Hashes[e.target]
@@ -179,8 +205,8 @@ func (e *entry) fill(p []byte, held Held) (_ page.Hash, err error) {
 	case zero:
 		clear(p)
 		return page.Zero, nil
-	case fromBase, fromDisk, fromMemory:
-		err = held.Read(Ref{Source(e.kind), page.Number(e.target)}, p)
+	case fromBase, fromDisk, fromMemory, fromLayer:
+		err = held.Read(Ref{e.source, page.Number(e.target)}, p)
 	case diff:
 		err = held.Old(e.number, p)
 		patch(p, &reader{rest: e.shape}, &reader{rest: e.data})

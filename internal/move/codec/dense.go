@@ -48,27 +48,39 @@ func (d *decoder) readModelled() error {
 	if err := d.readStreams(nil, clues, count*pageWords, count*pageWords, count*page.Size, count*page.Size); err != nil || count == 0 {
 		return err
 	}
-	room, olds := borrow(count*page.Size), borrow(page.Size)
-	d.rooms = append(d.rooms, room, olds)
 	words := &wordReader{streams: &d.streams}
-	for i := range d.entries {
-		e, old := &d.entries[i], zeroPage
-		if e.kind != modelled && e.kind != remodelled {
-			continue
-		}
-		e.data, room = room[:page.Size], room[page.Size:]
-		err := assemble(e.data, e.splices, zeroPage, d.held)
-		if err == nil && e.kind == remodelled {
-			old, err = olds, d.held.Old(e.number, olds)
-		}
-		if err != nil {
-			return fmt.Errorf("rebuild page %d: %w", e.number, err)
-		}
-		words.read(e.data, old, e.splices)
-		e.splices = nil
+	err := d.rebuildInOrder(modelled, remodelled, func(now, old []byte, splices []Splice) {
+		words.read(now, (&Page{Old: old}).oldOrZeros(), splices)
+	})
+	if err != nil {
+		return err
 	}
 	if words.left > 0 {
 		d.streams[clues].fail("%d clues are left over", words.left)
 	}
 	return finish(&d.streams[clues], &d.streams[steps], &d.streams[pointers], &d.streams[literals])
+}
+
+// rebuildInOrder has fill complete each page of two kinds, which holds only its splices. Only the second kind is given an old version.
+func (d *decoder) rebuildInOrder(fresh, renewed kind, fill func(now, old []byte, splices []Splice)) error {
+	room, olds := borrow((d.counts[fresh]+d.counts[renewed])*page.Size), borrow(page.Size)
+	d.rooms = append(d.rooms, room, olds)
+	for i := range d.entries {
+		e := &d.entries[i]
+		if e.kind != fresh && e.kind != renewed {
+			continue
+		}
+		e.data, room = room[:page.Size], room[page.Size:]
+		var old []byte
+		err := assemble(e.data, e.splices, zeroPage, d.held)
+		if err == nil && e.kind == renewed {
+			old, err = olds, d.held.Old(e.number, olds)
+		}
+		if err != nil {
+			return fmt.Errorf("rebuild page %d: %w", e.number, err)
+		}
+		fill(e.data, old, e.splices)
+		e.splices = nil
+	}
+	return nil
 }

@@ -36,7 +36,7 @@ func relocated(old []byte) []byte {
 	return p
 }
 
-func heap(m maker, count int) []Page {
+func heapOf(m maker, count int) []Page {
 	return pagesOf(count, func(i int) Page {
 		now := m.records(0x7fab_0000_0000 + uint64(i)*page.Size)
 		if i%2 == 0 {
@@ -47,7 +47,7 @@ func heap(m maker, count int) []Page {
 }
 
 func TestDenseBeatsTheBestOnAHeap(t *testing.T) {
-	pages := heap(newMaker(1), 64)
+	pages := heapOf(newMaker(1), 64)
 	require.True(t, Repays(pages))
 	require.Less(t, roundTrip(t, pages, Dense), roundTrip(t, pages, Best)/2)
 }
@@ -100,7 +100,7 @@ func TestTheModelGivesBackAnyPages(t *testing.T) {
 func TestTheDenseFormatIsFixed(t *testing.T) {
 	var streams [denseStreams][]byte
 	words, m := new(model), newMaker(3)
-	for _, p := range append(heap(m, 8), change(8, nil, m.plain())) {
+	for _, p := range append(heapOf(m, 8), change(8, nil, m.plain())) {
 		words.write(&streams, p.Content, p.oldOrZeros(), nil)
 	}
 	var all []byte
@@ -114,7 +114,7 @@ func TestTheDenseFormatIsFixed(t *testing.T) {
 }
 
 func TestADamagedDenseBatchIsRefused(t *testing.T) {
-	pages := heap(newMaker(4), 2)
+	pages := heapOf(newMaker(4), 2)
 	held, data := holding(pages), Encode(nil, pages, Dense)
 	for at := 1; at < len(data); at += 41 {
 		damaged := slices.Clone(data)

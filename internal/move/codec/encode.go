@@ -33,13 +33,13 @@ func Encode(dst []byte, pages []Page, level Level) []byte {
 		v, used = denseVersion, streams[:]
 	}
 	dst = append(binary.AppendUvarint(append(dst, v), uint64(len(pages))), sum[:]...)
-	return appendStreams(dst, used, dictionary, level)
+	return appendRecipes(appendHeaps(appendStreams(dst, used, dictionary, level), pages, sent, level), pages)
 }
 
 // each calls do for each of [0, n).
 func (l Level) each(n int, do func(i int)) {
 	size := n
-	if l == Urgent {
+	if l == Urgent || l == Quick {
 		size = 1
 	}
 	_ = parallel.Chunks(n, size, func(from, to int) error {
@@ -60,8 +60,12 @@ func findCopies(pages []Page) (sent []kind, target []int64) {
 			sent[i] = absent
 		case p.Hash == page.Zero:
 			sent[i] = zero
+		case p.Same.Source.IsLayer():
+			sent[i], target[i] = fromLayer, int64(p.Same.Number)
 		case p.Same.Source != None:
 			sent[i], target[i] = kind(p.Same.Source), int64(p.Same.Number)
+		case p.partial:
+			sent[i] = whole
 		default:
 			if earlier, ok := first[p.Hash]; ok {
 				sent[i], target[i] = twin, earlier
@@ -80,6 +84,7 @@ func gather(pages []Page, sent []kind, target []int64, deltas []delta) (streams 
 		words  *model
 		olds   [][]byte
 		last   [kindCount]int64
+		layer  Source
 		next   page.Number
 		lists  splicer
 	)
@@ -88,6 +93,9 @@ func gather(pages []Page, sent []kind, target []int64, deltas []delta) (streams 
 		streams[gaps], next = binary.AppendUvarint(streams[gaps], uint64(p.Number-next)), p.Number+1
 		streams[kinds] = append(streams[kinds], byte(k))
 		switch k {
+		case fromLayer:
+			streams[targets], layer = binary.AppendVarint(streams[targets], int64(p.Same.Source)-int64(layer)), p.Same.Source
+			fallthrough
 		case fromBase, fromDisk, fromMemory, twin:
 			streams[targets], last[k] = binary.AppendVarint(streams[targets], target[i]-last[k]), target[i]
 		case rewritten:
@@ -101,6 +109,8 @@ func gather(pages []Page, sent []kind, target []int64, deltas []delta) (streams 
 			}
 			streams[splices], _ = lists.write(streams[splices], nil, p)
 			words.write(&streams, p.Content, p.oldOrZeros(), p.Splices)
+		case heaped, reheaped:
+			streams[splices], _ = lists.write(streams[splices], nil, p)
 		case noise:
 			streams[splices], pieces[noises] = lists.write(streams[splices], pieces[noises], p)
 		}

@@ -107,13 +107,16 @@ func everyKind() []Page {
 		change(2, old, m.touched(old, 8)), change(3, old, shifted(old)),
 		change(5, nil, sparse), change(6, nil, sparse), change(9, nil, m.text()),
 	}
-	for source := Base; source <= Memory; source++ {
-		p := change(10+int(source), nil, m.plain())
+	patch, other := Layer(page.Hash{1}), Layer(page.Hash{0xff, 0xff, 0xff, 0xff})
+	for i, source := range []Source{Base, Disk, Memory, other, patch} {
+		p := change(10+i, nil, m.plain())
 		p.Same = Ref{source, 40}
 		pages = append(pages, p)
 	}
 	spliced := change(20, nil, m.plain())
-	spliced.Splices = []Splice{{0, 100, Ref{Base, 41}, 1950}, {3000, 1096, Ref{Memory, 41}, 1000}}
+	spliced.Splices = []Splice{
+		{0, 100, Ref{Base, 41}, 1950}, {100, 50, Ref{patch, 41}, 1990}, {200, 50, Ref{patch, 42}, 1970}, {300, 50, Ref{other, 41}, 1980}, {3000, 1096, Ref{Memory, 41}, 1000},
+	}
 	return append(pages, spliced)
 }
 

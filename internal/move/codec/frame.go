@@ -48,6 +48,8 @@ func appendStreams(dst []byte, streams [][]byte, dictionary []byte, level Level)
 			f.mix()
 		case f.stream == wholes:
 			f.pack(level, dictionary)
+		case level == Quick:
+			f.packed = f.raw
 		case len(f.raw) < smallFrame:
 			f.pack(Urgent, nil)
 		case f.stream == noises || isNoise(f.raw):

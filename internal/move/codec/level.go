@@ -17,6 +17,7 @@ const (
 	Better
 	Best
 	Urgent // for a last delta: Good in short frames, spread over the machine's cores
+	Quick  // for one on a fast line: Fast in such frames, and only for pages that go in full
 
 	// Dense is for bytes that have time. It takes about 25 times as long as Good, and as long again to decode, which
 	// nodes before protocol version 2 cannot. It also works on the caller's goroutine alone. No Governor picks it.
@@ -35,6 +36,7 @@ var levels = [...]struct {
 	Better: {"better", zstd.SpeedBetterCompression, maxFrame, true, 4.5},
 	Best:   {"best", zstd.SpeedBestCompression, maxFrame, true, 10},
 	Urgent: {name: "urgent", effort: zstd.SpeedDefault, frame: 512 << 10},
+	Quick:  {name: "quick", effort: zstd.SpeedFastest, frame: 128 << 10},
 	Dense:  {name: "dense", effort: zstd.SpeedBetterCompression, frame: maxFrame},
 }
 
@@ -66,7 +68,7 @@ func (g *Governor) Level(rate, cores float64) Level {
 	return level
 }
 
-// Observe records that Encode took so long to yield size bytes. Urgent and Dense batches tell nothing, and are ignored.
+// Observe records that Encode took so long to yield size bytes. Batches above Best tell nothing, and are ignored.
 func (g *Governor) Observe(level Level, size int, took time.Duration) {
 	if level > Best {
 		return

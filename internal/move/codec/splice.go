@@ -1,6 +1,7 @@
 package codec
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 
@@ -9,11 +10,11 @@ import (
 
 // A page that goes in full may leave out stretches that the receiver has in other pages. Each is its length, how many
 // bytes are sent before it, its source, a signed step from the last one's page, and a signed step from its own
-// offset to the offset there. A length of 0 ends the page's list.
+// offset to the offset there. A length of 0 ends the page's list. A source of None is the last layer again.
 
 const (
 	shortestSplice = 32
-	maxSplices     = page.Size/shortestSplice*(2+2+1+binary.MaxVarintLen32+2) + 1 // bytes, for one page
+	maxSplices     = page.Size/shortestSplice*(2+2+2*binary.MaxVarintLen32+2) + 1 // bytes, for one page
 )
 
 // A Splice is a stretch of a page that the receiver holds elsewhere before the batch.
@@ -24,14 +25,23 @@ type Splice struct {
 }
 
 // A splicer writes or reads the lists of one batch.
-type splicer struct{ last int }
+type splicer struct {
+	last  int
+	layer Source
+}
 
 // write appends p's list to dst, and the rest of p to sent.
 func (s *splicer) write(dst []byte, sent [][]byte, p *Page) ([]byte, [][]byte) {
 	done := 0
 	for _, c := range p.Splices {
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(c.Length)), uint64(c.At-done))
-		dst = binary.AppendVarint(append(dst, byte(c.From.Source)), int64(c.From.Number)-int64(s.last))
+		source := c.From.Source
+		if source == s.layer {
+			source = None
+		} else if source.IsLayer() {
+			s.layer = source
+		}
+		dst = binary.AppendVarint(binary.AppendUvarint(dst, uint64(source)), int64(c.From.Number)-int64(s.last))
 		dst = binary.AppendVarint(dst, int64(c.Offset-c.At))
 		sent = append(sent, p.Content[done:c.At])
 		done, s.last = c.At+c.Length, int(c.From.Number)
@@ -47,10 +57,12 @@ func (s *splicer) read(r *reader) (list []Splice, covered int) {
 			return list, covered
 		}
 		c.At = done + r.number(page.Size-done-c.Length)
-		c.From.Source = Source(r.number(int(Memory)))
+		if c.From.Source = cmp.Or(Source(r.number(math.MaxUint32)), s.layer); c.From.Source.IsLayer() {
+			s.layer = c.From.Source
+		}
 		s.last = r.step(s.last, math.MaxUint32)
 		c.From.Number, c.Offset = page.Number(s.last), r.step(c.At, page.Size-c.Length)
-		if c.Length < shortestSplice || c.From.Source == None {
+		if c.Length < shortestSplice || c.From.Source == None || c.From.Source > Memory && !c.From.Source.IsLayer() {
 			r.fail("a splice of %d bytes from source %d", c.Length, c.From.Source)
 		}
 		list, done, covered = append(list, c), c.At+c.Length, covered+c.Length

@@ -2,6 +2,7 @@
 package dryrun
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -23,6 +24,9 @@ import (
 
 // So many runs of so many of each volume's lacking pages are encoded. Neighbours compress together, as they do in a batch.
 const sampledRuns, runPages = 128, 16
+
+// indexWithin is how long a dry run waits for the index of what the receiver's disk holds.
+const indexWithin = 3 * time.Second
 
 // An Estimate is what a move would cost if it were requested now.
 type Estimate struct {
@@ -69,7 +73,7 @@ func (f Forecaster) Run(ctx context.Context, name string, site cluster.Site, nod
 	f.Config.Site.Do(func() {
 		if state := f.Config.Site.Agent.State(); state.Pause.Err(state.Site) != nil {
 			r.result.Wait = state.Pause.Err(state.Site).Error()
-		} else if held := state.ErrIfHeld(state.Desktop(name)); held != nil && site != state.Site {
+		} else if held := cmp.Or(state.ErrIfHeld(state.Desktop(name)), f.Config.Site.Agent.Directory().ErrIfUnwitnessed()); held != nil && site != state.Site {
 			r.result.Wait = held.Error()
 		} else if site == state.Site && r.result.Wait == "" && r.result.Host != "" { // the node that was asked cannot tell who lags
 			if repair := f.Config.Site.Agent.AwaitsRepair(name, r.result.Host, state.Desktop(name).Stopped, false); repair != nil {
@@ -101,16 +105,16 @@ func (r *run) estimate(ctx context.Context) (err error) {
 		return err
 	}
 	trees := r.mirror.Scanned()
-	for v, numbers := range r.mirror.Lacking() {
-		if !r.mirror.Covers(protocol.Volume(v)) {
-			continue
+	for v := range protocol.Volumes {
+		if r.mirror.Covers(v) {
+			e.State += int64(trees[v].Len()) * page.Size
 		}
-		bytes, err := r.price(ctx, protocol.Volume(v), numbers)
-		if err != nil {
-			return err
-		}
-		p.Pages, p.Bytes, e.State = p.Pages+len(numbers), p.Bytes+bytes, e.State+int64(trees[v].Len())*page.Size
 	}
+	lacking := r.mirror.Lacking()
+	if p.Bytes, err = r.priceRound(ctx, lacking); err != nil {
+		return err
+	}
+	p.Pages = lacking.Len()
 	e.Lacking, e.LayerBytes, e.LinkRate = int64(p.Pages)*page.Size, p.Layers, p.Rate
 	if r.source.Guest() != nil {
 		p.Memory = int64(trees[protocol.Memory].Len()) * page.Size
@@ -156,6 +160,7 @@ func (r *run) peek(ctx context.Context) error {
 	if r.result.Host, err = r.route.Keeper(); err != nil {
 		return err
 	}
+	r.mirror.TakeOffer(ctx, s.Offers)
 	_, err = r.mirror.Correct(ctx, reply.Roots, s.Learn)
 	return err
 }
@@ -181,8 +186,31 @@ func (r *run) askQueue(ctx context.Context) error {
 	}
 }
 
+// priceRound returns what the first round would take on the link. Only a long one has splices.
+func (r *run) priceRound(ctx context.Context, lacking source.Pages) (int64, error) {
+	disk, memory, err := r.priceBoth(ctx, lacking, source.NoSplices)
+	rate := source.SpliceRate(r.prediction.Rate)
+	if err != nil || rate == source.NoSplices || !policy.LongRound(disk+memory, rate) {
+		return disk + memory, err
+	}
+	select {
+	case <-r.mirror.Foresee(lacking[protocol.Disk], disk):
+	case <-time.After(indexWithin):
+	case <-ctx.Done():
+	}
+	disk, memory, err = r.priceBoth(ctx, lacking, rate)
+	return disk + memory, err
+}
+
+func (r *run) priceBoth(ctx context.Context, pages source.Pages, rate int64) (disk, memory int64, err error) {
+	if disk, err = r.price(ctx, protocol.Disk, pages[protocol.Disk], rate); err == nil {
+		memory, err = r.price(ctx, protocol.Memory, pages[protocol.Memory], rate)
+	}
+	return disk, memory, err
+}
+
 // price returns what pages would take on the link. Content that comes twice is sent once.
-func (r *run) price(ctx context.Context, v protocol.Volume, numbers []page.Number) (int64, error) {
+func (r *run) price(ctx context.Context, v protocol.Volume, numbers []page.Number, rate int64) (int64, error) {
 	const reference = 8 // bytes, about
 	all, seen, trees := len(numbers), map[page.Hash]bool{}, r.mirror.Scanned()
 	if v == protocol.Memory && r.mirror.Covers(protocol.Disk) { // which goes first
@@ -190,7 +218,7 @@ func (r *run) price(ctx context.Context, v protocol.Volume, numbers []page.Numbe
 			seen[h] = true
 		}
 	}
-	numbers = slices.DeleteFunc(numbers, func(n page.Number) (again bool) {
+	numbers = slices.DeleteFunc(slices.Clone(numbers), func(n page.Number) (again bool) {
 		h := trees[v].Get(n)
 		again, seen[h] = seen[h], true
 		return again
@@ -206,12 +234,8 @@ func (r *run) price(ctx context.Context, v protocol.Volume, numbers []page.Numbe
 	if len(sample) == 0 {
 		return repeats, nil
 	}
-	p, err := r.mirror.Pack(ctx, v, sample)
-	if err != nil {
-		return 0, err
-	}
-	defer p.Release()
-	return repeats + int64(len(codec.Encode(nil, p.Pages(), codec.Good)))*int64(len(numbers))/int64(len(sample)), nil
+	price, err := r.mirror.PriceBy(ctx, source.Sample{Volume: v, Pages: sample, Of: numbers, Level: codec.Good, Rate: rate})
+	return repeats + int64(price*float64(len(numbers))), err
 }
 
 // study watches the desktop's memory and disk change, and refuses a runaway by the very test that a move would.
@@ -250,7 +274,7 @@ func (r *run) study(ctx context.Context) error {
 	if p.Size, p.Check = r.source.Record.Spec.MemoryBytes, took; err != nil {
 		return err
 	}
-	bytes, err := r.price(ctx, protocol.Disk, slices.Clone(written))
+	bytes, err := r.price(ctx, protocol.Disk, written, source.NoSplices)
 	p.DiskCost = float64(bytes) / float64(max(len(written), 1))
 	return err
 }

@@ -13,22 +13,30 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/parallel"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/host/machine"
 	"github.com/driftdesk/driftdesk/internal/move"
-	"github.com/driftdesk/driftdesk/internal/move/standby"
 )
 
-const loadChunk = 256 // pages
+const loadChunk = 128 // pages, which stay in a core's cache
 
 // loads bounds the first passes under way. Each can use every spare core, so more at once would only make all of them
 // end late, while their senders go on with rounds. The second place keeps a large memory from holding up the others.
 // The cores are the process's, and so is this.
 var loads = semaphore.NewWeighted(2)
 
+// A Copy is what a standby.Memory gives a Loader.
+type Copy interface {
+	Tree() *hashtree.Tree
+	Read(numbers []page.Number, dst func(i int) []byte) []page.Hash
+	Lost() bool
+}
+
 // A Loader puts a standby's memory into a held process, while steps go on changing the standby. A nil one has not begun.
 // It has one owner at a time: a Cache, or a receiver's session.
 type Loader struct {
 	spec   ledger.Spec
+	booted guest.Accelerator
 	ctx    context.Context
 	cancel context.CancelFunc
 	done   chan struct{} // of the latest pass, which has the fields below until then
@@ -41,12 +49,12 @@ type Loader struct {
 }
 
 // NewLoader begins the first pass, which creates the process, fills it, and hashes what it then holds.
-func NewLoader(cfg move.Config, name string, spec ledger.Spec, from *standby.Memory) *Loader {
-	l := &Loader{spec: spec, put: hashtree.New(page.Count(spec.MemoryBytes))}
+func NewLoader(cfg move.Config, name string, spec ledger.Spec, booted guest.Accelerator, from Copy) *Loader {
+	l := &Loader{spec: spec, booted: booted, put: hashtree.New(page.Count(spec.MemoryBytes))}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	l.pass(func() (err error) {
 		took := move.StartLaps()
-		if l.machine, err = cfg.Machines.Receive(l.ctx, name, spec); err != nil {
+		if l.machine, err = cfg.Machines.Receive(l.ctx, name, spec, booted); err != nil {
 			return err
 		}
 		took.Lap("create")
@@ -55,13 +63,22 @@ func NewLoader(cfg move.Config, name string, spec ledger.Spec, from *standby.Mem
 		}
 		defer loads.Release(1)
 		took.Lap("wait")
-		if err := l.catchUp(from); err != nil {
-			return err
+		blank := l.machine.Blank()
+		if blank {
+			if err := l.catchUp(from); err != nil {
+				return err
+			}
+			took.Lap("fill")
+		} else {
+			l.machine.Expect(from.Tree())
 		}
-		took.Lap("fill")
 		cfg.Checking(l.machine)
 		err = l.machine.Settle()
-		took.Lap("hash")
+		if took.Lap("hash"); err == nil && !blank { // only now is it known what a leftover holds
+			l.put = l.machine.Tree()
+			err = l.catchUp(from)
+			took.Lap("refill")
+		}
 		cfg.Log.Debug("loaded a standby", "desktop", name, "pages", l.put.Len(), "took", took)
 		return err
 	})
@@ -79,8 +96,9 @@ func (l *Loader) pass(work func() error) {
 }
 
 // catchUp copies the pages in which the standby differs from what was put.
-func (l *Loader) catchUp(from *standby.Memory) error {
-	numbers := slices.Collect(hashtree.Diff(from.Tree(), l.put))
+func (l *Loader) catchUp(from Copy) error {
+	wanted := from.Tree()
+	numbers := slices.Collect(hashtree.Diff(wanted, l.put))
 	hashes := make([]page.Hash, len(numbers))
 	err := parallel.Chunks(len(numbers), loadChunk, func(first, end int) error {
 		defer pace.Begin().End()
@@ -92,9 +110,9 @@ func (l *Loader) catchUp(from *standby.Memory) error {
 		copy(hashes[first:], from.Read(numbers[first:end], func(i int) []byte { return page.At(buf, i) }))
 		return l.machine.Fill(numbers[first:end], buf)
 	})
-	for i, n := range numbers {
-		l.put.Set(n, hashes[i])
-	}
+	l.put.SetAll(numbers, hashes)
+	l.put.Share(wanted)
+	l.machine.Share(wanted)
 	return err
 }
 
@@ -129,7 +147,7 @@ func (l *Loader) Discard() {
 }
 
 // Finish brings the process level with a standby that is still. From then on the caller changes both.
-func (l *Loader) Finish(from *standby.Memory) error {
+func (l *Loader) Finish(from Copy) error {
 	if l.err == nil {
 		l.err = l.catchUp(from)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/move"
 )
 
@@ -49,12 +50,15 @@ func NewCache(cfg move.Config) *Cache { return &Cache{Config: cfg, loaders: map[
 // Run keeps the likeliest standbys loaded in the node's spare memory, until ctx ends.
 func (p *Cache) Run(ctx context.Context) error {
 	defer p.keepOnly(nil)
-	for clock.Sleep(ctx, reviewEvery) == nil {
+	for clock.Sleep(ctx, clock.UntilBeat(reviewEvery)) == nil {
 		var kept []*ledger.Desktop
 		var spare int64
-		p.Site.Do(func() { kept, spare = keptBy(p.Site.Agent.Self(), p.Site.Agent.State()) })
+		left := p.Machines.Leftovers.Desktops()
+		p.Site.Do(func() { kept, spare = keptBy(p.Site.Agent.Self(), p.Site.Agent.State(), len(left) > 0) })
 		wanted := worthLoading(kept, spare, time.Now())
 		p.keepOnly(wanted)
+		unwanted := surplus(left, kept, wanted, spare, len(left) > 0 && scarce(), time.Now())
+		p.Machines.Leftovers.KeepOnly(func(name string) bool { return !slices.Contains(unwanted, name) })
 		for _, d := range wanted {
 			if err := p.refresh(d); err != nil {
 				p.fail(d.Name, err)
@@ -65,9 +69,9 @@ func (p *Cache) Run(ctx context.Context) error {
 }
 
 // keptBy returns the standbys that a node keeps, and its memory that no desktop has been promised.
-func keptBy(self cluster.Member, s *ledger.State) (kept []*ledger.Desktop, spare int64) {
+func keptBy(self cluster.Member, s *ledger.State, leftovers bool) (kept []*ledger.Desktop, spare int64) {
 	load := s.Load(self.Node)
-	if load.Expected < leastPreloaded {
+	if load.Expected < leastPreloaded && !leftovers {
 		return nil, 0
 	}
 	for _, d := range s.Desktops {
@@ -78,7 +82,7 @@ func keptBy(self cluster.Member, s *ledger.State) (kept []*ledger.Desktop, spare
 	return kept, s.Nodes[self.Node].Memory - load.Memory
 }
 
-// worthLoading returns the standbys that should be loaded, the likeliest first.
+// worthLoading returns the standbys that should be loaded. It sorts both lists, the likeliest first.
 func worthLoading(kept []*ledger.Desktop, spare int64, now time.Time) (wanted []*ledger.Desktop) {
 	slices.SortFunc(kept, func(a, b *ledger.Desktop) int {
 		return cmp.Or(cmp.Compare(b.WorthAt(now), a.WorthAt(now)), cmp.Compare(a.Name, b.Name))
@@ -90,6 +94,24 @@ func worthLoading(kept []*ledger.Desktop, spare int64, now time.Time) (wanted []
 		}
 	}
 	return wanted
+}
+
+// surplus returns those of the desktops whose leftovers should go. A standby that is to be loaded keeps its own. Smaller ones
+// keep theirs, the likeliest first, in the room that the loaded leave. Half of those go at each review while RAM is scarce.
+func surplus(left []string, kept, loaded []*ledger.Desktop, spare int64, scarce bool, now time.Time) []string {
+	room, stay := spare/sparePart, []string{}
+	for _, d := range loaded {
+		stay, room = append(stay, d.Name), room-d.Spec.MemoryBytes
+	}
+	for _, d := range kept {
+		if size := d.Spec.MemoryBytes; size < leastPreloaded && size <= room && d.WorthAt(now) >= leastPreloadWorth && slices.Contains(left, d.Name) {
+			stay, room = append(stay, d.Name), room-size
+		}
+	}
+	if scarce {
+		stay = stay[:(len(loaded)+len(stay))/2]
+	}
+	return slices.DeleteFunc(left, func(name string) bool { return slices.Contains(stay, name) })
 }
 
 func (p *Cache) keepOnly(wanted []*ledger.Desktop) {
@@ -117,13 +139,14 @@ func (p *Cache) fail(name string, err error) {
 
 // refresh begins to load a standby, or what has changed in it, unless a session has it or another is being loaded.
 func (p *Cache) refresh(d *ledger.Desktop) error {
-	if time.Since(p.failed) < retryPreloadAfter {
+	if time.Since(p.failed) < retryPreloadAfter || p.Machines.Leftovers.Awaited(d.Name) {
 		return nil
 	}
 	img, err := p.Depot.Open(d.Spec.Layers)
 	if err != nil {
 		return nil // the next session fetches the image
 	}
+	likely := p.Machines.Fastest(d.Spec) // only a hello tells
 	from, release, err := p.Shelf.TakeIdle(d.Name, d.Spec, img)
 	if from == nil {
 		return err
@@ -138,7 +161,7 @@ func (p *Cache) refresh(d *ledger.Desktop) error {
 	}
 	switch l, root := p.loaders[d.Name], from.Tree().Root(); {
 	case l == nil && root != page.Absent:
-		p.loaders[d.Name] = NewLoader(p.Config, d.Name, d.Spec, from)
+		p.loaders[d.Name] = NewLoader(p.Config, d.Name, d.Spec, likely, from)
 	case l != nil && l.err == nil && l.put.Root() != root:
 		l.pass(func() error { return l.catchUp(from) })
 	}
@@ -146,7 +169,16 @@ func (p *Cache) refresh(d *ledger.Desktop) error {
 }
 
 // Take hands over a desktop's loader, whose pass may be under way. It returns nil if there is none of use.
-func (p *Cache) Take(name string, spec ledger.Spec) *Loader {
+func (p *Cache) Take(name string, spec ledger.Spec, booted guest.Accelerator) *Loader {
+	l := p.take(name, spec)
+	if l != nil && !l.booted.Continues(booted) {
+		l.Discard() // its memory is needed for the right one
+		return nil
+	}
+	return l
+}
+
+func (p *Cache) take(name string, spec ledger.Spec) *Loader {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	l := p.loaders[name]

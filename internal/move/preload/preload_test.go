@@ -30,3 +30,23 @@ func TestTheLikeliestLargeStandbysAreLoadedWhileTheyFit(t *testing.T) {
 	require.Empty(t, loaded(gib))
 	require.Empty(t, loaded(-gib))
 }
+
+func TestSmallLeftoversStayInTheRoomThatPreloadsLeave(t *testing.T) {
+	const mib = 1 << 20
+	now := time.Now()
+	gone := func(spare int64, scarce bool) []string {
+		var kept []*ledger.Desktop
+		for i, name := range []string{"unlikely", "large", "possible", "likely", "never here"} {
+			d := &ledger.Desktop{Name: name, Spec: ledger.Spec{MemoryBytes: 256 * mib}, Remains: ledger.Remains{Worth: 0.35 + 0.1*float64(i), Valued: now}}
+			if kept = append(kept, d); name == "large" {
+				d.Spec.MemoryBytes = 1024 * mib
+			}
+		}
+		return surplus([]string{"deleted", "unlikely", "large", "possible", "likely"}, kept, worthLoading(kept, spare, now), spare, scarce, now)
+	}
+	require.Equal(t, []string{"deleted", "unlikely"}, gone(3072*mib, false))
+	require.Equal(t, []string{"deleted", "unlikely", "possible"}, gone(3071*mib, false))
+	require.Equal(t, []string{"deleted", "unlikely", "possible"}, gone(3072*mib, true))
+	require.Equal(t, []string{"deleted", "unlikely", "large"}, gone(1024*mib, false))
+	require.Len(t, gone(0, false), 5)
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/wire"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/guest"
 )
 
 // Service names the streams that carry transfers.
@@ -34,6 +35,14 @@ type (
 		Load     bool  // as in step
 		Pairs    bool  `cbor:",omitempty"` // as in handoff.Prepare
 		Choosy   bool  `cbor:",omitempty"` // a drain has yet to try other sites, so one with a node down is passed over
+		Ahead    bool  `cbor:",omitempty"` // it is for a move that nobody has asked for
+		DiskOnly bool  `cbor:",omitempty"` // it is for an off-site copy, and only for a receiver of protocol version 4
+
+		// Accelerator is that of a virtual machine that is running. A receiver of protocol version 3 goes by its own setting.
+		Accelerator guest.Accelerator `cbor:",omitempty"`
+
+		// Sample comes with a move inside a site, whose receiver may then start from its own copy of the memory.
+		Sample Sample `cbor:",omitempty"`
 
 		Standbys []cluster.Site `cbor:",omitempty"` // as in the History of handoff.Prepare
 	}
@@ -45,6 +54,7 @@ type (
 	Describe struct {
 		Volume   Volume
 		Branches []hashtree.Branch
+		Hints    []byte `cbor:",omitempty"` // for hashtree.Abridge; a receiver of version 3 ignores them
 	}
 
 	// A Step changes the copy. Steps count from 1, take effect in order, and are answered with applied.
@@ -58,11 +68,17 @@ type (
 		// Urgent says that a pause is near, or has begun.
 		Urgent bool `cbor:",omitempty"`
 
+		// Hush asks the receiver to hold its bulk work back for a moment, since the pause is next.
+		Hush bool `cbor:",omitempty"`
+
 		// Seal makes this an attempt's last delta.
 		Seal *Seal `cbor:",omitempty"`
 
 		// Checkpoint says that the disk is now one that the desktop had, so that the standby should keep it.
 		Checkpoint *ledger.Checkpoint `cbor:",omitempty"`
+
+		// Durable has the answer wait until the keeper has synced that. A receiver of protocol version 3 does not wait.
+		Durable bool `cbor:",omitempty"`
 	}
 
 	// Bye ends a session. It is answered with Farewell.
@@ -72,8 +88,20 @@ type (
 // A Batch is pages, as package codec encodes them.
 type Batch struct {
 	Volume Volume
-	Data   []byte
+	Data   wire.Bulk
 }
+
+// Frame encodes the step in a buffer from page.Borrow.
+func (st Step) Frame() []byte {
+	pages := 1
+	for _, b := range st.Batches {
+		pages += page.Count(int64(len(b.Data)))
+	}
+	return Frames.FrameIn(page.Borrow(pages), st)
+}
+
+// A LayerID is the start of a layer's hash.
+type LayerID uint64
 
 // A Seal names the attempt that a step ends, and carries the source's checksums.
 type Seal struct {
@@ -97,6 +125,12 @@ type (
 
 		// Dense says that the receiver can decode that level of the codec, and has a core to spare for it.
 		Dense bool `cbor:",omitempty"`
+
+		// Ahead repeats the hello's. A receiver of protocol version 3 does not, and is sent no such move.
+		Ahead bool `cbor:",omitempty"`
+
+		// Bare says that the standby has neither blocks nor a checkpoint.
+		Bare bool `cbor:",omitempty"`
 	}
 
 	// PeekReply says what a Hello would find.
@@ -106,6 +140,10 @@ type (
 		Lacks []page.Hash // layers that its site would have to fetch
 		Wait  string      // what would hold a move up
 	}
+
+	// Offer lists the published layers that batches may refer to, in place of the last list. It comes before a welcome or
+	// a peek's reply, and at any time after. A layer that it drops can still be read. It is new in protocol version 4.
+	Offer struct{ Layers []LayerID }
 
 	// Working says that an answer will take longer, as while a layer is fetched or cores are short. Before protocol version 4 it may come only before a welcome.
 	Working struct{}
@@ -125,7 +163,10 @@ type (
 	}
 
 	// Described answers Describe.
-	Described struct{ Children []page.Hash }
+	Described struct {
+		Children wire.Hashes
+		Matched  []byte `cbor:",omitempty"` // says which of them are left out
+	}
 
 	// Applied says that all steps up to Seq have taken effect.
 	Applied struct{ Seq uint64 }
@@ -149,6 +190,8 @@ func (h Hello) Check(known ledger.Spec, local bool) error {
 		return fmt.Errorf("no desktop has %d bytes of memory and %d of disk", spec.MemoryBytes, spec.DiskBytes)
 	case !(h.Worth >= 0 && h.Worth <= ledger.Coming):
 		return fmt.Errorf("no standby is worth %v", h.Worth)
+	case h.DiskOnly && (local || !h.Stopped):
+		return errors.New("an off-site copy is at another site, and has no memory")
 	case local && (!same || !known.Equal(spec)):
 		return errors.New("the desktop is not the one that this site knows by its name")
 	}
@@ -157,7 +200,7 @@ func (h Hello) Check(known ledger.Spec, local bool) error {
 
 // Keep returns the command that gives the copy a place at the receiver's site.
 func (h Hello) Keep() ledger.Keep {
-	return ledger.Keep{Sighting: h.Sighting, Spec: h.Spec, On: h.On, Worth: h.Worth, Bytes: h.Size}
+	return ledger.Keep{Sighting: h.Sighting, Spec: h.Spec, On: h.On, Worth: h.Worth, Bytes: h.Size, DiskOnly: h.DiskOnly}
 }
 
 func (r Refusal) Error() string { return r.Reason }
@@ -171,7 +214,7 @@ func Refuse(format string, args ...any) Refusal {
 var Frames = wire.NewUnion(map[byte]any{
 	1: Hello{}, 2: Describe{}, 3: Step{}, 4: Bye{}, 5: Peek{},
 	20: Welcome{}, 21: Redirect{}, 22: Refusal{}, 23: Described{}, 24: Applied{}, 25: Loaded{}, 26: Farewell{}, 27: Working{},
-	28: Missed{}, 29: PeekReply{},
+	28: Missed{}, 29: PeekReply{}, 30: Offer{},
 })
 
 // Unexpected returns err, or else an error for a frame that should not have come.

@@ -44,9 +44,9 @@ func TestAHelloMustDescribeAPossibleDesktop(t *testing.T) {
 
 func FuzzFrames(f *testing.F) {
 	for _, frame := range []any{
-		greeting, Describe{Memory, []hashtree.Branch{{Level: 1}}}, Bye{},
+		greeting, Describe{Memory, []hashtree.Branch{{Level: 1}}, []byte{1}}, Bye{},
 		Step{Seq: 1, Batches: []Batch{{Memory, []byte{1}}}, Load: true, Seal: &Seal{Epoch: 2}},
-		Welcome{}, Redirect{"a/1"}, Refuse("no"), Described{[]page.Hash{{1}}}, Applied{1}, Missed{1}, Loaded{}, Farewell{},
+		Welcome{}, Redirect{"a/1"}, Refuse("no"), Described{[]page.Hash{{1}}, []byte{1}}, Applied{1}, Missed{1}, Loaded{}, Farewell{},
 	} {
 		f.Add(Frames.Frame(frame)[4:])
 	}

@@ -19,6 +19,16 @@ const (
 // Trees describe a desktop's state. One is nil for a volume that a transfer leaves alone.
 type Trees [Volumes]*hashtree.Tree
 
+// Len counts the pages that are not Absent.
+func (t Trees) Len() (pages int) {
+	for _, tree := range t {
+		if tree != nil {
+			pages += tree.Len()
+		}
+	}
+	return pages
+}
+
 // A Holding is what a keeper holds of a standby at one moment.
 type Holding struct {
 	Roots [Volumes]page.Hash

@@ -18,15 +18,28 @@ const (
 )
 
 // An effort is the work that a session's sender waits for. It is safe for concurrent use.
-type effort struct{ began atomic.Pointer[time.Time] }
+type effort struct {
+	began             atomic.Pointer[time.Time] // the latest piece
+	pieces, suspended atomic.Int32
+}
 
-func (e *effort) begin() { e.began.Store(new(time.Now())) }
-func (e *effort) rest()  { e.began.Store(nil) }
+func (e *effort) begin() {
+	e.began.Store(new(time.Now()))
+	e.pieces.Add(1)
+}
+
+func (e *effort) rest() { e.pieces.Add(-1) }
+
+// suspend leaves the sender without a word until resume is called.
+func (e *effort) suspend() (resume func()) {
+	e.suspended.Add(1)
+	return func() { e.suspended.Add(-1) }
+}
 
 // slow reports whether the sender should be told that the work goes on.
 func (e *effort) slow() bool {
 	began := e.began.Load()
-	return began != nil && time.Since(*began) >= reassureEvery/2 && time.Since(*began) < longestEffort
+	return began != nil && e.pieces.Load() > 0 && e.suspended.Load() == 0 && time.Since(*began) >= reassureEvery/2 && time.Since(*began) < longestEffort
 }
 
 // reassure tells the sender that an answer is coming, for as long as that is due and until stop is called.

@@ -12,9 +12,11 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
+	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/parallel"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
+	"github.com/driftdesk/driftdesk/internal/move/catalog"
 	"github.com/driftdesk/driftdesk/internal/move/preload"
 	"github.com/driftdesk/driftdesk/internal/move/protocol"
 	"github.com/driftdesk/driftdesk/internal/move/standby"
@@ -48,16 +50,20 @@ type intake struct {
 	began   clock.Time
 	term    store.Term
 	image   *image.Image
+	offer   *catalog.Offer
 	overlay *replica.Replica
-	standby *standby.Memory
-	release func() // the standby
+	standby *standby.Memory // a move inside the site leaves it as it is, since that is what other sites hold
+	release func()          // the standby
+	endHush func()
 	loader  *preload.Loader
 	steps   sequence
 	effort  effort
 	stepped atomic.Bool // a step has come, so the sender knows what the copy holds
 	arrived bool
 	counted bool // among the receiver's inbound
-	reader  sync.WaitGroup
+	workers sync.WaitGroup
+
+	pipeline pipeline
 }
 
 func (in *intake) write(frame any) error {
@@ -91,7 +97,9 @@ func (in *intake) run(ctx context.Context) (any, error) {
 	if in.hello.Load {
 		in.load()
 	}
-	w := protocol.Welcome{Replicas: protocol.HostFirst(in.Self, in.Site.Record(in.name)), Dense: parallel.Idle()}
+	defer in.offerLayers(ctx)()
+	w := protocol.Welcome{Replicas: protocol.HostFirst(in.Self, in.Site.Record(in.name)), Ahead: in.hello.Ahead, Dense: parallel.Idle()}
+	w.Bare = in.hello.Worth < ledger.Coming && in.bare()
 	for v := range protocol.Volumes {
 		w.Roots[v] = in.tree(v).Root()
 	}
@@ -144,9 +152,13 @@ func (in *intake) keep(ctx context.Context) (*ledger.Desktop, error) {
 		in.Site.Do(func() {
 			state := in.Site.Agent.State()
 			keeper := record.Host.Node
-			live = state.Live(record.Host) && !state.Ailing(keeper) && state.CanRun(keeper, h.Spec) && state.Receives(keeper) == nil && !state.Orphaned(record)
+			live = state.Live(record.Host) && !state.Ailing(keeper) && (h.DiskOnly || state.CanRun(keeper, h.Spec)) && state.Receives(keeper) == nil && !state.Orphaned(record)
 		})
-		if known && live && !record.Revoked && record.Worth == h.Worth && time.Since(record.Valued) < revalueAfter {
+		valued := record.Worth == h.Worth && time.Since(record.Valued) < revalueAfter
+		if h.DiskOnly { // which takes an entry every twelve hours
+			valued = record.WorthAt(time.Now()) >= 0.95*h.Worth && record.Fed >= h.Sighting.Epoch
+		}
+		if known && live && !record.Revoked && valued {
 			return record, nil
 		}
 		if !known && !in.Shelf.Admits(ctx, h.Worth, h.Size) {
@@ -184,36 +196,50 @@ func (in *intake) wouldKeep(keep ledger.Keep) bool {
 // open checks the layers, and takes the standby's memory.
 func (in *intake) open(ctx context.Context) (err error) {
 	defer reassure(ctx, func() bool { return !in.Site.DiskHangs() }, in.write)()
+	if in.hello.DiskOnly {
+		in.image, err = in.Depot.ImageIdly(ctx, in.hello.Spec.Layers, in.from.Site())
+		return err
+	}
 	if err := in.getLayers(ctx); err != nil {
 		return err
 	}
 	take := in.Shelf.Take
-	if in.local {
-		take = in.Shelf.TakeInbound
+	if in.local { // the sender is quicker to bring what it lacks
+		take = in.Shelf.TakeAsItIs
 	}
 	in.standby, in.release, err = take(ctx, in.name, in.hello.Spec, in.image)
-	if err == nil {
-		in.standby.Lost() // the welcome tells the sender of all that was lost before
+	if err != nil {
+		return err
 	}
-	return err
+	in.standby.Lost()                  // the welcome tells the sender of all that was lost before
+	if in.local && !in.hello.Stopped { // its pages go straight into the process
+		return in.seed(ctx)
+	}
+	return nil
 }
 
 // follow does what the sender says, until bye.
 func (in *intake) follow(ctx context.Context) error {
 	type result struct {
 		frame any
+		room  []byte // borrowed
 		err   error
 	}
 	stream := make(chan result, 2)
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	in.reader.Go(func() {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	in.pipeline = newPipeline(stop)
+	in.workers.Go(func() {
 		for more := true; more; {
-			frame, err := protocol.Frames.ReadFrame(in.conn)
-			_, last := frame.(protocol.Bye)
+			var r result
+			r.frame, r.err = protocol.Frames.ReadFrameIn(in.conn, func(size int) []byte {
+				r.room = page.Borrow(page.Count(int64(size)))
+				return r.room[:size]
+			})
+			_, last := r.frame.(protocol.Bye)
 			select {
-			case stream <- result{frame, err}:
-				more = err == nil && !last
+			case stream <- r:
+				more = r.err == nil && !last
 			case <-ctx.Done():
 				return
 			}
@@ -224,29 +250,33 @@ func (in *intake) follow(ctx context.Context) error {
 	}
 	for {
 		var err error
-		in.effort.rest()
 		select {
 		case <-ctx.Done():
+			in.effort.begin()
 			err = context.Cause(ctx)
 		case st := <-in.express:
 			in.effort.begin()
 			err = in.takeExpress(ctx, st)
 		case <-in.loader.Ready():
 			in.effort.begin()
-			err = in.finishLoad(ctx)
+			if err = in.pipeline.drain(ctx); err == nil {
+				err = in.finishLoad(ctx)
+			}
 		case r := <-stream:
 			in.effort.begin()
 			switch frame := r.frame.(type) {
 			case protocol.Bye:
-				return nil
+				return in.pipeline.drain(ctx)
 			case protocol.Describe:
 				err = in.describe(frame, in.tree)
 			case protocol.Step:
-				err = in.take(ctx, frame)
+				err = in.take(ctx, frame, r.room)
 			default:
 				err = protocol.Unexpected(frame, r.err)
+				_ = in.pipeline.drain(ctx) // what has come need not be sent again
 			}
 		}
+		in.effort.rest()
 		if err != nil {
 			_ = in.conn.SetReadDeadline(time.Now()) // to end the reader
 			return err
@@ -261,7 +291,7 @@ func (in *intake) takeExpress(ctx context.Context, st protocol.Step) error {
 			return err
 		}
 	}
-	return in.take(ctx, st)
+	return in.take(ctx, st, nil)
 }
 
 func (in *intake) describe(q protocol.Describe, tree func(protocol.Volume) *hashtree.Tree) error {
@@ -272,12 +302,13 @@ func (in *intake) describe(q protocol.Describe, tree func(protocol.Volume) *hash
 	if err != nil {
 		return err
 	}
-	return in.write(protocol.Described{Children: children})
+	others, matched := hashtree.Abridge(children, q.Hints)
+	return in.write(protocol.Described{Children: others, Matched: matched})
 }
 
 // close lets go of all but the copy itself.
 func (in *intake) close() {
-	in.reader.Wait()
+	in.workers.Wait()
 	if in.loader.Discard(); in.counted {
 		in.inbound.Add(-1)
 	}
@@ -307,12 +338,16 @@ func (in *intake) allowed(placed bool) (err error) {
 			return
 		}
 		switch paused := state.Pause.Err(state.Site); {
+		case in.hello.Ahead && in.Site.Agent.ErrIfNoneAhead(in.hello.Spec) != nil:
+			err = protocol.Refuse("%v", in.Site.Agent.ErrIfNoneAhead(in.hello.Spec))
+		case in.hello.DiskOnly && state.Version < ledger.Version6:
+			err = protocol.Refuse("an off-site copy %v %s", ledger.ErrTooNew, state.Site)
 		case paused != nil:
 			err = protocol.Refusal{Reason: paused.Error(), Held: true}
 		case !placed:
 		case !d.KeptBy(in.Site.Agent.Self()):
 			err = errors.New("it no longer keeps the standby")
-		case in.Site.Agent.CrowdedOut(in.name, in.began):
+		case !in.hello.DiskOnly && in.Site.Agent.CrowdedOut(in.name, in.began):
 			err = errors.New("it no longer has the memory to run the desktop")
 		case state.Ailing(in.Self) && in.betterKeeper(state):
 			err = errors.New("it is ailing, and another node can keep the standby")

@@ -20,7 +20,7 @@ func (in *intake) show(ctx context.Context) (any, error) {
 	if err := h.Check(in.Site.Record(in.name).Spec, in.local); err != nil {
 		return nil, err
 	}
-	answer := protocol.PeekReply{Rate: in.Link.Settings().Goodput()}
+	answer := protocol.PeekReply{Rate: in.Link.Settings().Inwards().Goodput()}
 	held := protocol.Trees{hashtree.New(page.Count(h.Spec.DiskBytes)), hashtree.New(page.Count(h.Spec.MemoryBytes))}
 	var keeper cluster.Node
 	err := context.Canceled
@@ -59,6 +59,7 @@ func (in *intake) show(ctx context.Context) (any, error) {
 	for v, tree := range held {
 		answer.Roots[v] = tree.Root()
 	}
+	defer in.offerLayers(ctx)()
 	for err = in.write(answer); err == nil; {
 		var frame any
 		switch frame, err = protocol.Frames.ReadFrame(in.conn); frame := frame.(type) {

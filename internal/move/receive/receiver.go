@@ -2,15 +2,20 @@
 package receive
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/wire"
 	"github.com/driftdesk/driftdesk/internal/move"
 	"github.com/driftdesk/driftdesk/internal/move/preload"
@@ -19,8 +24,8 @@ import (
 )
 
 const (
-	// maxFeeds keeps the standbys' writes from crowding out desktops' own, on the LAN and on the disks.
-	maxFeeds = 4
+	// mostFeeding bounds the bytes of large feeds that are under way. It keeps the standbys' writes from crowding out desktops' own, on the LAN and on the disks.
+	mostFeeding = 4 * feedBlocks * page.Size
 
 	// maxEarly bounds the steps that wait for an earlier one. The stream brings any others again, in order.
 	maxEarly = 64
@@ -33,7 +38,8 @@ type Receiver struct {
 	move.Config
 	arrivals func(name string, epoch cluster.Epoch, from cluster.Node, left protocol.Trees)
 	inbound  atomic.Int32 // moves for which a process is held
-	feeds    chan struct{}
+	feeds    *semaphore.Weighted
+	spare    chan struct{} // places for steps, besides each session's own
 	preloads *preload.Cache
 
 	mu     sync.Mutex
@@ -42,7 +48,8 @@ type Receiver struct {
 
 // Listen starts to take streams. It tells arrivals what the source of each arriving desktop was left holding.
 func Listen(cfg move.Config, arrivals func(name string, epoch cluster.Epoch, from cluster.Node, left protocol.Trees)) *Receiver {
-	r := &Receiver{Config: cfg, arrivals: arrivals, feeds: make(chan struct{}, maxFeeds), active: map[string]*intake{}}
+	r := &Receiver{Config: cfg, arrivals: arrivals, feeds: semaphore.NewWeighted(mostFeeding), active: map[string]*intake{}}
+	r.spare = make(chan struct{}, 2*runtime.GOMAXPROCS(0))
 	r.preloads = preload.NewCache(cfg)
 	cfg.Transport.Handle(protocol.Service, func(ctx context.Context, from cluster.Node, conn *wan.Conn) {
 		for r.serve(ctx, from, conn) == nil && conn.Rest() == nil { //nolint:revive // one session after another
@@ -54,7 +61,7 @@ func Listen(cfg move.Config, arrivals func(name string, epoch cluster.Epoch, fro
 // Express takes a message that a sender's Config.Express carried. It does not block.
 func (r *Receiver) Express(from cluster.Node, payload []byte) {
 	var e protocol.Express
-	if wire.Decode(payload, &e) != nil {
+	if wire.Decode(bytes.Clone(payload), &e) != nil {
 		return
 	}
 	r.mu.Lock()
@@ -86,13 +93,14 @@ func (r *Receiver) serve(ctx context.Context, from cluster.Node, conn *wan.Conn)
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	in := &intake{
 		Receiver: r, conn: conn, from: from, hello: h, name: h.Sighting.Name, local: from.Site() == r.Self.Site(),
-		express: make(chan protocol.Step, maxEarly), cancel: cancel, ended: make(chan struct{}),
+		express: make(chan protocol.Step, maxEarly), cancel: cancel, ended: make(chan struct{}), endHush: func() {},
 	}
 	var last any
 	if peeking {
 		last, err = in.show(ctx)
+	} else if release := r.claim(in); release == nil {
+		err = protocol.Refusal{Reason: "the desktop is being sent there already", Held: true}
 	} else {
-		release := r.claim(in)
 		last, err = in.run(ctx)
 		in.close()
 		release()
@@ -113,10 +121,14 @@ func (r *Receiver) serve(ctx context.Context, from cluster.Node, conn *wan.Conn)
 	return err
 }
 
-// claim makes in its desktop's only intake, and returns the function that ends that.
+// claim makes in its desktop's only intake, and returns the function that ends that. It returns nil for an off-site copy that would displace its own host's move.
 func (r *Receiver) claim(in *intake) (release func()) {
 	r.mu.Lock()
 	last := r.active[in.name]
+	if last != nil && in.hello.DiskOnly && !last.hello.DiskOnly && last.from == in.from && last.hello.Sighting.Epoch >= in.hello.Sighting.Epoch {
+		r.mu.Unlock()
+		return nil
+	}
 	r.active[in.name] = in
 	r.mu.Unlock()
 	if last != nil {

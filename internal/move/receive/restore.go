@@ -3,11 +3,16 @@ package receive
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/hashtree"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/base/parallel"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/guest"
+	"github.com/driftdesk/driftdesk/internal/host/machine"
 	"github.com/driftdesk/driftdesk/internal/move/preload"
 	"github.com/driftdesk/driftdesk/internal/move/protocol"
 )
@@ -25,6 +30,8 @@ func awaitWarmUp(e guest.Emulator) clock.Time {
 
 // restoreWithin keeps a process that hangs from holding its session for ever.
 const restoreWithin = 5 * time.Second
+
+const pourChunk = 256 // pages
 
 // restore readies the held process to run, which must be certain before READY.
 func (in *intake) restore(ctx context.Context, image *site.Image) error {
@@ -60,8 +67,41 @@ func (in *intake) reload(ctx context.Context) error {
 	if in.loader == nil || !in.loader.Spent {
 		return nil
 	}
+	spent := in.loader.Guest()
+	if in.local {
+		release, held := spent.Hold()
+		if !held {
+			return errors.New("the process that was to continue the desktop has ended")
+		}
+		defer release()
+	}
 	in.loader.Discard()
-	in.loader = preload.NewLoader(in.Config, in.name, in.hello.Spec, in.standby)
+	in.loader = preload.NewLoader(in.Config, in.name, in.hello.Spec, in.hello.Accelerator, in.stored())
+	if err := in.awaitLoad(ctx); err != nil || !in.local {
+		return err
+	}
+	return pour(spent, in.loader.Guest())
+}
+
+// pour moves the memory of a process that has ended into an empty one. A move inside the site has no other copy.
+func pour(from, to *machine.Machine) error {
+	want := from.Tree()
+	numbers := slices.Collect(hashtree.Diff(want, to.Tree()))
+	err := parallel.Chunks(len(numbers), pourChunk, func(first, end int) error {
+		if first == end {
+			return nil
+		}
+		some, buf := numbers[first:end], page.Borrow(end-first)
+		defer page.Return(buf)
+		return errors.Join(from.Read(some, buf), to.Fill(some, buf), from.Memory().Zero(some[0], int(some[len(some)-1]-some[0])+1))
+	})
+	if err == nil && to.Tree().Root() != want.Root() {
+		err = errors.New("restoring the guest's devices changed its memory, which must be sent again")
+	}
+	return err
+}
+
+func (in *intake) awaitLoad(ctx context.Context) error {
 	select {
 	case <-in.loader.Ready():
 		return in.finishLoad(ctx)

@@ -20,20 +20,42 @@ func (t *transfer) copyAhead(ctx, turn context.Context) error {
 	}
 	need, due, err := t.look(ctx)
 	if err == nil {
+		if s.mirror.Known() {
+			t.goAhead(s.reading.Load().lacks)
+		}
 		wasThin := s.thin
 		if s.thin = policy.Thin(policy.Amount{Pages: t.plan.todo.Len(), Bytes: t.plan.bytes()}, t.capacity()); (first || s.thin && !wasThin) && t.givesWay() {
 			return nil
 		}
 		need, due = t.orCheckpoint(need, due)
+		need, due, err = t.orRenewal(ctx, need, due)
 	}
 	if err != nil || !due && t.session == nil {
 		return err
 	}
-	look, cancel := context.WithDeadlineCause(turn, s.refresh.NextLook(), errReplan)
+	if err := t.deliver(ctx, turn, need, s.refresh.NextLook()); err != nil {
+		return err
+	}
+	s.renewalNext = t.goal.duty.on() && !t.renewing && !time.Now().Before(s.cover.plan().Due(false))
+	lacking := s.mirror.Lacking()
+	s.noteLag(t.plan.made, lacking.Len())
+	if r := s.reading.Load(); r != nil && !t.renewing {
+		t.goAhead(r.lacks - need.Bytes)
+	}
+	return nil
+}
+
+// deliver bids for the link, and sends what is planned in one session. It returns errReplan if turn ends first, or the next look comes.
+func (t *transfer) deliver(ctx, turn context.Context, need policy.Need, next time.Time) error {
+	s, blocks := t.sender, len(t.plan.todo[protocol.Disk])
+	look, cancel := t.untilLook(turn, next)
 	defer cancel()
 	t.want(need)
 	if t.session == nil {
 		if err := t.queue(look, granted); err != nil {
+			if t.goal.duty.on() {
+				s.cover.waited(s.to, t.flow.Status())
+			}
 			return err
 		}
 		if exact, err := t.connect(ctx, turn, false); err != nil {
@@ -45,6 +67,11 @@ func (t *transfer) copyAhead(ctx, turn context.Context) error {
 	if err := t.sendRound(look, policy.Round{Ahead: true}); err != nil {
 		return err
 	}
+	if t.renewing {
+		if err := t.converge(blocks); err != nil {
+			return err
+		}
+	}
 	if err := t.checkpoint(look); err != nil {
 		return err
 	}
@@ -52,8 +79,6 @@ func (t *transfer) copyAhead(ctx, turn context.Context) error {
 	if t.session.Part() {
 		s.refresh.Confirmed(time.Now())
 	}
-	lacking := s.mirror.Lacking()
-	s.noteLag(t.plan.made, lacking.Len())
 	return nil
 }
 
@@ -80,6 +105,10 @@ func (t *transfer) look(ctx context.Context) (need policy.Need, due bool, err er
 	if t.plan = (plan{made: now}); !s.mirror.Known() {
 		return s.refresh.Inquiry(), true, nil
 	}
+	s.pricesHold()
+	if t.goal.prospect.Reboots {
+		lacking[protocol.Memory] = nil
+	}
 	var lack policy.Lack
 	var bytes [policy.Fleeting][protocol.Volumes]float64
 	for tier, pages := range t.tiers(lacking) {
@@ -87,7 +116,7 @@ func (t *transfer) look(ctx context.Context) (need policy.Need, due bool, err er
 			price := &s.prices[tier][v]
 			if !price.Holds(now, len(numbers)) {
 				*price = policy.Price{Pages: len(numbers), At: now}
-				if price.PerPage, err = s.mirror.Price(ctx, protocol.Volume(v), numbers); err != nil {
+				if price.PerPage, err = t.price(ctx, protocol.Volume(v), numbers); err != nil {
 					return need, false, err
 				}
 			}

@@ -96,6 +96,7 @@ func (m *migration) freeze() error {
 		m.putOff(err)
 		return err
 	}
+	m.hush()
 	m.checker.rest()
 	trip := m.policy.Path.MinRTT
 	paused, _ := loop.Await(a.live, s.mover.cfg.Site.Real, func(done func(bool, error)) { // the attempt's end has its own reason
@@ -142,7 +143,7 @@ func (m *migration) sendLastDelta(took *move.Laps) (_ shipment, err error) {
 	}
 	took.Lap("scan")
 	defer took.Lap("encode")
-	return m.rush(m.seal)
+	return m.rush(m.policy.Near(), m.seal)
 }
 
 // seal returns the source's checksums for a last delta, or nil if the desktop may have resumed: its pages may then be newer than the sums.

@@ -14,29 +14,37 @@ import (
 type target struct {
 	site cluster.Site
 	node cluster.Node
+
+	diskOnly bool // for the off-site copy alone
 }
 
 // A goal is why a sender copies. The zero goal is none.
 type goal struct {
 	move   string // its ID; empty when copying ahead
 	since  time.Time
-	worth  float64 // of the copy, to its keeper
-	first  bool    // of the desktop's goals, so the shadow follows this one
-	held   string  // why nothing may be sent for now
+	waited time.Duration // by the user, before that
+	worth  float64       // of the copy, to its keeper
+	first  bool          // of the desktop's goals, so the shadow follows this one
+	held   string        // why nothing may be sent for now
 	asker  policy.Asker
 	roams  bool // it is a drain's move, and other sites would do
 	choosy bool // and it has not been round them all
+	ahead  bool // nobody has asked for the move
+	undoes bool // a move ahead
 
 	prospect policy.Prospect // when copying ahead
+	duty     duty
 }
 
 func (g goal) idle() bool { return g.worth == 0 || g.held != "" }
 
 // goalsOf returns where a desktop should be copied. While it is being moved, that is nowhere else.
 // While its site's moves are paused, only one whose attempt is open may go on, and the ledger opens no other.
-// Overdue says why the site's witnesses have yet to confirm its serial, if they are late.
-func goalsOf(state *ledger.State, record *ledger.Desktop, now time.Time, link policy.Uplink, overdue error) map[target]goal {
+func goalsOf(state *ledger.State, record *ledger.Desktop, prospects []policy.Prospect, hindrance error) map[target]goal {
 	var held string
+	if hindrance != nil {
+		held = hindrance.Error()
+	}
 	var to cluster.Site // of its move
 	if m := record.Pending(); m != nil {
 		to = m.To
@@ -47,21 +55,19 @@ func goalsOf(state *ledger.State, record *ledger.Desktop, now time.Time, link po
 	if err := state.ErrIfHeld(record); err != nil && record.Attempt == nil && to != state.Site {
 		held = cmp.Or(held, err.Error())
 	}
-	if overdue != nil && record.Unwitnessed != 0 {
-		held = cmp.Or(held, overdue.Error())
-	}
 	if m := record.Pending(); m != nil {
 		sites := len(state.Drains[ledger.WholeSite].To)
 		roams := m.Drain > 0 && m.To != state.Site && sites > 1
-		return map[target]goal{{m.To, m.ToNode}: {
+		return map[target]goal{{site: m.To, node: m.ToNode}: {
 			move: m.ID, since: m.Requested, worth: ledger.Coming, first: true, held: held, asker: askerOf(m), roams: roams, choosy: roams && m.Drain <= sites,
+			waited: m.Waited, ahead: m.Kind.Unasked(), undoes: (*policy.Routine)(record.Travels()).Unclaimed(),
 		}}
 	}
 	if state.SlowPort(record.Host.Node) {
 		held = cmp.Or(held, "its host has a slow port")
 	}
 	goals := map[target]goal{}
-	for _, p := range (*policy.Routine)(record.Travels()).Prospects(now, link.Scale, link.OnTime) {
+	for _, p := range prospects {
 		if !state.LostSites[p.Site] {
 			goals[target{site: p.Site}] = goal{worth: worthOf(p), first: len(goals) == 0, held: held, prospect: p}
 		}

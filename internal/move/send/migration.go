@@ -1,6 +1,7 @@
 package send
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -32,12 +33,13 @@ type migration struct {
 // run returns nil once the desktop has moved. While it waits for a session, it returns errReplan if turn ends or the next look comes.
 func (m *migration) run(ctx, turn context.Context) error {
 	t, s := m.transfer, m.transfer.sender
-	if t.session != nil && t.goal.choosy && !t.choosy {
-		return context.Canceled // a copy ahead has become a drain's move, which its receiver learns only from a new hello
+	if t.session != nil && (t.goal.choosy && !t.choosy || t.goal.ahead && !t.ahead) {
+		return context.Canceled // a copy ahead has become a drain's move or a move ahead, which its receiver learns only from a new hello
 	}
 	if err := m.errIfFenced(); err != nil {
 		return err
 	}
+	m.policy.Ahead, m.policy.Undoes = t.goal.ahead, t.goal.undoes
 	if s.tracker.follow(t.flow); t.session == nil {
 		s.mover.sizing.Wait(ctx)
 	}
@@ -69,7 +71,7 @@ func (m *migration) run(ctx, turn context.Context) error {
 		return nil
 	}
 	actual, err := s.mover.audit(s.source.Guest(), m.sealed, full)
-	if err == nil {
+	if err == nil && s.to.site != s.mover.cfg.Self.Site() {
 		err = s.source.Leave(s.mover.ctx, actual)
 	}
 	if err != nil {
@@ -81,30 +83,34 @@ func (m *migration) run(ctx, turn context.Context) error {
 // connect opens a session once the move's turn is near. A few short moves of each node do so at once, and release lets another do that.
 func (m *migration) connect(ctx, turn context.Context) (release func(), err error) {
 	t, s := m.transfer, m.transfer.sender
-	known := s.mirror.Known()
+	known, yielded := s.mirror.Known(), s.yielded.Load()
 	if release = func() {}; known || !s.mover.inquiries.Allow() {
 		m.want()
 	} else {
 		t.want(m.policy.Need(policy.InquiryBytes))
 	}
 	var early chan struct{}
-	if known && policy.OpensEarly(t.plan.bytes()+t.plan.later, t.capacity()) {
+	if known && !yielded && policy.OpensEarly(t.plan.bytes()+t.plan.later, t.capacity()) {
 		early = s.mover.early
 	}
 	select {
 	case early <- struct{}{}:
 		release = func() { <-s.mover.early }
 	default:
-		turn, cancel := context.WithDeadlineCause(turn, s.refresh.NextLookOfMove(t.plan.made, t.flow.Status().Wait), errReplan)
+		turn, cancel := context.WithDeadlineCause(turn, s.refresh.NextLookOfMove(cmp.Or(t.plan.made, time.Now()), t.flow.Status().Wait), errReplan)
 		defer cancel()
-		if err := t.queue(turn, func(status policy.Status) bool { return status.Opens(s.mover.sessions.Load(), pace.Share()) }); err != nil {
+		if err := t.queue(turn, func(status policy.Status) bool {
+			return granted(status) || !yielded && status.Opens(s.mover.sessions.Load(), pace.Share())
+		}); err != nil {
 			return release, err
 		}
+		s.yielded.Store(false)
 	}
 	if !known { // it has the session either way, and may learn that it has little to send
 		t.want(m.policy.Need(policy.InquiryBytes))
 	}
-	exact, err := t.connect(ctx, ctx, known && t.nearEnd())
+	unsized := t.plan.made.IsZero() && !s.mirror.Local() && t.fast() // as the other site's link now shows too
+	exact, err := t.connect(ctx, ctx, unsized || known && t.nearEnd())
 	if err == nil && (!exact || t.plan.sends != nil || time.Since(t.plan.made) > policy.ShortestLook) {
 		err = m.survey(ctx)
 	}
@@ -239,7 +245,7 @@ func (m *migration) outlook(path policy.Path) policy.Outlook {
 	t := m.transfer
 	queued := t.flow.Queued()
 	o := policy.Outlook{
-		At: t.plan.made, Pages: t.plan.lacking, Bytes: t.plan.bytes() + t.plan.later, Path: path, Link: t.flow.Status(), Busy: m.busy,
+		At: t.plan.made, Pages: t.plan.lacking, Bytes: t.plan.bytes() + t.plan.spliced + t.plan.later, Path: path, Link: t.flow.Status(), Busy: m.busy,
 		Loaded: m.awaited() == nil,
 		Early:  !t.loading, Scan: m.scan, Queued: queued.Near + queued.Far,
 	}

@@ -17,9 +17,8 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/chans"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
-	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -68,9 +67,15 @@ type Mover struct {
 
 	hashes fullHashes
 
+	reviewing   chan struct{}
+	firstCopies *rate.Limiter
+	offsite     offsiteNotes
+
 	mu       sync.Mutex
 	desktops map[string]*desktop
 	origins  map[string]origin
+	hosted   map[string]bool // also those that have nowhere to go, whose users come and go all the same
+	noting   map[string]bool // see propose
 
 	lastArrival time.Time
 }
@@ -85,6 +90,7 @@ type origin struct {
 // A desktop is the sending side of one, for one epoch.
 type desktop struct {
 	source  *source.Source
+	cover   *cover
 	ctx     context.Context
 	cancel  context.CancelFunc
 	working sync.WaitGroup // those who use the source
@@ -95,27 +101,44 @@ type desktop struct {
 // NewMover returns a mover that has nothing to do.
 func NewMover(cfg move.Config, streams *session.Streams) *Mover {
 	ctx, stop := context.WithCancel(context.Background())
-	return &Mover{
+	m := &Mover{
+		reviewing: make(chan struct{}, 1), firstCopies: rate.NewLimiter(firstCopiesEachSecond, 1), offsite: offsiteNotes{news: make(chan struct{}, 1)},
 		cfg: cfg, ctx: ctx, stop: stop, streams: streams, encoder: newEncoder(), early: make(chan struct{}, policy.EarlySessions),
 		sizing: pace.NewSteadyGate(sizingWork), looking: pace.NewSteadyGate(sizingWork), opening: pace.NewGate(sessionWork),
 		looks:     semaphore.NewWeighted(mostLooks),
 		inquiries: rate.NewLimiter(inquiriesEachSecond, inquiriesAtOnce),
-		desktops:  map[string]*desktop{}, origins: map[string]origin{},
+		desktops:  map[string]*desktop{}, origins: map[string]origin{}, hosted: map[string]bool{}, noting: map[string]bool{},
+	}
+	m.running.Go(m.recordCopies)
+	return m
+}
+
+// Run works out again, now and then, where each desktop is likely to go. That changes with the time of day, as hints run out, and as users come and go.
+func (m *Mover) Run(ctx context.Context) error {
+	for reviews := time.Tick(max(m.cfg.Scale.Clock(policy.ReviewEvery), policy.ShortestLook)); ; {
+		var names []string
+		select {
+		case <-reviews:
+			m.ReviewAll()
+		case <-m.reviewing:
+			m.mu.Lock()
+			names = slices.Collect(maps.Keys(m.hosted))
+			m.mu.Unlock()
+		case <-m.cfg.Presence.Changed():
+			m.mu.Lock()
+			names = slices.DeleteFunc(m.cfg.Presence.News(), func(name string) bool { return !m.hosted[name] })
+			m.mu.Unlock()
+		case <-ctx.Done():
+			return nil
+		}
+		for _, name := range names {
+			m.revisit(name)
+		}
 	}
 }
 
-// Run works out again, now and then, where each desktop is likely to go. That changes with the time of day, and as hints run out.
-func (m *Mover) Run(ctx context.Context) error {
-	for clock.Sleep(ctx, max(m.cfg.Scale.Clock(policy.ReviewEvery), policy.ShortestLook)) == nil {
-		m.mu.Lock()
-		names := slices.Collect(maps.Keys(m.desktops))
-		m.mu.Unlock()
-		for _, name := range names {
-			m.cfg.Site.At(loop.Low).Do(func() { m.Changed(m.cfg.Site.Agent.State().Desktop(name)) })
-		}
-	}
-	return nil
-}
+// ReviewAll has Run do that now, as when a site has joined or left. It does not block.
+func (m *Mover) ReviewAll() { chans.Signal(m.reviewing) }
 
 // Close ends all transfers. Their requests stay in the ledger.
 func (m *Mover) Close() {
@@ -148,12 +171,21 @@ func (m *Mover) hosts(record *ledger.Desktop) bool {
 // Changed follows the ledger. It is called on the agent's loop.
 func (m *Mover) Changed(record *ledger.Desktop) {
 	var goals map[target]goal
+	var note ledger.Command
 	hosted := m.hosts(record)
 	if hosted {
-		goals = goalsOf(m.cfg.Site.Agent.State(), record, time.Now(), m.cfg.Link.Settings(), m.cfg.Site.Agent.Directory().ErrIfUnwitnessed())
+		goals, note = m.review(record)
+	} else {
+		m.cfg.Presence.Forget(record.Name)
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if m.hosted[record.Name] = true; !hosted {
+		delete(m.hosted, record.Name)
+	}
+	if note != nil {
+		m.propose(record.Name, note)
+	}
 	d, from := m.desktops[record.Name], m.origins[record.Name]
 	delete(m.origins, record.Name)
 	if d != nil {
@@ -164,13 +196,17 @@ func (m *Mover) Changed(record *ledger.Desktop) {
 		delete(m.desktops, record.Name)
 		d = nil
 	}
-	if d == nil && len(goals) == 0 || m.ctx.Err() != nil {
+	state := m.cfg.Site.Agent.State()
+	covered := hosted && state.Version >= ledger.Version6
+	if d == nil && len(goals) == 0 && !covered || m.ctx.Err() != nil {
 		return
 	}
-	d = m.desktop(record)
+	if d = m.desktop(record); covered {
+		d.cover.aim(state, record, goals)
+	}
 	for to, s := range d.senders {
 		// While a move is pending the others only rest, since it may yet be cancelled.
-		if g, wanted := goals[to]; wanted || record.Pending() != nil {
+		if g, wanted := goals[to]; wanted || record.Pending() != nil && !to.diskOnly {
 			s.aim(g)
 		} else {
 			s.cancel()
@@ -180,7 +216,7 @@ func (m *Mover) Changed(record *ledger.Desktop) {
 	for to, g := range goals {
 		if d.senders[to] == nil {
 			var left origin
-			if from.epoch == record.Epoch && to == (target{site: from.node.Site()}) {
+			if from.epoch == record.Epoch && to.site == from.node.Site() && to.node == "" {
 				left = from
 			}
 			d.senders[to] = newSender(m, d, to, g, left)
@@ -195,7 +231,7 @@ func (m *Mover) desktop(record *ledger.Desktop) *desktop {
 		return d
 	}
 	ctx, cancel := context.WithCancel(m.ctx)
-	d := &desktop{source: source.New(ctx, m.cfg, record), ctx: ctx, cancel: cancel, senders: map[target]*sender{}}
+	d := &desktop{source: source.New(ctx, m.cfg, record), cover: newCover(m, record), ctx: ctx, cancel: cancel, senders: map[target]*sender{}}
 	m.desktops[record.Name] = d
 	m.running.Go(func() { m.closeWhenDone(d) })
 	return d
@@ -287,7 +323,9 @@ func (m *Mover) Lags(name string) map[cluster.Site]Lag {
 	lags := map[cluster.Site]Lag{}
 	if d := m.desktops[name]; d != nil {
 		for to, s := range d.senders {
-			lags[to.site] = *s.lag.Load()
+			if !to.diskOnly {
+				lags[to.site] = *s.lag.Load()
+			}
 		}
 	}
 	return lags

@@ -2,6 +2,7 @@ package send
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/move/codec"
 	"github.com/driftdesk/driftdesk/internal/move/protocol"
+	"github.com/driftdesk/driftdesk/internal/move/session"
 	"github.com/driftdesk/driftdesk/internal/move/source"
 	"github.com/driftdesk/driftdesk/internal/policy"
 )
@@ -28,6 +30,7 @@ type plan struct {
 	perPage [protocol.Volumes]float64 // bytes on the link
 	lacking int                       // pages, with those that wait
 	later   int64                     // bytes on the link, for those that wait
+	spliced int64                     // bytes more that todo would take in a short round, which has no splices
 
 	// sends says which pages go in a long round. It is nil in a short one, which sends all.
 	sends func(policy.Warmth) bool
@@ -44,114 +47,117 @@ func (p *plan) bytes() (bytes int64) {
 func (t *transfer) sendRound(ctx context.Context, round policy.Round) error {
 	p := &t.plan
 	round.Long, round.Memory = p.sends != nil, t.sender.source.Record.Spec.MemoryBytes
-	paced := round.Long || !round.Short || p.todo.Len() > mostUnpaced
-	if round.Ahead {
+	if round.Ahead && !t.flow.MayOutrun() {
 		if release, ok := t.takeDense(); ok {
 			defer release()
 			round.Dense = true
 		}
 	}
-	t.sender.log.Debug("a round begins", "pages", p.todo.Len(), "bytes", p.bytes(), "later", p.later, "ahead", round.Ahead, "dense", round.Dense)
-	for v := range protocol.Volumes {
-		for len(p.todo[v]) > 0 {
-			if t.session.Slow() { // one at a time takes one core, and holds up a move that is asked for meanwhile the least
-				if err := t.session.Flush(ctx); err != nil {
-					return err
-				}
-			}
-			if err := t.session.Room(ctx, round.Reserve(t.flow.Status().Rate)); err != nil {
+	t.sender.log.Debug("a round begins", "pages", p.todo.Len(), "bytes", p.bytes(), "later", p.later, "ahead", round.Ahead, "dense", round.Dense, "share", pace.Share())
+	if t.spliceRate(round.Long && !t.flow.MayOutrun()) != source.NoSplices {
+		t.prepareSplices(ctx, round.Ahead)
+	}
+	r := &reader{transfer: t, round: round, paced: round.Long || !round.Short || p.todo.Len() > mostUnpaced, all: p.todo, unread: p.todo}
+	defer r.close()
+	for p.todo.Len() > 0 {
+		if t.session.Slow() { // one at a time takes one core, and holds up a move that is asked for meanwhile the least
+			if err := t.session.Flush(ctx); err != nil {
 				return err
 			}
-			if round.Long { // pages that wait for the link in a batch only grow stale there
-				if err := t.queue(ctx, granted); err != nil {
-					return err
-				}
-			}
-			if err := context.Cause(ctx); err != nil {
+		}
+		if err := t.session.Room(ctx, max(session.EncodeAhead, len(r.ahead)), round.Reserve(t.flow.Status().Rate)); err != nil {
+			return err
+		}
+		if round.Long { // pages that wait for the link in a batch only grow stale there
+			if err := t.queue(ctx, granted); err != nil {
 				return err
 			}
-			round.Capacity = t.capacity()
-			n := min(len(p.todo[v]), round.Batch(p.perPage[v]))
-			if paced && pace.Share() < busyBelow {
-				n = min(n, busyBatch)
-			}
-			numbers := p.todo[v][:n:n]
-			p.todo[v] = p.todo[v][n:]
-			if err := t.sendBatch(v, numbers, &round, paced); err != nil {
-				t.session.Fail(err) // the mirror may be ahead of the stream
-				return err
-			}
+		}
+		if err := context.Cause(ctx); err != nil {
+			return err
+		}
+		if err := t.sendBatch(r); err != nil {
+			t.session.Fail(err) // the mirror may be ahead of the stream
+			return err
 		}
 	}
 	return t.session.Flush(ctx)
 }
 
-func (t *transfer) sendBatch(v protocol.Volume, numbers []page.Number, round *policy.Round, paced bool) error {
-	s, p := t.sender, &t.plan
-	if paced {
+// sendBatch does the part of the work that must be done in order, and leaves the encoding to another goroutine.
+func (t *transfer) sendBatch(r *reader) error {
+	if r.paced {
 		defer pace.Begin().End()
 	}
-	planned, own := len(numbers), numbers
-	var based []codec.Page
-	if round.Long {
-		numbers = s.source.Select(v, numbers, p.sends) // more is known of them than when the round began
-		if own = numbers; v == protocol.Memory {
-			based, own = s.mirror.Based(numbers)
-		}
+	b := r.next()
+	if b.err != nil {
+		return b.err
 	}
+	s, p, v, round := t.sender, &t.plan, b.volume, &b.round
+	p.todo[v] = p.todo[v][b.planned:]
 	nearEnd := !round.Ahead && t.nearEnd()
-	parcel, err := s.mirror.Take(t.session.Context(), v, own, round.Long && (s.source.Indexed() || !nearEnd))
-	if err != nil {
-		return err
+	roomy := round.Stored && s.mirror.Local() && !t.flow.Line().Slow() // so that whole pages cost less than diffs
+	b.parcel.NoDiffs = b.parcel.NoDiffs || roomy
+	s.mirror.Take(b.parcel, t.spliceRate(round.Long && !round.Stored))
+	if s.mirror.TakeBased(b.based); round.Ahead {
+		s.source.NoteAhead(b.parcel)
 	}
-	if s.mirror.TakeBased(based); round.Ahead {
-		s.source.NoteAhead(parcel)
+	if round.Ahead && t.goal.first {
+		s.source.RememberBased(b.based)
 	}
-	remembered := make(chan struct{})
-	defer close(remembered)
-	defer t.remember(parcel) // while it is encoded
+	goal, needless := t.goal, roomy && r.paced // no standby will need diffs against what such a move has sent
+	remember := sync.OnceFunc(func() {
+		if !needless {
+			s.remember(goal, b.parcel)
+		}
+	})
+	if !round.Stored {
+		defer remember() // while it is encoded, and before the next looks for splices
+	}
 
-	if !round.Ahead { // a move still has to send the pages that have turned out to be hot
-		planned = len(numbers)
-	}
-	t.flow.Revise(-int64(float64(planned) * p.perPage[v]))
+	pages := len(b.parcel.Pages()) + len(b.based)
+	bytes := int64(float64(pages) * p.perPage[v])
 	if round.Ahead {
-		bytes := int64(float64(len(numbers)) * p.perPage[v])
 		s.refresh.Sent(bytes)
 		s.churn.sent += bytes
+		bytes = int64(float64(b.planned) * p.perPage[v]) // only a move still has to send the pages that have turned out to be hot
 	}
-	p.lacking -= len(numbers)
-	load, lacking, effort, rate := nearEnd && !t.loading, p.lacking, round.Effort(p.bytes()), round.Capacity
+	t.flow.Revise(-bytes)
+	p.lacking -= pages
+	load, lacking := nearEnd && !t.loading, p.lacking
 	t.loading = t.loading || load
-	send := t.session.Send
-	if round.Dense && codec.Repays(parcel.Pages()) {
-		s.log.Debug("a batch is dense", "pages", len(own))
+	send, effort := t.session.Send, round.Effort(p.bytes())
+	if round.Dense && !round.Stored && codec.Repays(b.parcel.Pages()) {
+		s.log.Debug("a batch is dense", "pages", len(b.parcel.Pages()))
 		send, effort = t.session.SendSlow, policy.Dense
 	}
 	return send(func(seq uint64) []byte {
-		if paced {
+		if r.paced {
 			defer pace.Begin().End()
 		}
-		st := protocol.Step{Seq: seq, Load: load, Batches: []protocol.Batch{{Volume: v, Data: s.mover.encoder.encode(parcel.Pages(), rate, effort)}}}
-		if len(based) > 0 { // second, since the others may refer to what these replace
-			st.Batches = append(st.Batches, protocol.Batch{Volume: v, Data: codec.Encode(nil, based, codec.Fast)})
+		st := protocol.Step{Seq: seq, Load: load, Batches: s.mover.encoder.batches(b, effort)}
+		frame := st.Frame()
+		for _, encoded := range st.Batches {
+			page.Return(encoded.Data)
 		}
-		frame := protocol.Frames.Frame(st)
+		if round.Stored {
+			remember()
+		}
 		t.session.Go(func() {
-			<-remembered
-			parcel.Release()
+			remember()
+			b.parcel.Release()
 		})
 		t.flow.Revise(int64(len(frame)))
-		t.spent[v].add(len(numbers), len(frame))
+		t.spent[v].add(pages, len(frame))
 		s.tracker.sent(len(frame), lacking)
 		return frame
 	})
 }
 
 // remember lets the shadow follow the desktop's first goal.
-func (t *transfer) remember(p *source.Parcel) {
-	if t.goal.first {
-		t.sender.source.Remember(p, t.goal.move != "")
+func (s *sender) remember(g goal, p *source.Parcel) {
+	if g.first {
+		s.source.Remember(p, g.move != "")
 	}
 }
 

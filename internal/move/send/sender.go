@@ -25,6 +25,7 @@ var errReplan = errors.New("the plan is out of date")
 type sender struct {
 	mover   *Mover
 	source  *source.Source
+	cover   *cover
 	to      target
 	log     *slog.Logger
 	ctx     context.Context
@@ -34,6 +35,9 @@ type sender struct {
 	reading atomic.Pointer[reading]
 	flow    atomic.Uint64 // the number of its latest transfer's
 	tracker tracker
+
+	inSession atomic.Bool
+	yielded   atomic.Bool // its last session, to the off-site copy
 
 	// These belong to the sender's goroutine.
 	route   *session.Route
@@ -49,6 +53,8 @@ type sender struct {
 	shortfall   policy.Shortfall
 	detour      policy.Detour
 	checkpoints policy.Checkpoints
+	looked      time.Time     // when its latest transfer began
+	renewalNext bool          // the off-site copy bids at the next look, since a refresh may outbid it at every one
 	unanswered  time.Duration // by the guest's emulator, in the transfers before this one
 
 	mu       sync.Mutex
@@ -60,12 +66,18 @@ type sender struct {
 func newSender(m *Mover, d *desktop, to target, g goal, left origin) *sender {
 	record := d.source.Record
 	s := &sender{
-		mover: m, source: d.source, to: to, log: m.cfg.Log.With("desktop", record.Name, "to", to.site), changed: make(chan struct{}, 1),
-		route: m.streams.Route(to.site, to.node, left.node), mirror: d.source.Mirror(to.site, left.trees),
+		mover: m, source: d.source, cover: d.cover, to: to, log: m.cfg.Log.With("desktop", record.Name, "to", to.site), changed: make(chan struct{}, 1),
+		route:   m.streams.Route(to.site, to.node, left.node),
 		created: time.Now(), refresh: policy.Refresh{Scale: m.cfg.Scale, Memory: record.Spec.MemoryBytes},
 		goal: g, withdraw: func() {}, replan: func() {},
 	}
-	s.ctx, s.cancel = context.WithCancel(d.ctx)
+	if s.ctx, s.cancel = context.WithCancel(d.ctx); to.diskOnly {
+		s.source, left.trees[protocol.Memory] = d.source.OfDisk(s.ctx), nil
+		if tree := left.trees[protocol.Disk]; tree != nil { // which another sender may be given too
+			left.trees[protocol.Disk] = tree.Clone()
+		}
+	}
+	s.mirror = s.source.Mirror(to.site, left.trees)
 	if s.lag.Store(new(Lag)); s.mirror.Known() { // the desktop has just left that standby
 		s.churn.start(time.Now(), 0)
 	}
@@ -80,11 +92,12 @@ func (s *sender) aim(g goal) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	was := s.goal
-	if s.goal = g; g.move == was.move && g.held == was.held && g.idle() == was.idle() && !g.prospect.Surprises(was.prospect, time.Now()) {
+	if s.goal = g; g.move == was.move && g.held == was.held && g.duty == was.duty && g.idle() == was.idle() && !g.prospect.Surprises(was.prospect, time.Now()) {
 		return
 	}
 	if g.move != was.move {
 		s.tracker.reset(g)
+		s.yielded.Store(false)
 	}
 	if g.idle() || was.move != "" && g.move != was.move {
 		s.withdraw()
@@ -122,6 +135,9 @@ func (s *sender) rest(d time.Duration) bool {
 }
 
 func (s *sender) run() {
+	if s.to.diskOnly {
+		defer s.source.Close()
+	}
 	var last goal
 	for wait := time.Duration(0); s.rest(wait); {
 		g, err := s.transfer()
@@ -135,7 +151,7 @@ func (s *sender) run() {
 		case errors.Is(err, context.Canceled):
 			wait = 0
 		case err == nil:
-			wait = s.checkpoints.Wait(max(time.Until(s.refresh.NextLook()), policy.ShortestLook))
+			wait = s.renewalWait(g, s.checkpoints.Wait(max(time.Until(s.refresh.NextLook()), policy.ShortestLook)))
 		default:
 			wait = s.failed(g, err)
 		}
@@ -159,7 +175,12 @@ func (s *sender) failed(g goal, err error) time.Duration {
 		} else {
 			s.log.Debug("copying ahead broke off", "error", err)
 		}
-		return s.retries.Refresh(time.Now(), failure, sent)
+		wait := s.retries.Refresh(time.Now(), failure, sent)
+		if g.duty.on() {
+			s.cover.failed(s.to, failure)
+			wait = min(wait, s.cover.plan().RetryWithin())
+		}
+		return wait
 	}
 	wait, giveUp := s.retries.Move(time.Now(), failure, sent)
 	stuck := !r.Copying && s.detour.Due(time.Now(), sent)
@@ -177,7 +198,7 @@ func (s *sender) failed(g goal, err error) time.Duration {
 		s.log.Info("a transfer broke off, and will be tried again", "error", err)
 	}
 	s.tracker.broke(err.Error(), failure == policy.Held)
-	return wait
+	return wait - time.Since(s.looked) // one that has waited in vain for an answer would rest through the end of a cut
 }
 
 // transfer makes one, and returns the goal that its error is about. A site that refuses a standby may yet take the move.
@@ -188,7 +209,7 @@ func (s *sender) transfer() (goal, error) {
 	t := &transfer{sender: s, goal: s.goal}
 	s.withdraw = cancel
 	s.mu.Unlock()
-	if t.goal.idle() {
+	if s.looked = time.Now(); t.goal.idle() || s.to.diskOnly && !t.awaitRenewal(ctx) {
 		return t.goal, nil
 	}
 	err := t.run(ctx)
@@ -201,7 +222,7 @@ func (s *sender) transfer() (goal, error) {
 func (s *sender) report() ledger.Report {
 	p := s.tracker.describe("")
 	r, cfg := p.Report(), s.mover.cfg
-	r.Ahead = s.refresh.SentAhead()
+	r.Ahead, r.Published = s.refresh.SentAhead(), s.mirror.Spared()
 	r.FromReplicas, r.ToReplicas = protocol.HostFirst(cfg.Self, cfg.Site.Record(s.source.Record.Name)), p.Destination
 	return r
 }

@@ -1,6 +1,7 @@
 package send
 
 import (
+	"context"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -27,17 +28,29 @@ func (m *migration) sprint() error {
 	if err := m.sendSprint(); err != nil {
 		return err
 	}
-	m.busy = time.Since(began)
+	if m.busy = time.Since(began); m.policy.Near() {
+		t.session.Linger(policy.AnswerBy(time.Now()))
+	}
 	return clock.Sleep(t.session.Context(), time.Until(m.policy.Sprinted(time.Now(), m.gone, m.busy)))
 }
 
 func (m *migration) sendSprint() error {
 	defer pace.Urgent()()
-	sent, err := m.rush(nil)
+	if m.policy.Warns() {
+		m.hush()
+	}
+	sent, err := m.rush(m.policy.Warns(), nil)
 	if err == nil {
 		m.transfer.keep(sent)
 	}
 	return err
+}
+
+// hush holds the node's bulk work back for the rest of the attempt, or for a moment, if the receiver is near.
+func (m *migration) hush() {
+	if m.policy.Near() {
+		context.AfterFunc(m.attempt.live, pace.Hush())
+	}
 }
 
 // A shipment is what one call of rush has sent.
@@ -49,18 +62,18 @@ type shipment struct {
 // keep ends the use of a shipment, once there is time for that.
 func (t *transfer) keep(sent shipment) {
 	for _, p := range sent.parcels {
-		t.remember(p)
+		t.sender.remember(t.goal, p)
 		p.Release()
 	}
 }
 
 // rush sends all that the receiver lacked at the last scan. Any seal goes
 // on the last step, and is asked for once every page has been read.
-func (m *migration) rush(seal func(pages int) *protocol.Seal) (sent shipment, err error) {
+func (m *migration) rush(hush bool, seal func(pages int) *protocol.Seal) (sent shipment, err error) {
 	t := m.transfer
 	parts := cut(t.sender.mirror.Lacking())
 	for i, part := range parts {
-		st := protocol.Step{Urgent: true}
+		st := protocol.Step{Urgent: true, Hush: hush && i == 0}
 		for v := range protocol.Volumes {
 			if len(part[v]) == 0 {
 				continue
@@ -97,11 +110,16 @@ func cut(todo source.Pages) (parts []source.Pages) {
 }
 
 func (t *transfer) encodeNow(v protocol.Volume, numbers []page.Number, sent *shipment) (protocol.Batch, error) {
-	p, err := t.sender.mirror.Take(t.session.Context(), v, numbers, false)
+	p, err := t.sender.source.Read(t.session.Context(), v, numbers)
 	if err != nil {
 		return protocol.Batch{}, err
 	}
-	data := codec.Encode(nil, p.Pages(), codec.Urgent)
+	t.sender.mirror.Take(p, source.NoSplices)
+	level := codec.Urgent
+	if t.fast() {
+		level = codec.Quick
+	}
+	data := codec.Encode(nil, p.Pages(), level)
 	t.spent[v].add(len(numbers), len(data))
 	t.sender.tracker.sent(len(data), 0)
 	sent.parcels, sent.pages, sent.bytes = append(sent.parcels, p), sent.pages+len(numbers), sent.bytes+len(data)

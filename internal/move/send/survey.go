@@ -17,6 +17,10 @@ import (
 // survey scans the desktop, and plans a move's next round. A long one leaves out the pages that keep changing.
 func (m *migration) survey(ctx context.Context) (err error) {
 	t, s := m.transfer, m.transfer.sender
+	if t.session == nil && m.unsized() { // so the receiver can make its process meanwhile
+		s.source.ScanSoon()
+		return nil
+	}
 	if err := m.checkpoint(ctx); err != nil {
 		return err
 	}
@@ -32,7 +36,7 @@ func (m *migration) survey(ctx context.Context) (err error) {
 	all.lacking = all.todo.Len()
 	for v := range protocol.Volumes {
 		if all.perPage[v] = t.spent[v].take(); !policy.Recent(all.made, last.made) || last.sends != nil || all.perPage[v] == 0 {
-			if all.perPage[v], err = s.mirror.Price(ctx, v, all.todo[v]); err != nil {
+			if all.perPage[v], err = s.mirror.Price(ctx, v, all.todo[v], source.NoSplices); err != nil {
 				return err
 			}
 		}
@@ -41,19 +45,31 @@ func (m *migration) survey(ctx context.Context) (err error) {
 		return nil
 	}
 	cold := all
-	cold.sends = func(w policy.Warmth) bool { return !w.Hot(time.Now()) }
+	cold.sends = func(w policy.Warmth) bool { return w == (policy.Warmth{}) || !w.Hot(time.Now()) } // the clock is too slow to read for every page
+	if last.made.IsZero() && t.flow.MayOutrun() {                                                   // each batch will leave out its own, while others are being sent
+		t.plan = cold
+		return nil
+	}
 	for v := range protocol.Volumes {
 		cold.todo[v] = s.source.Select(v, all.todo[v], cold.sends)
 		if hot := len(all.todo[v]) - len(cold.todo[v]); policy.LongRound(int64(hot)*page.Size, t.capacity()) { // they may well cost more than the others
-			if cold.perPage[v], err = s.mirror.Price(ctx, v, cold.todo[v]); err != nil {
+			if cold.perPage[v], err = s.mirror.Price(ctx, v, cold.todo[v], source.NoSplices); err != nil {
 				return err
 			}
 		}
 	}
 	if cold.later = max(all.bytes()-cold.bytes(), 0); policy.LongRound(cold.bytes(), t.capacity()) {
 		t.plan = cold
+		return t.countSplices(ctx)
 	}
 	return nil
+}
+
+// unsized reports whether the move may open its session before it has been sized. No scheduler asks for the size of one
+// inside a site, or of an inquiry. Only on a fast link is the time that this saves worth a process that may have long to wait.
+func (m *migration) unsized() bool {
+	t, s := m.transfer, m.transfer.sender
+	return s.mirror.Local() || !s.mirror.Known() && t.fast() && s.mover.inquiries.Tokens() >= 1
 }
 
 // watch scans a moving desktop through its long rounds. That shows which pages are hot, and refuses a runaway early.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/move/protocol"
 	"github.com/driftdesk/driftdesk/internal/move/session"
 	"github.com/driftdesk/driftdesk/internal/net/uplink"
@@ -27,10 +28,12 @@ type transfer struct {
 	id         uint64
 	takesDense bool           // as the receiver's welcome said
 	choosy     bool           // as the hello said
+	ahead      bool           // the receiver has agreed to a move ahead
 	replicas   []cluster.Node // at the receiver
 	loading    bool           // the receiver has been asked to load the memory
 
 	levelling bool // its only work is a checkpoint
+	renewing  bool // and that is the off-site copy's
 
 	plan  plan
 	spent [protocol.Volumes]tally
@@ -63,9 +66,12 @@ func (t *transfer) run(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if t.goal = g; g.move == "" {
+		if t.goal = g; s.to.diskOnly {
+			err = t.renew(ctx, turn)
+		} else if g.move == "" {
 			err = t.copyAhead(ctx, turn)
 		} else {
+			t.levelling, t.renewing = false, false
 			err = m.run(ctx, turn)
 		}
 		end()
@@ -77,11 +83,16 @@ func (t *transfer) close() {
 	if t.session != nil {
 		t.detach()
 		t.session.Close()
+		t.sender.mirror.EndOffer()
 		t.sender.mover.sessions.Add(-1)
+		t.sender.inSession.Store(false)
 	}
 	t.sender.tracker.follow(nil)
 	t.sender.refresh.Closed()
 	t.flow.Close()
+	if t.sender.to.diskOnly {
+		t.sender.mirror.Rest()
+	}
 }
 
 func granted(s policy.Status) bool { return s.Rate > 0 }
@@ -145,7 +156,10 @@ func (t *transfer) connect(ctx, turn context.Context, load bool) (exact bool, er
 		return false, err
 	}
 	hello := s.source.Hello(s.route.Named(), t.goal.worth)
-	hello.Session, hello.Load, hello.Choosy = rand.Uint64(), load, t.goal.choosy
+	hello.Session, hello.Load, hello.Choosy, hello.Ahead = rand.Uint64(), load, t.goal.choosy, t.goal.ahead
+	if s.mirror.Local() {
+		hello.Sample = s.source.Sample()
+	}
 	lasting, cancel := context.WithCancel(s.mover.ctx)
 	t.detach = context.AfterFunc(ctx, cancel)
 	s.refresh.Opened()
@@ -157,12 +171,30 @@ func (t *transfer) connect(ctx, turn context.Context, load bool) (exact bool, er
 		return false, err
 	}
 	context.AfterFunc(opened.Context(), cancel)
+	s.inSession.Store(true)
 	t.session, t.id, t.loading, t.replicas = opened, hello.Session, load, welcome.Replicas
 	t.takesDense, t.choosy = welcome.Dense, hello.Choosy
+	s.cover.welcomed(s.to, welcome.Bare)
+	s.mirror.TakeOffer(ctx, opened.Offers)
+	if t.ahead = welcome.Ahead; hello.Ahead && !t.ahead {
+		return false, protocol.Refuse("moving ahead %v %s", ledger.ErrTooNew, s.to.site)
+	}
 	if exact, err = s.mirror.Correct(turn, welcome.Roots, opened.Learn); errors.Is(err, errReplan) {
 		err = context.Canceled // a session cannot go on with a mirror that may be wrong
 	}
-	return exact, err
+	if err == nil && t.goal.first {
+		s.mirror.KeepFormer()
+	}
+	return s.pricesHold() && exact, err
+}
+
+// pricesHold forgets the prices of pages if the published layers that they can refer to have changed.
+func (s *sender) pricesHold() bool {
+	changed := s.mirror.PricesChanged()
+	if changed {
+		clear(s.prices[:])
+	}
+	return !changed
 }
 
 // announce tells the ledger of a site before anything is sent there.
@@ -170,6 +202,9 @@ func (t *transfer) announce(ctx context.Context) error {
 	cfg, name, site := t.sender.mover.cfg, t.sender.source.Record.Name, t.sender.to.site
 	if site == cfg.Self.Site() || slices.Contains(cfg.Site.Record(name).Standbys, site) {
 		return nil
+	}
+	if t.sender.to.diskOnly {
+		return cfg.Site.Apply(ctx, ledger.SpreadDisk{Name: name, Site: site})
 	}
 	return cfg.Site.Wait(ctx, func(done func(error)) { cfg.Site.Agent.Spread(name, site, done) })
 }
@@ -179,7 +214,7 @@ func (t *transfer) want(need policy.Need) {
 	if t.session != nil {
 		need.Bytes += t.session.Backlog()
 	}
-	if t.flow.Want(need, t.goal.since); t.heard.IsZero() {
+	if t.flow.Want(need, t.goal.since.Add(-t.goal.waited)); t.heard.IsZero() {
 		t.heard = time.Now()
 	}
 }
@@ -191,3 +226,6 @@ func (t *transfer) capacity() int64 {
 	}
 	return t.sender.mover.cfg.Link.Settings().Rate
 }
+
+// fast reports whether that outruns zstd.
+func (t *transfer) fast() bool { return policy.MayOutrun(t.capacity(), false) }

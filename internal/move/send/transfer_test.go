@@ -35,7 +35,7 @@ func newTransfer(t *testing.T) *transfer {
 	t.Cleanup(running.Wait)
 	flow := links["a/1"].Open("b/1")
 	t.Cleanup(flow.Close)
-	return &transfer{sender: &sender{route: new(session.Route)}, flow: flow}
+	return &transfer{sender: &sender{route: new(session.Route), cover: &cover{schedule: policy.Offsite{Goal: time.Hour}}}, flow: flow}
 }
 
 func TestSchedulersAreTimedFromTheFirstDemandHoweverLongSizingTook(t *testing.T) {

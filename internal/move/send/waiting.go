@@ -19,6 +19,11 @@ func (t *transfer) keepNeedTrue(ctx context.Context, planned protocol.Trees, sca
 	ctx, cancel := context.WithCancel(ctx)
 	var looking sync.WaitGroup
 	looking.Go(func() {
+		if t.sender.yields(ctx, t.goal.since, t.flow.Status) {
+			t.session.Fail(context.Canceled) // so the sender begins anew
+		}
+	})
+	looking.Go(func() {
 		var added int64
 		for began := time.Now(); clock.Sleep(ctx, policy.GaugeWindow+time.Since(began)/4) == nil; {
 			if granted(t.flow.Status()) {

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/move/protocol"
 	"github.com/driftdesk/driftdesk/internal/net/uplink"
 )
@@ -116,6 +117,10 @@ func (r *Route) ask(ctx context.Context, keeper cluster.Node, flow *uplink.Flow,
 	stream, err := r.streams.get(ctx, keeper)
 	if err != nil {
 		return nil, nil, err
+	}
+	if h, _ := frame.(protocol.Hello); h.DiskOnly && stream.Version() < ledger.Version6 {
+		stream.Close()
+		return nil, nil, protocol.Refuse("an off-site copy %v %s", ledger.ErrTooNew, r.site)
 	}
 	s := newSession(ctx, r.streams, stream, flow)
 	reply, err := s.ask(frame)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/chans"
@@ -49,6 +50,7 @@ type Session struct {
 	seq     uint64
 	skipped []protocol.Step // numbered, and not yet on the stream
 	echoes  echoes
+	offer   atomic.Pointer[protocol.Offer]
 
 	mu       sync.Mutex
 	written  uint64 // the last step that has been, whole
@@ -75,6 +77,9 @@ func (s *Session) Context() context.Context { return s.ctx }
 
 // Loaded returns a channel that is closed once the receiver has loaded the memory.
 func (s *Session) Loaded() <-chan struct{} { return s.loaded }
+
+// Version returns that of the protocol which both ends speak.
+func (s *Session) Version() int { return s.stream.Version() }
 
 // Go runs work that Close waits for.
 func (s *Session) Go(work func()) { s.workers.Go(work) }
@@ -136,6 +141,8 @@ func (s *Session) read() error {
 			return frame
 		case protocol.Applied:
 			s.note(frame)
+		case protocol.Offer:
+			s.offer.Store(&frame)
 		case protocol.Working:
 			s.reassured()
 		case protocol.Missed:
@@ -208,6 +215,7 @@ func (s *Session) write() error {
 			s.hung.Reset(s.patience())
 		}
 		s.mu.Unlock()
+		page.Return(frame)
 		chans.Signal(s.news)
 	}
 }
@@ -246,7 +254,7 @@ func (s *Session) CatchUp() error {
 	return nil
 }
 
-// Send queues the next step. Its frame is made meanwhile, by a call of encode from another goroutine.
+// Send queues the next step. Its frame is made meanwhile, by a call of encode from another goroutine, and is given to page.Return afterwards.
 func (s *Session) Send(encode func(seq uint64) []byte) error {
 	if err := s.CatchUp(); err != nil {
 		return err
@@ -314,11 +322,12 @@ func (s *Session) reached(count *uint64) bool {
 }
 
 // Room waits until another step should be encoded: soon enough to keep the link busy, or while fewer than so many bytes wait for it.
-func (s *Session) Room(ctx context.Context, bytes int64) error {
+// Ahead is how many may be encoded while one is being written.
+func (s *Session) Room(ctx context.Context, ahead int, bytes int64) error {
 	return s.until(ctx, func() bool {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		return s.seq-s.written <= EncodeAhead || s.encoding <= EncodeAhead && int64(s.backlog) < bytes
+		return s.seq-s.written <= uint64(ahead) || s.encoding <= ahead && int64(s.backlog) < bytes
 	})
 }
 
@@ -326,6 +335,17 @@ func (s *Session) until(ctx context.Context, ok func() bool) error {
 	if err := s.CatchUp(); err != nil {
 		return err
 	}
+	return s.await(ctx, ok)
+}
+
+// Linger waits until every step has been applied, or the deadline. Unlike Settle, it does not put skipped steps on the stream.
+func (s *Session) Linger(deadline time.Time) {
+	ctx, cancel := context.WithDeadline(s.ctx, deadline)
+	defer cancel()
+	_ = s.await(ctx, s.Settled) // a session that has failed says so to the next call
+}
+
+func (s *Session) await(ctx context.Context, ok func() bool) error {
 	for !ok() {
 		select {
 		case <-s.news:
@@ -364,19 +384,26 @@ func (s *Session) Learn(ctx context.Context, v protocol.Volume, guess *hashtree.
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(s.ctx, func() { cancel(context.Cause(s.ctx)) })()
-	descent := hashtree.NewDescent(guess, root)
+	descent, hinting := hashtree.NewDescent(guess, root), true
 	for branches := descent.Next(protocol.MaxBranches); len(branches) > 0; branches = descent.Next(protocol.MaxBranches) {
 		status, err := s.flow.Await(ctx)
 		if err != nil {
 			return nil, err
 		}
-		next := time.Now().Add(policy.OnLink(int64(len(branches)*hashtree.Fanout*len(page.Hash{})), status.Rate))
-		answer, err := s.ask(protocol.Describe{Volume: v, Branches: branches})
+		asked, q := time.Now(), protocol.Describe{Volume: v, Branches: branches}
+		if hinting {
+			q.Hints = descent.Hints()
+		}
+		answer, err := s.ask(q)
 		d, ok := answer.(protocol.Described)
 		if !ok {
 			return nil, protocol.Unexpected(answer, err)
 		}
-		if err := cmp.Or(descent.Answer(d.Children), clock.Sleep(s.ctx, time.Until(next))); err != nil {
+		if err = descent.AnswerAbridged(d.Children, d.Matched); err != nil && hinting {
+			err, hinting = nil, false
+		}
+		onLink := policy.OnLink(int64(max(len(q.Hints), len(d.Children)*len(page.Hash{}))), status.Rate)
+		if err := cmp.Or(err, clock.Sleep(s.ctx, onLink-time.Since(asked))); err != nil {
 			return nil, err
 		}
 	}

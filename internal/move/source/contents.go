@@ -2,6 +2,9 @@ package source
 
 import (
 	"encoding/binary"
+	"math"
+	"math/bits"
+	"slices"
 
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
 	"github.com/driftdesk/driftdesk/internal/base/page"
@@ -12,63 +15,107 @@ import (
 // contents is what a receiver holds, by place and by hash.
 type contents struct {
 	trees protocol.Trees
-	index map[uint64]codec.Ref // by the start of a hash; checked against the trees before use
+
+	// The index gives hints, which are checked against the trees. It drops a page whose bucket is full: fewer than one in a thousand.
+	index     []bucket
+	placeMask uint32
+	sentOnly  bool // it leaves out what was held before it was made, which takes longer to list than a LAN would to bring what it spared
 }
 
-func keyOf(h page.Hash) uint64 { return binary.LittleEndian.Uint64(h[:]) }
+// A bucket fills a line of the cache. A slot is zero if it is free. Otherwise it has a place, and above that as much of the hash as fits.
+type bucket [16]uint32
+
+// An index is made with the first of these in each bucket, on average, and made anew once it would have the second.
+const usualSlots, mostSlots = 4, 6
+
+// leastBuckets leaves a small desktop room to grow near its pause, when no index is made anew.
+const leastBuckets = 256
+
+// place numbers the pages of memory and then the disk's, from 1. It is zero for one that no slot can name.
+func (m *contents) place(v protocol.Volume, n page.Number) uint32 {
+	place := int(n) + 1
+	if v == protocol.Disk {
+		place += m.trees[protocol.Memory].Pages()
+	}
+	if place > math.MaxUint32 {
+		return 0
+	}
+	return uint32(place)
+}
+
+func (m *contents) home(h page.Hash) (_ *bucket, tag uint32) {
+	i, _ := bits.Mul64(binary.LittleEndian.Uint64(h[:]), uint64(len(m.index)))
+	return &m.index[i], binary.LittleEndian.Uint32(h[8:]) &^ m.placeMask
+}
+
+func (b *bucket) replace(old, slot uint32) {
+	if i := slices.Index(b[:], old); i >= 0 {
+		b[i] = slot
+	}
+}
 
 // adopt replaces a tree with what the receiver really holds.
 func (m *contents) adopt(v protocol.Volume, tree *hashtree.Tree) {
-	if m.index != nil && m.trees[v] != nil {
+	if m.index != nil {
 		for n := range hashtree.Diff(m.trees[v], tree) {
 			m.set(v, n, tree.Get(n))
 		}
 		return
 	}
-	m.trees[v], m.index = tree.Clone(), nil
+	m.trees[v] = tree.Clone()
 }
 
 func (m *contents) set(v protocol.Volume, n page.Number, h page.Hash) {
 	if m.index != nil {
-		ref := codec.Ref{Source: protocol.SourceOf(v), Number: n}
-		if old := keyOf(m.trees[v].Get(n)); m.index[old] == ref {
-			delete(m.index, old)
+		if old := m.trees[v].Get(n); old != page.Absent {
+			b, tag := m.home(old)
+			b.replace(tag|m.place(v, n), 0)
 		}
-		if _, known := m.index[keyOf(h)]; !known && h != page.Absent {
-			m.index[keyOf(h)] = ref
-		}
+		m.add(v, n, h)
 	}
 	m.trees[v].Set(n, h)
 }
 
-// prepare makes find possible.
-func (m *contents) prepare() {
-	if m.index != nil {
+func (m *contents) add(v protocol.Volume, n page.Number, h page.Hash) {
+	if place := m.place(v, n); place != 0 && h != page.Absent && m.find(h).Source == codec.None {
+		b, tag := m.home(h)
+		b.replace(0, tag|place)
+	}
+}
+
+// prepare makes find possible, with room for the receiver to hold so many pages.
+func (m *contents) prepare(pages int) {
+	if pages = max(pages, m.trees.Len()); m.index != nil && pages <= len(m.index)*mostSlots {
 		return
 	}
-	size := 0
-	for _, tree := range m.trees {
-		if tree != nil {
-			size += tree.Len()
-		}
+	m.index = make([]bucket, pages/usualSlots+leastBuckets)
+	m.placeMask = uint32(1<<bits.Len(uint(m.trees[protocol.Memory].Pages()+m.trees[protocol.Disk].Pages())) - 1)
+	if m.sentOnly {
+		return
 	}
-	m.index = make(map[uint64]codec.Ref, size)
-	for v, tree := range m.trees {
-		if tree != nil {
-			for n, h := range tree.All() {
-				m.index[keyOf(h)] = codec.Ref{Source: protocol.SourceOf(protocol.Volume(v)), Number: n}
-			}
+	for v, tree := range slices.Backward(m.trees[:]) { // memory first, since that is quicker to read
+		for n, h := range tree.All() {
+			m.add(protocol.Volume(v), n, h)
 		}
 	}
 }
 
 func (m *contents) find(h page.Hash) codec.Ref {
-	ref, v := m.index[keyOf(h)], protocol.Memory
-	if ref.Source == codec.Disk {
-		v = protocol.Disk
-	}
-	if ref.Source == codec.None || m.trees[v] == nil || m.trees[v].Get(ref.Number) != h {
+	if m.index == nil {
 		return codec.Ref{}
 	}
-	return ref
+	b, tag := m.home(h)
+	for _, slot := range b {
+		if slot&^m.placeMask != tag || slot == 0 {
+			continue
+		}
+		v, n := protocol.Memory, int(slot&m.placeMask)-1
+		if memory := m.trees[v].Pages(); n >= memory {
+			v, n = protocol.Disk, n-memory
+		}
+		if m.trees[v].Get(page.Number(n)) == h {
+			return codec.Ref{Source: protocol.SourceOf(v), Number: page.Number(n)}
+		}
+	}
+	return codec.Ref{}
 }

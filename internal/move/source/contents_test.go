@@ -1,6 +1,8 @@
 package source
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,7 +27,7 @@ func TestAMirrorPointsOnlyAtWhatTheReceiverHolds(t *testing.T) {
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"set":     func(t *rapid.T) { m.set(change(t)) },
-			"prepare": func(*rapid.T) { m.prepare() },
+			"prepare": func(*rapid.T) { m.prepare(0) },
 			"adopt": func(t *rapid.T) {
 				v, _, _ := change(t)
 				m.adopt(v, held[v])
@@ -50,7 +52,7 @@ func TestAMirrorFindsContentWhereverItWasSent(t *testing.T) {
 	tree.Set(7, page.Hash{1})
 	m.adopt(protocol.Disk, tree)
 	m.adopt(protocol.Memory, hashtree.New(8))
-	m.prepare()
+	m.prepare(0)
 	require.Equal(t, codec.Ref{Source: codec.Disk, Number: 7}, m.find(page.Hash{1}))
 
 	m.set(protocol.Disk, 7, page.Absent)
@@ -58,4 +60,23 @@ func TestAMirrorFindsContentWhereverItWasSent(t *testing.T) {
 	m.set(protocol.Memory, 0, page.Hash{1})
 	require.Equal(t, codec.Ref{Source: codec.Memory}, m.find(page.Hash{1}))
 	require.Equal(t, 1, tree.Len(), "the adopted tree is still its owner's")
+}
+
+func TestAFullIndexLosesFewPages(t *testing.T) {
+	const pages = 1 << 16
+	m := &contents{trees: protocol.Trees{hashtree.New(pages), hashtree.New(pages)}}
+	hashOf := func(version, n int) page.Hash { return sha256.Sum256(fmt.Append(nil, version, n)) }
+	m.prepare(pages * usualSlots / mostSlots)
+	lost := 0
+	for version := range 2 {
+		for n := range pages {
+			m.set(protocol.Volume(n%2), page.Number(n), hashOf(version, n))
+		}
+	}
+	for n := range pages {
+		if m.find(hashOf(1, n)) != (codec.Ref{Source: protocol.SourceOf(protocol.Volume(n % 2)), Number: page.Number(n)}) {
+			lost++
+		}
+	}
+	require.Less(t, lost, pages/1000)
 }

@@ -9,18 +9,22 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/move/codec"
 	"github.com/driftdesk/driftdesk/internal/move/protocol"
-	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
 // A Mirror is what a receiver holds once it has applied all that was sent. Between sessions it is only a good guess.
 // It covers one desktop, so that what a transfer costs says nothing about another user's data.
 // One goroutine at a time may use it, once its source is open.
 type Mirror struct {
-	source *Source
-	local  bool
-	known  bool
-	theirs contents
-	ours   protocol.Trees // as of the last scan
+	// ReadsHeaps says that the receiver can decode what codec.AllowHeaps allows. It holds until the next offer, for pages that are taken with splices.
+	ReadsHeaps bool
+
+	source    *Source
+	local     bool
+	known     bool
+	published published
+	theirs    contents
+	ours      protocol.Trees // as of the last scan
+	hurried   bool           // which was
 }
 
 // Pages lists some pages of each volume, in ascending order.
@@ -32,6 +36,7 @@ func (p *Pages) Len() int { return len(p[protocol.Disk]) + len(p[protocol.Memory
 // Mirror returns one for a receiver at a site. If held lacks a volume, the receiver is taken to hold nothing until it says.
 func (s *Source) Mirror(to cluster.Site, held protocol.Trees) *Mirror {
 	m := &Mirror{source: s, local: to == s.cfg.Self.Site(), known: true, theirs: contents{trees: held}}
+	m.theirs.sentOnly = m.local
 	for v, size := range [...]int64{protocol.Disk: s.Record.Spec.DiskBytes, protocol.Memory: s.Record.Spec.MemoryBytes} {
 		if held[v] == nil || held[v].Pages() != page.Count(size) {
 			m.theirs.trees[v], m.known = hashtree.New(page.Count(size)), m.known && !m.Covers(protocol.Volume(v))
@@ -45,16 +50,28 @@ func (m *Mirror) Covers(v protocol.Volume) bool {
 	if v == protocol.Disk {
 		return !m.local
 	}
-	return !m.source.Record.Stopped
+	return !m.source.Record.Stopped && !m.source.diskOnly
 }
+
+// Local reports whether the receiver is at this site.
+func (m *Mirror) Local() bool { return m.local }
 
 // Known reports whether the receiver has ever said what it holds.
 func (m *Mirror) Known() bool { return m.known }
 
 // Scan reads the desktop's hashes, as Source.Scan does.
 func (m *Mirror) Scan(hurry bool) (err error) {
-	m.ours, err = m.source.Scan(hurry)
-	return err
+	m.hurried = hurry
+	if m.ours, err = m.source.Scan(hurry); err != nil || hurry {
+		return err
+	}
+	for v, ours := range m.ours {
+		if ours != nil {
+			m.theirs.trees[v] = m.theirs.trees[v].Clone() // since it may have come from another goroutine
+			m.theirs.trees[v].Share(ours)
+		}
+	}
+	return nil
 }
 
 // Scanned returns the desktop's hashes as of the last scan.
@@ -74,10 +91,15 @@ func (m *Mirror) Roots() (roots [protocol.Volumes]page.Hash) {
 func (m *Mirror) Lacking() (lacking Pages) {
 	for v := range protocol.Volumes {
 		if m.Covers(v) {
-			lacking[v] = slices.Collect(hashtree.Diff(m.ours[v], m.theirs.trees[v]))
+			lacking[v] = m.LackingOf(v)
 		}
 	}
 	return lacking
+}
+
+// LackingOf is Lacking for one volume that is sent.
+func (m *Mirror) LackingOf(v protocol.Volume) []page.Number {
+	return slices.Collect(hashtree.Diff(m.ours[v], m.theirs.trees[v]))
 }
 
 // A Learner returns a receiver's tree, at a cost that depends on how far that is from a guess.
@@ -89,6 +111,11 @@ func (m *Mirror) Correct(ctx context.Context, roots [protocol.Volumes]page.Hash,
 	for v := range protocol.Volumes {
 		if !m.Covers(v) || m.theirs.trees[v].Root() == roots[v] {
 			continue
+		}
+		if m.ours[v] == nil {
+			if err := m.Scan(false); err != nil {
+				return false, err
+			}
 		}
 		tree, err := learn(ctx, v, m.guess(v), roots[v])
 		if err != nil {
@@ -116,45 +143,42 @@ func (m *Mirror) guess(v protocol.Volume) *hashtree.Tree {
 
 // Pack reads pages, each with what the receiver has that is like it.
 func (m *Mirror) Pack(ctx context.Context, v protocol.Volume, numbers []page.Number) (*Parcel, error) {
-	m.theirs.prepare()
-	return m.source.pack(ctx, &m.theirs, v, numbers)
+	p, err := m.source.Read(ctx, v, numbers)
+	if err == nil {
+		m.match(p)
+		m.refer(p)
+	}
+	return p, err
 }
 
-// Price returns what one of the pages takes on the link, from an even sample.
-func (m *Mirror) Price(ctx context.Context, v protocol.Volume, numbers []page.Number) (float64, error) {
-	sample := make([]page.Number, policy.Samples(len(numbers)))
-	if len(sample) == 0 {
-		return 0, nil
+func (m *Mirror) match(p *Parcel) {
+	if m.theirs.index == nil || !m.hurried {
+		m.theirs.prepare(m.ours.Len())
 	}
-	for i := range sample {
-		sample[i] = numbers[(2*i+1)*len(numbers)/(2*len(sample))]
-	}
-	p, err := m.Pack(ctx, v, sample)
-	if err != nil {
-		return 0, err
-	}
-	defer p.Release()
-	return float64(len(codec.Encode(nil, p.pages, codec.Fast))) / float64(len(sample)), nil
+	m.source.match(&m.theirs, p)
 }
 
-// Take packs pages to be sent, and from then on counts them as the receiver's. Splices take long to find, so only long rounds ask for them.
-func (m *Mirror) Take(ctx context.Context, v protocol.Volume, numbers []page.Number, splices bool) (*Parcel, error) {
-	p, err := m.Pack(ctx, v, numbers)
-	if err != nil {
-		return nil, err
+// Take finds what the receiver has that is like each page, and from then on counts them as the receiver's.
+// Splices take long to find, so only long rounds ask for them, by giving the link's rate in place of NoSplices.
+func (m *Mirror) Take(p *Parcel, rate int64) {
+	m.match(p)
+	m.refer(p)
+	if rate != NoSplices {
+		m.splice(p, rate)
 	}
-	if splices && m.source.guest != nil {
-		m.splicer(ctx)(p)
+	m.noteSent(p)
+	for i, n := range p.numbers {
+		m.theirs.set(p.volume, n, p.hashes[i])
 	}
-	for i, n := range numbers {
-		m.theirs.set(v, n, p.hashes[i])
+	if p.blocks != nil {
+		m.theirs.trees[p.volume].Root() // now, while the link is busy
 	}
-	return p, nil
 }
 
 // Based sets apart the pages of memory that were blocks of the image at the last scan. A long round
 // sends those without reading them again: if one has changed since, the next scan will show it.
 func (m *Mirror) Based(numbers []page.Number) (based []codec.Page, own []page.Number) {
+	own = make([]page.Number, 0, len(numbers))
 	for _, n := range numbers {
 		h := m.ours[protocol.Memory].Get(n)
 		if block, ok := m.source.image.Find(h); ok {

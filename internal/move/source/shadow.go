@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/move/standby"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
 // doubtDisk is how often a call that waits for the shadow asks after the node's disk.
@@ -91,4 +92,17 @@ func (s *shadow) read(numbers []page.Number, dst func(i int) []byte) []page.Hash
 	}
 	page.Return(own)
 	return hashes
+}
+
+// putPacked is Memory.PutPacked, but may drop the pages.
+func (s *shadow) putPacked(blocks []store.Block) {
+	m := s.memory.Load()
+	if m == nil {
+		return
+	}
+	own := slices.Clone(blocks)
+	for i := range own {
+		own[i].Data = slices.Clone(own[i].Data)
+	}
+	s.do(func() { m.PutPacked(own) })
 }

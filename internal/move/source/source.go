@@ -18,7 +18,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/replica"
 	"github.com/driftdesk/driftdesk/internal/host/machine"
 	"github.com/driftdesk/driftdesk/internal/move"
-	"github.com/driftdesk/driftdesk/internal/move/codec"
 	"github.com/driftdesk/driftdesk/internal/move/protocol"
 	"github.com/driftdesk/driftdesk/internal/move/standby"
 	"github.com/driftdesk/driftdesk/internal/policy"
@@ -32,9 +31,10 @@ const readChunk = 32 // pages
 type Source struct {
 	Record *ledger.Desktop // as it was early in the epoch
 
-	cfg     move.Config
-	ctx     context.Context
-	working sync.WaitGroup
+	diskOnly bool
+	cfg      move.Config
+	ctx      context.Context
+	working  sync.WaitGroup
 
 	opening sync.Mutex
 	image   *image.Image
@@ -43,16 +43,23 @@ type Source struct {
 	letGo   func()           // of the guest
 	shadow  shadow
 
-	index atomic.Pointer[codec.Index] // of what receivers hold, from the first round that is worth one
+	indexes [protocol.Volumes]atomic.Pointer[index] // from the first round that is worth one
 
 	scanning sync.Mutex
 	last     protocol.Trees
-	heat     [protocol.Volumes]policy.Heat
+
+	heating sync.RWMutex // guards heat, which a round's readers must not wait a whole scan for
+	heat    [protocol.Volumes]policy.Heat
 }
 
 // New returns a source that takes nothing until it is opened. Its background work ends with ctx.
 func New(ctx context.Context, cfg move.Config, record *ledger.Desktop) *Source {
 	return &Source{Record: record, cfg: cfg, ctx: ctx, letGo: func() {}, shadow: shadow{diskAils: cfg.Site.DiskAils}}
+}
+
+// OfDisk returns another source of the desktop, which leaves its process and its memory alone.
+func (s *Source) OfDisk(ctx context.Context) *Source {
+	return &Source{Record: s.Record, cfg: s.cfg, ctx: ctx, diskOnly: true, letGo: func() {}}
 }
 
 // Open takes hold of the desktop, unless that has been done.
@@ -88,6 +95,10 @@ func (s *Source) hold(ctx context.Context) (err error) {
 			overlay = s.cfg.Site.Agent.Replica(s.Record.Name)
 		}
 	})
+	if s.diskOnly && overlay != nil {
+		s.overlay = overlay
+		return nil
+	}
 	errGone := errors.New("the desktop is not running at the source")
 	if overlay == nil || guest == nil && !s.Record.Stopped {
 		return errGone
@@ -106,6 +117,9 @@ func (s *Source) hold(ctx context.Context) (err error) {
 // Close lets go of the desktop. The context must have ended, and no call may be under way.
 func (s *Source) Close() {
 	s.working.Wait()
+	if s.overlay != nil {
+		s.overlay.Store().KeepFormer(nil)
+	}
 	s.letGo()
 	s.shadow.close()
 }
@@ -117,9 +131,6 @@ func (s *Source) Guest() *machine.Machine { return s.guest }
 func (s *Source) Hurry(on bool) {
 	if m := s.shadow.memory.Load(); m != nil {
 		m.Hurry(on)
-	}
-	if s.guest != nil {
-		s.guest.KeepScanned(on)
 	}
 }
 
@@ -135,7 +146,26 @@ func (s *Source) Hello(on cluster.Node, worth float64) protocol.Hello {
 		}
 		pairs, standbys = state.Guarded(), state.Desktop(r.Name).Standbys
 	})
-	return protocol.Hello{Pairs: pairs, Standbys: standbys, Sighting: r.Sighting(), Spec: r.Spec, Stopped: r.Stopped, On: on, Worth: worth, Size: s.overlay.Store().Bytes() + r.Spec.MemoryBytes/4}
+	if s.diskOnly {
+		return protocol.Hello{DiskOnly: true, Sighting: r.Sighting(), Spec: r.Spec, Stopped: true, On: on, Worth: worth, Size: s.overlay.Store().Bytes()}
+	}
+	h := protocol.Hello{Pairs: pairs, Standbys: standbys, Sighting: r.Sighting(), Spec: r.Spec, Stopped: r.Stopped, On: on, Worth: worth, Size: s.overlay.Store().Bytes() + r.Spec.MemoryBytes/4}
+	if s.guest != nil {
+		h.Accelerator = s.guest.Config().Accelerator
+	}
+	return h
+}
+
+// Sample returns one of the memory as it is now, without a scan. A stopped desktop has none.
+func (s *Source) Sample() protocol.Sample {
+	if s.guest == nil {
+		return nil
+	}
+	content := make([]byte, page.Size)
+	return protocol.TakeSample(s.guest.Memory().Pages(), func(n page.Number) page.Hash {
+		_ = s.guest.Memory().Read(n, content) // a wrong sample costs only time
+		return machine.Sum(content)
+	})
 }
 
 // Scan returns the desktop's hashes, and notes which pages keep changing unless it is in a hurry.
@@ -146,6 +176,9 @@ func (s *Source) Scan(hurry bool) (now protocol.Trees, err error) {
 		return now, context.Canceled
 	}
 	if s.guest != nil {
+		if m := s.shadow.memory.Load(); m != nil && !hurry {
+			s.guest.Share(m.Tree())
+		}
 		if now[protocol.Memory], err = s.guest.Scan(); err != nil {
 			return now, err
 		}
@@ -153,8 +186,11 @@ func (s *Source) Scan(hurry bool) (now protocol.Trees, err error) {
 	if hurry {
 		return now, nil
 	}
+	s.heating.Lock()
+	defer s.heating.Unlock()
 	for v, last := range s.last {
 		if last != nil {
+			s.heat[v].Pages = last.Pages()
 			s.heat[v].Note(time.Now(), s.cfg.Scale, hashtree.Diff(last, now[v]))
 		}
 	}
@@ -162,17 +198,21 @@ func (s *Source) Scan(hurry bool) (now protocol.Trees, err error) {
 	return now, nil
 }
 
+// ScanSoon begins a scan, which leaves the next less to do. That one reports any error.
+func (s *Source) ScanSoon() { s.working.Go(func() { _, _ = s.Scan(false) }) }
+
 // Warmths calls f with the history of each of the pages.
 func (s *Source) Warmths(v protocol.Volume, numbers []page.Number, f func(page.Number, policy.Warmth)) {
-	s.scanning.Lock()
-	defer s.scanning.Unlock()
+	s.heating.RLock()
+	defer s.heating.RUnlock()
 	for _, n := range numbers {
 		f(n, s.heat[v].Of(n))
 	}
 }
 
 // Select returns those of the pages whose history passes a test.
-func (s *Source) Select(v protocol.Volume, numbers []page.Number, test func(policy.Warmth) bool) (selected []page.Number) {
+func (s *Source) Select(v protocol.Volume, numbers []page.Number, test func(policy.Warmth) bool) []page.Number {
+	selected := make([]page.Number, 0, len(numbers))
 	s.Warmths(v, numbers, func(n page.Number, w policy.Warmth) {
 		if test(w) {
 			selected = append(selected, n)
@@ -207,7 +247,7 @@ func unpack(blocks []store.Block, hashes []page.Hash, content []byte) (err error
 	return err
 }
 
-// Leave keeps the memory that has been audited as a standby.
+// Leave keeps the memory that has been audited as a standby, and in RAM for as long as that can be spared.
 func (s *Source) Leave(ctx context.Context, actual *hashtree.Tree) error {
 	m := s.shadow.memory.Load()
 	if m == nil {
@@ -221,5 +261,5 @@ func (s *Source) Leave(ctx context.Context, actual *hashtree.Tree) error {
 		s.shadow.put(numbers, hashes, content)
 		page.Return(content)
 	}
-	return nil
+	return s.cfg.Machines.Leftovers.Keep(s.guest)
 }

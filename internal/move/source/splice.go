@@ -1,49 +1,61 @@
 package source
 
 import (
-	"context"
+	"time"
 
-	"github.com/driftdesk/driftdesk/internal/base/hashtree"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/parallel"
 	"github.com/driftdesk/driftdesk/internal/move/codec"
 	"github.com/driftdesk/driftdesk/internal/move/protocol"
+	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
-const spliceChunk = 512 // pages
+// NoSplices is a rate for Mirror.Take.
+const NoSplices = 0
 
-// Indexed reports whether splices can be found without first indexing the desktop's memory.
-func (s *Source) Indexed() bool { return s.index.Load() != nil }
-
-// splicer returns what finds splices for the next batch, in the image and in what the receiver holds now.
-// The disk counts too, since a file that has been downloaded also lies in buffers, at other offsets.
-func (m *Mirror) splicer(ctx context.Context) func(*Parcel) {
-	s := m.source
-	ours, held := m.ours[protocol.Memory], m.theirs.trees[protocol.Memory].Clone()
-	if !s.Indexed() && s.index.CompareAndSwap(nil, codec.NewIndex(held.Pages())) {
-		s.working.Go(func() { s.fillIndex(ours, held) })
+// SpliceRate returns a link's rate, or NoSplices if the search for them would take more time than it saves there.
+func SpliceRate(rate int64) int64 {
+	if rate > 400*policy.Mbit {
+		return NoSplices
 	}
-	index := s.index.Load()
-	heldDisk := m.theirs.trees[protocol.Disk].Clone()
-	read := func(ref codec.Ref, dst []byte) bool {
-		switch ref.Source {
-		case codec.Base:
-			return s.image.Read(ref.Number, dst) == nil
-		case codec.Disk:
-			return m.Covers(protocol.Disk) && s.readBlock(ctx, ref.Number, heldDisk.Get(ref.Number), dst)
+	return rate
+}
+
+const (
+	spliceChunk = 256 // pages
+
+	// On a faster link, a page goes sooner than it is recoded, or coded as a heap.
+	fastestRecoded = 200 * policy.Mbit
+)
+
+// The search for a page may take as long as so many bytes hold the link, which is about what a real one comes to if it is not found.
+// A batch that has had its time goes as it is, so a busy machine sends more and does not wait.
+var searchWorth = [...]int64{protocol.Disk: page.Size, protocol.Memory: 768}
+
+// splice finds stretches of the pages in published layers, in the image and in what the receiver holds now.
+// The disk counts for memory too, since a file that has been downloaded also lies in buffers, at other offsets.
+func (m *Mirror) splice(p *Parcel, rate int64) {
+	if m.ReadsHeaps && rate <= fastestRecoded {
+		codec.AllowHeaps(p.pages)
+	}
+	s, wanted := m.source, 0
+	for i := range p.pages {
+		if p.pages[i].HasContent() {
+			wanted++
 		}
-		return s.shadow.read([]page.Number{ref.Number}, func(int) []byte { return dst })[0] == held.Get(ref.Number)
 	}
-	return func(p *Parcel) {
-		anchors := make([]codec.Anchors, len(p.pages))
-		_ = parallel.Chunks(len(p.pages), spliceChunk, func(from, to int) error {
-			for i := from; i < to; i++ {
-				if p.pages[i].HasContent() {
-					anchors[i] = index.Match(&p.pages[i], read)
-				}
-			}
+	anchors, began, matcher, recodes := make([]codec.Anchors, len(p.pages)), time.Now(), m.matcher(p), p.recodes(rate)
+	_ = parallel.Chunks(len(p.pages), spliceChunk, func(from, to int) error {
+		if time.Since(began) > policy.OnLink(int64(wanted)*searchWorth[p.volume]+p.recoded.Load(), rate) {
 			return nil
-		})
+		}
+		if recodes {
+			p.recoded.Add(int64(matcher.Recode(p.pages[from:to])))
+		}
+		copy(anchors[from:], matcher.Match(p.pages[from:to]))
+		return nil
+	})
+	if index := s.indexes[p.volume].Load(); index != nil {
 		for i, found := range anchors {
 			if found != nil {
 				index.Add(codec.Ref{Source: protocol.SourceOf(p.volume), Number: p.numbers[i]}, found)
@@ -52,34 +64,43 @@ func (m *Mirror) splicer(ctx context.Context) func(*Parcel) {
 	}
 }
 
-// readBlock reads a block of the overlay, and reports whether it still has the given hash.
-func (s *Source) readBlock(ctx context.Context, n page.Number, h page.Hash, dst []byte) bool {
-	if h == page.Absent {
-		return false
+func (m *Mirror) matcher(p *Parcel) codec.Matcher {
+	s := m.source
+	matcher := codec.Matcher{Hints: p.view.Hints, Read: func(ref codec.Ref, dst []byte) bool {
+		switch ref.Source {
+		case codec.Base:
+			return ref.Number.Offset() < s.image.Size() && s.image.Read(ref.Number, dst) == nil
+		case codec.Disk:
+			return m.Covers(protocol.Disk) && s.readHeld(m.theirs.trees, protocol.Disk, ref.Number, dst)
+		case codec.Memory:
+			return m.Covers(protocol.Memory) && s.readHeld(m.theirs.trees, protocol.Memory, ref.Number, dst)
+		}
+		return p.view.Read(ref, dst)
+	}}
+	for v := range s.indexes {
+		if index := s.indexes[v].Load(); index != nil {
+			matcher.Indexes = append(matcher.Indexes, index.Index)
+		}
 	}
-	hashes, content, err := s.read(ctx, protocol.Disk, []page.Number{n})
-	if err != nil {
-		return false
-	}
-	defer page.Return(content)
-	copy(dst, content)
-	return hashes[0] == h
+	return matcher
 }
 
-// fillIndex adds the pages that will not be sent as content, since the image or the receiver has them.
-// The blocks of the image that a desktop has in its memory are the ones that its other pages resemble.
-func (s *Source) fillIndex(ours, held *hashtree.Tree) {
-	content := make([]byte, page.Size)
-	for n, h := range ours.All() {
-		ref := codec.Ref{Source: codec.Memory, Number: n}
-		if block, based := s.image.Find(h); based {
-			ref = codec.Ref{Source: codec.Base, Number: block}
-		} else if held.Get(n) != h {
-			continue
-		}
-		if s.ctx.Err() != nil || s.guest.Read([]page.Number{n}, content) != nil {
-			return
-		}
-		s.index.Load().Add(ref, codec.AnchorsOf(content))
+func (p *Parcel) recodes(rate int64) bool {
+	return p.volume == protocol.Disk && rate <= fastestRecoded && p.view.HasDeflated()
+}
+
+// readHeld reads any page as a receiver holds it, and reports whether that version is still at hand.
+func (s *Source) readHeld(held protocol.Trees, v protocol.Volume, n page.Number, dst []byte) bool {
+	if int(n) >= held[v].Pages() || held[v].Get(n) == page.Absent {
+		return false
 	}
+	if v == protocol.Disk {
+		return s.readVersion(n, held[v].Get(n), dst)
+	}
+	return s.shadow.read([]page.Number{n}, func(int) []byte { return dst })[0] == held[v].Get(n)
+}
+
+func (s *Source) readVersion(n page.Number, h page.Hash, dst []byte) bool {
+	defer s.overlay.Reading()()
+	return s.overlay.Store().ReadVersion(n, h, dst)
 }

@@ -18,8 +18,8 @@ func (s *Source) NoteAhead(p *Parcel) {
 			whole = append(whole, p.pages[i].Number)
 		}
 	}
-	s.scanning.Lock()
-	defer s.scanning.Unlock()
+	s.heating.Lock()
+	defer s.heating.Unlock()
 	for _, n := range whole {
 		s.heat[p.volume].SentWhole(n)
 	}

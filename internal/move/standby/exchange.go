@@ -20,6 +20,8 @@ const (
 	// answerWithin allows for opening a large copy on a busy disk.
 	answerWithin = 20 * time.Second
 
+	labelRoom = 64 // what a block may take in a frame besides its data
+
 	mostBranches = 4096    // in one describe
 	mostPages    = 512     // in one read
 	mostListed   = 1 << 18 // changes, in one contents
@@ -53,11 +55,15 @@ type (
 	}
 
 	describe  struct{ Branches []hashtree.Branch }
-	described struct{ Children []page.Hash }
+	described struct{ Children wire.Hashes }
 
 	// A read is answered with those of the pages that can be read, as they are stored now.
-	read   struct{ Numbers []page.Number }
+	read struct {
+		Numbers []page.Number
+		Cargo   bool // the answer may be one, which a node of protocol 3 neither asks for nor gives
+	}
 	blocks struct{ Blocks []store.Block }
+	cargo  struct{ blocks []store.Block }
 
 	done struct{ Mark mark }
 
@@ -67,18 +73,35 @@ type (
 
 var frames = wire.NewUnion(map[byte]any{
 	1: pull{}, 2: push{}, 3: handOver{}, 4: handedOver{}, 5: askRoom{}, 6: room{},
-	10: contents{}, 11: describe{}, 12: described{}, 13: read{}, 14: blocks{}, 15: done{}, 16: failure{},
+	10: contents{}, 11: describe{}, 12: described{}, 13: read{}, 14: blocks{}, 15: done{}, 16: failure{}, 17: cargo{},
 })
+
+// Cargo implements wire.Carrier.
+func (c cargo) Cargo() [][]byte { return store.Cargo(c.blocks) }
+
+// Load undoes Cargo.
+func (c *cargo) Load(data []byte) (err error) {
+	c.blocks, err = store.Unload(data)
+	return err
+}
 
 func send(conn net.Conn, frame any) error {
 	_ = conn.SetDeadline(time.Now().Add(answerWithin)) // also for the answer
-	_, err := conn.Write(frames.Frame(frame))
+	c, _ := frame.(cargo)
+	size := int64(len(c.blocks)) * labelRoom
+	for _, b := range c.blocks {
+		size += int64(len(b.Data))
+	}
+	room := page.Borrow(page.Count(size))
+	defer page.Return(room)
+	_, err := conn.Write(frames.FrameIn(room, frame))
 	return err
 }
 
 // receive reads a frame of the given type.
-func receive[Frame any](conn net.Conn) (Frame, error) {
-	frame, err := frames.ReadFrame(conn)
+func receive[Frame any](conn net.Conn) (Frame, error) { return expect[Frame](frames.ReadFrame(conn)) }
+
+func expect[Frame any](frame any, err error) (Frame, error) {
 	want, ok := frame.(Frame)
 	if f, failed := frame.(failure); failed {
 		err = errors.New(f.Reason)
@@ -106,6 +129,8 @@ func (m *Memory) give(conn net.Conn) (ours, theirs mark, err error) {
 			offer.Since, offer.Changed = given.Root(), changed
 		}
 	}
+	var room []byte // of the last answer
+	defer func() { page.Return(room) }()
 	for answer := any(offer); ; {
 		if !m.sound() { // so the answer may lack pages that the other copy should keep
 			return ours, theirs, errors.New("the copy has been closed, or cannot be stored")
@@ -124,7 +149,13 @@ func (m *Memory) give(conn net.Conn) (ours, theirs mark, err error) {
 			children, err = tree.Children(q.Branches[:min(len(q.Branches), mostBranches)])
 			answer = described{children}
 		case read:
-			answer = blocks{m.blocks(q.Numbers[:min(len(q.Numbers), mostPages)])}
+			page.Return(room)
+			numbers := q.Numbers[:min(len(q.Numbers), mostPages)]
+			room = page.Borrow(len(numbers))
+			found := m.blocks(room, numbers)
+			if answer = (blocks{found}); q.Cargo {
+				answer = cargo{found}
+			}
 		default:
 			err = errors.Join(err, fmt.Errorf("the exchange ended with %T", question))
 		}
@@ -181,11 +212,21 @@ func (m *Memory) takePages(conn net.Conn, numbers []page.Number, urgent bool) er
 	if !urgent {
 		defer pace.Begin().End()
 	}
-	answer, err := ask[blocks](conn, read{numbers})
-	if err != nil {
+	if err := send(conn, read{numbers, true}); err != nil {
 		return err
 	}
-	return m.putBlocks(answer.Blocks)
+	var room []byte
+	answer, err := expect[any](frames.ReadFrameIn(conn, func(size int) []byte {
+		room = page.Borrow(page.Count(int64(size)))
+		return room[:size]
+	}))
+	switch a := answer.(type) {
+	case cargo:
+		return m.putBlocks(a.blocks, room)
+	case blocks:
+		return m.putBlocks(a.Blocks, nil)
+	}
+	return cmp.Or(err, fmt.Errorf("unexpected %T", answer))
 }
 
 func (m *Memory) mark() mark {
@@ -200,33 +241,32 @@ func (m *Memory) sound() bool {
 	return !m.closing && !m.failed.Load()
 }
 
-// blocks returns pages in their stored form, but for those that cannot be read.
-func (m *Memory) blocks(numbers []page.Number) (found []store.Block) {
-	var stored []page.Number
-	var room [store.PackRoom]byte
+// blocks returns pages in their stored form, but for those that cannot be read. They may lie in room.
+func (m *Memory) blocks(room []byte, numbers []page.Number) (found []store.Block) {
+	stored := make([]page.Number, 0, len(numbers))
+	m.mu.RLock()
 	for _, n := range numbers {
-		m.mu.RLock()
-		if c, ok := m.unstored(n); ok {
-			b := c.pack(n, &room)
+		if c := m.unstored(n); c != nil {
+			b := c.packed()
 			b.Data = slices.Clone(b.Data)
 			found = append(found, b)
 		} else {
 			stored = append(stored, n)
 		}
-		m.mu.RUnlock()
 	}
-	if all, err := m.get(stored); err == nil {
+	m.mu.RUnlock()
+	if all, err := m.get(room, stored); err == nil {
 		return append(found, all...)
 	}
 	for _, n := range stored {
-		one, _ := m.get([]page.Number{n})
+		one, _ := m.get(nil, []page.Number{n})
 		found = append(found, one...)
 	}
 	return found
 }
 
-// putBlocks is Put for another copy's blocks. It leaves the version alone.
-func (m *Memory) putBlocks(blocks []store.Block) error {
+// putBlocks is change for another copy's blocks. It leaves the version alone.
+func (m *Memory) putBlocks(blocks []store.Block, room []byte) error {
 	m.awaitRoom()
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -237,7 +277,9 @@ func (m *Memory) putBlocks(blocks []store.Block) error {
 		} else if int(b.Number) >= m.tree.Pages() {
 			return fmt.Errorf("page %d is past the end", b.Number)
 		}
-		m.put(b.Number, cached{hash: b.Hash, packed: b.Data})
+		b.Data = slices.Clip(b.Data) // since it may be overwritten
+		m.put(cached{Block: b})
 	}
+	m.lodge(room, len(blocks))
 	return nil
 }

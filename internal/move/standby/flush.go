@@ -2,13 +2,9 @@ package standby
 
 import (
 	"errors"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/chans"
-	"github.com/driftdesk/driftdesk/internal/base/page"
-	"github.com/driftdesk/driftdesk/internal/base/parallel"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
@@ -20,16 +16,19 @@ const (
 	slowSync = 150 * time.Millisecond
 
 	appendPages = 1024
-	packChunk   = 256
+
+	// An append that was synced this quickly is followed by a larger one, so that a fast link does not wait for the number of syncs.
+	quickSync, mostAppendPages = 25 * time.Millisecond, 4 * appendPages
 )
 
 // flush stores the pages that wait in RAM, until the copy is closed.
 func (m *Memory) flush() {
 	defer close(m.done)
+	var spare cache // tables for the next, while pages come as fast as they are stored
 	for closing := false; !closing; {
 		<-m.wake
 		m.mu.Lock()
-		for len(m.fresh) < m.limit && !m.closing && time.Since(m.changed) < quiet {
+		for m.fresh.size() < m.limit && !m.closing && time.Since(m.changed) < quiet {
 			wait := quiet - time.Since(m.changed)
 			m.mu.Unlock()
 			select {
@@ -39,28 +38,33 @@ func (m *Memory) flush() {
 			m.mu.Lock()
 		}
 		batch, version := m.fresh, m.version
-		m.writing, m.fresh, closing = batch, map[page.Number]cached{}, m.closing
+		m.writing, m.fresh, closing = batch, spare, m.closing
 		m.room.Broadcast()
 		m.mu.Unlock()
 
-		if err := m.write(batch, version); err != nil && !m.failed.Swap(true) {
+		if err := m.write(batch.blocks(), version); err != nil && !m.failed.Swap(true) {
 			m.log.Error("cannot store a standby, so more of it will have to be sent", "error", err)
 		}
 		m.mu.Lock()
-		m.writing = nil
+		if m.writing, spare = (cache{}), batch.emptied(); m.fresh.size() < leastCached {
+			spare = cache{}
+		}
+		if m.fresh.size() == 0 {
+			m.fresh = cache{}
+		}
 		m.mu.Unlock()
-		for _, c := range batch {
-			c.release()
+		if s := m.store.Load(); s != nil {
+			s.ShareHashes(m.Tree())
 		}
 	}
 }
 
 // write syncs as it goes, so that the disk never has much to flush when a desktop's write needs it.
 // The version goes with the last pages, so a store never claims to be newer than it is.
-func (m *Memory) write(batch map[page.Number]cached, version uint64) (err error) {
+func (m *Memory) write(left []store.Block, version uint64) (err error) {
 	s := m.store.Load()
 	if s == nil {
-		if len(batch) == 0 {
+		if len(left) == 0 {
 			return nil
 		}
 		if s, err = m.create(); err != nil {
@@ -68,23 +72,19 @@ func (m *Memory) write(batch map[page.Number]cached, version uint64) (err error)
 		}
 		m.store.Store(s)
 	}
-	left, stamp := slices.Sorted(maps.Keys(batch)), s.Stamp()
-	for err == nil && (len(left) > 0 || stamp.Position.Seq != version) {
-		numbers := left[:min(len(left), appendPages)]
-		if left = left[len(numbers):]; len(left) == 0 {
+	stamp := s.Stamp()
+	for size := appendPages; err == nil && (len(left) > 0 || stamp.Position.Seq != version); {
+		blocks := left[:min(len(left), size)]
+		if left = left[len(blocks):]; len(left) == 0 {
 			stamp.Position.Seq = version
 		}
-		blocks, room := make([]store.Block, len(numbers)), page.Borrow(len(numbers)*store.PackRoom/page.Size)
-		_ = parallel.Chunks(len(numbers), packChunk, func(from, to int) error {
-			for i := from; i < to; i++ {
-				blocks[i] = batch[numbers[i]].pack(numbers[i], (*[store.PackRoom]byte)(room[i*store.PackRoom:]))
-			}
-			return nil
-		})
 		began := time.Now()
 		err = errors.Join(s.Append(blocks, stamp), s.Flush())
-		m.slow.Store(time.Since(began) > slowSync)
-		page.Return(room)
+		took := time.Since(began)
+		m.slow.Store(took > slowSync)
+		if size = min(2*size, mostAppendPages); took > quickSync {
+			size = appendPages
+		}
 		for steps := 0; err == nil && s.Untidy() && steps < 16; steps++ {
 			_, err = s.Tidy()
 		}
@@ -108,7 +108,7 @@ func (m *Memory) close() error {
 // abandon is close for a copy whose files are about to be removed.
 func (m *Memory) abandon() {
 	m.mu.Lock()
-	m.fresh, m.closing = map[page.Number]cached{}, true
+	m.fresh, m.closing = cache{}, true
 	m.mu.Unlock()
 	_ = m.close()
 }

@@ -11,6 +11,8 @@
 package standby
 
 import (
+	"bytes"
+	"cmp"
 	"log/slog"
 	"slices"
 	"sync"
@@ -39,10 +41,8 @@ const (
 	mostHurried      = 32768
 	hurriedLargePart = 16
 
-	copyChunk = 512
+	packChunk = 256
 )
-
-var pages = sync.Pool{New: func() any { return new([page.Size]byte) }}
 
 // A Memory is one desktop's copy. It is safe for concurrent use.
 type Memory struct {
@@ -60,8 +60,8 @@ type Memory struct {
 	room    *sync.Cond
 	tree    *hashtree.Tree
 	given   *hashtree.Tree // as another copy last took it, or nil
-	fresh   map[page.Number]cached
-	writing map[page.Number]cached // not changed while the flusher has it
+	fresh   cache
+	writing cache // not changed while the flusher has it
 	changed time.Time
 	version uint64 // as in mark
 	limit   int
@@ -70,31 +70,8 @@ type Memory struct {
 	closing bool
 }
 
-type cached struct {
-	hash    page.Hash
-	content *[page.Size]byte // nil if Absent, in the image, or packed
-	packed  []byte           // as another copy stores it
-}
-
-func (c cached) release() {
-	if c.content != nil {
-		pages.Put(c.content)
-	}
-}
-
 // inImage is stored in place of a page that the image has. It is not valid S2, so it never unpacks.
 var inImage = []byte{0xff}
-
-// pack returns the block to store, which may alias room and c's content.
-func (c cached) pack(n page.Number, room *[store.PackRoom]byte) store.Block {
-	switch {
-	case c.content != nil:
-		return store.PackIn(room, n, c.hash, c.content[:])
-	case c.packed != nil || c.hash == page.Absent || c.hash == page.Zero:
-		return store.Block{Number: n, Hash: c.hash, Data: c.packed}
-	}
-	return store.Block{Number: n, Hash: c.hash, Data: inImage}
-}
 
 // emptyMemory returns a copy that creates its store only when it has pages to store, so that nobody waits for that.
 func emptyMemory(pages int, create func() (*store.Store, error), log *slog.Logger) *Memory {
@@ -110,7 +87,7 @@ func storedMemory(s *store.Store, log *slog.Logger) *Memory {
 }
 
 func (m *Memory) start() *Memory {
-	m.fresh, m.room, m.wake, m.done = map[page.Number]cached{}, sync.NewCond(&m.mu), make(chan struct{}, 1), make(chan struct{})
+	m.room, m.wake, m.done = sync.NewCond(&m.mu), make(chan struct{}, 1), make(chan struct{})
 	m.Hurry(false)
 	go m.flush()
 	return m
@@ -135,39 +112,126 @@ func (m *Memory) Tree() *hashtree.Tree {
 	return m.tree.Clone()
 }
 
+// Share has the copy's hashes take no memory of their own where they are the same as a tree's.
+func (m *Memory) Share(other *hashtree.Tree) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.tree.Share(other); m.given != nil {
+		m.given = m.given.Clone() // an exchange may be reading it
+		m.given.Share(other)
+	}
+	chans.Signal(m.wake) // for the store's
+}
+
 // Put stores pages, whose content lies end to end.
 func (m *Memory) Put(numbers []page.Number, hashes []page.Hash, content []byte) {
-	m.awaitRoom()
-	img, copies := m.image.Load(), make([]cached, len(numbers))
-	_ = parallel.Chunks(len(numbers), copyChunk, func(from, to int) error { // most of the time goes on faults in fresh RAM
-		for i := from; i < to; i++ {
-			copies[i].hash = hashes[i]
-			if _, based := img.Find(hashes[i]); hashes[i] != page.Absent && !based {
-				copies[i].content = pages.Get().(*[page.Size]byte)
-				copy(copies[i].content[:], page.At(content, i))
-			}
+	left := m.overwrite(numbers, hashes, content)
+	blocks := make([]store.Block, len(left))
+	_ = parallel.Chunks(len(left), packChunk, func(from, to int) error {
+		room := page.Borrow(store.PackRoom / page.Size)
+		defer page.Return(room)
+		for j, i := range left[from:to] {
+			blocks[from+j] = m.own(numbers[i], hashes[i], func() []byte {
+				return slices.Clone(store.PackIn((*[store.PackRoom]byte)(room), numbers[i], hashes[i], page.At(content, i)).Data)
+			})
 		}
 		return nil
 	})
+	m.change(blocks, nil)
+}
+
+// overwrite takes the pages that a hurried copy is given again, and returns the indexes of the others.
+// They will come many more times, so they are not packed until they are stored.
+func (m *Memory) overwrite(numbers []page.Number, hashes []page.Hash, content []byte) (left []int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.changed = time.Now()
-	next := max(m.version+1, uint64(m.changed.UnixNano()))
+	changed := false
 	for i, n := range numbers {
-		if m.put(n, copies[i]) {
-			m.version = next
+		b := m.fresh.find(n)
+		if !m.hurried || b == nil || len(b.Data) <= len(inImage) || b.Hash == hashes[i] || !m.needsData(hashes[i]) {
+			left = append(left, i)
+			continue
 		}
+		changed = m.put(cached{store.Block{Number: n, Hash: hashes[i], Data: append(b.Data[:0], page.At(content, i)...)}, true}) || changed
+	}
+	m.touch(changed)
+	return left
+}
+
+// PutPacked is Put for blocks that the caller has checked. It keeps no reference to their data.
+func (m *Memory) PutPacked(packed []store.Block) {
+	var size int64
+	for _, b := range packed {
+		size += int64(len(b.Data))
+	}
+	blocks, room := make([]store.Block, len(packed)), page.Borrow(page.Count(size))[:0]
+	for i, b := range packed {
+		blocks[i] = m.own(b.Number, b.Hash, func() []byte {
+			room = append(room, b.Data...)
+			return slices.Clip(room[len(room)-len(b.Data):])
+		})
+	}
+	m.change(blocks, room)
+}
+
+// own returns a page as the copy keeps it, and asks for its data only if that needs any.
+func (m *Memory) own(n page.Number, h page.Hash, data func() []byte) store.Block {
+	switch {
+	case m.needsData(h):
+		return store.Block{Number: n, Hash: h, Data: data()}
+	case h == page.Absent || h == page.Zero:
+		return store.Block{Number: n, Hash: h}
+	}
+	return store.Block{Number: n, Hash: h, Data: inImage}
+}
+
+func (m *Memory) needsData(h page.Hash) bool {
+	if h == page.Absent || h == page.Zero {
+		return false
+	}
+	_, based := m.image.Load().Find(h)
+	return !based
+}
+
+// change takes over blocks, and any borrowed room that they lie in.
+func (m *Memory) change(blocks []store.Block, room []byte) {
+	m.awaitRoom()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	changed := false
+	for _, b := range blocks {
+		changed = m.put(cached{Block: b}) || changed
+	}
+	m.lodge(room, len(blocks))
+	m.touch(changed)
+}
+
+// lodge keeps the room of so many pages that have just been put, until they are stored. The caller holds mu.
+func (m *Memory) lodge(room []byte, pages int) {
+	if room != nil {
+		m.fresh.rooms, m.fresh.lodged = append(m.fresh.rooms, room), m.fresh.lodged+pages
+		chans.Signal(m.wake)
+	}
+}
+
+// touch notes that pages have come, and gives the copy a new version if any was news. The caller holds mu.
+func (m *Memory) touch(changed bool) {
+	if m.changed = time.Now(); changed {
+		m.version = max(m.version+1, uint64(m.changed.UnixNano()))
 	}
 }
 
 // Stalling reports whether Put would have to wait for a slow disk.
-func (m *Memory) Stalling() bool {
+func (m *Memory) Stalling() bool { return m.slow.Load() && m.Full() }
+
+// Full reports whether Put would have to wait.
+func (m *Memory) Full() bool {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return m.full() && m.slow.Load()
+	return m.full()
 }
 
-func (m *Memory) full() bool { return len(m.fresh) >= m.limit+m.limit/2 }
+func (m *Memory) full() bool { return m.fresh.size() >= m.limit+m.limit/2 }
 
 func (m *Memory) awaitRoom() {
 	m.mu.Lock()
@@ -177,28 +241,20 @@ func (m *Memory) awaitRoom() {
 	}
 }
 
-func (m *Memory) put(n page.Number, c cached) (changed bool) {
-	if m.tree.Get(n) == c.hash {
-		c.release()
+func (m *Memory) put(b cached) (changed bool) {
+	if m.tree.Get(b.Number) == b.Hash {
 		return false
 	}
-	m.fresh[n].release()
-	m.fresh[n] = c
-	m.tree.Set(n, c.hash)
-	if len(m.fresh) == 1 || len(m.fresh) >= m.limit {
+	m.fresh.set(b)
+	m.tree.Set(b.Number, b.Hash)
+	if m.fresh.size() == 1 || m.fresh.size() >= m.limit {
 		chans.Signal(m.wake)
 	}
 	return true
 }
 
-// unstored returns a page that is still in RAM. The caller holds mu.
-func (m *Memory) unstored(n page.Number) (cached, bool) {
-	c, ok := m.fresh[n]
-	if !ok {
-		c, ok = m.writing[n]
-	}
-	return c, ok
-}
+// unstored returns a page that is still in RAM, or nil. It lasts while the caller holds mu.
+func (m *Memory) unstored(n page.Number) *cached { return cmp.Or(m.fresh.find(n), m.writing.find(n)) }
 
 // Read puts the i'th of the given pages in dst(i), and returns their hashes. Absent pages are zeros.
 func (m *Memory) Read(numbers []page.Number, dst func(i int) []byte) []page.Hash {
@@ -206,13 +262,11 @@ func (m *Memory) Read(numbers []page.Number, dst func(i int) []byte) []page.Hash
 	var stored []int
 	m.mu.RLock()
 	for i, n := range numbers {
-		c, _ := m.unstored(n)
+		b := m.unstored(n)
 		switch hashes[i] = m.tree.Get(n); {
 		case hashes[i] == page.Absent:
 			clear(dst(i))
-		case c.content != nil:
-			copy(dst(i), c.content[:])
-		case c.packed == nil || c.pack(n, nil).Unpack(dst(i)) != nil:
+		case b == nil || b.Data == nil || bytes.Equal(b.Data, inImage) || b.Unpack(dst(i)) != nil:
 			stored = append(stored, i)
 		}
 	}
@@ -240,7 +294,9 @@ func (m *Memory) readStored(numbers []page.Number, indexes []int, hashes []page.
 	for j, i := range indexes {
 		wanted[j] = numbers[i]
 	}
-	blocks, err := m.get(wanted)
+	room := page.Borrow(len(wanted))
+	defer page.Return(room)
+	blocks, err := m.get(room, wanted)
 	if err != nil {
 		return false
 	}
@@ -252,9 +308,9 @@ func (m *Memory) readStored(numbers []page.Number, indexes []int, hashes []page.
 	return true
 }
 
-func (m *Memory) get(numbers []page.Number) ([]store.Block, error) {
+func (m *Memory) get(room []byte, numbers []page.Number) ([]store.Block, error) {
 	if s := m.store.Load(); s != nil {
-		return s.Get(numbers)
+		return s.GetIn(room, numbers)
 	}
 	return make([]store.Block, len(numbers)), nil
 }
@@ -264,7 +320,7 @@ func (m *Memory) drop(n page.Number, h page.Hash) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.tree.Get(n) == h {
-		m.put(n, cached{})
+		m.put(cached{Block: store.Block{Number: n}})
 		m.lost = true
 	}
 }

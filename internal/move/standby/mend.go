@@ -79,7 +79,7 @@ func (st status) pushDue() bool {
 	now, hurried := st.mark()
 	since, wait := time.Since(st.pushed.at), max(time.Duration(st.spec.MemoryBytes/pushBytes)*time.Second, leastPushWait)
 	switch {
-	case st.heir == daemon{}:
+	case st.heir == daemon{}, st.yielding:
 		return false
 	case st.pushed.to != st.heir:
 		return true

@@ -200,10 +200,7 @@ func TestAMoveInsideTheSiteKeepsTheBaseForDiffs(t *testing.T) {
 	l.place(ledger.Resident, "", "a/1", "a/2", "a/3")
 	l.put(text)
 	l.place(ledger.Resident, "a/3", "a/1", "a/2", "a/3")
-	inbound, release, err := l.shelves["a/3"].TakeInbound(t.Context(), "ann", spec, l.img)
-	require.NoError(t, err)
-	require.Zero(t, inbound.Tree().Len())
-	put(inbound, last, noise)
+	_, release := take(t, l.shelves["a/3"], spec, l.img)
 	l.put(noise) // as the sender does with what it sends
 	l.place(ledger.Resident, "", "a/3", "a/2", "a/1")
 	release()
@@ -214,11 +211,12 @@ func TestAMoveInsideTheSiteKeepsTheBaseForDiffs(t *testing.T) {
 
 func FuzzExchange(f *testing.F) {
 	f.Add(slices.Concat(frames.Frame(contents{Mark: mark{Version: 1}}), frames.Frame(blocks{[]store.Block{{Number: 1, Hash: page.Hash{1}, Data: inImage}}})))
-	f.Add(slices.Concat(frames.Frame(read{[]page.Number{0, 99}}), frames.Frame(describe{}), frames.Frame(done{})))
+	f.Add(slices.Concat(frames.Frame(read{Numbers: []page.Number{0, 99}}), frames.Frame(describe{}), frames.Frame(done{})))
+	f.Add(slices.Concat(frames.Frame(contents{Mark: mark{Version: 1}}), frames.Frame(cargo{[]store.Block{{Number: 1, Hash: page.Hash{1}, Data: inImage}}})))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		dir := t.TempDir()
 		m := emptyMemory(8, func() (*store.Store, error) { return store.Open(vfs.OS, dir, 8) }, discard)
-		require.NoError(t, m.putBlocks([]store.Block{{Hash: page.Hash{2}, Data: inImage}}))
+		require.NoError(t, m.putBlocks([]store.Block{{Hash: page.Hash{2}, Data: inImage}}, nil))
 		_, _, _ = m.give(replayed(stream))
 		conn := replayed(stream)
 		if offer, err := receive[contents](conn); err == nil {
@@ -239,3 +237,19 @@ func replayed(stream []byte) net.Conn       { return replay{bytes: bytes.NewRead
 func (r replay) Read(p []byte) (int, error) { return r.bytes.Read(p) }
 func (replay) Write(p []byte) (int, error)  { return len(p), nil }
 func (replay) SetDeadline(time.Time) error  { return nil }
+
+func TestBlocksPassToAndFromANodeOfProtocol3(t *testing.T) {
+	dir, sent := t.TempDir(), blocks{[]store.Block{{Number: 1, Hash: page.Hash{1}, Data: inImage}}}
+	m := emptyMemory(8, func() (*store.Store, error) { return store.Open(vfs.OS, dir, 8) }, discard)
+	defer m.abandon()
+	require.NoError(t, m.takePages(replayed(frames.Frame(sent)), []page.Number{1}, true))
+
+	ours, older := net.Pipe()
+	defer older.Close()
+	go func() { _, _, _ = m.give(ours) }() // until the pipe is closed
+	_, err := receive[contents](older)
+	require.NoError(t, err)
+	got, err := ask[blocks](older, read{Numbers: []page.Number{1}})
+	require.NoError(t, err)
+	require.Equal(t, sent, got)
+}

@@ -33,6 +33,7 @@ type plan struct {
 
 	draining bool // this node is about to stop
 	slowPort bool // its own
+	yielding bool // the desktop is in a cutover to another node of the site, and the heir is that node's
 
 	host   cluster.Node   // the desktop's host or keeper, if it is up
 	heir   daemon         // that this node passes changes to, if any
@@ -44,11 +45,12 @@ func planOf(s *ledger.State, d *ledger.Desktop, self cluster.Node) plan {
 	slow := func(n cluster.Node) bool { return s.Ailing(n) && s.Nodes[n].Ailment.OfPort() } // the WAN is likely quicker
 	m := d.Pending()
 	p := plan{spec: sized(d.Spec), away: d.Presence == ledger.Away, moving: m != nil || d.Attempt != nil, draining: s.Draining(self), slowPort: s.SlowPort(self)}
+	p.yielding = !p.away && d.Attempt.Inbound()
 	if up(d.Host.Node) {
 		p.host = d.Host.Node
 	}
 	switch {
-	case len(d.Replicas) == 0 || d.Deletion != nil:
+	case len(d.Replicas) == 0 || d.Deletion != nil || d.DiskOnly && d.Attempt == nil:
 		p.duty = unwanted
 	case d.Host.Node == self || m != nil && m.ToNode == self || d.Attempt.Inbound() && d.Attempt.To == self:
 		p.duty = leading

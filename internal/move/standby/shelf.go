@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/driftdesk/driftdesk/internal/base/chans"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
 	"github.com/driftdesk/driftdesk/internal/base/page"
@@ -118,31 +119,22 @@ func (s *Shelf) Changed(state *ledger.State, d *ledger.Desktop) {
 // Take waits for sole use of a desktop's copy. That is the newest in the site, or empty if there is none.
 func (s *Shelf) Take(ctx context.Context, name string, spec ledger.Spec, img *image.Image) (m *Memory, release func(), err error) {
 	sl := s.slot(name)
+	if m, release, err = s.take(ctx, sl, spec, img); err == nil && !sl.status().gathered {
+		s.gather(ctx, sl, m, true)
+	}
+	return m, release, err
+}
+
+// TakeAsItIs is Take, but fetches nothing.
+func (s *Shelf) TakeAsItIs(ctx context.Context, name string, spec ledger.Spec, img *image.Image) (m *Memory, release func(), err error) {
+	return s.take(ctx, s.slot(name), spec, img)
+}
+
+func (s *Shelf) take(ctx context.Context, sl *slot, spec ledger.Spec, img *image.Image) (m *Memory, release func(), err error) {
 	if err := sl.await(ctx); err != nil {
 		return nil, nil, err
 	}
-	if m, release, err = s.lend(sl, spec, img); err != nil {
-		return nil, nil, err
-	}
-	if !sl.status().gathered {
-		s.gather(ctx, sl, m, true)
-	}
-	return m, release, nil
-}
-
-// TakeInbound is Take for a move inside the site. It returns an empty copy that lasts until its release, and
-// leaves the desktop's own as the last host had it, since that is what the standbys at other sites hold.
-func (s *Shelf) TakeInbound(ctx context.Context, name string, spec ledger.Spec, img *image.Image) (m *Memory, release func(), err error) {
-	_, releaseBase, err := s.Take(ctx, name, spec, img)
-	if err != nil {
-		return nil, nil, err
-	}
-	m, discard := s.slot(name).scratch(sized(spec))
-	m.image.Store(img)
-	return m, func() {
-		discard()
-		releaseBase()
-	}, nil
+	return s.lend(sl, spec, img)
 }
 
 // TakeIdle is Take, but returns no copy and no error if the copy is in use, and fetches nothing. A copy may
@@ -215,7 +207,7 @@ func (s *Shelf) tidy(ctx context.Context) {
 // rest waits for a second or for news, and reports whether to go on.
 func rest(ctx context.Context, news <-chan struct{}) bool {
 	select {
-	case <-time.After(time.Second):
+	case <-time.After(clock.UntilBeat(time.Second)):
 	case <-news:
 	case <-ctx.Done():
 	}

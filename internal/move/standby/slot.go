@@ -18,7 +18,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
-// scratchFolder is inside a copy's own, so that it is erased with that.
+// scratchFolder is where earlier releases stored a move inside the site, within a copy's own folder.
 const scratchFolder = "inbound"
 
 // A slot is the place of one desktop's copy. Only the holder of its turn opens, changes, closes or removes the copy.
@@ -213,18 +213,6 @@ func (sl *slot) load(dir string, pages int) (*Memory, error) {
 
 func (sl *slot) empty(dir string, pages int) *Memory {
 	return emptyMemory(pages, func() (*store.Store, error) { return store.Open(sl.fs, dir, pages) }, sl.log)
-}
-
-// scratch returns an empty copy beside the slot's own, and the function that removes it.
-func (sl *slot) scratch(spec ledger.Spec) (m *Memory, discard func()) {
-	dir := filepath.Join(sl.path(spec.ID), scratchFolder)
-	m = sl.empty(dir, page.Count(spec.MemoryBytes))
-	return m, func() {
-		m.abandon()
-		if err := os.RemoveAll(dir); err != nil {
-			sl.log.Error("cannot remove a copy of a desktop's memory", "error", err)
-		}
-	}
 }
 
 func (sl *slot) close() {

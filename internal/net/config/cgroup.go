@@ -3,12 +3,15 @@ package config
 import (
 	"io/fs"
 	"math"
+	"os"
 	"path"
 	"strconv"
 	"strings"
 )
 
-// cgroupLimit returns the least limit on the memory of this process's cgroup and of those above it.
+// MemoryLimit returns the least limit on the memory of this process's cgroup and of those above it.
+func MemoryLimit() Size { return cgroupLimit(os.DirFS("/")) }
+
 func cgroupLimit(root fs.FS) Size {
 	least := Size(math.MaxInt64)
 	groups, _ := fs.ReadFile(root, "proc/self/cgroup") // without it there is no limit

@@ -47,7 +47,7 @@ func TestLocalClusterLoads(t *testing.T) {
 		Listen: "127.0.0.1:7001", APIListen: "127.0.0.1:8001", FailoverAfter: Duration(time.Second), SiteLease: Duration(time.Minute), Memory: 3 << 30, UplinkMbit: 100,
 		SharedLayers: []string{dir + "/layers", "/srv/layers"}, Tracker: "auto", QEMU: "qemu-system-x86_64", QEMUAccel: "tcg", OnTime: Duration(15 * time.Minute), TimeScale: 1, LogLevel: slog.LevelDebug,
 		ScrubEvery: Duration(7 * 24 * time.Hour), CollectAfter: Duration(24 * time.Hour),
-		KeepDeleted: Retention(7 * 24 * time.Hour),
+		KeepDeleted: Retention(7 * 24 * time.Hour), Snapshots: Snapshots{Every: Duration(time.Hour), Hourly: 24, Daily: 7, Weekly: 4},
 	}, n)
 	_, err = Load(LocalNodePath(dir, "a/0"))
 	require.NoError(t, err)

@@ -41,6 +41,7 @@ func WriteLocalCluster(dir string, nodes []LocalNode) error {
 	for i, n := range nodes {
 		n.DataDir, n.RunDir = cmp.Or(n.DataDir, "data"), cmp.Or(n.RunDir, "run")
 		n.Listen, n.APIListen = cmp.Or(n.Listen, n.Address), cmp.Or(n.APIListen, n.API)
+		n.QEMUAccel = cmp.Or(n.QEMUAccel, "tcg") // so that the lab does the same on every machine
 		if i == last {
 			n.Authority = filepath.Join("..", authorityDir)
 		}

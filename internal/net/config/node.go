@@ -1,11 +1,11 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -40,7 +40,7 @@ const (
 
 var (
 	trackers     = []string{"auto", "kernel", "compare"}
-	accelerators = []string{"tcg", "kvm"}
+	accelerators = []string{"auto", "tcg", "kvm"}
 )
 
 // A Node is one daemon's settings. [Load] fills in every default and makes every path absolute.
@@ -55,8 +55,8 @@ type Node struct {
 	FailoverAfter Duration     `toml:"failover_after,omitempty"` // how long a host may be silent before its desktops boot elsewhere
 	SiteLease     Duration     `toml:"site_lease,omitempty"`     // how long a site may be cut off before it pauses the desktops that others could boot
 	Memory        Size         `toml:"memory,omitempty"`         // for desktops; by default 80% of the machine's, or of its cgroup's limit
-	UplinkMbit    Mbit         `toml:"uplink_mbit,omitempty"`    // the rate of the site's uplink, each way
-	StandbyQuota  Size         `toml:"standby_quota,omitempty"`  // disk for desktops that run elsewhere; zero means whatever its own desktops do not need
+	UplinkMbit    Mbit         `toml:"uplink_mbit,omitempty"`    // the rate of the site's uplink, outwards
+	DownlinkMbit  Mbit         `toml:"downlink_mbit,omitempty"`  // and inwards, if that differs
 	ScrubEvery    Duration     `toml:"scrub_every,omitempty"`    // how often each layer is read through for rot
 	CollectAfter  Duration     `toml:"collect_after,omitempty"`  // how long a layer that nothing needs is kept
 	KeepDeleted   Retention    `toml:"keep_deleted,omitempty"`   // how long a deleted desktop can be restored, unless its deletion says
@@ -68,10 +68,24 @@ type Node struct {
 	LogLevel      slog.Level   `toml:"log_level,omitempty"`
 	LogFormat     string       `toml:"log_format,omitempty"` // "json", or else text
 
+	Snapshots Snapshots `toml:"snapshots,omitempty"`
+
+	// StandbyQuota caps the disk for desktops that run elsewhere, which keeps the rest free. There is none by default, since standbys give way
+	// when the disk fills, and each that is evicted makes a first visit. Set it where other programs share the file system. See journal/standby-quota.md.
+	StandbyQuota Size `toml:"standby_quota,omitempty"`
+
+	// Page has the node serve the users' page, so that they need only a browser. There is none by default, since it needs the operator's own certificate.
+	// Set it once there is one that browsers trust. See journal/users-page.md.
+	Page *Page `toml:"page,omitempty"`
+
 	// NoPreload keeps likely standbys out of spare memory. That gains up to half of the node's free memory for other uses, such as the page cache;
 	// what that is worth was not measured. It is off because loading took 1.2 s of a 1.6 s return for 2 GiB, and 5 s for 8 GiB.
 	// Turn it on where other programs share the machine's RAM. See journal/standbys.md.
 	NoPreload bool `toml:"no_preload,omitempty"`
+
+	// NoRebalance leaves desktops on the nodes that a failover or a drain has put them on. That spares each a freeze, and is off since the site
+	// may then lack the room for another failure. Turn it on to choose the time yourself, with 'site rebalance'. See journal/rebalancing.md.
+	NoRebalance bool `toml:"no_rebalance,omitempty"`
 
 	// SharedLayers are read-only folders of base layers. A node neither fetches nor stores a layer that is in one; the gain was not measured.
 	// There are none by default, since Driftdesk needs no shared storage and cannot mend such a folder.
@@ -112,11 +126,12 @@ func Defaults() (Node, error) {
 		Identity:      identityDir,
 		FailoverAfter: Duration(30 * time.Second),
 		SiteLease:     Duration(time.Minute),
-		Memory:        min(memory, cgroupLimit(os.DirFS("/"))) / 5 * 4,
+		Memory:        min(memory, MemoryLimit()) / 5 * 4,
 		UplinkMbit:    DefaultUplinkMbit,
 		ScrubEvery:    Duration(7 * 24 * time.Hour),
 		CollectAfter:  Duration(24 * time.Hour),
 		KeepDeleted:   Retention(7 * 24 * time.Hour),
+		Snapshots:     Snapshots{Every: Duration(time.Hour), Hourly: 24, Daily: 7, Weekly: 4},
 		Tracker:       "auto",
 		QEMU:          "qemu-system-x86_64",
 		QEMUAccel:     "tcg",
@@ -178,12 +193,25 @@ func (n *Node) check() error {
 	case !slices.Contains(accelerators, n.QEMUAccel):
 		return fmt.Errorf("qemu_accel %.40q is not one of %q", n.QEMUAccel, accelerators)
 	}
+	if n.Page != nil {
+		if err := n.Page.check(); err != nil {
+			return err
+		}
+	}
 	if n.MetricsListen != "" {
 		if err := cluster.CheckAddress("metrics_listen", n.MetricsListen); err != nil {
 			return err
 		}
 	}
-	return errors.Join(cluster.CheckAddress("listen", n.Listen), cluster.CheckAddress("api_listen", n.APIListen), CheckUplink(n.UplinkMbit))
+	return errors.Join(cluster.CheckAddress("listen", n.Listen), cluster.CheckAddress("api_listen", n.APIListen), CheckUplink(n.UplinkMbit), CheckDownlink(n.DownlinkMbit), n.Snapshots.check())
+}
+
+// Lull returns how long a site must be calm before it rebalances by itself, or zero if it never does. In the lab that still outlasts a restart.
+func (n *Node) Lull() time.Duration {
+	if n.NoRebalance {
+		return 0
+	}
+	return max(time.Duration(float64(3*time.Minute)/cmp.Or(n.TimeScale, 1)), 10*time.Second)
 }
 
 // Logger returns the daemon's log. A line of JSON names its node, since it is meant to be mixed with others'.
@@ -196,9 +224,19 @@ func (n *Node) Logger(w io.Writer) *slog.Logger {
 }
 
 // CheckUplink says why no uplink can have this rate, if none can.
-func CheckUplink(mbit Mbit) error {
+func CheckUplink(mbit Mbit) error { return checkRate("uplink_mbit", mbit) }
+
+// CheckDownlink is CheckUplink for the way in, where zero means the same as the way out.
+func CheckDownlink(mbit Mbit) error {
+	if mbit == 0 {
+		return nil
+	}
+	return checkRate("downlink_mbit", mbit)
+}
+
+func checkRate(key string, mbit Mbit) error {
 	if !(mbit >= 1 && mbit <= 1e6) {
-		return fmt.Errorf("uplink_mbit is %v, and must be from 1 to 1000000", mbit)
+		return fmt.Errorf("%s is %v, and must be from 1 to 1000000", key, mbit)
 	}
 	return nil
 }
@@ -207,6 +245,9 @@ func (n *Node) resolvePaths(dir string) {
 	paths := []*string{&n.DataDir, &n.RunDir, &n.Identity, &n.Authority}
 	for i := range n.SharedLayers {
 		paths = append(paths, &n.SharedLayers[i])
+	}
+	if n.Page != nil {
+		paths = append(paths, &n.Page.Certificate, &n.Page.Key, &n.Page.Files)
 	}
 	if strings.Contains(n.QEMU, "/") {
 		paths = append(paths, &n.QEMU)

@@ -1,6 +1,6 @@
-// Package detour finds a way to a node that cannot be reached directly: through a third node, of either's site.
+// Package detour finds a way to a node that cannot be reached directly: through a third node of either's site, or else of a third site.
 //
-// One node that has lost its WAN, or two that have lost each other, then cost a moment and no more. Nothing above the
+// One node that has lost its WAN, or two nodes or sites that have lost each other, then cost a moment and no more. Nothing above the
 // transport has to know which of them leads, schedules, keeps or hosts anything.
 //
 // A Finder has no clock, socket or goroutine. It says when to knock or connect and by which ways, and is told what passed.
@@ -12,6 +12,7 @@ package detour
 
 import (
 	"cmp"
+	"hash/crc32"
 	"math"
 	"slices"
 	"time"
@@ -59,6 +60,7 @@ const (
 	triedAtOnce = 2
 
 	// FoundWithin is how long a search takes, where the round trip is 80 ms and no site has over five nodes.
+	// Only then are third sites tried, whose uplinks a detour crosses twice.
 	FoundWithin = time.Second
 )
 
@@ -94,6 +96,11 @@ func NewFinder(roster *cluster.Roster, self, to cluster.Node) *Finder {
 
 // Via returns the node through which to send, or Direct, and since when that has been so.
 func (f *Finder) Via() (via cluster.Node, since clock.Time) { return f.via, f.since }
+
+// Afar reports whether the chosen way leads through a third site.
+func (f *Finder) Afar() bool {
+	return f.via != Direct && f.via.Site() != f.self.Site() && f.via.Site() != f.to.Site()
+}
 
 // Use says that something is being sent.
 func (f *Finder) Use(now clock.Time) {
@@ -180,7 +187,7 @@ func (f *Finder) Knock(now clock.Time) []cluster.Node {
 		ways = append(ways, f.via)
 	}
 	if f.owed() != 0 {
-		for _, third := range slices.Concat(f.hopes, f.nextThirds()) {
+		for _, third := range slices.Concat(f.hopes, f.nextThirds(), f.nextAfar(now)) {
 			if !slices.Contains(ways, third) {
 				ways = append(ways, third)
 			}
@@ -207,6 +214,22 @@ func (f *Finder) nextThirds() (thirds []cluster.Node) {
 	}
 	f.turn++
 	return thirds
+}
+
+// nextAfar goes round the other sites, and round their nodes. Pairs of nodes begin at different places, which spreads the load of a cut.
+func (f *Finder) nextAfar(now clock.Time) []cluster.Node {
+	if f.self.Site() == f.to.Site() || !f.Afar() && now.Sub(f.owed()) < FoundWithin {
+		return nil
+	}
+	sites := slices.DeleteFunc(slices.Clone(f.roster.Sites()), func(s cluster.Site) bool {
+		return s == f.self.Site() || s == f.to.Site() || len(f.roster.Nodes(s)) == 0
+	})
+	if len(sites) == 0 {
+		return nil
+	}
+	turn := int(crc32.ChecksumIEEE([]byte(f.self+f.to))>>8) + f.turn
+	nodes := f.roster.Nodes(sites[turn%len(sites)])
+	return []cluster.Node{nodes[turn/len(sites)%len(nodes)]}
 }
 
 // Answered takes the answer to a knock that went by the given way. It returns the port, if any, to connect to by that way now.

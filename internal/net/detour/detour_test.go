@@ -12,7 +12,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
-// A bench runs a finder at a/1, in two sites of five nodes.
+// A bench runs a finder at a/1, in sites of five nodes.
 type bench struct {
 	*Finder
 	now    clock.Time
@@ -29,8 +29,12 @@ type bench struct {
 }
 
 func newBench(t *testing.T, to cluster.Node, trip time.Duration) *bench {
+	return newBenchOf(t, 2, to, trip)
+}
+
+func newBenchOf(t *testing.T, sites int, to cluster.Node, trip time.Duration) *bench {
 	var contacts []cluster.Contact
-	for i := range 10 {
+	for i := range 5 * sites {
 		contacts = append(contacts, cluster.Contact{Node: cluster.Node(fmt.Sprintf("%c/%d", 'a'+i/5, 1+i%5))})
 	}
 	roster, err := cluster.NewRoster(contacts)
@@ -202,4 +206,24 @@ func TestKnocksAreFewAndEndWithUse(t *testing.T) {
 	require.EqualValues(t, "b/2", b.run(time.Minute, "b/2"))
 	require.Equal(t, Direct, b.run(idleEvery+time.Second, "b/2", Direct))
 	require.Equal(t, Never, b.Due())
+}
+
+func TestAThirdSiteIsTheLastResort(t *testing.T) {
+	afar := []cluster.Node{"c/1", "c/2", "c/3", "c/4", "c/5", "d/1", "d/2", "d/3", "d/4", "d/5"}
+	b := newBenchOf(t, 4, "b/1", 80*time.Millisecond)
+	require.EqualValues(t, "b/5", b.run(5*time.Second, append(afar, "b/5")...))
+	require.False(t, b.Afar())
+
+	b = newBenchOf(t, 4, "b/1", 160*time.Millisecond)
+	first := b.run(2*FoundWithin, afar...)
+	require.True(t, b.Afar())
+	b.run(2*FoundWithin, slices.DeleteFunc(slices.Clone(afar), func(n cluster.Node) bool { return n.Site() == first.Site() })...)
+	require.True(t, b.Afar())
+	require.NotEqual(t, first.Site(), b.run(0).Site())
+	require.Equal(t, Direct, b.run(2*steadyFor, append(afar, Direct)...))
+
+	for _, only := range afar {
+		require.Equal(t, only, newBenchOf(t, 4, "b/1", 160*time.Millisecond).run(5*time.Second, only))
+	}
+	require.Equal(t, Direct, newBenchOf(t, 4, "a/2", time.Millisecond).run(time.Minute, afar...), "a site's own traffic stays inside it")
 }

@@ -99,6 +99,7 @@ func (k *Keeper) Receive(from cluster.Node, payload []byte) {
 	if err != nil {
 		return
 	}
+	k.heard(from)
 	v := k.View()
 	switch theirs, ok := message.(digest); {
 	case ok && theirs == v.digest:

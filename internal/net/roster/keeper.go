@@ -53,6 +53,8 @@ type Keeper struct {
 	ask     func(ctx context.Context, to cluster.Node, question any) (answer any, err error)
 	signing sync.Mutex // see Signer.turn
 	matched sync.Map   // by node, its latest digest that was also this book's
+	hails   sync.Map   // by site
+	lags    sync.Map   // likewise
 
 	compared sync.Map // the sites with which Compare has succeeded
 }

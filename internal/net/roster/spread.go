@@ -31,7 +31,7 @@ func (k *Keeper) Spread(ctx context.Context, sites []cluster.Site, lost func(clu
 		for _, site := range unheard {
 			for _, node := range v.Nodes(site) {
 				if !k.hasShown(node, v) {
-					k.cfg.Send(node, messages.Append(nil, digest{})) // a node that is ahead answers with its own
+					k.askDigest(node)
 				}
 			}
 		}

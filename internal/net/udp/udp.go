@@ -8,6 +8,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"os"
 
 	"golang.org/x/sys/unix"
 )
@@ -42,11 +43,22 @@ type Reader struct {
 
 // Read is the socket's ReadFromUDPAddrPort.
 func (r *Reader) Read(buffer []byte) (n int, path Path, err error) {
-	n, size, _, remote, err := r.Socket.ReadMsgUDPAddrPort(buffer, r.control[:])
+	raw, err := r.Socket.SyscallConn()
 	if err != nil {
 		return 0, path, err
 	}
-	path.Remote = remote
+	var remote sockaddr
+	var size int
+	var errno unix.Errno
+	if err := raw.Read(func(fd uintptr) bool {
+		n, size, errno = transfer(unix.SYS_RECVMSG, fd, &remote, buffer, r.control[:])
+		return errno != unix.EAGAIN
+	}); err != nil {
+		return 0, path, err
+	} else if errno != 0 {
+		return 0, path, os.NewSyscallError("recvmsg", errno)
+	}
+	path.Remote = remote.addrPort()
 	if size >= unix.CmsgLen(0) {
 		header, data, _, _ := unix.ParseOneSocketControlMessage(r.control[:size]) // the kernel's are well formed
 		switch local, _ := unix.ParseOrigDstAddr(&unix.SocketControlMessage{Header: header, Data: data}); local := local.(type) {
@@ -60,14 +72,31 @@ func (r *Reader) Read(buffer []byte) (n int, path Path, err error) {
 }
 
 // Answer sends a datagram back along a path.
-func Answer(socket *net.UDPConn, datagram []byte, path Path) error {
-	var control []byte
-	switch {
-	case path.Local.Is4():
-		control = unix.PktInfo4(&unix.Inet4Pktinfo{Spec_dst: path.Local.As4()})
-	case path.Local.Is6():
-		control = unix.PktInfo6(&unix.Inet6Pktinfo{Addr: path.Local.As16()})
+func Answer(socket *net.UDPConn, datagram []byte, path Path) (err error) {
+	if !SendNow(socket, datagram, path) {
+		_, _, err = socket.WriteMsgUDPAddrPort(datagram, path.control(), path.Remote)
 	}
-	_, _, err := socket.WriteMsgUDPAddrPort(datagram, control, path.Remote)
 	return err
+}
+
+// SendNow reports whether it could send a datagram without waiting. It sends none to an address with a zone. The path needs no local end.
+func SendNow(socket *net.UDPConn, datagram []byte, path Path) (sent bool) {
+	if raw, err := socket.SyscallConn(); err == nil && path.Remote.IsValid() && path.Remote.Addr().Zone() == "" {
+		_ = raw.Control(func(fd uintptr) {
+			_, _, errno := transfer(unix.SYS_SENDMSG, fd, new(sockaddrOf(path.Remote)), datagram, path.control())
+			sent = errno == 0
+		})
+	}
+	return sent
+}
+
+// control returns the message that has a datagram leave from the path's local end.
+func (p Path) control() []byte {
+	switch {
+	case p.Local.Is4():
+		return unix.PktInfo4(&unix.Inet4Pktinfo{Spec_dst: p.Local.As4()})
+	case p.Local.Is6():
+		return unix.PktInfo6(&unix.Inet6Pktinfo{Addr: p.Local.As16()})
+	}
+	return nil
 }

@@ -1,6 +1,7 @@
 package udp
 
 import (
+	"fmt"
 	"net"
 	"net/netip"
 	"testing"
@@ -38,4 +39,24 @@ func TestAnAnswerComesFromTheAddressThatWasAsked(t *testing.T) {
 			require.Equal(t, "pong", string(buffer[:n]))
 		}
 	}
+}
+
+func TestADatagramIsSentAtOnceFromASocketOfEitherFamily(t *testing.T) {
+	server, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	defer server.Close()
+	reader, buffer := Reader{Socket: server}, make([]byte, 16)
+	for _, network := range []string{"udp", "udp4"} {
+		client, err := net.ListenUDP(network, nil)
+		require.NoError(t, err)
+		defer client.Close()
+		require.True(t, SendNow(client, []byte(network), Path{Remote: server.LocalAddr().(*net.UDPAddr).AddrPort()}))
+		n, path, err := reader.Read(buffer)
+		require.NoError(t, err)
+		require.Equal(t, network, string(buffer[:n]))
+		require.Equal(t, fmt.Sprint("127.0.0.1:", client.LocalAddr().(*net.UDPAddr).Port), path.Remote.String())
+	}
+	require.NoError(t, server.Close())
+	_, _, err = reader.Read(buffer)
+	require.ErrorIs(t, err, net.ErrClosed)
 }

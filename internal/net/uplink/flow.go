@@ -26,9 +26,11 @@ type Flow struct {
 	running sync.WaitGroup
 
 	mu      sync.Mutex
-	claim   policy.Claim
+	to      cluster.Node
+	claim   policy.Passage
 	pacer   policy.Pacer
-	port    policy.Port   // while the node's is slow
+	port    policy.Port // while the node's is slow
+	line    policy.Line
 	conn    *wan.Conn     // that the pacer knows
 	changed chan struct{} // closed and replaced when a grant comes
 	queued  Queued        // until counted
@@ -42,8 +44,8 @@ func (l *Link) Open(to cluster.Node) *Flow { return l.open(to, false, false, fal
 // open is Open, or else starts a flow between this node and somewhere outside the cluster.
 func (l *Link) open(to cluster.Node, users, outside, inbound bool) *Flow {
 	f := &Flow{
-		link: l, local: !outside && to.Site() == l.cfg.Self.Site(), users: users, inbound: inbound,
-		claim: policy.Claim{ID: policy.FlowID{Node: l.cfg.Self, Number: rand.Uint64()}, Outside: outside},
+		link: l, to: to, local: !outside && to.Site() == l.cfg.Self.Site(), users: users, inbound: inbound,
+		claim: policy.Passage{Claim: policy.Claim{ID: policy.FlowID{Node: l.cfg.Self, Number: rand.Uint64()}, Outside: outside}},
 		wake:  make(chan struct{}, 1), closed: make(chan struct{}), changed: make(chan struct{}), counted: clock.Now(),
 	}
 	if f.claim.Redirect(to); !f.local {
@@ -75,7 +77,12 @@ func (f *Flow) change(change func(now clock.Time)) {
 }
 
 // Redirect names the flow's receiver, which passes demands on to its site's scheduler.
-func (f *Flow) Redirect(to cluster.Node) { f.change(func(clock.Time) { f.claim.Redirect(to) }) }
+func (f *Flow) Redirect(to cluster.Node) {
+	f.change(func(clock.Time) {
+		f.to = to
+		f.claim.Redirect(to)
+	})
+}
 
 // Want says what the flow has to send, counting from now, and since when it has been waiting to.
 func (f *Flow) Want(need policy.Need, since time.Time) {
@@ -140,7 +147,7 @@ func (f *Flow) Watch() (policy.Status, <-chan struct{}) {
 }
 
 func (f *Flow) status(now clock.Time) policy.Status {
-	status := policy.InsideSite
+	status := f.line.InsideSite()
 	if !f.local {
 		status = f.claim.Status(now)
 	}
@@ -176,6 +183,7 @@ func (f *Flow) Await(ctx context.Context) (policy.Status, error) {
 
 // Write sends p at the granted rate, waiting as Await does while there is none. One goroutine at a time may call it.
 func (f *Flow) Write(ctx context.Context, conn *wan.Conn, p []byte) error {
+	defer f.wrote(conn, len(p))
 	if f.local && !f.link.SlowPort() {
 		_, err := conn.Write(p)
 		return err
@@ -201,6 +209,30 @@ func (f *Flow) Write(ctx context.Context, conn *wan.Conn, p []byte) error {
 	}
 	return nil
 }
+
+func (f *Flow) wrote(conn *wan.Conn, bytes int) {
+	if bytes < policy.LeastTimed {
+		return
+	}
+	rate := conn.DeliveryRate()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !policy.MayOutrun(f.status(clock.Now()).Capacity, f.local) {
+		rate = min(rate, policy.LANRate) // a burst between two waits for the grant says nothing
+	}
+	f.line.Delivers(rate)
+	_ = conn.LimitUnsent(f.line.Unsent()) // a connection that refuses fails its next write
+}
+
+// Line returns what the flow's writes have shown.
+func (f *Flow) Line() policy.Line {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.line
+}
+
+// MayOutrun is policy.MayOutrun for the flow as it stands.
+func (f *Flow) MayOutrun() bool { return policy.MayOutrun(f.Status().Capacity, f.local) }
 
 func (f *Flow) admit(conn *wan.Conn, status policy.Status, bytes int) policy.Chunk {
 	f.mu.Lock()
@@ -269,7 +301,11 @@ func (f *Flow) tell(done bool) {
 	if f.link.SlowPort() {
 		f.port.Observe(now, policy.Path(stats))
 	}
-	up, down, via := f.claim.Tell(now, f.pacer.Usage(now, f.claim.Status(now), policy.Path(stats)), done)
+	if afar := f.link.cfg.Afar; afar != nil {
+		f.claim.Through(afar(f.to))
+	}
+	pass := func(third cluster.Node, d policy.Demand) { f.link.send(third, d) }
+	up, down, via := f.claim.Tell(now, f.pacer.Usage(now, f.claim.Status(now), policy.Path(stats)), done, pass)
 	f.mu.Unlock()
 	if up.Sessions = policy.SessionsAt(pace.Share()); f.link.SlowPort() {
 		up.Sessions = 1

@@ -17,7 +17,7 @@ type (
 func (d *briefDemand) fields() []any {
 	return []any{
 		&d.Flow.Node, &d.Flow.Number, &d.Down, &d.Peer, &d.To, &d.Seq, &d.Done, &d.Waited, &d.Limit, &d.Sent, &d.Sessions, &d.Sample,
-		&d.Class, &d.Bytes, &d.Floor, &d.Worth, &d.Spare, &d.Screen, &d.Session, &d.Replaces, &d.Blocks,
+		&d.Class, &d.Bytes, &d.Floor, &d.Worth, &d.Spare, &d.Screen, &d.Session, &d.Replaces, &d.Blocks, &d.Unasked,
 	}
 }
 

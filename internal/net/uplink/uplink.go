@@ -35,6 +35,9 @@ type Config struct {
 	// Send carries a datagram to another node's Receive, or loses it.
 	Send func(to cluster.Node, payload []byte)
 
+	// Afar returns the node of a third site that passes on what is sent to a node, if there is one. It may be nil.
+	Afar func(to cluster.Node) cluster.Node
+
 	// Site returns the node that schedules this site's uplink, if one is known, and what the operator has said about the uplink.
 	Site func() (scheduler cluster.Node, _ policy.Uplink)
 }
@@ -142,7 +145,9 @@ func (l *Link) Run(ctx context.Context) error {
 		if scheduler != l.cfg.Self {
 			l.up, l.down = policy.Schedule{}, policy.Schedule{}
 		}
-		grants := append(l.up.Plan(clock.Now(), settings), l.down.Plan(clock.Now(), settings)...)
+		outwards, inwards := settings, settings.Inwards()
+		outwards.Reverse, inwards.Reverse = l.down.InUse(), l.up.InUse()
+		grants := append(l.up.Plan(clock.Now(), outwards), l.down.Plan(clock.Now(), inwards)...)
 		if again = nil; !l.up.Idle() || !l.down.Idle() {
 			again = time.After(policy.AdjustEvery)
 		}
@@ -165,5 +170,5 @@ func (l *Link) Load() (out, in policy.Load, ok bool) {
 	scheduler, settings := l.cfg.Site()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.up.Load(clock.Now(), settings), l.down.Load(clock.Now(), settings), scheduler == l.cfg.Self
+	return l.up.Load(clock.Now(), settings), l.down.Load(clock.Now(), settings.Inwards()), scheduler == l.cfg.Self
 }

@@ -22,7 +22,7 @@ func goodput(mbit int64) int64 { return policy.Uplink{Rate: mbit * policy.Mbit}.
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
-// A mesh is sites a, b and c, of two nodes each. Their uplinks have 100, 50 and 100 Mbit/s.
+// A mesh is sites a to d, of two nodes each. Their uplinks have 100, 50, 100 and 20 Mbit/s, and d has 80 inwards.
 type mesh struct {
 	t     *testing.T
 	links map[cluster.Node]*Link
@@ -30,11 +30,12 @@ type mesh struct {
 
 	mu   sync.Mutex
 	dead map[cluster.Node]bool // a site's first node that is not schedules it
+	afar cluster.Node          // that passes on what goes to site c
 }
 
 func newMesh(t *testing.T) *mesh {
 	m := &mesh{t: t, links: map[cluster.Node]*Link{}, dead: map[cluster.Node]bool{}}
-	for site, mbit := range map[cluster.Node]int64{"a": 100, "b": 50, "c": 100} {
+	for site, mbit := range map[cluster.Node]int64{"a": 100, "b": 50, "c": 100, "d": 20} {
 		for _, self := range []cluster.Node{site + "/1", site + "/2"} {
 			m.links[self] = New(Config{
 				Self: self,
@@ -43,8 +44,19 @@ func newMesh(t *testing.T) *mesh {
 						m.links[to].Receive(self, payload)
 					}
 				},
+				Afar: func(to cluster.Node) cluster.Node {
+					if to.Site() != "c" {
+						return ""
+					}
+					m.mu.Lock()
+					defer m.mu.Unlock()
+					return m.afar
+				},
 				Site: func() (cluster.Node, policy.Uplink) {
 					settings := policy.Uplink{Rate: mbit * policy.Mbit, CopyAhead: true}
+					if site == "d" {
+						settings.DownRate = 80 * policy.Mbit
+					}
 					if m.up(site + "/1") {
 						return site + "/1", settings
 					}
@@ -103,6 +115,39 @@ func TestAFlowGetsTheLesserOfItsTwoUplinks(t *testing.T) {
 	}
 }
 
+func TestAFlowThroughAThirdSiteTakesItsTurnThere(t *testing.T) {
+	m := newMesh(t)
+	through := func(third cluster.Node) {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.afar = third
+	}
+	own, done := m.move("d/2", "b/2", 10*mib)
+	m.await(own, func(s policy.Status) bool { return s.Rate > 0 })
+	through("d/2")
+	f, _ := m.move("a/2", "c/2", 900*mib)
+	m.await(f, func(s policy.Status) bool { return s.Known && s.Rate == 0 && s.Far })
+	done()
+	m.await(f, func(s policy.Status) bool { return s.Rate > goodput(19) && s.Rate <= goodput(20) }) // beside its own acknowledgements
+	through("b/2")
+	m.await(f, func(s policy.Status) bool { return s.Rate > goodput(49) && s.Rate <= goodput(50) })
+	through("")
+	m.await(f, func(s policy.Status) bool { return s.Rate == goodput(100) })
+}
+
+func TestEachDirectionOfALinkHasItsOwnRate(t *testing.T) {
+	m := newMesh(t)
+	in, done := m.move("a/2", "d/2", 100*mib)
+	m.await(in, func(s policy.Status) bool { return s.Rate == goodput(80) })
+	out, _ := m.move("d/2", "a/2", 100*mib)
+	m.await(out, func(s policy.Status) bool { return s.Rate > goodput(19) && s.Rate < goodput(20) }) // beside the other's acknowledgements
+	m.await(in, func(s policy.Status) bool { return s.Rate == goodput(80) })
+	done()
+	m.await(out, func(s policy.Status) bool { return s.Rate == goodput(20) })
+	outwards, inwards, _ := m.links["d/1"].Load()
+	require.Equal(t, []int64{goodput(20), goodput(80)}, []int64{outwards.Capacity, inwards.Capacity})
+}
+
 func TestFlowsFromTwoSitesQueueAtTheirDestinationAndOutliveItsScheduler(t *testing.T) {
 	m := newMesh(t)
 	first, done := m.move("a/1", "b/2", 100*mib)
@@ -134,7 +179,7 @@ func TestAMoveInsideASiteKeepsToWhatASlowPortHasToSpare(t *testing.T) {
 	m.links["a/1"].SetSlowPort(true)
 	require.Less(t, flow.Status().Rate, goodput(5))
 	m.links["a/1"].SetSlowPort(false)
-	require.Equal(t, policy.InsideSite, flow.Status())
+	require.Equal(t, policy.Line{}.InsideSite(), flow.Status())
 }
 
 func TestAFlowNeedsAGrantOnlyBetweenSites(t *testing.T) {

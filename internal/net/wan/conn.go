@@ -14,6 +14,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/cork"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
@@ -28,6 +29,7 @@ var ErrSilent = errors.New("the peer has gone silent")
 type Conn struct {
 	net.Conn // the TLS connection
 	tcp      *net.TCPConn
+	eager    *eagerConn      // nil in a tunnel
 	way      *way            // nil unless this end dialled a node
 	leg      *leg            // of the way, that it took
 	ctx      context.Context // ends, with the reason, when the connection is closed
@@ -43,6 +45,8 @@ type Conn struct {
 type Stats struct {
 	Delivered   int64 // in all, with what has arrived beyond a loss; a short packet counts as a whole one
 	RTT, MinRTT time.Duration
+
+	Unsent int64 // bytes that wait in the kernel
 }
 
 // watched takes charge of a pipe, which is read and written through conn.
@@ -71,11 +75,19 @@ func (c *Conn) astray() bool {
 // It closes the connection if that fails.
 func (t *Transport) adopt(ctx context.Context, p pipe, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*Conn, tls.ConnectionState, error) {
 	config.DynamicRecordSizingDisabled = true
-	secure := wrap(p.Conn, config)
-	c, err := t.watched(p, secure)
+	var eager *eagerConn
+	socket := p.Conn
+	if tcp, direct := socket.(*net.TCPConn); direct {
+		eager = newEagerConn(tcp)
+		socket = eager
+	}
+	below := cork.Wrap(socket)
+	secure := wrap(below, config)
+	c, err := t.watched(p, corked{secure, below})
 	if err != nil {
 		return nil, tls.ConnectionState{}, err
 	}
+	c.eager = eager
 	if err := secure.HandshakeContext(ctx); err != nil {
 		c.Close()
 		return nil, tls.ConnectionState{}, err
@@ -85,6 +97,20 @@ func (t *Transport) adopt(ctx context.Context, p pipe, wrap func(net.Conn, *tls.
 	return c, state, nil
 }
 
+// corked is a TLS connection whose records share system calls, and have all been written when Write returns.
+type corked struct {
+	net.Conn
+	below *cork.Conn
+}
+
+func (c corked) Write(p []byte) (int, error) {
+	n, err := c.Conn.Write(p)
+	if err == nil {
+		err = c.below.Flush()
+	}
+	return n, err
+}
+
 // watch closes the connection when its Transport stops or its peer is removed or goes silent. It does the job of
 // TCP_USER_TIMEOUT, which would also end a connection whose peer is alive and has stopped reading.
 func (c *Conn) watch(silence time.Duration, roster *cluster.Roster) {
@@ -92,7 +118,7 @@ func (c *Conn) watch(silence time.Duration, roster *cluster.Roster) {
 	var segments uint32
 	var acked uint64
 	heard := time.Now()
-	for clock.Sleep(c.ctx, silence/6) == nil {
+	for clock.Sleep(c.ctx, clock.UntilBeat(silence/6)) == nil {
 		if peer := c.peer.Load(); peer != nil && roster.Removed(*peer) {
 			c.abort(removedError(*peer))
 		}
@@ -181,12 +207,22 @@ func (c *Conn) Stats() (Stats, error) {
 		Delivered: int64(info.Delivered) * int64(info.Snd_mss),
 		RTT:       time.Duration(info.Rtt) * time.Microsecond,
 		MinRTT:    time.Duration(info.Min_rtt) * time.Microsecond,
+		Unsent:    int64(info.Notsent_bytes),
 	}
 	if c.leg != nil && c.leg.via != nil { // the kernel sees only as far as the third node
 		latest, least := c.way.roundTrips()
 		stats.RTT, stats.MinRTT = max(stats.RTT, latest), max(stats.MinRTT, least)
 	}
 	return stats, nil
+}
+
+// DeliveryRate returns the kernel's latest sample, in bytes a second. It is zero once the connection is closed.
+func (c *Conn) DeliveryRate() int64 {
+	info, err := c.info()
+	if err != nil {
+		return 0
+	}
+	return int64(info.Delivery_rate)
 }
 
 func (c *Conn) info() (info *unix.TCPInfo, err error) {

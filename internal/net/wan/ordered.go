@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/idle"
 	"github.com/driftdesk/driftdesk/internal/net/detour"
 )
 
@@ -20,14 +22,18 @@ const (
 	laneDialTimeout = time.Second
 	laneRedial      = 50 * time.Millisecond
 	laneBufferBytes = 16 << 10 // one TLS record
+	laneBatchBytes  = 256 << 10
 
 	// A connection has stalled when nothing is acknowledged for stallAfter, beyond two round trips.
 	stallAfter = 100 * time.Millisecond
 	stallPoll  = 50 * time.Millisecond
+	polledFor  = 500 * time.Millisecond // after its last write
 
 	// Linux answers one probe of a closed window in 500 ms, and doubles the wait between its own. So a peer that is there is heard within this.
 	probesAnsweredWithin = 1500 * time.Millisecond
 )
+
+var laneWriters idle.Pool[bufio.Writer]
 
 type laneSpec struct {
 	purpose    string
@@ -49,7 +55,7 @@ type orderedLane struct {
 	largest int64 // message
 
 	outbox *outbox
-	out    *laneConn // only the outbox's goroutine touches it
+	out    *laneConn // only the outbox's calls touch it
 
 	receiving sync.Mutex // held across Receive; guards newest
 	newest    uint64     // the serial of the latest connection to deliver a message
@@ -57,14 +63,13 @@ type orderedLane struct {
 
 type laneConn struct {
 	*Conn
-	writer *bufio.Writer
-	wrote  chan struct{} // wakes replaceWhenStalled
+	wrote chan time.Time // the first write that replaceWhenStalled has not heard of
 }
 
 func newOrderedLane(t *Transport, peer *peer, lane Lane) *orderedLane {
 	spec := orderedLanes[lane]
 	l := &orderedLane{t: t, peer: peer, purpose: spec.purpose, largest: t.largest(peer.Node, lane)}
-	l.outbox = &outbox{limit: spec.queueBytes, spawn: t.spawn, write: l.write}
+	l.outbox = &outbox{limit: spec.queueBytes, spawn: t.spawn, write: l.write, writeNow: l.writeNow}
 	return l
 }
 
@@ -80,19 +85,46 @@ func (l *orderedLane) write(batch [][]byte) {
 			return
 		}
 	}
+	writer := laneWriters.Get()
+	if writer == nil {
+		writer = bufio.NewWriterSize(nil, laneBatchBytes)
+	}
+	defer laneWriters.Put(writer)
+	writer.Reset(l.out)
 	for _, part := range batch {
 		l.out.wake()
-		_, _ = l.out.writer.Write(part) // the writer keeps its first error for Flush
+		_, _ = writer.Write(part) // the writer keeps its first error for Flush
 	}
-	if err := l.out.writer.Flush(); err != nil {
+	err := writer.Flush()
+	if err == nil && l.out.eager != nil {
+		err = l.out.eager.flush()
+	}
+	if err != nil {
 		l.out.abort(err)
 	}
 	l.out.wake()
 }
 
+// writeNow sends a batch that fits in one record, if a direct connection is open.
+func (l *orderedLane) writeNow(batch [][]byte) [][]byte {
+	c := l.out
+	if l.peer.way.use(); c == nil || c.eager == nil || c.ctx.Err() != nil || c.astray() {
+		return batch
+	}
+	defer c.wake()
+	if c.eager.eagerly(func() {
+		if _, err := c.Write(slices.Concat(batch...)); err != nil {
+			c.abort(err)
+		}
+	}) {
+		return nil
+	}
+	return [][]byte{nil} // so that write flushes
+}
+
 func (c *laneConn) wake() {
 	select {
-	case c.wrote <- struct{}{}:
+	case c.wrote <- time.Now():
 	default:
 	}
 }
@@ -104,7 +136,7 @@ func (l *orderedLane) open() error {
 	if err != nil {
 		return err
 	}
-	out := &laneConn{conn, bufio.NewWriterSize(conn, laneBufferBytes), make(chan struct{}, 1)}
+	out := &laneConn{conn, make(chan time.Time, 1)}
 	l.out = out
 	l.t.spawn(func() { l.replaceWhenStalled(out) })
 	l.t.spawn(func() {
@@ -121,17 +153,17 @@ func (l *orderedLane) open() error {
 func (l *orderedLane) replaceWhenStalled(c *laneConn) {
 	var acked uint64
 	since := time.Now() // when the connection last made progress, or had none to make
-	for clock.Sleep(c.ctx, stallPoll) == nil {
+	for woken := false; woken && c.ctx.Err() == nil || clock.Sleep(c.ctx, clock.UntilBeat(stallPoll)) == nil; {
+		select {
+		case <-c.wrote: // what was written until now shows below
+		default:
+		}
 		info, err := c.info()
-		switch {
+		switch woken = false; {
 		case err != nil:
 			return
 		case info.Unacked == 0 && info.Notsent_bytes == 0:
-			select {
-			case <-c.wrote:
-			case <-c.ctx.Done():
-			}
-			acked, since = info.Bytes_acked, time.Now()
+			acked, since, woken = info.Bytes_acked, c.awaitWrite(), true
 		case !stuck(info, acked):
 			acked, since = info.Bytes_acked, time.Now()
 		case c.astray():
@@ -141,6 +173,23 @@ func (l *orderedLane) replaceWhenStalled(c *laneConn) {
 				c.abort(errors.New("stalled"))
 			}
 		}
+	}
+}
+
+// awaitWrite returns when an idle connection was next written to, before that write can count as stalled.
+// While writes come often it polls, so that they need wake no thread.
+func (c *laneConn) awaitWrite() time.Time {
+	began := time.Now()
+	for clock.Sleep(c.ctx, clock.UntilBeat(stallAfter)) == nil {
+		if len(c.wrote) > 0 || time.Since(began) > polledFor {
+			break
+		}
+	}
+	select {
+	case at := <-c.wrote:
+		return at
+	case <-c.ctx.Done():
+		return began
 	}
 }
 
@@ -171,6 +220,9 @@ func (l *orderedLane) peerAnswers(c *Conn) bool {
 // read delivers a connection's messages until it ends, or a newer one has delivered.
 // A sender writes only after its handshake, so its connections are accepted in the order that it used them.
 func (l *orderedLane) read(conn *Conn, serial uint64) {
+	if conn.eager != nil {
+		conn.eager.quiet = true
+	}
 	r := bufio.NewReaderSize(conn, laneBufferBytes)
 	for {
 		payload, err := readFrame(r, l.largest)

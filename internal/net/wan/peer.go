@@ -69,7 +69,11 @@ func (t *Transport) peerAt(contact cluster.Contact) (*peer, error) {
 	p := &peer{Contact: contact, sealer: sealer, lanes: map[Lane]*orderedLane{}, turn: make(chan struct{}, 1), farewells: rate.Sometimes{Interval: time.Second}}
 	p.way, p.width = newWay(t, p), newWidth(t, p)
 	p.relayTurn.Store(rand.Uint32())
-	p.packets = &outbox{limit: datagramQueueBytes, spawn: t.spawn, write: func(packets [][]byte) { t.writePackets(p, packets) }}
+	p.packets = &outbox{
+		limit: datagramQueueBytes, spawn: t.spawn,
+		write:    func(packets [][]byte) { t.writePackets(p, packets) },
+		writeNow: func(packets [][]byte) [][]byte { return t.writePacketsNow(p, packets) },
+	}
 	for lane := range orderedLanes {
 		p.lanes[lane] = newOrderedLane(t, p, lane)
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/net/resolve"
+	"github.com/driftdesk/driftdesk/internal/net/udp"
 )
 
 // Both are well within a lease, so that the loss of one of a node's addresses stops no desktop.
@@ -77,4 +78,15 @@ func (t *Transport) writeWhole(ctx context.Context, p *peer, packet []byte) erro
 		_, _ = t.udp.WriteToUDPAddrPort(p.knock(knockNumber(to[i])), to[i]) // an address that cannot be written to does not answer
 	}
 	return resolve.WriteToAll(t.udp, packet, to)
+}
+
+// writePacketsNow sends what it can without waiting, if the peer is known to have one address. It returns the rest.
+func (t *Transport) writePacketsNow(p *peer, packets [][]byte) [][]byte {
+	ended, end := context.WithCancel(context.Background())
+	end()
+	to, _ := t.names.Addresses(ended, p.Address)
+	for len(to) == 1 && len(packets) > 0 && udp.SendNow(t.udp, packets[0], udp.Path{Remote: to[0]}) {
+		packets = packets[1:]
+	}
+	return packets
 }

@@ -38,7 +38,7 @@ func (t *Transport) Handle(service string, serve func(ctx context.Context, from 
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.handlers[streamPurpose+service] = func(from *peer, conn *Conn, _ uint64) {
-		if err := conn.limitUnsent(); err != nil {
+		if err := conn.LimitUnsent(0); err != nil {
 			t.warn("cannot set up a stream", "from", from.Node, "error", err)
 			return
 		}
@@ -59,14 +59,15 @@ func (t *Transport) Dial(ctx context.Context, to cluster.Node, service string) (
 	if err != nil {
 		return nil, err
 	}
-	if err := conn.limitUnsent(); err != nil {
+	if err := conn.LimitUnsent(0); err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
 	return conn, nil
 }
 
-func (c *Conn) limitUnsent() error {
-	return c.setOption(unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimit)
+// LimitUnsent sets how many bytes the kernel may hold that it has not begun to send. Zero gives the little that a stream begins with.
+func (c *Conn) LimitUnsent(bytes int) error {
+	return c.setOption(unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, max(bytes, unsentLimit))
 }
 
 func (t *Transport) dial(ctx context.Context, to *peer, purpose string, redial time.Duration) (*Conn, error) {

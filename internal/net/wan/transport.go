@@ -84,6 +84,7 @@ type Transport struct {
 	wanNoted  atomic.Int64 // a clock.Time; see SoundWAN
 	sounded   atomic.Int64 // likewise
 	warnings  rate.Sometimes
+	wanKnocks *rate.Limiter
 
 	ctx     context.Context // ends when Run stops
 	cancel  context.CancelFunc
@@ -118,6 +119,7 @@ func newTransport(config Config, tcp *net.TCPListener, udp *net.UDPConn) (*Trans
 		strangers: places.New[string](maxStrangers+1, maxStrangers),
 		unknown:   make(chan netip.AddrPort, 1),
 		warnings:  rate.Sometimes{First: 10, Interval: 10 * time.Second},
+		wanKnocks: rate.NewLimiter(wanKnocksEachSecond, wanKnocksAtOnce),
 		peers:     map[cluster.Node]*peer{},
 		handlers:  map[string]handler{},
 	}

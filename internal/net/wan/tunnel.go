@@ -138,7 +138,7 @@ func (t *Transport) passOn(from *peer, outer *Conn, _ uint64) {
 	if from.Node.Site() == t.self.Site() {
 		_ = outer.tcp.SetReadBuffer(tunnelBuffer) // these fail only on a closed socket, as the copies will
 	}
-	_, _ = outer.limitUnsent(), onward.limitUnsent()
+	_, _ = outer.LimitUnsent(0), onward.LimitUnsent(0)
 	_, _ = outer.Write([]byte{0})
 	pass := func(to, from *Conn) {
 		if _, err := io.Copy(to, from); err != nil && from.ctx.Err() == nil || errors.Is(err, ErrSilent) {

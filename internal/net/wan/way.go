@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -103,11 +104,19 @@ func (l *leg) node() cluster.Node {
 	return l.via.Node
 }
 
+// One datagram to a slow or absent peer leads to some fifty knocks. A node that has written to every site, as after a start, would
+// keep a busy network too busy to answer. So beyond these rounds of knocks between sites, each is put off by knockLater or more.
+const wanKnocksEachSecond, wanKnocksAtOnce, knockLater = 30, 150, time.Second
+
 func (w *way) knock() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := w.t.now()
 	if contact, _ := w.t.config.Roster.Contact(w.p.Node); now < w.due || contact != w.p.Contact {
+		return
+	}
+	if w.p.Node.Site() != w.t.self.Site() && !w.t.wanKnocks.Allow() {
+		w.timer.Reset(knockLater + rand.N(knockLater))
 		return
 	}
 	for _, via := range w.finder.Knock(now) {
@@ -202,19 +211,34 @@ func (p *peer) through(third *peer, packet []byte) (*peer, []byte) {
 	return third, third.sealer.seal(kindRelay, third.sealer.nextMessage(), 0, recipient[:], packet)
 }
 
-// Detoured returns the nodes, sorted, that this one has for so long reached only through another of its own site.
+// Detoured returns the nodes, sorted, that this one has for so long reached only through another of its own site, or of a third.
 // One that is reached through a node of its own site has the fault at its end, and says so itself.
 func (t *Transport) Detoured(lasting time.Duration) (nodes []cluster.Node) {
 	for _, p := range t.allPeers() {
 		p.way.mu.Lock()
 		via, since := p.way.finder.Via()
+		afar := p.way.finder.Afar()
 		p.way.mu.Unlock()
-		if via != detour.Direct && via.Site() == t.self.Site() && t.now().Sub(since) >= lasting && !t.config.Roster.Removed(p.Node) {
+		if via != detour.Direct && (afar || via.Site() == t.self.Site()) && t.now().Sub(since) >= lasting && !t.config.Roster.Removed(p.Node) {
 			nodes = append(nodes, p.Node)
 		}
 	}
 	slices.Sort(nodes)
 	return nodes
+}
+
+// Afar returns the node of a third site through which another is now reached, if there is one.
+func (t *Transport) Afar(to cluster.Node) cluster.Node {
+	p, err := t.peer(to)
+	if err != nil {
+		return detour.Direct
+	}
+	p.way.mu.Lock()
+	defer p.way.mu.Unlock()
+	if !p.way.finder.Afar() {
+		return detour.Direct
+	}
+	return p.way.leg.node()
 }
 
 // now is on the clock of Go's timers, and is never zero.

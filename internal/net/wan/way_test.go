@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/net/detour"
@@ -183,4 +184,21 @@ func TestAThirdNodeConnectsOnlyToTheRostersPorts(t *testing.T) {
 	require.NoError(t, far.Close())
 	_, err = io.ReadAll(near)
 	require.Error(t, err, "a reset must not look like an end")
+}
+
+func TestOnlyKnocksBetweenSitesArePutOffWhenThereAreTooMany(t *testing.T) {
+	from := newTestbed(t, "a", "b").start("a/1", func(t *Transport) { t.wanKnocks = rate.NewLimiter(0, 1) })
+	knocks := func(to cluster.Node) bool {
+		p, err := from.peer(to)
+		require.NoError(t, err)
+		w := p.way
+		w.due, w.timer = from.now(), time.AfterFunc(time.Hour, func() {})
+		w.knock()
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		return w.due == detour.Never // one that nobody uses is knocked on once
+	}
+	require.True(t, knocks("b/1"))
+	require.False(t, knocks("b/2"))
+	require.True(t, knocks("a/2"))
 }

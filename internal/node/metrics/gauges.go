@@ -68,8 +68,10 @@ func (g gauges) readLedger(r *reading) {
 	r.add("desktops", "Desktops that this node hosts.", float64(load.Desktops))
 	r.add("memory_bytes", "Memory that this node has for desktops.", float64(state.Nodes[self].Memory))
 	r.add("memory_used_bytes", "Memory that is promised to desktops on this node.", float64(load.Memory))
+	g.readSnapshots(r, state)
 	if leading {
 		readSite(r, state)
+		g.readOffsite(r, state)
 	}
 }
 
@@ -83,7 +85,7 @@ func readSite(r *reading, state *ledger.State) {
 		desktops += truth(d.InUse())
 		degraded += truth(d.InUse() && state.LacksCurrentCopy(d))
 		recovering += truth(d.Recovering())
-		if m := d.Pending(); m != nil {
+		if m := d.Pending(); m != nil && !m.Kind.Unasked() {
 			moves, oldest = moves+1, max(oldest, time.Since(m.Requested))
 		}
 	}
@@ -92,7 +94,7 @@ func readSite(r *reading, state *ledger.State) {
 	r.add("site_pending_erasures", "Deleted desktops of which a copy waits to be erased.", float64(len(state.Erasures)))
 	r.add("site_degraded_desktops", "Desktops that have fewer than three current replicas.", degraded)
 	r.add("site_recovering_desktops", "Desktops that wait for a new host.", recovering)
-	r.add("site_pending_moves", "Moves of the site's desktops that have not ended.", moves)
+	r.add("site_pending_moves", "Requested moves of the site's desktops that have not ended.", moves)
 	r.add("site_oldest_move_seconds", "How long ago the oldest pending move was requested.", oldest.Seconds())
 	r.add("site_moves_paused", "1 while an operator has paused the site's moves.", truth(state.Pause.On))
 	nodes, ailing := map[ledger.Health]float64{}, map[ledger.Cause]float64{}

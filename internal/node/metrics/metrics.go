@@ -13,12 +13,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/host/gateway"
 	"github.com/driftdesk/driftdesk/internal/move/standby"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/uplink"
+	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
 // maxScrapes bounds what readers can ask of the site's loop at once.
@@ -28,6 +30,8 @@ const maxScrapes = 4
 type Node struct {
 	Started   time.Time // the counters leave out the events before it
 	DueWithin time.Duration
+	Scale     policy.Scale
+	Roster    *cluster.Roster
 	Identity  *pki.Identity
 	DataDir   string
 	Site      *site.Handle

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
@@ -21,6 +22,8 @@ var causes = []cause{
 
 const causeReboot = "reboot"
 
+const guessMoved, guessStayed, guessRight, guessWrong = "moved", "stayed", "right", "wrong"
+
 var punctualities = map[ledger.Punctuality]string{ledger.OnTime: "on_time", ledger.Late: "late"}
 
 // A tally counts the site's events as scrapes find them. It counts only those that this daemon
@@ -31,9 +34,9 @@ type tally struct {
 	due     time.Duration
 	history func() ledger.Events
 
-	moves, counted     *prometheus.CounterVec
-	took, freeze, sent prometheus.Histogram
-	stalls             *prometheus.HistogramVec
+	moves, counted, guesses *prometheus.CounterVec
+	took, freeze, sent      prometheus.Histogram
+	stalls                  *prometheus.HistogramVec
 
 	mu   sync.Mutex
 	seen uint64 // the last event counted
@@ -46,6 +49,7 @@ func newTally(self cluster.Node, started time.Time, due time.Duration, history f
 	t := &tally{
 		self: self, started: started, due: due, history: history,
 		counted: prometheus.NewCounterVec(prometheus.CounterOpts{Name: "driftdesk_counted_moves_total", Help: "Moves that have ended, and count in the on-time share."}, []string{"punctuality"}),
+		guesses: prometheus.NewCounterVec(prometheus.CounterOpts{Name: "driftdesk_moves_ahead_total", Help: "Moves that nobody asked for, and what became of the guesses."}, []string{"result"}),
 		moves:   prometheus.NewCounterVec(prometheus.CounterOpts{Name: "driftdesk_moves_total", Help: "Moves that have ended."}, []string{"outcome"}),
 		took:    prometheus.NewHistogram(histogram("move_duration_seconds", "Time from a move's request to its arrival.", 1, 2, 5, 10, 20, 30, 60, 120, 300, 600, 1800, 3600)),
 		freeze:  prometheus.NewHistogram(histogram("move_freeze_seconds", "Freeze of moves that arrived.", .01, .025, .05, .1, .15, .2, .3, .4, .5, 1)),
@@ -59,6 +63,9 @@ func newTally(self cluster.Node, started time.Time, due time.Duration, history f
 	for _, label := range punctualities {
 		t.counted.WithLabelValues(label)
 	}
+	for _, label := range []string{guessMoved, guessStayed, guessRight, guessWrong} {
+		t.guesses.WithLabelValues(label)
+	}
 	for _, c := range causes {
 		t.stalls.WithLabelValues(c.label)
 	}
@@ -67,7 +74,7 @@ func newTally(self cluster.Node, started time.Time, due time.Duration, history f
 }
 
 func (t *tally) parts() []prometheus.Collector {
-	return []prometheus.Collector{t.moves, t.counted, t.took, t.freeze, t.sent, t.stalls}
+	return []prometheus.Collector{t.moves, t.counted, t.guesses, t.took, t.freeze, t.sent, t.stalls}
 }
 
 func (t *tally) Describe(out chan<- *prometheus.Desc) {
@@ -96,14 +103,22 @@ func (t *tally) Collect(out chan<- prometheus.Metric) {
 
 func (t *tally) count(e ledger.Event) {
 	if m, ended := e.Ending(); ended {
-		t.moves.WithLabelValues(ledger.Outcomes[m.Outcome]).Inc()
+		if m.Kind == ledger.Asked || m.Kind == ledger.Correction {
+			t.moves.WithLabelValues(ledger.Outcomes[m.Outcome]).Inc()
+		}
+		ahead, back := prose.Either(m.Outcome == ledger.Arrived, guessMoved, guessStayed), prose.Either(m.Outcome == ledger.Arrived, guessWrong, guessStayed)
+		if label, guessed := map[ledger.Kind]string{ledger.Ahead: ahead, ledger.Found: guessRight, ledger.Correction: guessWrong, ledger.Retreat: back}[m.Kind]; guessed {
+			t.guesses.WithLabelValues(label).Inc()
+		}
 		if label, counts := punctualities[m.Punctuality(t.due, e.Time)]; counts {
 			t.counted.WithLabelValues(label).Inc()
 		}
 	}
 	switch e.Action {
 	case ledger.Arrived.Action():
-		t.took.Observe(e.Length.Seconds())
+		if !e.Kind.Unasked() { // for which nobody waits
+			t.took.Observe(e.Length.Seconds())
+		}
 		t.measure(e)
 	case ledger.ActionMeasured:
 		t.measure(e)

@@ -239,6 +239,9 @@ func (l *Library) load(h *handle, reopen bool) (*layer.File, error) {
 		return nil, err
 	}
 	file := h.file.Load()
+	if file != nil && file.Rotten() {
+		h.rotten.Store(true)
+	}
 	if reopen || file == nil || file.Changed(info) {
 		if file, err = layer.Open(path, h.name); err != nil {
 			return nil, err
@@ -279,4 +282,21 @@ func (l *Library) publish(file *os.File, name page.Hash) error {
 	}
 	h.unsynced.Store(nil)
 	return nil
+}
+
+// Layer returns a layer by itself, or nil if the node has no copy that is thought to be good. It reads no block.
+// A copy in which a reader has met damage counts as corrupt from then on, until it has been checked.
+func (l *Library) Layer(name page.Hash) *layer.File {
+	if l.Lacks(name) {
+		return nil
+	}
+	h := l.handle(name)
+	file, err := l.load(h, false)
+	if is[*CorruptError](err) {
+		h.rotten.Store(true)
+	}
+	if h.rotten.Load() {
+		return nil
+	}
+	return file
 }

@@ -18,6 +18,9 @@ type Room func(bytes int64) bool
 // Limit has the library ask before it adds to a new layer. It is called before the library is used.
 func (l *Library) Limit(room Room) { l.room = room }
 
+// HasRoom reports whether the node has any disk to spare.
+func (l *Library) HasRoom() bool { return l.room.errIfLacking(0) == nil }
+
 func (r Room) errIfLacking(bytes int64) error {
 	switch {
 	case r == nil || r(bytes):

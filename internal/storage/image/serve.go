@@ -1,12 +1,12 @@
 package image
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"net"
-
-	"github.com/klauspost/compress/zstd"
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/storage/image/layer"
@@ -14,6 +14,7 @@ import (
 
 // Serve answers one request from another node's Ensure, and closes conn. It sends
 // only blocks that match their hashes. Being asked for a missing layer is no error.
+// It asks a conn that is a Line whether to compress.
 func (l *Library) Serve(ctx context.Context, conn net.Conn) error {
 	return converse(ctx, conn, func() error {
 		err := l.answer(conn)
@@ -42,48 +43,44 @@ func (l *Library) answer(conn net.Conn) error {
 	if err != nil {
 		return err
 	}
-	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(chunkSize), zstd.WithEncoderCRC(false))
+	out, err := newChunkWriter(conn)
 	if err != nil {
 		return err
 	}
-	var packed []byte
-	emit := func(chunk []byte) error {
-		packed = encoder.EncodeAll(chunk, packed[:0])
-		return send(conn, chunkHeader{Length: uint32(len(packed))}, packed)
-	}
 	if len(spans) == 0 {
-		return emitIndex(file, emit)
+		err = emitIndex(file, out)
+	} else {
+		err = emitBlocks(file, spans, out)
 	}
-	return emitBlocks(file, spans, emit)
+	return cmp.Or(out.finish(), err)
 }
 
-func emitIndex(file *layer.File, emit func([]byte) error) error {
-	if err := emit(le.AppendUint32(nil, uint32(file.Blocks()))); err != nil {
-		return err
+func emitIndex(file *layer.File, out *chunkWriter) error {
+	index := io.MultiReader(bytes.NewReader(le.AppendUint32(nil, uint32(file.Blocks()))), file.Index())
+	emit := func(length int) error {
+		chunk := make([]byte, length)
+		_, err := io.ReadFull(index, chunk)
+		return out.emit(func([]byte) ([]byte, error) { return chunk, err })
 	}
-	index, buf := file.Index(), make([]byte, chunkSize)
+	err := emit(4)
 	for _, length := range indexPieces(file.Blocks()) {
-		if _, err := io.ReadFull(index, buf[:length]); err != nil {
-			return err
-		}
-		if err := emit(buf[:length]); err != nil {
-			return err
+		if err == nil {
+			err = emit(length)
 		}
 	}
-	return nil
+	return err
 }
 
-func emitBlocks(file *layer.File, spans []layer.Span, emit func([]byte) error) error {
-	buf := make([]byte, chunkSize)
+func emitBlocks(file *layer.File, spans []layer.Span, out *chunkWriter) error {
 	for _, span := range spans {
 		if end := int(span.First) + int(span.Count); end > file.Blocks() {
 			return fmt.Errorf("asked for blocks up to %d of a layer that has %d", end, file.Blocks())
 		}
 		for offset, length := range spanPieces(span) {
-			if err := file.ReadSlots(int(offset/page.Size), buf[:length]); err != nil {
-				return err
+			read := func(room []byte) ([]byte, error) {
+				return room[:length], file.ReadSlots(int(offset/page.Size), room[:length])
 			}
-			if err := emit(buf[:length]); err != nil {
+			if err := out.emit(read); err != nil {
 				return err
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/driftdesk/driftdesk/internal/base/pace"
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
 )
 
 const syncEvery = 8 << 20
@@ -19,7 +20,7 @@ type steadyWriter struct {
 }
 
 func (w *steadyWriter) WriteAt(p []byte, off int64) (int, error) {
-	n, err := w.file.WriteAt(p, off)
+	n, err := vfs.Adopt(w.file).WriteAt(p, off)
 	if total := w.written.Add(int64(n)); err == nil && total/syncEvery != (total-int64(n))/syncEvery {
 		defer pace.Begin().End()
 		err = cmp.Or(w.sync(w.file), w.room.errIfLacking(0))

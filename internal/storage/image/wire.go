@@ -32,6 +32,8 @@ const (
 	chunkSize = 256 << 10
 	maxPacked = chunkSize + 1<<10
 
+	chunkHeaderSize = 5
+
 	// stallTimeout bounds the wait for one request or chunk.
 	stallTimeout = time.Minute
 )
@@ -95,8 +97,12 @@ func send(conn net.Conn, values ...any) error {
 			return err
 		}
 	}
+	return write(conn, message.Bytes())
+}
+
+func write(conn net.Conn, message []byte) error {
 	_ = conn.SetDeadline(time.Now().Add(stallTimeout)) // fails only if the write will
-	_, err := message.WriteTo(conn)
+	_, err := conn.Write(message)
 	return err
 }
 

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"sync"
 
+	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 )
 
@@ -21,8 +21,7 @@ const (
 )
 
 var (
-	zeros   [maxRunway]byte
-	buffers = sync.Pool{New: func() any { return new([]byte) }}
+	zeros [maxRunway]byte
 
 	errSealed = errors.New("the log is sealed")
 )
@@ -58,16 +57,20 @@ func (l *Log) Append(head []byte, body ...[]byte) error {
 	if l.refusal != nil {
 		return l.refusal
 	}
-	buffer := buffers.Get().(*[]byte)
-	defer buffers.Put(buffer)
-	var err error
-	if *buffer, err = appendRecord((*buffer)[:0], head, body...); err != nil {
+	size := Overhead + len(head)
+	for _, part := range body {
+		size += len(part)
+	}
+	room := page.Borrow(page.Count(int64(min(size, MaxSize)))) // by size, or small records would keep large buffers alive
+	defer page.Return(room)
+	record, err := appendRecord(room[:0], head, body...)
+	if err != nil {
 		return err
 	}
-	if _, err := l.file.WriteAt(*buffer, l.end); err != nil {
+	if _, err := l.file.WriteAt(record, l.end); err != nil {
 		return l.fail(err)
 	}
-	l.end += int64(len(*buffer))
+	l.end += int64(len(record))
 	l.size = max(l.size, l.end)
 	return nil
 }

@@ -149,8 +149,7 @@ func (l *Log) settle() error {
 // place. A sync alone would not make it durable: if an earlier sync failed, the
 // kernel still shows the record, but has marked its pages clean.
 func (l *Log) rewriteNext() (Record, error) {
-	buffer := buffers.Get().(*[]byte)
-	defer buffers.Put(buffer)
+	buffer := new([]byte)
 	r, err := readUnsynced(l.file, l.end, l.size, buffer)
 	if err == nil {
 		_, err = l.file.WriteAt(*buffer, l.end)

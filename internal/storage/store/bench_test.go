@@ -124,3 +124,16 @@ func BenchmarkOpen(b *testing.B) {
 	}
 	require.NoError(b, s.Close())
 }
+
+func BenchmarkUnpack(b *testing.B) {
+	text, err := os.ReadFile("store.go")
+	require.NoError(b, err)
+	for name, content := range map[string][]byte{"text": text[:page.Size], "tail": append(text[:1024:1024], make([]byte, page.Size-1024)...)} {
+		b.Run(name, func(b *testing.B) {
+			block, dst := Pack(0, page.Sum(content), content), make([]byte, page.Size)
+			for b.SetBytes(page.Size); b.Loop(); {
+				_ = block.Unpack(dst)
+			}
+		})
+	}
+}

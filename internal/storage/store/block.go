@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"sync"
 
@@ -66,18 +67,20 @@ func PackIn(room *[PackRoom]byte, n page.Number, h page.Hash, content []byte) Bl
 
 // Unpack fills the first page of dst with the block's content, or leaves it
 // untouched if the block is Absent. It does not check the content against Hash.
-func (b Block) Unpack(dst []byte) error {
+func (b Block) Unpack(dst []byte) error { return b.UnpackOver(dst[:min(len(dst), page.Size)]) }
+
+// UnpackOver is Unpack, but may overwrite the rest of dst too. That spares a copy to those who unpack pages end to end.
+func (b Block) UnpackOver(dst []byte) error {
 	if err := b.Check(); err != nil {
 		return err
 	}
 	if len(dst) < page.Size {
 		return fmt.Errorf("block %d does not fit in %d bytes", b.Number, len(dst))
 	}
-	dst = dst[:page.Size:page.Size]
 	switch {
 	case b.Hash == page.Absent:
 	case b.Hash == page.Zero:
-		clear(dst)
+		clear(dst[:page.Size])
 	case len(b.Data) == page.Size:
 		copy(dst, b.Data)
 	default:
@@ -86,13 +89,32 @@ func (b Block) Unpack(dst []byte) error {
 	return nil
 }
 
+// S2's decoder copies a run byte by byte if that ends near the end of its output, which takes longer than hashing the page does.
+// Many pages end in a run, so each is decoded with a literal after it.
+const (
+	padding = "\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff"
+	slack   = 16 // its length
+)
+
 func (b Block) decompress(dst []byte) error {
-	length, err := s2.DecodedLen(b.Data)
-	if err == nil && length != page.Size {
+	length, width := binary.Uvarint(b.Data)
+	if length != page.Size {
 		return fmt.Errorf("block %d decompresses to %d bytes, not a page", b.Number, length)
 	}
-	if err == nil {
-		_, err = s2.Decode(dst, b.Data)
+	in := rooms.Get().(*[PackRoom]byte)
+	defer rooms.Put(in)
+	out := dst
+	if len(out) < page.Size+slack {
+		room := rooms.Get().(*[PackRoom]byte)
+		defer rooms.Put(room)
+		defer copy(dst, room[:])
+		out = room[:]
+	}
+	padded := append(binary.AppendUvarint(in[:0], page.Size+slack), b.Data[width:]...)
+	padded = append(append(padded, (slack-1)<<2), padding...)
+	decoded, err := s2.Decode(out, padded)
+	if err == nil && string(decoded[page.Size:]) != padding {
+		err = s2.ErrCorrupt
 	}
 	if err != nil {
 		return fmt.Errorf("decompress block %d: %w", b.Number, err)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/klauspost/compress/s2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
@@ -40,6 +41,11 @@ func FuzzUnpack(f *testing.F) {
 		if b.Unpack(dst) == nil {
 			require.NoError(t, b.Unpack(other))
 			require.Equal(t, dst[:page.Size], other, "some of what the page held before is left")
+		}
+		if length, _ := s2.DecodedLen(data); length == page.Size && len(data) < page.Size {
+			if plain, err := s2.Decode(nil, data); err == nil {
+				require.Equal(t, plain, other)
+			}
 		}
 		require.True(t, page.IsZero(dst[page.Size:]), "wrote past the page")
 	})

@@ -19,17 +19,6 @@ type index struct {
 	live map[serial]int64
 }
 
-const groupSize = 16
-
-// A group holds the extents of neighbouring pages without padding or pointers.
-// The extent of an Absent page is zero.
-type group struct {
-	files     [groupSize]serial
-	offsets   [groupSize]uint32
-	checksums [groupSize]uint32
-	lengths   [groupSize]uint16
-}
-
 func newIndex(pages int) index {
 	return index{tree: hashtree.New(pages), groups: map[page.Number]*group{}, live: map[serial]int64{}}
 }
@@ -39,32 +28,32 @@ func (x *index) get(n page.Number) entry {
 }
 
 func (x *index) extent(n page.Number) extent {
-	g, i := x.groups[n/groupSize], n%groupSize
+	g := x.groups[n/groupSize]
 	if g == nil {
 		return extent{}
 	}
-	return extent{file: g.files[i], offset: g.offsets[i], checksum: g.checksums[i], length: g.lengths[i]}
+	return g.extent(int(n % groupSize))
 }
 
 func (x *index) set(e entry) {
 	if e.hash == page.Absent {
 		e.extent = extent{}
 	}
-	old := x.extent(e.number)
-	if old == (extent{}) && e.hash == page.Absent {
-		return
-	}
-	x.live[old.file] -= old.space()
-	x.live[e.file] += e.space()
-	x.tree.Set(e.number, e.hash)
-
-	key, i := e.number/groupSize, e.number%groupSize
+	key, i := e.number/groupSize, int(e.number%groupSize)
 	g := x.groups[key]
 	if g == nil {
+		if e.hash == page.Absent {
+			return
+		}
 		g = new(group)
 		x.groups[key] = g
 	}
-	g.files[i], g.offsets[i], g.checksums[i], g.lengths[i] = e.file, e.offset, e.checksum, e.length
+	if old := g.extent(i); old != (extent{}) {
+		x.live[old.file] -= old.space()
+	}
+	x.live[e.file] += e.space()
+	x.tree.Set(e.number, e.hash)
+	g.set(i, e.extent)
 	if e.hash == page.Absent && *g == (group{}) {
 		delete(x.groups, key)
 	}

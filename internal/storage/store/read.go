@@ -31,7 +31,10 @@ var scratches = sync.Pool{New: func() any { return new([]byte) }}
 
 // Get returns the given pages as they are stored, in the same order. A page that
 // the store lacks has the hash page.Absent.
-func (s *Store) Get(numbers []page.Number) ([]Block, error) {
+func (s *Store) Get(numbers []page.Number) ([]Block, error) { return s.GetIn(nil, numbers) }
+
+// GetIn is Get, but reads the data into room as far as that goes.
+func (s *Store) GetIn(room []byte, numbers []page.Number) ([]Block, error) {
 	if len(numbers) > 0 {
 		if err := s.checkRange(slices.Max(numbers), 1); err != nil {
 			return nil, err
@@ -39,7 +42,7 @@ func (s *Store) Get(numbers []page.Number) ([]Block, error) {
 	}
 	s.files.RLock()
 	defer s.files.RUnlock()
-	return s.blocks(s.lookUpWith(s.shown, len(numbers), func(i int) page.Number { return numbers[i] }))
+	return s.blocks(room, s.lookUpWith(s.shown, len(numbers), func(i int) page.Number { return numbers[i] }))
 }
 
 // Changes returns the first pages, up to limit, whose hashes differ from those in the tree. They are
@@ -56,12 +59,12 @@ func (s *Store) Changes(since *hashtree.Tree, limit int) ([]Block, error) {
 		}
 	}
 	s.mu.Unlock()
-	return s.blocks(entries)
+	return s.blocks(nil, entries)
 }
 
 // blocks reads entries that were looked up while the caller has held files.
-func (s *Store) blocks(entries []entry) ([]Block, error) {
-	data, err := s.fetch(entries)
+func (s *Store) blocks(room []byte, entries []entry) ([]Block, error) {
+	data, err := s.fetch(room, entries)
 	if err != nil {
 		return nil, err
 	}
@@ -114,10 +117,15 @@ func (s *Store) lookUpWith(get func(page.Number) entry, count int, number func(i
 }
 
 // fetch returns each entry's data, unchecked.
-func (s *Store) fetch(entries []entry) ([][]byte, error) {
+func (s *Store) fetch(room []byte, entries []entry) ([][]byte, error) {
 	data := make([][]byte, 0, len(entries))
 	for _, r := range runs(entries) {
-		span := make([]byte, r.end-r.start)
+		var span []byte
+		if size := int(r.end - r.start); size <= len(room) {
+			span, room = room[:size], room[size:]
+		} else {
+			span = make([]byte, size)
+		}
 		if err := s.readSpan(r, span); err != nil {
 			return nil, err
 		}

@@ -89,8 +89,8 @@ func (s *Store) recall(seg *segment) (head, error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for key, g := range s.index.groups {
-		for i, file := range g.files {
-			if file == seg.serial {
+		for i := range groupSize {
+			if g.extent(i).file == seg.serial {
 				h.entries = append(h.entries, s.index.get(key*groupSize+page.Number(i)))
 			}
 		}
@@ -128,7 +128,7 @@ func (s *Store) continueRewrite() error {
 		}
 		todo = todo[count:]
 	}
-	data, err := s.fetch(entries) // only Tidy and Close change open
+	data, err := s.fetch(nil, entries) // only Tidy and Close change open
 	if err != nil {
 		return err
 	}
@@ -160,6 +160,7 @@ func (s *Store) finishRewrite(w *rewrite) error {
 		return err
 	}
 	s.repoint(w)
+	s.rescueFormer(w)
 	defer s.room.giveBack(w.taken, false)
 
 	s.files.Lock()

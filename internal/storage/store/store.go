@@ -50,6 +50,8 @@ type Store struct {
 	mu       sync.RWMutex // never held during I/O
 	segments []*segment   // oldest first; empty once closed
 	index    index
+	former   former
+	views    []*View
 	stamp    Stamp
 	staged   map[page.Number]stagedBlock
 	ahead    *hashtree.Tree // the index's with the staged blocks; nil if there are none
@@ -125,6 +127,8 @@ func (s *Store) apply(seg *segment, h head, end int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, e := range h.entries {
+		s.former.note(&s.index, e.number)
+		s.noteViews(e.number)
 		s.index.set(e)
 		s.uncover(e.number)
 	}
@@ -150,6 +154,13 @@ func (s *Store) Tree() *hashtree.Tree {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.index.tree.Clone()
+}
+
+// ShareHashes has the store's hashes take no memory of their own where they are the same as a tree's.
+func (s *Store) ShareHashes(other *hashtree.Tree) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.index.tree.Share(other)
 }
 
 // Hash returns the hash of page n, which is page.Absent if the store lacks it.
@@ -190,6 +201,7 @@ func (s *Store) Close() error {
 	for _, seg := range s.open {
 		err = errors.Join(err, seg.Close())
 	}
+	s.former.follow(nil)
 	s.open, s.segments, s.refusal = nil, nil, ErrClosed
 	return err
 }

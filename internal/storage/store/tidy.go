@@ -52,6 +52,8 @@ func (s *Store) Tidy() (more bool, err error) {
 	switch u := s.usage(); {
 	case u.full:
 		err = s.startSegment()
+	case s.heldBack():
+		return false, nil
 	case s.rewrite != nil:
 		err = s.continueRewrite()
 	case u.wasteful:

@@ -36,13 +36,13 @@ mv "$root/outside" "$work"
 inside --net chroot "$root" /opt/guest/setup.sh
 
 # A boot partition from 1 MiB, and the root from 64 MiB.
-truncate -s 4G "$disk"
+truncate -s 8G "$disk"
 printf '%s\n' 1M,63M,e,'*' 64M | sfdisk -q "$disk"
 dd if=/usr/lib/syslinux/mbr/mbr.bin of="$disk" conv=notrunc status=none
 mformat -i "$disk@@1M" -T $((63 * 2048)) -H 2048 -h 64 -s 32
 mcopy -i "$disk@@1M" "$root"/{vmlinuz,initrd.img,opt/guest/syslinux.cfg} ::
 syslinux --install --offset $((1 << 20)) "$disk"
-mkfs.ext4 -q -F -b 4096 -E lazy_itable_init=0,offset=$((64 << 20)) -d "$root" "$disk" $((4096 - 64))M
+mkfs.ext4 -q -F -b 4096 -E lazy_itable_init=0,offset=$((64 << 20)) -d "$root" "$disk" $((8192 - 64))M
 chmod 400 "$disk"
 mv "$disk" "$work/base.raw"
 rm -rf --one-file-system "$root"

@@ -50,6 +50,18 @@ func (d *Desktop) Start(activity string) error {
 	return err
 }
 
+// Fill gives the desktop the user's files from a server, unless it has them, and opens as much as a busy user would.
+func (d *Desktop) Fill(seed uint, server string) error {
+	_, err := d.ask(fmt.Sprint("fill ", seed, " ", server), "FILLED")
+	return err
+}
+
+// Reboot has the guest restart itself, which does not clear its memory, and returns when it is ready again.
+func (d *Desktop) Reboot() error {
+	_, err := d.ask("reboot", "READY")
+	return err
+}
+
 // Check ends the activity. It fails unless each application is still the process that it was, and responds to the keyboard.
 func (d *Desktop) Check() error {
 	fault, err := d.ask("check", "FAULT")

@@ -17,11 +17,20 @@ const (
 	CPUs        = 3
 )
 
-//go:embed build-image.sh guest
+//go:embed *.sh guest
 var scripts embed.FS
 
 // BuildImage makes base.raw in the work folder, unless it is there. An empty mirror means this machine's apt source.
 func BuildImage(ctx context.Context, work, mirror string) error {
+	return runScript(ctx, "build-image.sh", work, mirror)
+}
+
+// GatherFiles puts the files that Desktop.Fill fetches in the work folder, unless they are there.
+func GatherFiles(ctx context.Context, work string) error {
+	return runScript(ctx, "gather-files.sh", work)
+}
+
+func runScript(ctx context.Context, name string, args ...string) error {
 	dir, err := os.MkdirTemp("", "office")
 	if err != nil {
 		return err
@@ -30,8 +39,8 @@ func BuildImage(ctx context.Context, work, mirror string) error {
 	if err := os.CopyFS(dir, scripts); err != nil {
 		return err
 	}
-	if err := Command(ctx, "bash", filepath.Join(dir, "build-image.sh"), work, mirror).Run(); err != nil {
-		return fmt.Errorf("build the image: %w", err)
+	if err := Command(ctx, "bash", append([]string{filepath.Join(dir, name)}, args...)...).Run(); err != nil {
+		return fmt.Errorf("%s: %w", name, err)
 	}
 	return nil
 }

@@ -3,7 +3,7 @@
 
 import { call } from './api.js'
 import { byId, h, patch } from './dom.js'
-import { ago, bytes, num, seconds, span, word } from './format.js'
+import { ago, bytes, date, num, seconds, span, word } from './format.js'
 import { button, figures, health, muted, notice } from './parts.js'
 import { cluster, explain, href, poll, redraw } from './state.js'
 
@@ -31,7 +31,7 @@ export function toast(text) {
 }
 
 /** @param {Question} q */
-function ask(q) {
+export function ask(q) {
   question = q
   redraw()
 }
@@ -93,7 +93,7 @@ function revisionFrom(read) {
 }
 
 /** @param {string} name */
-const revisionOf = name => revisionFrom(() => call('GetDesktop', { name }))
+export const revisionOf = name => revisionFrom(() => call('GetDesktop', { name }))
 
 /** @param {string} target a site, or one of its nodes */
 const revisionAt = target => revisionFrom(() => call('GetRevision', { site: target.split('/')[0] }))
@@ -101,7 +101,7 @@ const revisionAt = target => revisionFrom(() => call('GetRevision', { site: targ
 /** @param {Desktop | undefined} d */
 function replaces(d) {
   const m = d?.moves?.find(m => !m.ended)
-  return h('div.alarms', { id: 'replaces' }, m && notice('warn', `It is already moving to ${m.toNode ?? m.to}, at the request of ${m.byUser ? 'its user' : m.by ?? 'an operator'}. A new move replaces that one.`))
+  return h('div.alarms', { id: 'replaces' }, m && notice('warn', `It is already moving to ${m.toNode ?? m.to}, ${unasked(m) ? 'ahead of its user' : `at the request of ${m.byUser ? 'its user' : m.by ?? 'an operator'}`}. A new move replaces that one.`))
 }
 
 /** @param {Desktop | undefined} d */
@@ -145,10 +145,37 @@ export function moveDesktop({ name, site, host }) {
   })
 }
 
+/** @param {string} name */
+export function takeSnapshot(name) {
+  const requestId = crypto.getRandomValues(new Uint32Array(2)).join('-'), seen = revisionOf(name)
+  let snapshot = ''
+  ask({
+    title: `Take a snapshot of ${name}`,
+    body: () => [
+      h('label', {}, 'Its name', h('input', { id: 'snapshot', required: true, autocomplete: 'off', oninput: event => { snapshot = event.target.value.trim() } })),
+      h('p', {}, muted('It keeps the disk as it is now. The desktop is not paused.')),
+    ],
+    actions: [['Take it', async () => call('TakeSnapshot', { requestId, name, snapshot, seen: await seen() }).then(() => `Took ${name}@${snapshot}.`)]],
+  })
+}
+
+/** @param {Desktop} d @param {Snapshot} s */
+export const rollBack = (d, s, seen = revisionOf(d.name)) => ask({
+  title: `Roll ${d.name} back to ${s.name}?`,
+  body: () => [
+    word(d.state) !== 'stopped' && notice('warn', 'Its power is cut, so whatever its user has not saved is lost. It boots again afterwards.'),
+    h('p', {}, `Its disk goes back to how it was on ${date(s.taken)}. The disk as it is now is kept as a snapshot, so this can be undone.`),
+  ],
+  actions: [['Roll back', async () => {
+    const { undo } = await call('RollBackDesktop', { name: d.name, snapshot: s.id, seen: await seen() })
+    return `Rolled ${d.name} back.${undo ? ` To undo that, roll back to ${undo.name}.` : ''}`
+  }]],
+})
+
 /** @param {Move} m */
 export const cancelMove = m => ask({
   title: `Cancel the move of ${m.desktop}?`,
-  body: () => [h('p', {}, `${m.byUser ? 'Its user' : 'An operator'} asked for it to go to ${m.toNode ?? m.to}, ${ago(m.requested)}. It will stay at ${m.from}.`)],
+  body: () => [h('p', {}, `${unasked(m) ? 'Its host' : m.byUser ? 'Its user' : 'An operator'} asked for it to go to ${m.toNode ?? m.to}, ${ago(m.requested)}. It will stay at ${m.from}.`)],
   actions: [['Cancel the move', async () => {
     const state = word((await call('CancelMove', { name: m.desktop, id: m.id })).move.state)
     return state === 'cancelled' ? `Cancelled the move of ${m.desktop}.` : `Too late: the move of ${m.desktop} has ended as ${state}.`
@@ -168,3 +195,9 @@ export const undrain = (target, seen = revisionAt(target)) => ask({
   body: () => [h('p', {}, 'It takes desktops again, and the drain’s moves are cancelled. Desktops that have left stay where they are.')],
   actions: [['Undrain', async () => call('EndDrain', { target, seen: await seen() }).then(() => `${target} takes desktops again.`)]],
 })
+
+/**
+ * Reports whether a host began the move by itself.
+ * @param {Move} m
+ */
+export const unasked = m => m.kind === 'MOVE_KIND_AHEAD' || m.kind === 'MOVE_KIND_RETREAT'

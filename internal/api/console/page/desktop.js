@@ -1,11 +1,13 @@
 // @ts-check
-// One desktop, with its standbys and its moves.
+// One desktop, with its standbys, its moves and its snapshots.
 
 import { moveDesktop } from './actions.js'
 import { h } from './dom.js'
-import { ago, bytes, date, seconds, span } from './format.js'
+import { ago, bytes, date, num, seconds, span } from './format.js'
 import { moveCard, moveTable } from './move.js'
 import { badge, button, card, empty, figures, muted, notice, row, staleness, stateBadge, table } from './parts.js'
+import { snapshots } from './snapshots.js'
+import { powerButtons } from './power.js'
 import { href, may, poll } from './state.js'
 
 const recalledMoves = 1000
@@ -36,6 +38,15 @@ function standbys(name) {
 const stalls = d => d.stalls && card('Stalls', muted('Stops of over 500 ms'), table(['Cause', '#Length', '#Ended'],
   [...d.stalls].reverse().map(s => row({}, [s.rebooted && badge('rebooted', 'warn'), h('span.prose', {}, s.cause)], (s.lengthAtMost ? 'at least ' : '') + span(seconds(s.length)), muted(ago(s.ended))))))
 
+/** @param {Desktop} d */
+function outlook({ outlook: o, bookings }) {
+  const plan = o?.staysBecause ? `It does not go ahead now: ${o.staysBecause}` : o?.goesAhead && `It goes ahead to ${o.goesAheadTo} from ${date(o.goesAhead)}`
+  const weekday = new Intl.DateTimeFormat(undefined, { weekday: 'short', hour: '2-digit', minute: '2-digit' })
+  return (o?.trips || bookings) && card('Its user’s week', plan && muted(plan), h('div', { id: 'outlook' },
+    o?.trips && table(['Expected', 'At', '#Chance'], o.trips.map(t => row({}, weekday.format(new Date(t.time)), t.to, `${Math.round(100 * num(t.chance))}%`))),
+    bookings && table(['Booked', 'At'], bookings.map(b => row({}, b.date, b.site ?? 'home')))))
+}
+
 /** @param {Timestamp} time */
 function failover(time) {
   const left = Math.ceil((Date.parse(time) - Date.now()) / 1000)
@@ -51,8 +62,8 @@ export function desktop({ name = '', move: id }) {
   const chosen = kept ?? recalled?.value?.moves?.find(m => m.id === id)
   const title = h('div.title', {}, h('h1', {}, h('a.muted', { href: href('desktops') }, 'Desktops'), muted(' / '), name),
     d && (answer.error ? badge('old') : stateBadge(d)), h('a', { id: 'history', href: href('history', { subject: name }) }, 'History'),
-    d && may('helpdesk') && !d.deletion && button('Move…', () => moveDesktop(d), { id: 'move', class: 'primary' }))
-  if (!d) return [title, staleness(answer) ?? empty('Finding it…'), chosen && moveCard(chosen)]
+    d && may('helpdesk') && !d.deletion && h('span.orders', {}, powerButtons(d), button('Move…', () => moveDesktop(d), { id: 'move', class: 'primary' })))
+  if (!d) return [title, staleness(answer) ?? empty('Finding it…'), chosen && moveCard(chosen), answer.error && snapshots(name)]
   return [
     title,
     staleness(answer),
@@ -61,15 +72,19 @@ export function desktop({ name = '', move: id }) {
     d.deletion && notice('warn', h('span', { id: 'deletion' },
       `Deleted by ${d.deletion.operator}, ${ago(d.deletion.deleted)}. It can be restored until ${date(d.deletion.until)}, with `, h('code', {}, `driftdesk desktop restore ${name}`), '.')),
     d.pin && notice('', h('span', { id: 'pin' }, `Pinned by ${d.pin.operator}`, d.pin.reason && [': ', h('bdi', {}, d.pin.reason)])),
+    d.cameAhead && notice('', h('span', { id: 'ahead' }, `It came here ahead of its user, ${ago(d.cameAhead)}.`)),
     h('section.card.totals', {}, figures([
       ['Host', h('a', { id: 'host', href: href('nodes', { site: d.site }) }, d.host ?? d.site), `replicas on ${d.replicas?.join(', ') ?? 'no node'}`],
       ['User', d.user ?? '–', d.user && (d.pin ? 'may not move it' : 'may move it')],
       ['Image', d.image ?? '–', `epoch ${d.epoch}`],
       ['Memory', bytes(d.memoryBytes)],
       ['Disk', bytes(d.diskBytes), `${bytes(d.overlayBytes)} of its own`],
+      ['Off-site copy', h('span', { id: 'offsite', class: d.offsite?.missesGoal && 'alert' }, d.offsite ? d.offsite.site ?? 'none' : '–'),
+        [d.offsite?.asOf && `as of ${ago(d.offsite.asOf)}`, d.offsite?.missesGoal && 'misses the goal'].filter(Boolean).join(', ')],
     ])),
     h('div.split', {},
-      h('div.stack', {}, !d.deletion && standbys(name), moves.length > 0 && card('Moves', null, moveTable(moves, chosen, m => href('desktop', { name, move: m.id }), true)), stalls(d)),
+      h('div.stack', {}, !d.deletion && standbys(name), moves.length > 0 && card('Moves', null, moveTable(moves, chosen, m => href('desktop', { name, move: m.id }), true)), outlook(d), stalls(d)),
       h('div.stack', {}, chosen ? moveCard({ ...chosen, old: Boolean(answer.error) }) : card('Convergence', null, empty(!recalled ? 'Its record has no move. History has any from before a recovery.' : recalled.value ? 'No site that answers still holds that move.' : 'Asking the sites…')))),
+    snapshots(name, d),
   ]
 }

@@ -11,7 +11,7 @@ import { href, may, narrow, poll, silentSites } from './state.js'
 const refreshEvery = 3000
 const shownStandbys = 3
 
-const filters = { '': 'All', moving: 'Moving', stopped: 'Stopped', troubled: 'Need attention', rebooted: 'Rebooted', unreachable: 'Out of reach', deleted: 'Deleted' }
+const filters = { '': 'All', moving: 'Moving', stopped: 'Stopped', troubled: 'Need attention', rebooted: 'Rebooted', unreachable: 'Out of reach', exposed: 'Exposed', deleted: 'Deleted' }
 
 /**
  * Stays in view while the next is on its way.
@@ -24,7 +24,7 @@ function desktopRow(d) {
   if (d.hearsay) return row({ 'data-key': d.name, class: 'old' }, desktopLink(d.name), '', d.trouble ? [badge('lost', 'bad'), h('span.prose', {}, d.trouble)] : badge('old'), muted(`last heard of at ${d.site}`), '', '', '', '', '')
   const m = d.move, standbys = d.deletion ? [] : d.standbySites ?? []
   return row({ 'data-key': d.name },
-    desktopLink(d.name), d.user ?? muted('–'), [stateBadge(d), d.degraded && badge('degraded'), d.pinned && badge('pinned'), d.trouble && h('span.prose', {}, d.trouble), d.deletion && muted(`until ${date(d.deletion.until)}`)],
+    desktopLink(d.name), d.user ?? muted('–'), [stateBadge(d), d.degraded && badge('degraded'), d.offsite?.missesGoal && badge(d.offsite.site ? 'old off-site copy' : 'no off-site copy', 'warn'), d.pinned && badge('pinned'), d.trouble && h('span.prose', {}, d.trouble), d.deletion && muted(`until ${date(d.deletion.until)}`)],
     d.host ?? d.site, d.image, bytes(d.memoryBytes),
     standbys.length ? [...standbys.slice(0, shownStandbys).map(site => h('span.chip', {}, site)), standbys.length > shownStandbys && muted(`+${standbys.length - shownStandbys}`)] : muted('–'),
     m ? [badge(word(m.state)), muted(`to ${m.toNode ?? m.to}${m.ended ? `, ${ago(m.ended)}` : ''}`)] : muted('–'),

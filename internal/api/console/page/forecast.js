@@ -16,7 +16,7 @@ const shownSites = 8, shownMoves = 25
 let replays = 0
 
 /** Returns the orders that a forecast rests on. */
-const orders = () => JSON.stringify(cluster.sites.map(({ site }) => [site.name, site.uplinkMbit, site.copyAheadOff, site.draining, site.movesPaused]))
+const orders = () => JSON.stringify(cluster.sites.map(({ site }) => [site.name, site.uplinkMbit, site.downlinkMbit, site.copyAheadOff, site.draining, site.movesPaused]))
 
 /** @param {Record<string, string>} params */
 function whatIf({ faster = '', mbit = '', commuters = '' }) {
@@ -49,7 +49,7 @@ function need(s) {
 function siteCard(sites, chosen, params) {
   const rows = sites.slice(0, params.links ? sites.length : shownSites).map(s => row({ 'data-key': s.site, class: s === chosen && 'chosen' },
     h('a.name', { href: href('rush', { ...params, link: s.site }), 'aria-current': s === chosen && 'true' }, s.site),
-    count(num(s.moves)), shareBadge(s.onTimePercent), demand(s.in), demand(s.out), `${s.mbit} Mbit/s`, need(s)))
+    count(num(s.moves)), shareBadge(s.onTimePercent), demand(s.in), demand(s.out), `${s.inMbit === s.outMbit ? s.mbit : `${s.inMbit} in, ${s.outMbit} out`} Mbit/s`, need(s)))
   return card('Sites', muted('Bytes due, against what the link can carry by then'),
     h('div', { id: 'outlook' }, table(['Site', '#Moves', '#On time', 'Due in', 'Due out', '#Link', `For ${goal}%`], rows)),
     sites.length > rows.length && h('footer', {}, button(`Show all ${sites.length}`, () => narrow({ links: 'all' }))))
@@ -77,7 +77,7 @@ export function forecast(params) {
     f.closedSites && notice('bad', `Closed: ${f.closedSites.join(', ')}. No move arrives while a site is drained or its moves are paused, and this forecast supposes that it is open again.`),
     r.unreachableSites && notice('warn', `No answer from ${r.unreachableSites.join(', ')}. Trips from and to there are left out.`),
     r.lostSites && notice('warn', `Declared lost: ${r.lostSites.join(', ')}. Trips from and to there are left out.`),
-    slow > 0 && notice('warn', `Slow nodes: ${count(slow)} of the late moves, since such moves were late in the last day while their links had room.`),
+    slow > 0 && notice('warn', `Slow nodes: ${count(slow)} of the late moves, which their links would carry in time.`),
     Boolean(f.unmeasured) && notice('warn', `The churn of ${plural(num(f.unmeasured), 'desktop')} has not been measured yet, and is guessed.`),
     h('section.card.totals', {}, figures([
       ['Expected on time', h('span', { id: 'expected' }, total.onTimePercent === undefined ? '–' : percent(total.onTimePercent)), `of ${plural(num(total.onTime) + num(total.late), 'move')} by ${clock(r.until, false)}`],

@@ -1,7 +1,7 @@
 // @ts-check
 // Moves, as rows of a table and one at a time.
 
-import { cancelMove } from './actions.js'
+import { cancelMove, unasked } from './actions.js'
 import { h } from './dom.js'
 import { ago, bytes, clock, num, plural, seconds, span, word } from './format.js'
 import { badge, button, card, desktopLink, empty, figures, meter, muted, notice, row, table } from './parts.js'
@@ -26,6 +26,12 @@ export const route = m => h('span.route', {}, m.from, muted(' → '), m.toNode ?
 
 /** @param {Move} m */
 export const lateBadge = m => m.punctuality === 'PUNCTUALITY_LATE' && badge('late')
+
+/** @type {Record<string, string>} */
+const kinds = { MOVE_KIND_AHEAD: 'ahead', MOVE_KIND_FOUND: 'already there', MOVE_KIND_CORRECTION: 'after a wrong guess', MOVE_KIND_RETREAT: 'its user had not come' }
+
+/** @param {Move} m */
+export const kindBadge = m => m.kind && badge(kinds[m.kind])
 
 /** @param {Move} m */
 const saved = m => Math.max(num(m.wholeBytes) - num(m.bytesSent), 0)
@@ -56,7 +62,7 @@ export const moveTable = (moves, chosen, link, own = false) => table([own ? 'Req
   const current = m.id === chosen?.id && m.desktop === chosen.desktop
   return row({ 'data-key': `${m.desktop} ${m.id}`, class: `pick ${current ? 'chosen' : ''} ${m.old ? 'old' : ''}` },
     h('a.name', { href: link(m), 'aria-current': current && 'true', onclick: () => scrollTo({ top: 0 }) }, own ? clock(m.requested) : m.desktop),
-    route(m), [badge(m.old ? 'unknown' : word(m.state)), lateBadge(m), m.old && badge('old')], ...own ? [] : [gist(m), m.round ?? '–'], m.bytesSent ? bytes(m.bytesSent) : '–',
+    route(m), [badge(m.old ? 'unknown' : word(m.state)), kindBadge(m), lateBadge(m), m.old && badge('old')], ...own ? [] : [gist(m), m.round ?? '–'], m.bytesSent ? bytes(m.bytesSent) : '–',
     m.freeze ? span(seconds(m.freeze)) : '–', own ? span(seconds(m.took)) : muted(ago(m.ended ?? m.requested)))
 }))
 
@@ -70,7 +76,7 @@ export function moveCard(m, warning = null, outline = false) {
   const took = (Date.parse(m.ended ?? new Date().toISOString()) - Date.parse(m.requested)) / 1000
   const freeze = m.freeze ?? m.forecastFreeze
   return card([desktopLink(m.desktop), ' ', route(m)], [
-    h('span', { id: 'move-state' }, badge(state)), lateBadge(m),
+    h('span', { id: 'move-state' }, badge(state)), kindBadge(m), lateBadge(m),
     live && may('helpdesk') && button('Cancel…', () => cancelMove(m), { id: 'cancel', 'aria-label': `Cancel the move of ${m.desktop}` }),
   ],
   warning,
@@ -81,7 +87,7 @@ export function moveCard(m, warning = null, outline = false) {
     ['Sent', bytes(m.bytesSent), m.round ? `in ${plural(m.round, 'round')}` : ''],
     live ? ['Left', m.round ? bytes(m.bytesLeft) : '–', m.dirtyBytesPerSecond && `+${bytes(m.dirtyBytesPerSecond)}/s`]
       : ['Saved', h('span', { id: 'saved' }, arrived && m.wholeBytes ? savedPart(m) : '–'), arrived && m.wholeBytes && bytes(saved(m))],
-    [live ? 'So far' : 'Took', span(took), live && m.forecastArrival ? `${span(seconds(m.forecastArrival))} to go` : m.byUser ? 'for its user' : `for ${m.by ?? 'an operator'}`],
+    [live ? 'So far' : 'Took', span(took), live && m.forecastArrival ? `${span(seconds(m.forecastArrival))} to go` : unasked(m) ? 'unasked' : m.byUser || m.kind === 'MOVE_KIND_FOUND' ? 'for its user' : `for ${m.by ?? 'an operator'}`],
   ]),
   m.timeSpent && timeSpent(m.timeSpent),
   m.rounds ? plot(m, live) : empty(

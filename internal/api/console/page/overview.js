@@ -28,6 +28,12 @@ function knownMoves() {
 /** @param {string} filter of the list of desktops @param {number} n */
 const tally = (filter, n) => h('a', { id: filter, href: href('desktops', { filter }), class: n > 0 && 'alert' }, count(n))
 
+/** @param {typeof cluster.sites} sites @returns {Parameters<typeof figures>[0][number]} */
+function exposed(sites) {
+  if (sites.some(k => k.site.offsite?.noOtherSite)) return ['Exposed', h('span', { id: 'exposed' }, 'all'), 'one site, so no off-site copies']
+  return ['Exposed', tally('exposed', sum(sites, k => k.site.offsite?.missingGoal)), 'no recent off-site copy']
+}
+
 /** @param {Move[]} moves */
 function totals(moves) {
   const { sites } = cluster, fresh = sites.filter(k => !isOld(k)), nodes = sites.flatMap(k => k.site.nodes ?? [])
@@ -42,6 +48,7 @@ function totals(moves) {
     ['Out of reach', [tally('unreachable', sum(sites, k => isSilent(k) ? k.site.desktops : k.site.unreachableDesktops)), silent.some(k => !k.heard) && '+'],
       silent.length ? `with ${plural(silent.length, 'silent site')}` : 'with no live host'],
     ['Rebooted', tally('rebooted', sum(sites, k => k.site.rebootedDesktops)), 'in the last 24 hours'],
+    exposed(fresh),
     ['Moves in flight', h('a', { href: href('desktops', { filter: 'moving' }) }, count(sum(fresh, k => k.site.moves))), `${rate(sum(fresh, k => k.in?.moves))} on the links`],
     ['Between sites', rate(sum(fresh, k => carried(k.in))), `${rate(sum(fresh, k => k.in?.copyingAhead))} copying ahead`],
     ['Median freeze', freezes.length ? span(freezes[(freezes.length - 1) >> 1]) : '–', freezes.length ? `of ${freezes.length} recent, the longest ${span(Math.max(...freezes))}` : 'no recent arrivals'],

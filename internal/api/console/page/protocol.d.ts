@@ -8,10 +8,14 @@ type Timestamp = string
 
 interface ClusterNode { name: string, up?: boolean, voter?: boolean, release?: string, draining?: boolean, desktops?: number, memoryBytes?: Uint64, memoryUsedBytes?: Uint64 }
 
+interface OffsiteCopy { site?: string, asOf?: Timestamp, noneSince?: Timestamp, missesGoal?: boolean }
+interface OffsiteCopies { goal?: Duration, noOtherSite?: boolean, copied?: number, uncopied?: number, fresh?: number, missingGoal?: number, oldest?: Duration }
+
 interface Site {
+  offsite?: OffsiteCopies
   name: string, error?: string, leader?: string, nodes?: ClusterNode[], alarms?: string[]
   desktops?: number, moves?: number, degradedDesktops?: number, draining?: boolean, movesPaused?: boolean
-  copyAheadOff?: boolean, uplinkMbit?: number, rebootedDesktops?: number, unreachableDesktops?: number
+  copyAheadOff?: boolean, uplinkMbit?: number, downlinkMbit?: number, rebootedDesktops?: number, unreachableDesktops?: number
 }
 
 interface LinkLoad { capacity?: Uint64, moves?: Uint64, copyingAhead?: Uint64, users?: Uint64, fromSites?: Record<string, Uint64> }
@@ -27,7 +31,7 @@ interface Move {
   requested: Timestamp, ended?: Timestamp, round?: number, rounds?: Round[], attempts?: number, movesAhead?: number
   bytesLeft?: Uint64, bytesSent?: Uint64, wholeBytes?: Uint64, lastDeltaBytes?: Uint64, dirtyBytesPerSecond?: Uint64
   freeze?: Duration, forecastFreeze?: Duration, forecastArrival?: Duration
-  by?: string, user?: string, took?: Duration, timeSpent?: TimeSpent, punctuality?: string, reboot?: { cause: string }
+  by?: string, user?: string, took?: Duration, timeSpent?: TimeSpent, punctuality?: string, kind?: string, reboot?: { cause: string }
   /** The page's own mark, for one whose site no longer answers. */
   old?: boolean
 }
@@ -38,6 +42,7 @@ interface Spread { median: Duration, p95: Duration, max: Duration }
 
 interface MoveFigures {
   onTime?: number, late?: number, onTimePercent?: number, refusedOrFailed?: number, overdue?: number, uncounted?: number
+  movedAhead?: number, found?: number, wrongGuesses?: number
   wait?: Spread, freeze?: Spread, timeSpent?: TimeSpent
 }
 
@@ -53,22 +58,28 @@ interface RushReport {
 
 interface LinkDemand { dueBytes?: Uint64, roomBytes?: Uint64, by: Timestamp }
 
-interface SiteForecast { site: string, moves?: number, late?: number, lateWithRoom?: number, onTimePercent?: number, in?: LinkDemand, out?: LinkDemand, mbit: number, neededMbit?: number }
+interface SiteForecast { site: string, moves?: number, late?: number, lateWithRoom?: number, onTimePercent?: number, in?: LinkDemand, out?: LinkDemand, mbit: number, inMbit: number, outMbit: number, neededMbit?: number }
 
 interface Deletion { operator: string, deleted: Timestamp, until: Timestamp }
 
+interface Outlook { trips?: { to: string, time: Timestamp, chance?: number }[], goesAheadTo?: string, goesAhead?: Timestamp, staysBecause?: string }
+
 interface Desktop {
+  offsite?: OffsiteCopy
   name: string, state?: string, site: string, host?: string, epoch: Uint64, replicas?: string[], user?: string, image?: string
   memoryBytes: Uint64, diskBytes: Uint64, overlayBytes?: Uint64, moves?: Move[], pin?: { operator: string, reason?: string }
   stalls?: { ended: Timestamp, length: Duration, cause: string, rebooted?: boolean, lengthAtMost?: Duration }[], deletion?: Deletion, trouble?: string, failsOver?: Timestamp, guestAtFault?: boolean
+  cameAhead?: Timestamp, bookings?: { date: string, site?: string }[], outlook?: Outlook
 }
 
 interface DesktopSummary {
   name: string, site: string, hearsay?: boolean, state?: string, host?: string, user?: string, image?: string
-  memoryBytes?: Uint64, standbySites?: string[], move?: Move, degraded?: boolean, pinned?: boolean, deletion?: Deletion, trouble?: string
+  memoryBytes?: Uint64, standbySites?: string[], move?: Move, degraded?: boolean, pinned?: boolean, offsite?: OffsiteCopy, deletion?: Deletion, trouble?: string
 }
 
 interface Standby { site: string, error?: string, keeper?: string, refreshed?: boolean, bytesBehind?: Uint64, compared?: Timestamp, diskAsOf?: Timestamp, obstacle?: string }
+
+interface Snapshot { id: string, name: string, kind: string, taken: Timestamp, by?: string, sites?: string[], stray?: boolean }
 
 interface SiteSkew { site: string, named?: boolean, desktops?: number, lacks?: { layer: string, nodes: string[], wholeSite?: boolean }[] }
 
@@ -90,6 +101,9 @@ interface Procedures {
     { desktops?: DesktopSummary[], matches?: number, more?: boolean, unreachableSites?: string[] },
   ]
   GetDesktop: [{ name: string, withDeleted?: boolean }, { desktop: Desktop, revision?: string }]
+  ListSnapshots: [{ name: string }, { snapshots?: Snapshot[], bytes?: Uint64, unreachableSites?: string[] }]
+  TakeSnapshot: [{ requestId: string, name: string, snapshot: string, seen?: string }, { snapshot: Snapshot }]
+  RollBackDesktop: [{ name: string, snapshot: string, seen?: string }, { undo?: Snapshot }]
   ListStandbys: [{ name: string }, { standbys?: Standby[] }]
   GetImageSkew: [{}, { images?: ImageSkew[], unreachableSites?: string[], unreachableNodes?: string[] }]
   ListEvents: [
@@ -102,6 +116,9 @@ interface Procedures {
   ForecastMove: [{ name: string, to: string }, Forecast]
   RequestMove: [{ id: string, name: string, to: string, seen?: string }, { move: Move }]
   PrepareMove: [{ name: string, site: string, seen?: string }, {}]
+  StartDesktop: [{ name: string, seen?: string }, {}]
+  RestartDesktop: [{ name: string, seen?: string }, {}]
+  StopDesktop: [{ name: string, force: boolean, seen?: string }, {}]
   CancelMove: [{ name: string, id: string }, { move: Move }]
   ListDrains: [{ site: string }, { drains?: Drain[] }]
   GetRevision: [{ site: string }, { revision?: string }]

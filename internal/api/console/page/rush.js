@@ -4,7 +4,7 @@
 import { h } from './dom.js'
 import { forecast } from './forecast.js'
 import { bytes, clock, count, num, percent, plural, rate, seconds, span, word } from './format.js'
-import { lateBadge, route } from './move.js'
+import { kindBadge, lateBadge, route } from './move.js'
 import { badge, button, card, empty, figures, muted, notice, row, searchBox, segments, siteChoice, staleness, table } from './parts.js'
 import { charts, linkName, shareBadge } from './shares.js'
 import { href, narrow, poll } from './state.js'
@@ -52,7 +52,7 @@ function linkCard(links, chosen, params) {
 /** @param {Move} m */
 const moveRow = m => row({ 'data-key': `${m.desktop} ${m.id} ${m.requested}`, class: 'pick' },
   h('a.name', { href: href('desktop', { name: m.desktop, move: m.id }) }, m.user ?? m.desktop), m.desktop, route(m), clock(m.requested),
-  [badge(word(m.state)), lateBadge(m)], span(seconds(m.took)), bytes(m.bytesSent),
+  [badge(word(m.state)), kindBadge(m), lateBadge(m)], span(seconds(m.took)), bytes(m.bytesSent),
   h('span.gist', {}, m.timeSpent && timeMeter(m.timeSpent), muted(m.ended && m.reason || m.timeSpent && chiefPart(m.timeSpent) || m.reason)))
 
 /** @param {RushReport} r @param {Record<string, string>} params */
@@ -89,6 +89,8 @@ function report(params) {
     r.lostSites && notice('warn', `Declared lost: ${r.lostSites.join(', ')}. Moves that ended there are left out.`),
     r.truncatedSites && notice('warn', `The history at ${r.truncatedSites.join(', ')} does not reach back that far.`),
     totals(r),
+    num(r.total.movedAhead) + num(r.total.found) + num(r.total.wrongGuesses) > 0 && notice('', h('span', { id: 'guesses' },
+      `${plural(num(r.total.movedAhead), 'desktop')} moved ahead, and ${plural(num(r.total.found), 'user')} found theirs already there, which counts as on time. Wrong guesses: ${count(num(r.total.wrongGuesses))}.`)),
     ...links.length ? [charts(r, [chosen]), linkCard(links, chosen, params)] : [h('section.card', {}, empty(idle))],
     (links.length > 0 || counted(r.total) > 0) && moveCard(r, params),
   ]

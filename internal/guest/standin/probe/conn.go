@@ -10,6 +10,7 @@ import (
 	"net"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -39,6 +40,9 @@ type Setup struct {
 	Key     workload.Key // the one that its base image was made with
 	Seed    uint64       // decides its content and timing; give each desktop its own
 	Tape    string       // the path of the tape that fills its memory, if one does
+
+	// Hush is added to the second between two Beats, where there are more desktops than the observer could hear.
+	Hush time.Duration `cbor:",omitempty"`
 }
 
 // Orders are all that the observer now wants of a desktop. Each of the desktop's processes gets
@@ -66,16 +70,15 @@ func Dial(ctx context.Context, address string, self Process) (*Conn, Orders, err
 		return nil, Orders{}, err
 	}
 	var conn net.Conn
-	if filepath.IsAbs(address) {
-		conn, err = socket.Dial(ctx, address)
-	} else {
-		conn, err = new(net.Dialer).DialContext(ctx, "tcp", address)
+	if !filepath.IsAbs(address) {
+		conn, err = dialStream(ctx, address, boot)
+	} else if conn, err = socket.Dial(ctx, address); err == nil {
+		conn = nonblock.Wrap(conn.(nonblock.Socket))
 	}
 	if err != nil {
 		return nil, Orders{}, fmt.Errorf("reach the observer: %w", err)
 	}
-	conn = nonblock.Wrap(conn.(nonblock.Socket))
-	self.Boot, self.Dialled = boot, clock.Now()
+	self.Boot = boot
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	c := &Conn{conn: conn, in: bufio.NewReaderSize(conn, 1024)}
 	var orders Orders

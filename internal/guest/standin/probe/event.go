@@ -34,10 +34,7 @@ type Process struct {
 	Guest   string       // its guest ID, which no other process has
 	Node    cluster.Node // from NodeVariable
 	PID     int
-
-	// Dial sets these.
-	Boot    string // its machine's boot ID
-	Dialled clock.Time
+	Boot    string // its machine's boot ID, which Dial sets
 }
 
 // A Kind says what an Event reports, and so which of its fields are set besides At and Epoch.

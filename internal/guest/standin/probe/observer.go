@@ -50,12 +50,24 @@ func Listen(path string, handle func(Process, Event)) (*Observer, error) {
 // ListenTCP is Listen for desktops on other machines. It asks for no credential, so the address must be on a private network.
 // An event that a machine had not yet sent when it lost power is lost, and Gone may be some seconds late.
 func ListenTCP(ctx context.Context, address string, handle func(Process, Event)) (*Observer, error) {
+	boot, err := clock.Boot()
+	if err != nil {
+		return nil, err
+	}
 	config := net.ListenConfig{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 10}}
 	listener, err := config.Listen(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	return &Observer{clocks: &clocks{machines: map[machine]*offset{}}, listener: listener, handle: handle, desktops: map[string]*desktop{}}, nil
+	return &Observer{clocks: newClocks(boot), listener: listener, handle: handle, desktops: map[string]*desktop{}}, nil
+}
+
+// Doubt says why the events' times cannot be trusted, if they cannot.
+func (o *Observer) Doubt() error {
+	if o.clocks == nil {
+		return nil
+	}
+	return o.clocks.doubt()
 }
 
 // Env returns the NAME=VALUE pairs to add to the environment of a node's daemon.
@@ -80,7 +92,11 @@ func (o *Observer) Run(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("accept a desktop's probe: %w", err)
 		}
-		wg.Go(func() { o.serve(serving, nonblock.Wrap(conn.(nonblock.Socket))) })
+		serve := o.serve
+		if o.path == "" {
+			serve = o.serveStreams
+		}
+		wg.Go(func() { serve(serving, nonblock.Wrap(conn.(nonblock.Socket))) })
 	}
 }
 
@@ -97,7 +113,6 @@ func (o *Observer) serve(ctx context.Context, conn net.Conn) {
 	if readFrame(in, &process) != nil {
 		return
 	}
-	o.localise(process, &Event{At: process.Dialled})
 	d, err := o.find(process.Desktop)
 	if err != nil {
 		_ = writeFrame(conn, nil) // it hangs up either way
@@ -126,7 +141,7 @@ func (o *Observer) localise(p Process, e *Event) {
 	if o.clocks == nil {
 		return
 	}
-	lead := o.clocks.lead(p, e.At, clock.Now())
+	lead := o.clocks.lead(p.Boot, e.At, clock.Now())
 	if e.At = e.At.Add(lead); e.Kind == Stalled {
 		e.Since = e.Since.Add(lead)
 	}

@@ -3,6 +3,7 @@ package layer
 import (
 	"errors"
 	"fmt"
+	"runtime/debug"
 	"sort"
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
@@ -29,28 +30,40 @@ func (f *File) Next(n page.Number) (e Entry, err error) {
 
 // Find returns the first block with content h, unless that is zeros. Damage can make it miss.
 func (f *File) Find(h page.Hash) (n page.Number, ok bool) {
+	_, n, ok = f.find(h)
+	return n, ok
+}
+
+// FindSlot is Find for the block's slot.
+func (f *File) FindSlot(h page.Hash) (slot int, ok bool) {
+	slot, _, ok = f.find(h)
+	return slot, ok
+}
+
+func (f *File) find(h page.Hash) (slot int, n page.Number, ok bool) {
 	cells := 2 * f.Blocks()
 	if cells == 0 {
-		return 0, false
+		return 0, 0, false
 	}
 	err := f.use(func() error {
 		table := f.index[f.Blocks()*entrySize:]
 		for cell, tried := home(h, cells), 0; tried < cells; cell, tried = (cell+1)%cells, tried+1 {
-			slot := int(le.Uint32(table[cell*cellSize:])) - 1
+			slot = int(le.Uint32(table[cell*cellSize:])) - 1
 			if slot < 0 {
 				return nil
 			}
 			if slot >= f.Blocks() {
 				return errors.New("its hash table is damaged")
 			}
-			if e, err := f.entry(slot); err != nil || e.Hash == h {
-				n, ok = e.Number, true
+			if page.Hash(f.index[slot*entrySize+4:]) == h { // most searches find nothing, and need check nothing
+				e, err := f.entry(slot)
+				n, ok = e.Number, e.Hash == h
 				return err
 			}
 		}
 		return nil
 	})
-	return n, ok && err == nil
+	return slot, n, ok && err == nil
 }
 
 // seek returns the first slot whose block is n or later. The search trusts
@@ -81,7 +94,11 @@ func (f *File) entry(slot int) (Entry, error) {
 	if slot == f.Blocks() {
 		return Entry{Number: End}, nil
 	}
-	b := [entrySize]byte(f.index[slot*entrySize:])
+	return f.parseEntry(slot, f.index[slot*entrySize:])
+}
+
+func (f *File) parseEntry(slot int, raw []byte) (Entry, error) {
+	b := [entrySize]byte(raw)
 	if le.Uint32(b[checkOffset:]) != f.trailer.check(slot, b[:]) {
 		return Entry{}, fmt.Errorf("entry %d of its index is damaged", slot)
 	}
@@ -95,4 +112,19 @@ func (f *File) use(do func() error) error {
 		return f.corrupt(err)
 	}
 	return nil
+}
+
+// Guard runs do, which may touch a mapped index. A page of it that is truncated or unreadable raises SIGBUS, which becomes an error.
+func Guard(do func() error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		switch r := recover().(type) {
+		case nil:
+		case interface{ Addr() uintptr }:
+			err = errors.New("its index is truncated or unreadable")
+		default:
+			panic(r)
+		}
+	}()
+	return do()
 }

@@ -1,4 +1,4 @@
-package qcow2
+package qcow2_test
 
 import (
 	"bytes"
@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/storage/image/qcow2"
 	"github.com/driftdesk/driftdesk/internal/storage/image/source"
 )
 
@@ -20,7 +21,7 @@ func TestWritesInAnyOrderReadBack(t *testing.T) {
 		require.NoError(t, err)
 		defer f.Close()
 		want := make([]byte, page.Size*rapid.IntRange(1, 100).Draw(t, "blocks"))
-		w := NewWriter(f, int64(len(want)))
+		w := qcow2.NewWriter(f, int64(len(want)))
 		for i := range rapid.IntRange(0, 6).Draw(t, "writes") {
 			off := rapid.IntRange(0, len(want)).Draw(t, "offset")
 			data := bytes.Repeat([]byte{byte(i)}, rapid.IntRange(0, len(want)-off).Draw(t, "length"))

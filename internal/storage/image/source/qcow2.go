@@ -68,32 +68,40 @@ func (s *Source) openQcow2(file *io.SectionReader) error {
 	if header.Version < 3 {
 		header.HeaderFieldsV3 = qcow2.HeaderFieldsV3{}
 	}
+	if header.BackingFileOffset != 0 && s.above == nil {
+		return errors.New("the qcow2 image has a backing file: flatten it with qemu-img convert")
+	}
 	if err := checkHeader(&header.HeaderFieldsV2, header.IncompatibleFeatures); err != nil {
 		return err
 	}
-	tables, err := checkTables(file, &header.HeaderFieldsV2)
+	tables, own, err := checkTables(file, &header.HeaderFieldsV2)
 	if err != nil {
 		return err
 	}
-	image, err := qcow2.Open(file, nil)
+	image, err := qcow2.Open(unbacked{file}, nil)
 	if err != nil {
 		return err
 	}
 	if n := header.NbSnapshots; n > 0 {
 		s.changes = append(s.changes, fmt.Sprintf("only the disk's current state is imported, and not its %s", english.Plural(int(n), "snapshot", "")))
 	}
-	s.disk = qcow2Disk{image, tables}
-	return image.Readable()
+	top := qcow2Disk{image, tables}
+	s.disk, s.label = top, labelOf(image)
+	if err := image.Readable(); err != nil || header.BackingFileOffset == 0 {
+		return err
+	}
+	if err := s.openBacking(file, &header.HeaderFieldsV2); err != nil {
+		return err
+	}
+	s.disk = &backedDisk{qcow2Disk: top, own: own, backing: s.backing.disk}
+	return nil
 }
 
-// checkHeader runs before the library sees the file, because that opens any
-// backing file that the header names, and allocates whatever it asks for.
+// checkHeader runs before the library sees the file, because that allocates whatever the header asks for.
 func checkHeader(h *qcow2.HeaderFieldsV2, features qcow2.IncompatibleFeatures) error {
 	switch {
 	case h.Version != 2 && h.Version != 3:
 		return fmt.Errorf("qcow version %d cannot be read: convert the image with qemu-img convert", h.Version)
-	case h.BackingFileOffset != 0:
-		return errors.New("the qcow2 image has a backing file: flatten it with qemu-img convert")
 	case h.CryptMethod != qcow2.CryptMethodNone:
 		return errors.New("the qcow2 image uses encryption: decrypt it with qemu-img convert")
 	case features&(1<<qcow2.IncompatibleFeaturesExternalDataFileBit) != 0:
@@ -114,40 +122,46 @@ func checkHeader(h *qcow2.HeaderFieldsV2, features qcow2.IncompatibleFeatures) e
 	return nil
 }
 
-// checkTables finds truncation without reading any data: every cluster must lie within the file. It returns the L1 table.
-func checkTables(file *io.SectionReader, h *qcow2.HeaderFieldsV2) ([]uint64, error) {
+// checkTables finds truncation without reading any data: every cluster must lie within the file.
+// It returns the L1 table, and where the file hides its backing file, if it has one.
+func checkTables(file *io.SectionReader, h *qcow2.HeaderFieldsV2) (_ []uint64, own []span, _ error) {
 	if h.NbSnapshots > 0 && h.SnapshotsOffset >= uint64(file.Size()) {
-		return nil, fmt.Errorf("%w: its snapshots lie past the end of the file", errTruncated)
+		return nil, nil, fmt.Errorf("%w: its snapshots lie past the end of the file", errTruncated)
 	}
 	within := uint64(1)<<h.ClusterBits - 1
 	if h.L1TableOffset&within != 0 {
-		return nil, errMisplaced
+		return nil, nil, errMisplaced
 	}
 	l1, l2 := make([]uint64, h.L1Size), make([]uint64, 1<<h.ClusterBits/8)
 	if err := readAt(file, h.L1TableOffset, l1); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for i, table := range l1 {
 		if table&offsetMask == 0 {
 			continue
 		}
 		if table&offsetMask&within != 0 {
-			return nil, errMisplaced
+			return nil, nil, errMisplaced
 		}
 		if err := readAt(file, table&offsetMask, l2); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		for j, entry := range l2 {
 			switch start := uint64(i*len(l2)+j) << h.ClusterBits; {
 			case start >= h.Size:
 			case entry&compressedFlag == 0 && entry&offsetMask&within != 0:
-				return nil, errMisplaced
+				return nil, nil, errMisplaced
 			case clusterEnd(entry, h.ClusterBits, h.Size-start) > uint64(file.Size()):
-				return nil, fmt.Errorf("%w: the data for offset %d lies past the end of the file", errTruncated, start)
+				return nil, nil, fmt.Errorf("%w: the data for offset %d lies past the end of the file", errTruncated, start)
+			case h.BackingFileOffset != 0 && entry&(compressedFlag|zerosFlag|offsetMask) != 0:
+				if len(own) == 0 || own[len(own)-1].end != int64(start) {
+					own = append(own, span{start: int64(start)})
+				}
+				own[len(own)-1].end = int64(min(start+within+1, h.Size))
 			}
 		}
 	}
-	return l1, nil
+	return l1, own, nil
 }
 
 // clusterEnd returns how long the file must at least be for an L2 entry, of which at most limit bytes are used.

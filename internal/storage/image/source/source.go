@@ -16,6 +16,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/storage/image/layer"
+	written "github.com/driftdesk/driftdesk/internal/storage/image/qcow2"
 )
 
 const maxExtent = 1 << 20
@@ -45,6 +46,10 @@ type Source struct {
 	changes []string
 	doubt   string
 	ragged  bool
+
+	label   written.Label
+	above   []*Source // the files that lie on it; nil if it may have no backing file
+	backing *Source
 }
 
 // A disk is the content of a file, in one format.
@@ -57,7 +62,9 @@ type disk interface {
 
 // Open opens a disk file or a block device.
 // It refuses a file that is truncated, needs another file, is in use, or has a format that it cannot read.
-func Open(path string, format Format) (*Source, error) {
+func Open(path string, format Format) (*Source, error) { return openFile(path, format, nil) }
+
+func openFile(path string, format Format, above []*Source) (*Source, error) {
 	// A pipe must not block the open. O_EXCL claims a block device, and means nothing for a file.
 	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK|unix.O_EXCL, 0)
 	if errors.Is(err, unix.EBUSY) {
@@ -65,9 +72,9 @@ func Open(path string, format Format) (*Source, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	s := &Source{file: file}
+	s := &Source{file: file, above: above}
 	if err := s.open(format); err != nil {
-		file.Close()
+		s.Close()
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	if size := s.disk.Size(); size != s.Size() {
@@ -145,8 +152,13 @@ func (s *Source) Doubt() string { return s.doubt }
 // Size returns the disk's length, rounded up to whole blocks.
 func (s *Source) Size() int64 { return roundUp(s.disk.Size()) }
 
-// Close closes the file.
-func (s *Source) Close() error { return s.file.Close() }
+// Close closes the files.
+func (s *Source) Close() (err error) {
+	for ; s != nil; s = s.backing {
+		err = errors.Join(err, s.file.Close())
+	}
+	return err
+}
 
 // Extents yields the disk's data in ascending order, and ends at the first error.
 // An extent's Data is valid only until the next is asked for.
@@ -171,6 +183,9 @@ func (s *Source) checkUnchanged() error {
 	now, err := s.file.Stat()
 	if err == nil && (now.Size() != s.opened.Size() || !now.ModTime().Equal(s.opened.ModTime()) || deviceWrites(s.file, now) != s.written) {
 		return errors.New("the file changed while it was read: import it once nothing writes to it")
+	}
+	if err == nil && s.backing != nil {
+		return s.backing.checkUnchanged()
 	}
 	return err
 }

@@ -11,16 +11,20 @@ deal() { grep "$2" /tmp/day/index | shuffle "$seed" >"/tmp/day/$1"; }
 fresh_text() { curl -s "$(take pages)" | sed 's/<[^>]*>//g; s/&[a-z#0-9]*;//g' | tr -cs 'a-zA-Z0-9.,' ' '; }
 browse_to() { focus 'Mozilla Firefox'; xdotool key ctrl+l; sleep 1; xdotool type --delay 20 "$1"; xdotool key Return; }
 
-write_document() { # opens a document that has been sent, adds to it, saves it and closes it
-  local name=letter$((++letters))
+open_document() { # NAME PAGES opens a new one, with the text of so many web pages
   { echo '<?xml version="1.0" encoding="UTF-8"?>'
     echo '<office:document xmlns:office="urn:oasis:names:tc:opendocument:xmlns:office:1.0" xmlns:text="urn:oasis:names:tc:opendocument:xmlns:text:1.0"'
     echo 'office:version="1.3" office:mimetype="application/vnd.oasis.opendocument.text"><office:body><office:text>'
-    for _ in 1 2 3; do fresh_text | head -c 12000 | fold -sw 600 | sed 's|.*|<text:p>&</text:p>|'; done
+    for _ in $(seq "$2"); do fresh_text | head -c 12000 | fold -sw 600 | sed 's|.*|<text:p>&</text:p>|'; done
     echo '</office:text></office:body></office:document>'
-  } >"$name.fodt"
-  soffice "$name.fodt"
-  await "$name"
+  } >"$1.fodt"
+  soffice "$1.fodt"
+  await "$1"
+}
+
+write_document() { # opens a document that has been sent, adds to it, saves it and closes it
+  local name=letter$((++letters))
+  open_document "$name" 3
   focus "$name"
   press Next 3 2
   xdotool type --delay 200 "$(fresh_text | tail -c 250)"
@@ -71,18 +75,25 @@ upgrade_package() { # replaces the last package, which frees its blocks
   sudo fstrim /
 }
 
-# day SEED SECONDS SERVER works for that long, in an order that the seed decides, and then leaves the desktop alone.
-day() {
-  local seed=$1 end=$((SECONDS + $2)) server=$3 letters=0 round=0 task
+connect() { # to $server, and deal what it has in the order that $seed decides
+  local kind
   RANDOM=$seed
   sudo ip address add 10.0.2.15/24 dev eth0 # with no route beyond the recorder's machine
   sudo ip link set eth0 up
-  mkdir /tmp/day
+  mkdir -p /tmp/day
   curl -s --retry 10 --retry-all-errors -o /tmp/day/index "$server/index"
   deal pages '^pages/.*\.html$'
-  for task in photos videos sources packages; do deal "$task" "^$task/"; done
+  for kind in photos videos sources packages; do deal "$kind" "^$kind/"; done
+}
+
+# day SEED SECONDS SERVER works for that long, in an order that the seed decides, and then leaves the desktop alone.
+day() {
+  local seed=$1 end=$((SECONDS + $2)) server=$3 letters=0 round=0 task tasks
+  tasks=(write_document{,} edit_sheet read_pages{,} view_photo watch_video build_program upgrade_package)
+  [ -d Files ] && tasks+=(read_manual revisit_tabs)
+  connect
   while ((++round)); do
-    for task in $(printf '%s\n' write_document{,} edit_sheet read_pages{,} view_photo watch_video build_program upgrade_package | shuffle $((seed * 1000 + round))); do
+    for task in $(printf '%s\n' "${tasks[@]}" | shuffle $((seed * 1000 + round))); do
       ((SECONDS < end)) || { idle; say 'the day is over'; return; }
       "$task"
       say "$task ended with $?"

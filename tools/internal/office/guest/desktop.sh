@@ -1,7 +1,7 @@
 #!/bin/bash
 # The scripted desktop. Opens the applications, uses each once, prints READY, then reads
 # one command a line from stdin: idle, office, heavy or day (start that activity), shot (picture of the active window),
-# pulse (from now on, print the byte 1 every 10 ms) or check (end the activity, and try each application).
+# fill or reboot (see full.sh), pulse (from now on, print the byte 1 every 10 ms) or check (end the activity, and try each application).
 export HOME=/home/user DISPLAY=:0 LANG=C.UTF-8 SAL_USE_VCLPLUGIN=gtk3 NO_AT_BRIDGE=1
 cd "$HOME"
 exec 3<&0 4>&1 </dev/null >desktop.log 2>&1
@@ -31,6 +31,7 @@ office() { while :; do office_round; done; }
 heavy() { focus 'Mozilla Firefox'; visit ctrl+t "$HOME/heavy.html"; }
 
 . /opt/guest/day.sh
+. /opt/guest/full.sh
 
 pulse() { exec chrt --fifo 1 perl -e '$| = 1; while (1) { print "\1"; select undef, undef, undef, 0.01 }' >&4; }
 halt() { [ -n "${job:-}" ] && kill -- "-$job" && xdotool keyup --delay 0 {10..135}; job=; } # it may have had a key down
@@ -79,6 +80,8 @@ set -m # each activity gets a process group of its own
 while read -r word arguments <&3; do
   case $word in
     idle | office | heavy | day) halt; $word $arguments & job=$!; say "STARTED $word" ;;
+    fill) halt; fill $arguments; say FILLED ;;
+    reboot) halt; restart ;;
     pulse) pulse & say "STARTED $word" ;;
     check) halt; say "FAULT $(check)" ;;
     shot) say "SHOT $(xwd -id "$(xdotool getactivewindow)" | zstd | base64 -w0)" ;;

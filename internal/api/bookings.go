@@ -1,0 +1,169 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"time"
+	_ "time/tzdata" // a node's machine may have no time zones
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/travel"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+const (
+	shortestDate, longestDate, furthestZone = 22 * time.Hour, 26 * time.Hour, 14 * time.Hour
+
+	longestRebootSpan = 7 * 24 * time.Hour
+)
+
+func (s *server) Book(ctx context.Context, q *apiv1.BookRequest) (*apiv1.BookResponse, error) {
+	if n := len(q.GetBookings()); n == 0 || n > 2*travel.MostBookings {
+		return nil, invalid("a call books or cancels from 1 to %d dates, not %d", 2*travel.MostBookings, n)
+	}
+	return atDesktop(ctx, s, peer.Book, q, func() (*apiv1.BookResponse, error) {
+		v, err := s.view(q.GetName())
+		if err != nil {
+			return nil, err
+		}
+		c, err := parseBookings(q, s.Roster, v.Commute, time.Now())
+		if c.Token = callerOf(ctx).id; err != nil {
+			return nil, err
+		}
+		if err := s.change(ctx, q, c); err != nil {
+			return nil, err
+		}
+		v, err = s.view(v.Name)
+		return &apiv1.BookResponse{Bookings: describeBookings(v.Bookings, time.Now())}, err
+	})
+}
+
+func parseBookings(q *apiv1.BookRequest, roster *cluster.Roster, commute ledger.Commute, now time.Time) (ledger.Book, error) {
+	c := ledger.Book{Name: q.GetName()}
+	var dates []travel.Booking
+	for _, given := range q.GetBookings() {
+		b, err := parseDate(given, q.GetTimeZone(), now)
+		switch named := given.GetSite() != ""; {
+		case err != nil:
+		case len(travel.WithoutBooking(dates, b)) < len(dates):
+			err = invalid("%s is given twice", given.GetDate())
+		case named && given.GetHome() || given.GetCancel() && (named || given.GetHome()):
+			err = invalid("the booking for %s may have only one of site, home and cancel", given.GetDate())
+		case named:
+			b.Site, err = parseSite(roster, given.GetSite())
+		case given.GetHome() || given.GetCancel():
+		case commute.Work == "":
+			err = invalid("desktop %s has no usual office: name a site", c.Name)
+		default:
+			b.Site = commute.Work
+		}
+		if err != nil {
+			return c, err
+		}
+		if b.Site == commute.Home && b.Site != commute.Work {
+			b.Site = ""
+		}
+		if dates = append(dates, b); given.GetCancel() {
+			c.Cancelled = append(c.Cancelled, b)
+		} else {
+			c.Made = append(c.Made, b)
+		}
+	}
+	return c, nil
+}
+
+// parseDate returns a booking with no site.
+func parseDate(given *apiv1.Booking, zone string, now time.Time) (b travel.Booking, _ error) {
+	date, err := time.Parse(time.DateOnly, given.GetDate())
+	if err != nil {
+		return b, invalid("%.40q is not a date, such as %s", given.GetDate(), now.Format(time.DateOnly))
+	}
+	begins, ends := given.GetBegins().AsTime(), given.GetEnds().AsTime()
+	if given.GetBegins() == nil && given.GetEnds() == nil {
+		place, err := time.LoadLocation(zone)
+		if err != nil || zone == "" || place == time.Local {
+			return b, invalid("the dates need a time_zone such as Europe/Berlin, and %.40q is not one", zone)
+		}
+		begins, ends = travel.Midnights(date, place)
+	}
+	switch {
+	case !ends.After(begins) || ends.Sub(begins) > longestDate || begins.Before(date.Add(-furthestZone)) || ends.After(date.Add(longestDate+furthestZone)):
+		return b, invalid("begins and ends are not the midnights of %s in any time zone", given.GetDate())
+	case !ends.After(now):
+		return b, invalid("%s has passed", given.GetDate())
+	case begins.Sub(now) > travel.NoticeWithin:
+		return b, invalid("%s is over a year away", given.GetDate())
+	}
+	b = travel.BookingOf("", begins, ends)
+	if ends.Sub(begins) >= shortestDate { // and else one date has many of a lab's days
+		b.Date = given.GetDate()
+	}
+	return b, nil
+}
+
+// describeBookings leaves out the dates that have ended.
+func describeBookings(bookings []travel.Booking, now time.Time) (all []*apiv1.Booking) {
+	for _, b := range bookings {
+		if b.Until.Time().After(now) {
+			all = append(all, &apiv1.Booking{
+				Date: cmp.Or(b.Date, b.From.Time().UTC().Format(time.DateOnly)), Site: string(b.Site), Home: b.Site == "", Begins: timestamppb.New(b.From.Time()), Ends: timestamppb.New(b.Until.Time()),
+			})
+		}
+	}
+	return all
+}
+
+func (s *server) ExpectReboot(ctx context.Context, q *apiv1.ExpectRebootRequest) (*apiv1.ExpectRebootResponse, error) {
+	var due travel.Reboot
+	if span := q.GetReboot(); span != nil {
+		switch due = (travel.Reboot{From: span.GetFrom().AsTime(), Until: span.GetUntil().AsTime()}); {
+		case span.GetFrom() == nil || due.Until.Before(due.From) || due.Until.Sub(due.From) > longestRebootSpan:
+			return nil, invalid("a reboot needs a span of time, of a week at most")
+		case due.Until.Before(time.Now()):
+			return nil, invalid("the time for the reboot has passed")
+		case time.Until(due.From) > travel.NoticeWithin:
+			return nil, invalid("the reboot is over a year away")
+		}
+	}
+	return atDesktop(ctx, s, peer.ExpectReboot, q, func() (*apiv1.ExpectRebootResponse, error) {
+		return &apiv1.ExpectRebootResponse{}, s.change(ctx, q, ledger.ExpectReboot{Name: q.GetName(), Reboot: due})
+	})
+}
+
+// describeReboot returns nil unless one is still to come.
+func (v view) describeReboot() *apiv1.Span {
+	if due := v.RebootDue; due.Until.After(time.Now()) && v.BootedAt.Before(due.From) {
+		return &apiv1.Span{From: timestamppb.New(due.From), Until: timestamppb.New(due.Until)}
+	}
+	return nil
+}
+
+func parseWeekdays(given *apiv1.Weekdays) (travel.Weekdays, error) {
+	if given == nil {
+		return 0, nil
+	}
+	var days []time.Weekday
+	for _, day := range given.GetDays() {
+		if day > uint32(time.Saturday) {
+			return 0, invalid("%d is not a day of the week, from 0 for Sunday to 6", day)
+		}
+		days = append(days, time.Weekday(day))
+	}
+	return travel.WeekdaysOf(days...), nil
+}
+
+func describeWeekdays(set travel.Weekdays) *apiv1.Weekdays {
+	if set == 0 {
+		return nil
+	}
+	out := new(apiv1.Weekdays)
+	for day := time.Sunday; day <= time.Saturday; day++ {
+		if set.Has(day) {
+			out.Days = append(out.Days, uint32(day))
+		}
+	}
+	return out
+}

@@ -1,0 +1,71 @@
+package api
+
+import (
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/prose"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/recovery"
+)
+
+// The goals that an operator may set.
+const leastOffsiteGoal, mostOffsiteGoal = 10 * time.Second, 30 * 24 * time.Hour
+
+// parseOffsiteGoal returns nil for one that is not set.
+func parseOffsiteGoal(goal *durationpb.Duration) (*time.Duration, error) {
+	if goal == nil {
+		return nil, nil
+	}
+	if d := goal.AsDuration(); d != 0 && (d < leastOffsiteGoal || d > mostOffsiteGoal) {
+		return nil, invalid("the goal for off-site copies is %v, and must be from %v to %v", d, leastOffsiteGoal, mostOffsiteGoal)
+	}
+	return new(goal.AsDuration()), nil
+}
+
+// surveyOffsite adds a site's off-site copies to its status.
+func (s *server) surveyOffsite(state *ledger.State, status *apiv1.Site) {
+	if state.Version < ledger.Version6 {
+		return
+	}
+	goal := recovery.GoalOf(state, s.Roster, s.Scale)
+	e := goal.Exposure(state, time.Now())
+	status.Offsite = &apiv1.OffsiteCopies{
+		Goal: durationpb.New(s.Scale.OffsiteGoal(state.Uplink.OffsiteGoal)), NoOtherSite: goal == 0,
+		Copied: uint32(e.Copied), Uncopied: uint32(e.Uncopied), Fresh: uint32(e.Fresh), MissingGoal: uint32(len(e.Missing)), Oldest: durationpb.New(e.Oldest),
+	}
+	troubles := prose.Findings{}
+	for _, d := range e.Missing {
+		trouble := fmt.Sprintf("these desktops' off-site copies at %s are over %v old", d.Offsite.Site, time.Duration(goal))
+		if d.Offsite.Site == "" {
+			trouble = "these desktops have no off-site copy, and would be lost with this site"
+		}
+		troubles.Add(fmt.Sprintf("%s (%s)", trouble, whyUncopied(state, d)), d.Name)
+	}
+	status.Alarms = append(status.Alarms, troubles.Sentences()...)
+}
+
+func whyUncopied(state *ledger.State, d *ledger.Desktop) string {
+	if err := state.ErrIfNoCopies(d); err != nil {
+		return err.Error()
+	}
+	return "a copy needs time on both links, and a site that answers, has disk free and runs this release"
+}
+
+// describeOffsite returns nil for a desktop of which the ledger says nothing.
+func (v view) describeOffsite() *apiv1.OffsiteCopy {
+	if v.Offsite.At.IsZero() {
+		return nil
+	}
+	c := &apiv1.OffsiteCopy{Site: string(v.Offsite.Site), MissesGoal: v.offsiteGoal.MissedBy(v.Desktop, time.Now())}
+	if c.Site == "" {
+		c.NoneSince = timestamppb.New(v.Offsite.At)
+	} else {
+		c.AsOf = timestamppb.New(v.Offsite.At)
+	}
+	return c
+}

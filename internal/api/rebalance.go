@@ -1,0 +1,19 @@
+package api
+
+import (
+	"context"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+func (s *server) RebalanceSite(ctx context.Context, q *apiv1.RebalanceSiteRequest) (*apiv1.RebalanceSiteResponse, error) {
+	site, err := s.chooseSite(q.GetSite())
+	if err != nil {
+		return nil, err
+	}
+	if site != s.self.Site() {
+		return atSite(ctx, s, site, noHedge, peer.RebalanceSite, q)
+	}
+	return new(apiv1.RebalanceSiteResponse), s.apply(ctx, ledger.StartRebalance{Ordered: true}, string(site))
+}

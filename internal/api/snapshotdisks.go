@@ -1,0 +1,192 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/directory"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/snapshots"
+	"github.com/driftdesk/driftdesk/internal/guest/nbd"
+	"github.com/driftdesk/driftdesk/internal/host/disk"
+)
+
+// atSnapshots is route for a call that reads snapshots of one desktop. It goes to a node that has them all, so it needs no host.
+// Only if there is none are they brought together, at the host.
+func (s *server) atSnapshots(ctx context.Context, name string, which []string, here func(context.Context, []*disk.Snapshot) error, there func(context.Context, peer) error) error {
+	if c := callerOf(ctx); c.fromNode && len(c.via) > 0 { // which has just listed them, and that takes seconds while a site is silent
+		var of snapshots.Desktop
+		ids, sound := each(which, parseSnapshotID), false
+		if s.Site.Do(func() { of, sound = s.Site.Agent.Snapshots().Sound(name, ids) }); sound {
+			return s.readSnapshots(ctx, of, ids, false, here)
+		}
+	}
+	list, err := s.ListSnapshots(ctx, &apiv1.ListSnapshotsRequest{Name: name})
+	if err != nil {
+		return err
+	}
+	var ids []snapshots.ID
+	var nodes []string
+	var suspect bool
+	for i, one := range which {
+		snap, err := pickSnapshot(list.GetSnapshots(), name, one)
+		if err != nil {
+			return err
+		}
+		sound := without(snap.GetNodes(), list.GetDamagedNodes())
+		if len(sound) == 0 { // the damage may be in other blocks than those that are read
+			sound, suspect = snap.GetNodes(), true
+		}
+		if ids = append(ids, parseSnapshotID(snap.GetId())); i == 0 {
+			nodes = sound
+		}
+		nodes = without(nodes, without(nodes, sound))
+	}
+	read := func() error {
+		return s.readSnapshots(ctx, snapshots.Desktop{Name: name, ID: list.GetDesktopId()}, ids, suspect, here)
+	}
+	near := slices.IndexFunc(nodes, func(n string) bool { return cluster.Node(n).Site() == s.self.Site() })
+	switch {
+	case slices.Contains(nodes, string(s.self)):
+		return read()
+	case len(nodes) > 0:
+		return s.pass(ctx, cluster.Node(nodes[max(near, 0)]), there)
+	}
+	return s.route(ctx, name, func() error {
+		for _, id := range ids {
+			if _, err := s.bringSnapshot(ctx, name, snapshotID(id)); err != nil {
+				return err
+			}
+		}
+		return read()
+	}, there)
+}
+
+// readSnapshots ends use's context if the node drops one of them, as it does when their desktop is erased.
+func (s *server) readSnapshots(ctx context.Context, of snapshots.Desktop, ids []snapshots.ID, suspect bool, use func(context.Context, []*disk.Snapshot) error) error {
+	var open []*disk.Snapshot
+	for _, id := range ids {
+		snap, err := disk.OpenSnapshot(ctx, s.Site, s.Depot, of, id)
+		if err != nil {
+			return passing(fmt.Errorf("open a snapshot of desktop %s on %s: %w", of.Name, s.self, err))
+		}
+		defer snap.Close()
+		open, snap.LastResort = append(open, snap), suspect
+	}
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	watching.Go(func() {
+		for gone := false; !gone && clock.Sleep(ctx, time.Second/2) == nil; {
+			s.Site.Do(func() {
+				gone = slices.ContainsFunc(ids, func(id snapshots.ID) bool { return !s.Site.Agent.Snapshots().Holds(of, id) })
+			})
+		}
+		end(unavailable("%s no longer has the snapshot of desktop %s", s.self, of.Name))
+	})
+	err := use(ctx, open)
+	if err == nil {
+		return nil
+	}
+	err = passing(cmp.Or(context.Cause(ctx), err))
+	return errorf(connect.CodeOf(err), "%s", client.Message(err)) // unwrapped, so that route never repeats a call that has begun to answer
+}
+
+func (s *server) serveSnapshot(ctx context.Context, name, which string, conn net.Conn, there func(context.Context, peer) error) error {
+	return s.atSnapshots(ctx, name, []string{which}, func(ctx context.Context, open []*disk.Snapshot) error {
+		s.note(ctx, "disk.open", name, "its snapshot "+which)
+		return nbd.Serve(ctx, conn, func(string) (nbd.Device, error) { return open[0], nil })
+	}, there)
+}
+
+func (s *server) exportSnapshot(ctx context.Context, name, which, since string, out *download, there func(context.Context, peer) error) error {
+	wanted := []string{which}
+	if since != "" {
+		wanted = append(wanted, since)
+	}
+	return s.atSnapshots(ctx, name, wanted, func(ctx context.Context, open []*disk.Snapshot) error {
+		s.Log.Info("an operator is exporting a snapshot", "operator", callerOf(ctx).Name, "desktop", name, "snapshot", which)
+		head := &apiv1.ExportDiskResponse{SizeBytes: uint64(open[0].Size()), Content: open[0].Content()}
+		if since != "" {
+			head.SinceContent = open[1].Content()
+		}
+		if err := out.Send(head); err != nil {
+			return err
+		}
+		write := func(off int64, data []byte) error {
+			return out.Send(&apiv1.ExportDiskResponse{Offset: uint64(off), Data: data})
+		}
+		if since == "" {
+			return open[0].Export(ctx, write)
+		}
+		return open[0].ExportSince(ctx, open[1], write)
+	}, there)
+}
+
+// CloneSnapshot goes to a node that has the snapshot, whose site claims the name, and then to the new desktop's host.
+func (s *server) CloneSnapshot(ctx context.Context, q *apiv1.CloneSnapshotRequest) (answer *apiv1.CloneSnapshotResponse, _ error) {
+	if err := cmp.Or(checkName("desktop", q.GetName()), checkUser(q.GetUser()), settleID(&q.RequestId)); err != nil {
+		return nil, err
+	}
+	id := desktopID(q.GetName(), q.GetRequestId())
+	if _, err := s.find(ctx, q.GetName()); errors.Is(err, directory.ErrNotFound) {
+		err = s.atSnapshots(ctx, q.GetSource(), []string{q.GetSnapshot()}, func(ctx context.Context, open []*disk.Snapshot) error {
+			return s.clone(ctx, id, q, open[0])
+		}, func(ctx context.Context, p peer) (err error) {
+			answer, err = p.CloneSnapshot(ctx, q)
+			return err
+		})
+		if err != nil || answer != nil {
+			return answer, err
+		}
+	} else if err != nil {
+		return nil, err
+	}
+	return atDesktop(ctx, s, peer.CloneSnapshot, q, func() (*apiv1.CloneSnapshotResponse, error) {
+		if v, err := s.anyView(q.GetName()); err != nil || v.Spec.ID != id {
+			return nil, cmp.Or(err, s.nameKept(ctx, q.GetName()), fmt.Errorf("desktop %s %w", q.GetName(), ledger.ErrExists))
+		}
+		d, err := s.handOver(ctx, q.GetName(), id, q.GetUser())
+		return &apiv1.CloneSnapshotResponse{Desktop: d}, err
+	})
+}
+
+// clone makes the snapshot a private layer, as an import would. So the new desktop is whole from its first moment, and needs nothing that is erased with the old one.
+func (s *server) clone(ctx context.Context, id string, q *apiv1.CloneSnapshotRequest, from *disk.Snapshot) error {
+	old := from.Spec
+	spec := ledger.Spec{ID: id, Guest: old.Guest, Args: old.Args, MemoryBytes: old.MemoryBytes, DiskBytes: old.DiskBytes, Image: cluster.ImportName(client.NewID()), Private: true}
+	parent := old.Layers
+	if old.Private || len(parent) >= maxLayers {
+		parent = parent[:len(parent)-1]
+	}
+	defer s.Depot.Hold(old.Layers...)()
+	importer, err := s.Depot.Import(spec.DiskBytes, parent)
+	if err != nil {
+		return err
+	}
+	defer importer.Abort()
+	if err := from.Export(ctx, importer.Write); err != nil {
+		return err
+	}
+	if spec.Layers, err = importer.Commit(); err != nil {
+		return fmt.Errorf("store the layer on %s: %w", s.self, err)
+	}
+	defer s.Depot.Hold(spec.Layers...)()
+	if err := s.spread(ctx, &apiv1.StackImageRequest{Name: spec.Image, Layers: texts(spec.Layers)}); err != nil {
+		return err
+	}
+	return s.create(ctx, ctx.Err, spec, &apiv1.CreateDesktopRequest{Name: q.GetName(), User: q.GetUser(), Seen: q.GetSeen()})
+}

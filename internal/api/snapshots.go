@@ -1,0 +1,349 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/loop"
+	"github.com/driftdesk/driftdesk/internal/control/directory"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/snapshots"
+)
+
+// offsiteWithin is how long a call that has taken a snapshot waits for a second site to have it.
+const offsiteWithin = 3 * time.Second
+
+// rollbackWithin is how long one may keep a desktop stopped before that raises an alarm.
+const rollbackWithin = 5 * time.Minute
+
+// A listing is the snapshots of one desktop that the caller may see.
+type listing struct {
+	*snapshots.Catalog
+	user  bool
+	shown []*apiv1.Snapshot
+}
+
+func snapshotID(id snapshots.ID) string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// parseSnapshotID returns zero for what is no ID.
+func parseSnapshotID(text string) snapshots.ID {
+	if id, err := strconv.ParseUint(text, 16, 64); err == nil && len(text) == len(snapshotID(0)) {
+		return snapshots.ID(id)
+	}
+	return 0
+}
+
+// listSnapshots surveys the nodes for a desktop that this one hosts.
+func (s *server) listSnapshots(ctx context.Context, name string) (listing, error) {
+	v, err := s.anyView(name)
+	if err == nil && v.hosting.Epoch == 0 {
+		err = unavailable("desktop %s has no host that is up", name)
+	}
+	if err != nil {
+		return listing{}, err
+	}
+	found, err := loop.Await(ctx, s.Site.Real, func(done func(*snapshots.Catalog, error)) { s.Site.Agent.Snapshots().List(name, done) })
+	if err != nil {
+		return listing{}, err
+	}
+	return s.listingOf(ctx, v.Desktop, found), nil
+}
+
+// listingOf shows a user only what is from their own time with the desktop.
+func (s *server) listingOf(ctx context.Context, d *ledger.Desktop, found *snapshots.Catalog) listing {
+	l := listing{Catalog: found, user: callerOf(ctx).isUser()}
+	tiers := s.Site.Agent.Snapshots().Schedule().Tiers(found.Spec.ID, found.Snapshots)
+	for _, snap := range found.Snapshots {
+		nodes := found.Nodes(snap.ID)
+		out := &apiv1.Snapshot{
+			Id: snapshotID(snap.ID), Name: snap.Name, Taken: timestamppb.New(snap.At), By: snap.By.Name, ByUser: snap.By.User, DiskBytes: uint64(snap.DiskBytes),
+			Kind:  map[snapshots.Kind]string{snapshots.Named: "named", snapshots.Undo: "undo", snapshots.Scheduled: max(tiers[snap.ID], snapshots.Hourly).String()}[snap.Kind],
+			Nodes: texts(nodes), Sites: texts(snapshots.SitesOf(nodes)), Stray: snap.Stray(d.Lineage),
+		}
+		if l.user {
+			if out.Nodes = nil; !snap.By.User {
+				out.By = ""
+			}
+		}
+		if !l.user || snap.User == d.User {
+			l.shown = append(l.shown, out)
+		}
+	}
+	return l
+}
+
+// pickSnapshot returns the one with an ID or a name.
+func pickSnapshot(from []*apiv1.Snapshot, desktop, which string) (*apiv1.Snapshot, error) {
+	if err := checkName("snapshot", which); err != nil {
+		return nil, err
+	}
+	switch found := slices.DeleteFunc(slices.Clone(from), func(s *apiv1.Snapshot) bool { return s.GetId() != which && s.GetName() != which }); len(found) {
+	case 0:
+		return nil, errorf(connect.CodeNotFound, "no node that answers has a snapshot %s of desktop %s: see 'driftdesk snapshot list %[2]s'", which, desktop)
+	case 1:
+		return found[0], nil
+	default:
+		return nil, errorf(connect.CodeFailedPrecondition, "desktop %s has %d snapshots named %s: give one of the IDs %s", desktop, len(found), which, enumerate(each(found, (*apiv1.Snapshot).GetId)))
+	}
+}
+
+// ListSnapshots asks every node of the cluster if the desktop's host cannot be had. A user's token cannot be checked then.
+func (s *server) ListSnapshots(ctx context.Context, q *apiv1.ListSnapshotsRequest) (*apiv1.ListSnapshotsResponse, error) {
+	answer, err := atDesktop(ctx, s, peer.ListSnapshots, q, func() (*apiv1.ListSnapshotsResponse, error) {
+		l, err := s.listSnapshots(ctx, q.GetName())
+		if err != nil {
+			return nil, err
+		}
+		return l.response(), nil
+	})
+	if err == nil || callerOf(ctx).isUser() || connect.CodeOf(coded(err)) != connect.CodeUnavailable && !errors.Is(err, directory.ErrRecoverable) {
+		return answer, err
+	}
+	found, failure := loop.Await(ctx, s.Site.Real, func(done func(*snapshots.Catalog, error)) {
+		s.Site.Agent.Snapshots().Search(q.GetName(), func(c *snapshots.Catalog) { done(c, nil) })
+	})
+	if failure != nil || len(found.Snapshots) == 0 {
+		return nil, err
+	}
+	answer = s.listingOf(ctx, &ledger.Desktop{Name: q.GetName()}, found).response()
+	answer.Hostless = client.Message(err)
+	return answer, nil
+}
+
+func (l listing) response() *apiv1.ListSnapshotsResponse {
+	answer := &apiv1.ListSnapshotsResponse{DesktopId: l.Spec.ID, Snapshots: l.shown, UnreachableSites: texts(l.Silent)}
+	for _, h := range l.Holders {
+		if answer.Bytes = max(answer.GetBytes(), uint64(h.Bytes)); len(h.Suspect) > 0 && !l.user {
+			answer.DamagedNodes = append(answer.DamagedNodes, string(h.Node))
+		}
+	}
+	return answer
+}
+
+// awaitSnapshots surveys the nodes until done reports true or fails.
+func (s *server) awaitSnapshots(ctx context.Context, name string, done func(l listing, waited time.Duration) (bool, error)) error {
+	for began := time.Now(); ; {
+		l, err := s.listSnapshots(ctx, name)
+		if err != nil {
+			return err
+		}
+		if ok, err := done(l, time.Since(began)); ok || err != nil {
+			return err
+		}
+		if err := pause(ctx, min(lookEvery/4+time.Since(began)/8, time.Second), nil); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *server) TakeSnapshot(ctx context.Context, q *apiv1.TakeSnapshotRequest) (*apiv1.TakeSnapshotResponse, error) {
+	if err := cmp.Or(checkSnapshotName(q.GetSnapshot()), settleID(&q.RequestId)); err != nil {
+		return nil, err
+	}
+	name, id := q.GetName(), snapshots.ID(xxhash.Sum64String(q.GetSnapshot()+"/"+q.GetRequestId())|1)
+	return atDesktop(ctx, s, peer.TakeSnapshot, q, func() (*apiv1.TakeSnapshotResponse, error) {
+		v, err := s.hosted(name)
+		if err != nil {
+			return nil, err
+		}
+		if err := errIfAnother(q, v.Desktop); err != nil {
+			return nil, err
+		}
+		snap := snapshots.Snapshot{ID: id, Name: q.GetSnapshot(), By: s.order(ctx, ledger.Barrier{}, name).Event.By}
+		if err := s.Site.Wait(ctx, func(done func(error)) { s.Site.Agent.Snapshots().Take(name, snap, done) }); err != nil {
+			return nil, err
+		}
+		answer := new(apiv1.TakeSnapshotResponse)
+		err = s.awaitSnapshots(ctx, name, func(l listing, waited time.Duration) (_ bool, err error) {
+			switch answer.Snapshot, err = pickSnapshot(l.shown, name, snapshotID(id)); {
+			case err != nil || len(l.Nodes(id)) >= 2:
+				return len(answer.GetSnapshot().GetSites()) >= min(len(l.Takers()), 2) || waited > offsiteWithin, err
+			case waited > settleWithin:
+				return false, unavailable("snapshot %s of desktop %s is taken, but only %s has it so far", q.GetSnapshot(), name, s.self)
+			}
+			return false, nil
+		})
+		if err == nil {
+			s.noteSnapshot(ctx, "snapshot.take", name, q.GetSnapshot())
+		}
+		return answer, err
+	})
+}
+
+// noteSnapshot leaves users' own out of the log, since no allowance bounds them.
+func (s *server) noteSnapshot(ctx context.Context, action, desktop, snapshot string) {
+	if !callerOf(ctx).isUser() {
+		s.note(ctx, action, desktop, snapshot)
+	}
+}
+
+func checkSnapshotName(name string) error {
+	for _, prefix := range snapshots.Prefixes {
+		if strings.HasPrefix(strings.ToLower(name), prefix) {
+			return invalid("names that begin with %q are for the snapshots that Driftdesk takes by itself", prefix)
+		}
+	}
+	if parseSnapshotID(name) != 0 {
+		return invalid("the name %s could be taken for a snapshot's ID", name)
+	}
+	return checkName("snapshot", name)
+}
+
+func (s *server) DeleteSnapshot(ctx context.Context, q *apiv1.DeleteSnapshotRequest) (*apiv1.DeleteSnapshotResponse, error) {
+	name := q.GetName()
+	return atDesktop(ctx, s, peer.DeleteSnapshot, q, func() (*apiv1.DeleteSnapshotResponse, error) {
+		l, err := s.listSnapshots(ctx, name)
+		if err = cmp.Or(err, errIfAnother(q, s.Site.Record(name))); err != nil {
+			return nil, err
+		}
+		id := parseSnapshotID(q.GetSnapshot())
+		if !l.Deleted(id) {
+			snap, err := pickSnapshot(l.shown, name, q.GetSnapshot())
+			if err != nil {
+				return nil, err
+			}
+			if callerOf(ctx).isUser() && !snap.GetByUser() {
+				return nil, errorf(connect.CodePermissionDenied, "only an admin can delete snapshot %s, since its user did not take it", snap.GetName())
+			}
+			id = parseSnapshotID(snap.GetId())
+			if err := s.Site.Wait(ctx, func(done func(error)) { s.Site.Agent.Snapshots().Delete(name, id, done) }); err != nil {
+				return nil, err
+			}
+			s.noteSnapshot(ctx, "snapshot.delete", name, snap.GetName())
+		}
+		answer := new(apiv1.DeleteSnapshotResponse)
+		return answer, s.awaitSnapshots(ctx, name, func(l listing, waited time.Duration) (bool, error) {
+			answer.UnreachableSites = texts(slices.Concat(l.Silent, snapshots.SitesOf(l.Nodes(id))))
+			return len(l.Nodes(id)) == 0 || waited > offsiteWithin, nil
+		})
+	})
+}
+
+// RollBackDesktop brings the snapshot to the desktop's site before it stops the desktop.
+func (s *server) RollBackDesktop(ctx context.Context, q *apiv1.RollBackDesktopRequest) (*apiv1.RollBackDesktopResponse, error) {
+	name := q.GetName()
+	return atDesktop(ctx, s, peer.RollBackDesktop, q, func() (*apiv1.RollBackDesktopResponse, error) {
+		to, err := s.prepareRollback(ctx, q)
+		if err != nil {
+			return nil, err
+		}
+		c := ledger.RollBack{Name: name, To: uint64(parseSnapshotID(to.GetId())), ToName: to.GetName(), Token: callerOf(ctx).id}
+		if err := s.change(ctx, q, c); err != nil {
+			return nil, err
+		}
+		var v view
+		err = s.until(ctx, name, func() (_ bool, err error) {
+			v, err = s.anyView(name) // a deletion does not end it
+			return err == nil && !v.RollingBack(), err
+		})
+		switch {
+		case err != nil:
+			return nil, err
+		case v.Rollback.Stage == ledger.Abandoned:
+			return nil, errorf(connect.CodeAborted, "desktop %s was not rolled back, since two nodes of its site could not keep both snapshots: its disk is as it was", name)
+		case v.Rollback.To != 0 && c.To != 0 && v.Rollback.To != c.To:
+			return nil, fmt.Errorf("desktop %s %w: it has been rolled back to another snapshot", name, ledger.ErrOvertaken)
+		}
+		answer := &apiv1.RollBackDesktopResponse{To: to}
+		if l, err := s.listSnapshots(ctx, name); err == nil {
+			answer.Undo, _ = pickSnapshot(l.shown, name, snapshotID(snapshots.ID(v.Rollback.Undo)))
+		}
+		d, err := s.booted(ctx, name)
+		if errors.Is(err, ledger.ErrDeleted) {
+			if v, err = s.anyView(name); err == nil {
+				d = s.describe(v)
+			}
+		}
+		answer.Desktop = forCaller(ctx, d)
+		return answer, err
+	})
+}
+
+func (s *server) prepareRollback(ctx context.Context, q *apiv1.RollBackDesktopRequest) (*apiv1.Snapshot, error) {
+	v, err := s.anyView(q.GetName())
+	if err == nil {
+		err = errIfAnother(q, v.Desktop)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if _, seen, _ := seenDesktop(q); v.RolledBackSince(seen) {
+		return s.recallSnapshot(ctx, v.Name, q.GetSnapshot())
+	}
+	if err = v.ErrIfDeleted(); err == nil && callerOf(ctx).isUser() && !v.RollingBack() {
+		err = v.ErrIfStoppedByOperator()
+	}
+	if err != nil {
+		return nil, err
+	}
+	to, err := s.bringSnapshot(ctx, v.Name, q.GetSnapshot())
+	if err == nil && int64(to.GetDiskBytes()) > v.Spec.DiskBytes {
+		err = errorf(connect.CodeFailedPrecondition, "snapshot %s is of a disk of %d bytes: first grow that of %s again, with 'driftdesk desktop set'", to.GetName(), to.GetDiskBytes(), v.Name)
+	}
+	return to, err
+}
+
+// recallSnapshot is for the repeat of a rollback, which nothing that has happened since may refuse. Of a snapshot that has gone, it returns only the name.
+func (s *server) recallSnapshot(ctx context.Context, name, which string) (*apiv1.Snapshot, error) {
+	l, err := s.listSnapshots(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	snap, err := pickSnapshot(l.shown, name, which)
+	if connect.CodeOf(err) == connect.CodeNotFound {
+		return &apiv1.Snapshot{Name: which}, nil
+	}
+	return snap, err
+}
+
+// bringSnapshot returns once this node, which hosts the desktop, and another of its site have the snapshot.
+func (s *server) bringSnapshot(ctx context.Context, name, which string) (snap *apiv1.Snapshot, _ error) {
+	err := s.awaitSnapshots(ctx, name, func(l listing, waited time.Duration) (_ bool, err error) {
+		if snap, err = pickSnapshot(l.shown, name, which); err != nil {
+			return false, err
+		}
+		id := parseSnapshotID(snap.GetId())
+		if here := l.Sound(id, s.self.Site()); len(here) >= 2 && slices.Contains(here, s.self) {
+			return true, nil
+		}
+		if waited > settleWithin && !slices.ContainsFunc(snapshots.SitesOf(l.Nodes(id)), func(at cluster.Site) bool { return len(l.Sound(id, at)) > 0 }) {
+			return false, errorf(connect.CodeDataLoss, "every copy of snapshot %s is damaged: 'driftdesk disk serve %s@%[1]s' reads what is left", snap.GetName(), name)
+		}
+		var able []cluster.Node
+		s.Site.Do(func() {
+			state := s.Site.Agent.State()
+			able = slices.DeleteFunc(state.Desktop(name).Copies(), func(n cluster.Node) bool { return state.Nodes[n].Health != ledger.Up || state.Nodes[n].Space.Short() })
+			s.Site.Agent.Snapshots().Need(name, id)
+		})
+		if waited > offsiteWithin && (len(able) < 2 || !slices.Contains(able, s.self)) {
+			return false, unavailable("snapshot %s cannot be brought to site %s, which needs its host and another node up and with disk space", snap.GetName(), s.self.Site())
+		}
+		return false, nil
+	})
+	return snap, err
+}
+
+// shortageAlarms says what a lack of space has done to a node's snapshots.
+func shortageAlarms(node cluster.Node, n ledger.Node) (alarms []string) {
+	if short := n.Shortage; short.Dropped > 0 && time.Since(short.At) < ledger.ThinnedFor {
+		alarms = append(alarms, fmt.Sprintf("%s has run short of disk space within the last day, and has dropped %d of its copies of snapshots before their time; "+
+			"'driftdesk snapshot list' shows what is left", node, short.Dropped))
+	}
+	if n.Shortage.Cramped && n.Health == ledger.Up {
+		alarms = append(alarms, fmt.Sprintf("%s is short of disk space, so it takes no more snapshots, and will drop some before any write waits; free some space, or erase or move desktops", node))
+	}
+	return alarms
+}

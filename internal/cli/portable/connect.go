@@ -1,0 +1,114 @@
+package portable
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/driftdesk/driftdesk/internal/base/show"
+	"github.com/driftdesk/driftdesk/internal/net/config"
+	"github.com/driftdesk/driftdesk/internal/net/guestnet"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
+	"github.com/driftdesk/driftdesk/internal/user/follow"
+	"github.com/driftdesk/driftdesk/internal/user/gateway"
+)
+
+const (
+	services = "web or kv for a stand-in, and console or vnc for a qemu guest (or vnc-LAYOUT, as in vnc-de, for a viewer that types the wrong keys)"
+
+	noCard = "--port is for a qemu guest with a network card; one that booted before the whole cluster was upgraded gets that when it is stopped and started"
+
+	leastInterval = 20 * time.Millisecond
+
+	// tryServiceWithin is how long a desktop has to say that it lacks a service, before it is given the benefit of the doubt.
+	tryServiceWithin = 3 * time.Second
+)
+
+func newConnectCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "connect NAME --listen HOST:PORT",
+		Short: "Reach a desktop's service from this machine, and have the desktop follow you",
+		Long: `Serve one of a desktop's services, or a TCP port of a virtual machine, on this machine to any TCP client,
+and print the address. Runs until Ctrl-C.
+
+Connections go through the nearest site, and the desktop is asked to move there. They last through
+moves, and through changes of this machine's network. What happens is told on standard error.
+
+The address is open only to you, and not to other users of this machine.`,
+		Example: `  driftdesk connect carol --client carol.toml --listen 127.0.0.1:2222 --port 22
+  driftdesk connect alice --client alice.toml --listen 127.0.0.1:8080
+  driftdesk connect alice --client alice.toml --listen 127.0.0.1:6379 --service kv`,
+		Args: Takes("NAME"),
+	}
+	load, address := ClientFlag(cmd), RequiredFlag(cmd, "listen", "a loopback `HOST:PORT`, or a unix socket's path")
+	service := cmd.Flags().String("service", "web", "the `SERVICE` on the desktop: "+services)
+	port := cmd.Flags().Uint16("port", 0, "a TCP `PORT` in a qemu guest, in place of a service")
+	cmd.MarkFlagsMutuallyExclusive("port", "service")
+	following := cmd.Flags().Bool("follow", true, "ask for the desktop to move to the nearest site")
+	interval := cmd.Flags().Duration("interval", follow.DefaultInterval, "the pace of measuring and deciding")
+	serve := func(settings config.Client, desktop string) error {
+		listener, err := Listen(cmd, *address)
+		if err != nil {
+			return err
+		}
+		defer listener.Close()
+		teller := &follow.Teller{W: cmd.ErrOrStderr()}
+		session, err := follow.Open(cmd.Context(), follow.Config{Desktop: desktop, Settings: settings, Interval: *interval, Stay: !*following, Notify: teller.Tell})
+		if err != nil {
+			return err
+		}
+		defer session.Close()
+		if *port != 0 {
+			*service, err = follow.Port(*port), tryService(cmd.Context(), session, guestnet.Service, noCard)
+		} else {
+			err = tryService(cmd.Context(), session, *service, "--service is "+services)
+		}
+		if err != nil {
+			return err
+		}
+		show.Line(cmd.OutOrStdout(), "%s", listener.Addr())
+		return session.Serve(cmd.Context(), listener, *service)
+	}
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if *interval < leastInterval {
+			return Exitf(ExitUsage, "--interval must be %v or more", leastInterval)
+		}
+		if cmd.Flags().Changed("port") && *port == 0 {
+			return Exitf(ExitUsage, "--port must be from 1 to 65535")
+		}
+		settings, err := load()
+		if err != nil {
+			return err
+		}
+		return tokenTrouble(SignedIn(cmd, settings, args[0], func(settings config.Client) error { return serve(settings, args[0]) }))
+	}
+	return cmd
+}
+
+func tryService(ctx context.Context, session *follow.Session, service, advice string) error {
+	ctx, cancel := context.WithTimeout(ctx, tryServiceWithin)
+	defer cancel()
+	conn, err := session.Dial(ctx, service)
+	if err == nil {
+		conn.Close()
+	} else if errors.Is(err, gateway.ErrNoService) {
+		return Exitf(ExitRefused, "%w: %s", err, advice)
+	}
+	return nil
+}
+
+// tokenTrouble puts a gateway's refusal in a user's words.
+func tokenTrouble(err error) error {
+	const advice = "so your connections have ended: ask an operator for a new one"
+	switch {
+	case errors.Is(err, pki.ErrExpired):
+		return Exitf(ExitRefused, "your token has expired, %s", advice)
+	case errors.Is(err, pki.ErrRevoked):
+		return Exitf(ExitRefused, "your token has been revoked, %s", advice)
+	case errors.Is(err, gateway.ErrRevoked):
+		return Exitf(ExitRefused, "%w", err)
+	}
+	return err
+}

@@ -1,0 +1,146 @@
+package sheet
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+)
+
+// The columns of a list of bookings, besides Name and User.
+const (
+	date   Column = "date"
+	site   Column = "site"
+	status Column = "status"
+)
+
+var bookingHeadings = map[Column][]string{
+	date:   strings.Fields("date bookingdate bookeddate startdate"),
+	site:   strings.Fields("site location office where place building"),
+	status: strings.Fields("status state bookingstatus"),
+}
+
+// A Booking is one row of a list of them. Of its Row, it has the Line, and a Name or else a User.
+type Booking struct {
+	Row
+	Date      time.Time // its midnight in UTC
+	Site      string    // as it was typed; may be empty
+	Cancelled bool
+}
+
+func recognizeBooking(heading string) Column {
+	for column, headings := range bookingHeadings {
+		if slices.Contains(headings, plain(heading)) {
+			return column
+		}
+	}
+	if column, _ := recognize(heading); column == Name || column == User {
+		return column
+	}
+	return ""
+}
+
+// ReadBookings is Read for a list of bookings. Of the options it uses Ignore and Ignored.
+func ReadBookings(r io.Reader, o Options) (bookings []Booking, _ error) {
+	t, err := readTable(r, []Column{"desktop", date, site}, func(heading string) bool { return recognizeBooking(heading) != "" })
+	if err != nil {
+		return nil, err
+	}
+	at, err := t.assignBookings(o)
+	if err != nil {
+		return nil, err
+	}
+	layouts := dateLayouts(t.column(at[date]))
+	var faults []error
+	for _, record := range t.records {
+		b, err := t.booking(record, at, layouts)
+		bookings, faults = append(bookings, b), append(faults, err)
+	}
+	if len(bookings) == 0 {
+		return nil, errors.New("no booking follows the header")
+	}
+	return bookings, errors.Join(faults...)
+}
+
+func (t *table) assignBookings(o Options) (map[Column]int, error) {
+	at, header := map[Column]int{}, Row{Line: t.header.line}
+	read := slices.DeleteFunc(slices.Clone(t.header.cells), o.ignores)
+	person := slices.ContainsFunc(read, func(heading string) bool { // beside those, "Name" is a person's
+		return recognizeBooking(heading) == User || recognizeBooking(heading) == Name && plain(heading) != string(Name)
+	})
+	for i, heading := range t.header.cells {
+		column := recognizeBooking(heading)
+		switch first, repeated := at[column]; {
+		case o.ignores(heading):
+		case column == "" || person && plain(heading) == string(Name):
+			o.Ignored(heading)
+		case repeated:
+			return nil, header.Errorf("there are two %s columns, %.80q and %.80q: take one out, or give --ignore with its heading", column, t.header.cells[first], heading)
+		default:
+			at[column] = i
+		}
+	}
+	has := func(column Column) bool { _, ok := at[column]; return ok }
+	if !has(date) || !has(site) || !has(Name) && !has(User) {
+		return nil, header.Errorf("the columns must include desktop or user, date and site")
+	}
+	return at, nil
+}
+
+func (t *table) booking(record record, at map[Column]int, layouts []string) (b Booking, err error) {
+	cell := func(column Column) string {
+		if i, ok := at[column]; ok {
+			return record.cell(i)
+		}
+		return ""
+	}
+	b = Booking{Row: Row{Line: record.line, Name: cell(Name), User: cell(User)}, Site: cell(site)}
+	b.Cancelled = slices.Contains(strings.Fields("cancel cancelled canceled deleted declined"), plain(cell(status)))
+	switch b.Date, err = parseDate(cell(date), layouts); {
+	case t.errIfStray(record) != nil:
+		return b, t.errIfStray(record)
+	case b.Name == "" && b.User == "":
+		return b, b.Errorf("the row names no desktop or user")
+	case err != nil:
+		return b, b.Errorf("column date: %w", err)
+	case !b.Cancelled && !slices.Contains([]string{"", "booked", "confirmed", "active", "accepted", "approved", "reserved", "checkedin"}, plain(cell(status))):
+		return b, b.Errorf("column status: %.40q is neither booked nor cancelled", cell(status))
+	}
+	return b, nil
+}
+
+// dateLayouts returns the forms that a column's dates may have. Where those could have the day first or the month, the column must show which.
+func dateLayouts(cells []string) []string {
+	layouts := []string{"2006-1-2", "2006/1/2", "2.1.2006", "2 Jan 2006", "2 January 2006", "2-Jan-2006", "2-Jan-06", "Jan 2, 2006", "January 2, 2006"}
+	dayFirst, monthFirst := []string{"2/1/2006", "2/1/06"}, []string{"1/2/2006", "1/2/06"}
+	only := func(these, others []string) bool {
+		return slices.ContainsFunc(cells, func(cell string) bool {
+			_, errThese := parseDate(cell, these)
+			_, errOthers := parseDate(cell, others)
+			return errThese == nil && errOthers != nil
+		})
+	}
+	switch days, months := only(dayFirst, monthFirst), only(monthFirst, dayFirst); {
+	case days && !months:
+		return append(layouts, dayFirst...)
+	case months && !days:
+		return append(layouts, monthFirst...)
+	}
+	return layouts
+}
+
+// timeAfterDate is a time of day with no zone, which a spreadsheet may add. One with a zone may be on another date where its user is.
+var timeAfterDate = regexp.MustCompile(`(?i)[ T]\d\d?:\d\d(:\d\d)?( ?[AP]M)?$`)
+
+func parseDate(cell string, layouts []string) (time.Time, error) {
+	text := timeAfterDate.ReplaceAllString(strings.Join(strings.Fields(cell), " "), "")
+	for _, layout := range layouts {
+		if date, err := time.Parse(layout, text); err == nil {
+			return date, nil
+		}
+	}
+	return time.Time{}, fmt.Errorf("%.40q is not a date that can be read in only one way: write it as YYYY-MM-DD", cell)
+}

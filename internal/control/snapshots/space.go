@@ -1,0 +1,131 @@
+package snapshots
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"syscall"
+
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/storage/archive"
+)
+
+// space is that of the node's file system, as last measured.
+type space struct {
+	ledger.Space
+	thinning int  // albums
+	skipped  bool // a scheduled snapshot
+	dropped  int  // that the ledger has yet to hear of
+	telling  bool
+
+	// thinned has the highest Serial of each desktop that the node has had no room for. It would only drop those again,
+	// so it fetches none up to that until it has relief free, which is well above what dropping them left.
+	thinned map[Desktop]int64
+	relief  int64
+}
+
+// margin is the free space below which snapshots are thinned. It is some seconds of the fastest writes above the floor, at which they begin to wait.
+// On a large disk it is far below what standbys leave free, so that those, which can be sent again, go first.
+func (s space) margin() int64 { return min(1<<30+2*s.Floor(), s.Size*3/8) }
+
+// tight reports whether the node is near its margin, and so frees space without delay.
+func (s space) tight() bool { return s.Free < s.margin()+s.margin()/4 }
+
+// cramped reports whether the node takes on no more snapshots. Thinning ends that, so no desktop's history can stop another's.
+func (s space) cramped() bool { return !s.fits(0) }
+
+// fits reports whether so many more bytes would leave the margin free. Any do until the space has been measured.
+func (s space) fits(bytes int64) bool { return s.Size == 0 || s.Free-bytes >= s.margin() }
+
+// tellShortage keeps the ledger told, for the alarm.
+func (s *Shelf) tellShortage() {
+	told := s.node.State().Nodes[s.node.Self.Node].Shortage.Cramped
+	c := ledger.NoteShortage{Cramped: s.space.cramped() && (told || len(s.albums) > 0 || s.space.skipped || s.space.dropped > 0), Dropped: s.space.dropped}
+	if !s.space.telling && s.node.Current() && (c.Dropped > 0 || c.Cramped != told) {
+		s.space.telling, s.space.dropped = true, 0
+		s.node.Propose(c, func(error) { s.space.telling = false })
+	}
+}
+
+// A victim is an album that can free space.
+type victim struct {
+	*album
+	left  []Snapshot // in the order in which they go
+	drops []ID
+	each  int64 // about what one frees
+}
+
+// ReportSpace is called about once a second. If space is short, it drops about as many snapshots as will end that.
+// Each is taken from the desktop whose snapshots take the most, but none loses its last while another has two.
+// Only this node's copies go, and a curator has them fetched again if there is room before the others have gone too.
+func (s *Shelf) ReportSpace(measured ledger.Space) {
+	defer s.tellShortage()
+	was := s.space.tight()
+	if s.space.Space = measured; len(s.space.thinned) > 0 && measured.Free >= s.space.relief && s.space.thinning == 0 {
+		for _, a := range s.all() {
+			if s.space.thinned[a.Desktop] != 0 {
+				a.record = nil // so that it asks for a survey
+			}
+		}
+		clear(s.space.thinned)
+	}
+	if s.node.Joined() == 0 || !s.space.tight() {
+		s.space.skipped = false
+		return
+	}
+	if !was { // what is only waiting to be settled goes first
+		for _, a := range s.all() {
+			a.settled = layout{}
+		}
+		s.tend()
+	}
+	lacking := s.space.margin() - measured.Free
+	if lacking <= 0 || s.space.thinning > 0 {
+		return
+	}
+	victims := s.victims()
+	s.space.relief = s.space.margin() + s.space.margin()/4
+	for left := slices.Clone(victims); lacking > 0 && len(left) > 0; {
+		v := slices.MaxFunc(left, func(a, b *victim) int {
+			return cmp.Or(cmp.Compare(min(len(a.left), 2), min(len(b.left), 2)), cmp.Compare(a.each*int64(len(a.left)), b.each*int64(len(b.left))))
+		})
+		s.space.thinned[v.Desktop] = max(s.space.thinned[v.Desktop], v.left[0].Serial)
+		v.drops, v.left, lacking = append(v.drops, v.left[0].ID), v.left[1:], lacking-v.each
+		left = slices.DeleteFunc(left, func(v *victim) bool { return len(v.left) == 0 })
+	}
+	for _, v := range victims {
+		if len(v.drops) > 0 {
+			v.thin()
+		}
+	}
+}
+
+func (s *Shelf) victims() (victims []*victim) {
+	for _, a := range s.all() {
+		rec := s.node.State().Desktop(a.Name)
+		left := slices.DeleteFunc(s.cfg.Schedule.sacrifices(a.ID, a.held, rec.Lineage), func(snap Snapshot) bool { return slices.Contains(inUse(rec), snap.ID) })
+		if len(left) > 0 && a.contents.Blocks > 0 {
+			victims = append(victims, &victim{album: a, left: left, each: a.contents.Blocks / int64(len(a.held))})
+		}
+	}
+	return victims
+}
+
+func (v *victim) thin() {
+	v.node.Log.Warn("this node is short of disk space, and drops its copies of some snapshots", "desktop", v.Name, "snapshots", len(v.drops))
+	v.space.thinning, v.space.dropped, v.round = v.space.thinning+1, v.space.dropped+len(v.drops), 0
+	took := v.contents.Blocks
+	if len(v.drops) == len(v.held) { // which needs no room
+		v.space.thinning, v.space.relief = v.space.thinning-1, v.space.relief+took
+		v.remove(len(v.jobs) == 0)
+		return
+	}
+	note, s := v.nextNote(), v.store()
+	v.work(func(ar *archive.Archive) error { return cmp.Or(ar.Amend(v.drops, note), ar.Settle(s, true)) }, func(err error) {
+		v.space.thinning, v.reclaims = v.space.thinning-1, err != nil
+		v.space.relief += max(took-v.contents.Blocks, 0)
+		if errors.Is(err, syscall.ENOSPC) && v.holds(v.drops[0]) && !v.node.State().Desktop(v.Name).RollingBack() {
+			v.remove(len(v.jobs) == 0)
+		}
+	})
+}

@@ -1,0 +1,75 @@
+package machine
+
+import (
+	"sync"
+
+	"github.com/driftdesk/driftdesk/internal/base/hashtree"
+	"github.com/driftdesk/driftdesk/internal/base/pace"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/base/parallel"
+)
+
+// sweepChunk is how many pages of a whole memory one core takes between rests.
+const sweepChunk = 512
+
+// A reader is a region, or its tracker.
+type reader interface {
+	Visit(first page.Number, count int, use func([]byte)) error
+	Read(first page.Number, dst []byte) error
+}
+
+// Audit returns the hashes of the memory as it is, trusting no tracker. It reads every page, and hashes those that fail their fingerprints.
+func (m *Machine) Audit() (*hashtree.Tree, error) { return m.sweep(m.Memory(), m.likely()) }
+
+// sweep reads the whole memory, and returns the likely tree with whatever that has wrong put right.
+func (m *Machine) sweep(r reader, likely *hashtree.Tree) (*hashtree.Tree, error) {
+	var setting sync.Mutex
+	prints, tree := m.fingerprints(), likely.Clone()
+	return tree, parallel.Chunks(tree.Pages(), sweepChunk, func(from, to int) error {
+		defer pace.Begin().End()
+		first, changed := page.Number(from), m.newHasher()
+		var expected, found [sweepChunk]page.Hash
+		likely.GetRun(first, expected[:to-from])
+		err := m.visitData(r, first, to-from, func(n page.Number, content []byte) {
+			if found[n-first] = expected[n-first]; !prints.vouch(n, content, expected[n-first]) {
+				changed.add(found[:], int(n-first), n, content)
+			}
+		})
+		if changed.finish(found[:]); found == expected {
+			return err
+		}
+		setting.Lock()
+		defer setting.Unlock()
+		for i, h := range found[:to-from] {
+			if h != expected[i] {
+				tree.Set(first+page.Number(i), h)
+			}
+		}
+		tree.Root() // while other cores read
+		return err
+	})
+}
+
+// visitData calls use with each page of a run that may not be a hole, and fills no hole.
+// Where the kernel can tell which those are, it copies nothing.
+func (m *Machine) visitData(r reader, first page.Number, count int, use func(n page.Number, content []byte)) error {
+	if held, known := m.Memory().Held(make([]page.Number, 0, count), first, count); known {
+		return visitPages(held, r.Visit, func(i int, content []byte) { use(held[i], content) })
+	}
+	return m.readData(r, first, count, use)
+}
+
+func (m *Machine) readData(r reader, first page.Number, count int, use func(n page.Number, content []byte)) error {
+	buf, end := page.Borrow(hashChunk), first+page.Number(count)
+	defer page.Return(buf)
+	n, err := m.Memory().NextData(first)
+	for n < end && err == nil {
+		part := min(hashChunk, int(end-n))
+		err = r.Read(n, buf[:part*page.Size])
+		for i := range part {
+			use(n, page.At(buf, i))
+			n++
+		}
+	}
+	return err
+}

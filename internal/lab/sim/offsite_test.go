@@ -1,0 +1,78 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// renews waits until the ledger has an off-site copy of the disk as it is now, and returns that copy's time.
+func (s stage) renews() time.Time {
+	since := wall(s.now)
+	s.await(restWithin, func() error {
+		if s.d.record.Offsite.Site == "" || s.d.record.Offsite.At.Before(since) {
+			s.d.copyOffSite()
+			return errors.New("the off-site copy has not been renewed")
+		}
+		return nil
+	})
+	s.run(time.Second) // for the last that was sent
+	return s.d.record.Offsite.At
+}
+
+func TestADeletedDesktopGetsAnOffsiteCopyAndIsRecoveredAsDeleted(t *testing.T) {
+	playPast(t, realDays, threeSites, func(s stage) {
+		require.NoError(s, s.wait(s.d.trash(week)))
+		shown := s.renews()
+		require.True(s, s.record("b/1").DiskOnly)
+		s.outlives("a")
+		require.NotNil(s, s.d.record.Deletion)
+		require.False(s, s.d.record.Revival.At.Before(shown))
+		s.rest()
+		s.comesBack()
+	})
+}
+
+func TestACopyFromAfterARestoreIsNotRecoveredAsDeleted(t *testing.T) {
+	playPast(t, realDays, threeSites, func(s stage) {
+		s.renews()
+		require.NoError(s, s.wait(s.d.trash(week)))
+		s.renews()
+		s.comesBack()
+		s.renews()
+		s.outlives("a")
+		require.Nil(s, s.d.record.Deletion)
+	})
+}
+
+func TestAnOffsiteCopyInAStormIsAsYoungAsItsLedgerSays(t *testing.T) {
+	playPast(t, realDays, []int{4, 3, 3}, func(s stage) {
+		s.renews()
+		s.stormy = true
+		s.meanwhile(8*time.Second, s.present(), func() {
+			pick(s.world, func() { s.d.trash(week) }, func() { s.d.restore() }, func() { s.d.power(true) }, func() { s.d.evict(s.anySite()) })()
+			for range 4 {
+				s.after(s.between(0, time.Second), func() { s.d.copyDisk(s.anySite()) })
+			}
+		})
+		s.heal()
+		s.rest()
+		s.run(3 * soon) // in which each node of a site that has given up a copy says so
+		if s.d.record.Offsite.Site == "" {
+			s.renews()
+		}
+		was := s.d.record
+		require.True(s, slices.ContainsFunc(s.site(was.Offsite.Site), func(n *node) bool {
+			c, kept := n.daemon.agent.Copies().Checkpoint(s.d.name, s.d.id)
+			return kept && !c.At.Before(was.Offsite.At)
+		}), "the ledger has %v", was.Offsite)
+		if s.outlives(was.Site); was.Deletion != nil {
+			require.NotNil(s, s.d.record.Deletion)
+		}
+		s.rest()
+		s.comesBack()
+	})
+}

@@ -1,0 +1,69 @@
+# A copy of every disk at another site
+
+**The problem.** When a site was destroyed, each desktop that had never left it was gone, and nothing had warned of that. Checkpoints existed, but only in standbys, which only commuters have.
+This entry is the mechanism, and leaves out how the bids were tuned.
+
+## What a copy is
+
+These were weighed on paper, and only the last was built.
+
+| Option | Against |
+|---|---|
+| A standby for everyone | Its host hashes and tracks the memory, keeps a shadow of it, and opens a session every minute |
+| A backup service with its own store | Repair, eviction, erasure, lineage and recovery would each be written again |
+| A second sender beside a standby's | A keeper takes one session for a desktop, and each sender would spoil the other's mirror |
+| **A duty of the standby's sender, or else a sender of the disk alone** | The copy shares the standbys' quota, and `--copy-ahead=false` stops it |
+
+So recovery needed one change: a checkpoint says whether its desktop was deleted. It used to be enough that it was older than the deletion.
+A site in protocol version 3 would drop that field and fetch layers at a move's rank, so it is sent no such copy.
+
+## Where it goes
+
+No host knows another site's disks or link, and figures that were passed round would be old when a crowd acted on them. So the host asks, in the order of a rendezvous hash, and passes over a site that refuses, stays busy or is silent.
+The hash has two levels, so that a site uses four others and not three hundred. When a second site is silent too, the host goes back to the first: it is probably cut off itself, and should not send every disk afresh when the link returns.
+
+## Who knows the age
+
+| Option | Against |
+|---|---|
+| Ask the keepers | Each `status` and each scrape would cross the WAN for every desktop |
+| The host's memory | A restart forgets the site and makes all copies due at once |
+| **The desktop's own ledger** | An entry for each renewal. A host gathers a second's into one, and records a standby's checkpoints only 15 minutes apart |
+
+The host records a checkpoint only after the keeper has synced it, so the age is an upper bound. An arrival counts from the move's request, the last time in the ledger that is surely before the pause.
+A site that gives a standby up says so, from each of its three nodes, without confirmation. If all three messages are lost, the ledger is wrong until the next renewal.
+
+An idle disk could have counted as fresh for ever, at no cost. It is confirmed every 45 minutes instead, since the time that a recovery shows is the keeper's, and a checkpoint also carries the desktop's tokens.
+
+## Deletion
+
+Purging the standbys and then making a new copy would have needed no rule. It would also send each leaver's disk again, and leave it uncovered meanwhile. The purge now spares the disk at one site.
+
+## What it costs
+
+300 idle desktops at one of three sites, on loopback at a load average near 90, in one run of 30 s for each row. A goal of two minutes makes 120 times the usual sessions.
+
+| | CPU of its 3 daemons, and of the other 6 | Bytes on all links, LAN included | Heap of the other 6 |
+|---|---|---|---|
+| No copies | 1.16 and 1.53 s | 2.5 MB | 35 MB |
+| Copies, none due | 1.31 and 2.03 s | 2.5 MB | 57 MB |
+| About 400 confirmations | 2.05 and 2.69 s | 4.0 MB | 56 MB |
+
+So a confirmation takes about 4 ms and 4 kB. For 50,000 idle desktops that is under a tenth of a core and 70 kB a second in the whole cluster, by extrapolation. A resting copy takes 24 kB and two descriptors on each of its nodes.
+The second row's CPU would be 3.6 cores for 50,000, if it is not noise. It was not traced. The 300 first copies took 26 s, which is the limit of four a second for each host.
+
+## What went wrong
+
+- **A disk that outran the link never got a copy.** A checkpoint needed all that differed to fit one batch of 4 MiB, and each look began the round again. A test that rewrites 6 MiB every 400 ms on 30 Mbit/s had none after a minute.
+  A renewal now goes on while it has the link, and reads up to 64 MiB at one moment. The test takes 9 s. Sending from a snapshot would lift that limit too.
+- **Copies starved late moves.** A desktop whose move has waited for half an hour renews its copy beside it. I had assumed that a waiting move holds no session. One that was overtaken does, so the keeper refused the copy, which bid again every 2.5 s.
+  With 55 late moves in day-crowded.toml, that left 35% of the link idle. The copy now waits without bidding, and so grows older until that move arrives. Sending it inside the move's session, at its own rank, was not built. The move now [gives way](snapshots-closing.md#a-copy-beside-a-late-move) instead.
+- Status.Far was meant to show that the other site's link is the full one. In a crowd both ends offer nothing, so it did not, which the simulator found.
+
+## Increments for the operator's tools
+
+A qcow2 cluster hides all beneath it. With the usual 64 KiB, one changed block in each hundred would bring fifteen others along, and the node would have to send those. An increment's clusters are 4 KiB instead, which limits its disk to 8 TiB.
+Subclusters would do as well, but the library that reads qcow2 here is not given such files. For 1% of 1 GiB, the file has 12.5 MiB, of which 2.3 are tables.
+
+The format knows a backing file only by name, and a wrong one gives a wrong disk with no error. So each export carries a label in a header extension, which QEMU passes over.
+The label also settles which files `import` may follow. A downloaded header could name another user's disk, so a file outside the folder is read only if its label matches. `image import` follows none.
