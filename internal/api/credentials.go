@@ -13,7 +13,6 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
-	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/roster"
 )
@@ -69,7 +68,7 @@ func (s *server) ListCredentials(context.Context, *apiv1.ListCredentialsRequest)
 func (s *server) RevokeCredentials(ctx context.Context, q *apiv1.RevokeCredentialsRequest) (*apiv1.RevokeCredentialsResponse, error) {
 	by := callerOf(ctx).Name
 	given, err := givenAt(q)
-	if err = cmp.Or(checkOperator(q.GetOperator()), err); err != nil {
+	if err = cmp.Or(checkName("operator", q.GetOperator()), err); err != nil {
 		return nil, err
 	}
 	ctx = context.WithoutCancel(ctx) // the caller's own credential may end long before all sites have heard
@@ -80,16 +79,8 @@ func (s *server) RevokeCredentials(ctx context.Context, q *apiv1.RevokeCredentia
 		}
 		s.Log.Info("an operator revoked credentials", "operator", by, "of", q.GetOperator(), "count", len(ended))
 		s.note(ctx, "operator.revoke", q.GetOperator(), q.GetId())
-		return &apiv1.RevokeCredentialsResponse{Credentials: s.describeCredentials(ended...), SignedOut: q.GetId() == "" && s.Members.View().Provider != nil, UnreachableSites: s.spreadRoster(ctx)}, nil
+		return &apiv1.RevokeCredentialsResponse{Credentials: s.describeCredentials(ended...), UnreachableSites: s.spreadRoster(ctx)}, nil
 	})
-}
-
-// checkOperator also takes the names of those who sign in, which may be mail addresses.
-func checkOperator(name string) error {
-	if err := cluster.CheckUser(name); err != nil {
-		return invalid("operator %w", err)
-	}
-	return nil
 }
 
 // describeCredentials sorts by operator, and then oldest first.
@@ -109,9 +100,6 @@ func (s *server) describeCredentials(all ...roster.Credential) (described []*api
 
 // unrevoked refuses an operator whose credential this node knows to be revoked.
 func (s *server) unrevoked(c caller) error {
-	if c.Role != "" && c.person != nil {
-		return s.stillSignedIn(*c.person)
-	}
 	if c.Role != "" && s.Members.View().Revoked[c.id.Credential()] {
 		return errorf(connect.CodeUnauthenticated, "%w: it is credential %s of operator %s", pki.ErrRevoked, c.id.Credential(), c.Name)
 	}
@@ -126,15 +114,12 @@ func (s *server) untilEnded(ctx context.Context, c caller, body io.Closer) (_ co
 	var watcher sync.WaitGroup
 	watcher.Go(func() {
 		for ctx.Err() == nil {
-			view, wait := s.Members.View(), time.Minute
-			if c.person != nil && view.Provider != nil {
-				wait = time.Second
-			}
+			stale := s.Members.View().Stale
 			if err := cmp.Or(s.unexpired(c), s.unrevoked(c)); err != nil && pause(ctx, moment, nil) == nil {
 				cancel(err)
 				body.Close()
 			}
-			_ = pause(ctx, min(c.Expires.Sub(s.Site.Agent.Date()), wait), view.Stale) // the date may be set meanwhile
+			_ = pause(ctx, min(c.Expires.Sub(s.Site.Agent.Date()), time.Minute), stale) // the date may be set meanwhile
 		}
 	})
 	return ctx, func() {

@@ -7,7 +7,6 @@ package api
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net"
@@ -30,15 +29,12 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/host/depot"
-	"github.com/driftdesk/driftdesk/internal/host/gateway"
 	"github.com/driftdesk/driftdesk/internal/host/outbound"
 	"github.com/driftdesk/driftdesk/internal/move/dryrun"
 	"github.com/driftdesk/driftdesk/internal/move/protocol"
 	"github.com/driftdesk/driftdesk/internal/move/send"
-	"github.com/driftdesk/driftdesk/internal/net/config"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/roster"
-	"github.com/driftdesk/driftdesk/internal/net/sso"
 	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
@@ -58,23 +54,16 @@ type Config struct {
 	Depot      *depot.Depot
 	Maintainer *depot.Maintainer
 	Guests     map[string]guest.Driver
-	Gateway    *gateway.Gateway
 	Log        *slog.Logger
 
 	// Dial connects to another node's API.
 	Dial client.Dialer
-
-	// SignIns checks the sign-ins at the cluster's provider.
-	SignIns *sso.Watch
 
 	// BesideOlder reports whether some node of the cluster speaks the protocol version before this one's.
 	BesideOlder func(context.Context) bool
 
 	// Speaks returns the protocol version that a node was last heard to speak, or zero.
 	Speaks func(cluster.Node) int
-
-	// Page, unless it is nil, has the node serve the users' page.
-	Page *config.Page
 
 	// Notes is a folder for the events that the ledger has yet to record.
 	Notes string
@@ -141,7 +130,6 @@ type server struct {
 	hail       func(context.Context, cluster.Site) (cluster.Node, error) // Members's, but for tests
 	crowd      *crowd
 	holds      holds
-	rollCalls  rollCalls
 	recovering sync.Mutex // held by the call that is surveying the site
 	readings   memo[reading, recovery.Risks]
 	shared     memo[reading, string]     // what commands have shown
@@ -151,7 +139,7 @@ type server struct {
 
 // Serve answers calls until ctx ends, which is no error. It closes the listener, and returns once every call has.
 func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
-	s := &server{Config: cfg, self: cfg.Identity.Node(), serving: ctx, hail: cfg.Members.Hail, crowd: newCrowd(), rollCalls: newRollCalls(), peers: client.NewTransport(cfg.Identity.Trust(), cfg.Dial).As(cfg.Identity), freshness: pki.NewFreshness()}
+	s := &server{Config: cfg, self: cfg.Identity.Node(), serving: ctx, hail: cfg.Members.Hail, crowd: newCrowd(), peers: client.NewTransport(cfg.Identity.Trust(), cfg.Dial).As(cfg.Identity), freshness: pki.NewFreshness()}
 	defer s.peers.Close()
 	s.recordNotes()
 	var chores sync.WaitGroup
@@ -165,10 +153,9 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	_, handler := apiv1.NewDriftdeskServiceHandler(s, connect.WithReadMaxBytes(maxMessage), strictJSON(), connect.WithCompressMinBytes(leastCompressed),
 		connect.WithCompression("gzip", func() connect.Decompressor { return new(gzip.Reader) }, func() connect.Compressor { return gzip.NewWriter(nil) }),
 		connect.WithInterceptors(coder{}, signedOnly{}, connect.UnaryInterceptorFunc(withAnswerers),
-			connect.UnaryInterceptorFunc(s.deflect), newUserAuth(s.admitCall), connect.UnaryInterceptorFunc(s.bindUnary)))
+			connect.UnaryInterceptorFunc(s.deflect), newUserAuth(s.admitUser), connect.UnaryInterceptorFunc(s.bindUnary)))
 	handler = s.monitored(console.Handler(s.guard(keys.watching(tunnel.Handler(handler)))))
-	settings, inner := cfg.Identity.APIServerTLS(), newInnerListener()
-	handler = newLobby(strangersCalls, eachUsersCalls, usersCalls).seating(s.sockets(inner, s.withPage(settings, handler)))
+	handler = newLobby(strangersCalls, eachUsersCalls, usersCalls).seating(handler)
 
 	var calls sync.RWMutex // read-held by each call, and held for good once Serve ends
 	web := &http.Server{
@@ -179,7 +166,7 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 			defer calls.RUnlock()
 			handler.ServeHTTP(w, r)
 		}),
-		TLSConfig:         settings.Clone(),
+		TLSConfig:         cfg.Identity.APIServerTLS(),
 		ConnContext:       withSeat,
 		MaxHeaderBytes:    maxHeaders,
 		ReadHeaderTimeout: 10 * time.Second,
@@ -190,7 +177,6 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	defer calls.Lock()
 	defer web.Close()
 	defer context.AfterFunc(ctx, func() { web.Close() })()
-	go web.Serve(tls.NewListener(inner, settings)) //nolint:errcheck // it ends only as web is closed
 	err := web.ServeTLS(seatingListener{cork.Listener{Listener: listener}, newLobby(strangersConns, eachUsersConns, usersConns)}, "", "")
 	if ctx.Err() == nil {
 		return fmt.Errorf("serve the API: %w", err)

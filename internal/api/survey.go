@@ -29,7 +29,6 @@ func (s *server) survey(ctx context.Context, status *apiv1.Site) {
 	refreshing.Wait()
 	s.Site.Do(func() { s.surveyLedger(status, silent) })
 	status.Alarms = append(status.Alarms, s.lookupAlarm()...)
-	status.Alarms = append(status.Alarms, s.providerAlarm()...)
 }
 
 // surveyLedger is called on the loop.

@@ -67,7 +67,6 @@ func newRootCommand() *cobra.Command {
 		newRushCommand(),
 		newSiteCommand(),
 		newSnapshotCommand(),
-		newSSOCommand(),
 		newStatusCommand(),
 		newTokenCommand(),
 		newUserCommand(),

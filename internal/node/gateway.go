@@ -3,10 +3,7 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net"
-	"path/filepath"
-	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -15,26 +12,15 @@ import (
 	"github.com/driftdesk/driftdesk/internal/host/gateway"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/roster"
-	"github.com/driftdesk/driftdesk/internal/net/sso"
 )
 
 func (n *node) newGateway(socket *net.UDPConn) *gateway.Gateway {
 	return gateway.New(gateway.Config{
-		Identity: n.identity, Socket: socket, Send: n.mail.relay, Uplink: n.mail.link.Admit, Check: n.checkToken, Heard: n.presence.Hear, Operator: n.operator, Opened: n.recordSession, Log: n.log,
+		Identity: n.identity, Socket: socket, Send: n.mail.relay, Uplink: n.mail.link.Admit, Check: n.checkToken, Heard: n.presence.Hear, Log: n.log,
 		Identify: func(token string) (pki.TokenID, error) { return api.Identify(n.identity.Trust(), token) },
 		Admit:    n.admit, Roster: n.book.View,
 		Find: func(ctx context.Context, desktop string) (cluster.Node, error) {
 			return loop.Await(ctx, n.site.Real.At(loop.Low), func(done func(cluster.Node, error)) { n.site.Agent.Directory().Find(desktop, done) })
-		},
-	})
-}
-
-func (n *node) watchProvider() *sso.Watch {
-	return sso.NewWatch(sso.Config{
-		Trust: n.identity.Trust(), Path: filepath.Join(n.cfg.DataDir, "provider.json"), Log: n.log,
-		Provider: func() (*sso.Provider, <-chan struct{}) {
-			view := n.book.View()
-			return view.Provider, view.Stale
 		},
 	})
 }
@@ -53,22 +39,6 @@ func (n *node) admit(ctx context.Context, id pki.TokenID, desktop string) (clust
 	return "", err
 }
 
-func (n *node) operator(id pki.TokenID) gateway.Operator {
-	c := n.book.View().Credentials[id.Credential()]
-	o := gateway.Operator{Name: c.Operator}
-	return o
-}
-
-func (n *node) recordSession(desktop string, id pki.TokenID, through cluster.Node) {
-	e := ledger.Event{By: ledger.Actor{Name: n.operator(id).Name}, Action: "session.open", Subject: desktop, Detail: fmt.Sprintf("through %s, with token %v", through, id)}
-	n.site.At(loop.High).Do(func() { // as in checkToken
-		if !id.IsOperator() {
-			e.By = ledger.Actor{Name: n.site.Agent.State().Desktop(desktop).User, User: true}
-		}
-		n.site.Agent.Propose(ledger.Order{Command: ledger.Barrier{}, Event: e}, func(error) {})
-	})
-}
-
 // checkToken believes only a current ledger, since one that is catching up takes a newer token for a stranger's.
 func (n *node) checkToken(desktop string, id pki.TokenID, asker uint64) (err error) {
 	if id.Expired(n.site.Agent.Date()) {
@@ -77,16 +47,11 @@ func (n *node) checkToken(desktop string, id pki.TokenID, asker uint64) (err err
 	if id.IsOperator() {
 		err = n.book.View().CheckAdmin(id)
 	} else {
-		var confirmed time.Time
 		n.site.At(loop.High).Do(func() { // all the node's datagrams may be waiting for this
 			if err = gateway.ErrUnsure; n.site.Agent.Current() {
 				err = n.site.Agent.Access().CheckToken(desktop, id, asker)
 			}
-			confirmed = n.site.Agent.State().Desktop(desktop).Confirmed(id)
 		})
-		if err == nil && !confirmed.IsZero() && n.signIns.Lapsed(confirmed) {
-			return gateway.ErrUnsure // nothing gets in, and a laptop that has slept can still renew it
-		}
 	}
 	if errors.Is(err, ledger.ErrUndecided) || errors.Is(err, roster.ErrUnknown) {
 		return gateway.ErrUnsure

@@ -34,7 +34,7 @@ func Remote(cmd *cobra.Command, run func(cmd *cobra.Command, api *client.Client,
 		if err != nil {
 			return err
 		}
-		return SignedIn(cmd, settings, "", func(settings config.Client) error { return call(settings, args) })
+		return call(settings, args)
 	}
 	return cmd
 }

@@ -30,6 +30,5 @@ var commands = wire.NewUnion(map[byte]any{
 	230: Book{}, 231: NoteUse{}, 232: MoveAhead{}, 233: ExpectReboot{},
 	210: NoteOffsite{}, 211: Uncover{}, 212: PurgeMemory{}, 213: SpreadDisk{},
 	215: RollBack{}, 216: AdvanceRollback{}, 217: NoteShortage{},
-	244: SignIn{},
 	250: PowerCycle{},
 })

@@ -9,6 +9,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
+	"github.com/driftdesk/driftdesk/internal/net/udp"
 	"github.com/driftdesk/driftdesk/internal/net/users/access"
 	"github.com/driftdesk/driftdesk/internal/net/users/session"
 )
@@ -42,7 +43,7 @@ const (
 // A clientChannel is a client at one address.
 type clientChannel struct {
 	*access.Channel
-	path path
+	path udp.Path
 
 	// Gateway.mu guards the rest. Once the channel is open, desktop and token do not change.
 	stage   stage

@@ -17,7 +17,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/host/presence"
@@ -56,13 +55,11 @@ type Config struct {
 	// Identify returns the ID of a token that a client has handed over.
 	Identify func(token string) (pki.TokenID, error)
 
+	// Heard is told of the sessions of this node's desktops, each twice a second at most, and of their farewells. It does not wait.
+	Heard func(time.Time, presence.Sign)
+
 	// Roster returns the node's latest view, which has the admins' keys.
 	Roster func() *roster.View
-	// Operator returns who has a credential, or nobody if this node has not heard of it.
-	Operator func(pki.TokenID) Operator
-
-	// Opened records that a session with one of this node's desktops has begun.
-	Opened func(desktop string, token pki.TokenID, gateway cluster.Node)
 
 	// Admit says why a token does not open a desktop, in words for its bearer, if it does not.
 	// It also returns what Find would, if it has learned that on the way.
@@ -72,23 +69,18 @@ type Config struct {
 	// and returns ErrUnsure if the node may have missed a revocation. The asker is the channel or session that has the token.
 	Check func(desktop string, token pki.TokenID, asker uint64) error
 
-	// Heard is told of the sessions of this node's desktops, each twice a second at most, and of their farewells. It does not wait.
-	Heard func(time.Time, presence.Sign)
-
 	// Find returns the node that runs a desktop.
 	Find func(ctx context.Context, desktop string) (cluster.Node, error)
 }
 
 // A Gateway is one node's part. Its methods are safe for concurrent use.
 type Gateway struct {
-	cfg     Config
-	self    cluster.Node
-	tasks   sync.WaitGroup                           // started only by the readers of sockets
-	readers chan func(context.Context, chan<- hello) // of clients' own sockets, for Run to start
-	host    host
-	budget  budget
-	grants  grants
-	visits  visits
+	cfg    Config
+	self   cluster.Node
+	tasks  sync.WaitGroup // started only by the reader of the socket
+	host   host
+	budget budget
+	grants grants
 
 	mu        sync.Mutex // guards channels, and the fields of each that say so
 	channels  map[access.ID]*clientChannel
@@ -117,7 +109,7 @@ func Listen(address string) (*net.UDPConn, error) {
 func New(cfg Config) *Gateway {
 	return &Gateway{
 		cfg: cfg, self: cfg.Identity.Node(), channels: map[access.ID]*clientChannel{}, opened: map[pass][]*clientChannel{}, enteredBy: map[netip.Addr]int{}, host: newHost(),
-		readers: make(chan func(context.Context, chan<- hello)), visits: newVisits(), awaiters: map[uint64]awaiter{}, budget: budget{share: pace.ScreensShare, streams: map[string]*streamer{}},
+		awaiters: map[uint64]awaiter{}, budget: budget{share: pace.ScreensShare, streams: map[string]*streamer{}},
 		grants: grants{freshness: pki.NewFreshness(), all: map[way]*grant{}},
 	}
 }
@@ -132,20 +124,14 @@ func (g *Gateway) Run(ctx context.Context) error {
 		g.welcome(ctx, hellos)
 		return nil
 	})
-	for ctx.Err() == nil {
+	for tick := time.Tick(checkEvery); ctx.Err() == nil; {
 		select {
-		case <-time.After(clock.UntilBeat(checkEvery)):
+		case <-tick:
 			g.host.forget()
 			g.budget.sweep(time.Now())
 			g.grants.sweep(time.Now())
-			g.visits.sweep(time.Now())
 			g.sweep()
 			g.dismiss()
-		case read := <-g.readers:
-			group.Go(func() error {
-				read(ctx, hellos)
-				return nil
-			})
 		case <-ctx.Done():
 		}
 	}
@@ -174,8 +160,6 @@ func (g *Gateway) dispatch(from cluster.Node, m relay) {
 		g.announceHeir(from, m)
 	case unvouched:
 		g.challenge(m)
-	case watched:
-		g.tellWatched(from, m)
 	case refused:
 		g.cut(m.channel, m.desktop, access.Message{Verb: m.verb, Body: m.body})
 	}

@@ -133,7 +133,6 @@ func (g *Gateway) deliver(m relay) {
 		}
 		if b, due := h.note(m); due {
 			label = b.Packet()
-			g.visit(m, b, time.Now())
 		}
 	}
 	if farewell || label != nil {

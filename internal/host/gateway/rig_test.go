@@ -38,17 +38,15 @@ const (
 // A rig is three nodes, whose directory says that the desktop "alice" is at the source. The token "good" opens it.
 type rig struct {
 	*testing.T
-	nodes     map[cluster.Node]*Gateway
-	found     atomic.Value // a cluster.Node
-	revoked   sync.Map     // the nodes that know the token to be revoked
-	cutOff    sync.Map     // the nodes whose messages to others are lost
-	crossed   atomic.Int64 // bytes between sites
-	advice    atomic.Int64
-	operators sync.Map     // by pki.TokenID
-	sessions  atomic.Int64 // that have been recorded
-	searches  atomic.Int64
-	workers   sync.WaitGroup
-	roster    atomic.Pointer[roster.View]
+	nodes    map[cluster.Node]*Gateway
+	found    atomic.Value // a cluster.Node
+	revoked  sync.Map     // the nodes that know the token to be revoked
+	cutOff   sync.Map     // the nodes whose messages to others are lost
+	crossed  atomic.Int64 // bytes between sites
+	roster   atomic.Pointer[roster.View]
+	advice   atomic.Int64
+	searches atomic.Int64
+	workers  sync.WaitGroup
 }
 
 func newRig(t *testing.T, more ...cluster.Node) *rig {
@@ -77,7 +75,7 @@ func newRig(t *testing.T, more ...cluster.Node) *rig {
 				r.searches.Add(1)
 				return r.found.Load().(cluster.Node), nil
 			},
-			Roster: r.roster.Load,
+			Roster: r.roster.Load, Heard: func(time.Time, presence.Sign) {},
 			Identify: func(token string) (id pki.TokenID, err error) {
 				if pki.IsUserToken(token) {
 					return pki.IdentifyUserToken(token)
@@ -92,13 +90,6 @@ func newRig(t *testing.T, more ...cluster.Node) *rig {
 				}
 				return host, err
 			},
-			Operator: func(id pki.TokenID) Operator {
-				listed, _ := r.operators.Load(id)
-				o, _ := listed.(Operator)
-				return o
-			},
-			Opened: func(string, pki.TokenID, cluster.Node) { r.sessions.Add(1) },
-			Heard:  func(time.Time, presence.Sign) {},
 			Check: func(string, pki.TokenID, uint64) error {
 				if _, known := r.revoked.Load(node); known {
 					return pki.ErrRevoked

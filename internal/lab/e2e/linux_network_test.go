@@ -77,9 +77,6 @@ func (s *server) awaitBoot() {
 	require.Eventually(s.t, func() bool {
 		return finish(s.t, s.ssh(s.t.Context(), "cloud-init status --wait"), s.user.start).code == 0
 	}, 10*patience, time.Second)
-	if *withRDP || *flowMoves > 0 {
-		return
-	}
 	// Debian's Redis listens only on the guest's loopback until it is told otherwise.
 	s.run(`redis-cli config set protected-mode no bind '*' save ''; sudo chmod a+w /var/www/html`)
 }

@@ -56,10 +56,8 @@ type Options struct {
 	Snapshots     config.Snapshots   // likewise
 	GuestAllow    []config.Target    // likewise
 	GuestDNS      config.NameServers // likewise
-	// Page, if set, is served by every node. Its address is taken to be the first node's.
-	Page     *config.Page
-	LogLevel slog.Level
-	Seed     uint64 // for the links' loss and jitter
+	LogLevel      slog.Level
+	Seed          uint64 // for the links' loss and jitter
 	// OwnDisks gives each node an ext4 on a loop device, which PowerLoss and
 	// FillDisk need. It takes root and mkfs.ext4, and makes syncs slower, so it is off but for tests of those faults.
 	// Its cost was not measured. See journal/lab-nodes.md.
@@ -167,14 +165,11 @@ func (c *Cluster) configure() error {
 				return err
 			}
 			n := c.addNode(name, api)
-			if page := c.options.Page; page != nil {
-				page.Address = "https://" + c.nodes[0].api
-			}
 			settings = append(settings, config.LocalNode{Address: address, API: api, Earlier: c.options.otherRelease, Node: config.Node{
 				Name: name, DataDir: n.disk.data(), RunDir: n.runDir,
 				FailoverAfter: config.Duration(c.options.FailoverAfter), TimeScale: c.options.TimeScale, LogLevel: c.options.LogLevel,
 				Memory: cmp.Or(s.Memory, ampleMemory), UplinkMbit: config.Mbit(s.Link.Mbit), DownlinkMbit: config.Mbit(s.Link.DownMbit), SharedLayers: s.SharedLayers,
-				GuestAllow: c.options.GuestAllow, GuestDNS: c.options.GuestDNS, Page: c.options.Page, Snapshots: c.options.Snapshots,
+				GuestAllow: c.options.GuestAllow, GuestDNS: c.options.GuestDNS, Snapshots: c.options.Snapshots,
 			}})
 		}
 	}

@@ -124,7 +124,7 @@ func (a *Authority) Certify(node cluster.Node, tlsKey []byte, now time.Time) ([]
 	}
 	cert, err := sign(&x509.Certificate{
 		Subject:               pkix.Name{CommonName: string(node)},
-		DNSNames:              []string{ServerName},
+		DNSNames:              []string{serverName},
 		KeyUsage:              x509.KeyUsageDigitalSignature,
 		ExtKeyUsage:           []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 		BasicConstraintsValid: true,

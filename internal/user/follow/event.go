@@ -29,8 +29,6 @@ const (
 	Routed                     // connections go through Gateway: at the start, and whenever that changes. Err is set if the one before failed
 	Crowded                    // Serve cannot take connections because of Err, and goes on trying
 	Unanswered                 // the desktop answers, but its guest leaves a connection to a port waiting
-	Watched                    // Operators are connected to the desktop, or if that is empty, no longer are
-	Unreached                  // Open has yet to reach any node, because of Err, and goes on trying
 )
 
 // An Event is something that a user might be shown.
@@ -38,12 +36,10 @@ type Event struct {
 	Kind      Kind
 	Site      cluster.Site
 	Gateway   cluster.Node
-	Operators string
 	RoundTrip time.Duration
 	Move      *apiv1.Move
 	Err       error
 	Retry     time.Duration
-	TCP       bool // with Routed: the gateway is reached by WebSocket
 	Halted    bool // with Silent: the cluster says that the desktop does not run, so no other gateway would do better
 }
 
@@ -56,14 +52,10 @@ func (e Event) String() string {
 	case Entered:
 		return fmt.Sprintf("connected through %s", e.Site)
 	case Routed:
-		text := fmt.Sprintf("the gateway is %s", e.Gateway)
-		if e.TCP {
-			text += " (by TCP, since UDP gets no answer)"
-		}
 		if e.Err != nil {
-			text += fmt.Sprintf(", in place of %s", e.Err)
+			return fmt.Sprintf("the gateway is %s, in place of %s", e.Gateway, e.Err)
 		}
-		return text
+		return fmt.Sprintf("the gateway is %s", e.Gateway)
 	case Measured:
 		return fmt.Sprintf("the desktop is %s", away)
 	case Hinted:
@@ -80,13 +72,6 @@ func (e Event) String() string {
 		return fmt.Sprintf("new connections are waiting, since they cannot be taken: %s", e.Err)
 	case Unanswered:
 		return "the guest's network does not answer, and connections are waiting: it may be starting, hung, or behind a firewall of its own"
-	case Unreached:
-		return fmt.Sprintf("no node can be reached yet, and this goes on trying: %s", e.Err)
-	case Watched:
-		if e.Operators == "" {
-			return "no operator is connected to the desktop any more"
-		}
-		return "an operator is connected to the desktop, and can see its screen: " + e.Operators
 	case Answering:
 		return "the desktop answers again"
 	case Rebooted:

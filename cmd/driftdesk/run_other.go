@@ -1,7 +1,0 @@
-//go:build !linux && !js
-
-package main
-
-import "github.com/driftdesk/driftdesk/internal/cli/portable"
-
-var run = portable.Run
