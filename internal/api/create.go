@@ -206,11 +206,6 @@ func (s *server) specify(ctx context.Context, id string, q *apiv1.CreateDesktopR
 	if spec.Guest == qemu.Command {
 		q.Guest, spec.MemoryBytes = spec.Guest, qemu.RoundMemory(spec.MemoryBytes)
 	}
-	if spec.Guest == qemu.Command {
-		if err := s.fitBoard(ctx, &spec, q.GetMemoryBytes() != 0); err != nil {
-			return spec, err
-		}
-	}
 	driver, ok := s.Guests[spec.Guest]
 	if !ok {
 		return spec, invalid("there is no guest %.80q: %s has %s", spec.Guest, s.self, enumerate(slices.Sorted(maps.Keys(s.Guests))))

@@ -44,15 +44,12 @@ func (s *server) hardware(d *ledger.Desktop, q *apiv1.SetHardwareRequest) (set l
 	if d.Spec.Guest == qemu.Command {
 		set.MemoryBytes = qemu.RoundMemory(set.MemoryBytes)
 	}
-	if settings, err := qemu.ParseSettings(set.Args); q.GetCpus() != 0 || q.GetProcessor() != "" || settings.IsUEFI() {
+	if q.GetCpus() != 0 {
+		settings, err := qemu.ParseSettings(set.Args)
 		if err != nil || d.Spec.Guest != qemu.Command {
-			return set, invalid("desktop %s is a %s guest, and only a qemu guest has a number of CPUs or a processor", d.Name, d.Spec.Guest)
+			return set, invalid("desktop %s is a %s guest, and only a qemu guest has a number of CPUs", d.Name, d.Spec.Guest)
 		}
-		settings.CPUs, settings.Processor = cmp.Or(int(q.GetCpus()), settings.CPUs), cmp.Or(qemu.Processor(q.GetProcessor()), settings.Processor)
-		if err := settings.Grow(d.Spec.DiskBytes, set.DiskBytes); err != nil {
-			return set, invalid("desktop %s: %w", d.Name, err)
-		}
-		settings.Board = settings.Brief()
+		settings.CPUs = int(q.GetCpus())
 		set.Args = settings.Args()
 	}
 	driver, ok := s.Guests[d.Spec.Guest]

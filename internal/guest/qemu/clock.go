@@ -26,11 +26,6 @@ const longestStep = 15 * time.Second
 //	cycles:8  unused:8  nanoseconds:8
 const timerSection = "\x05timer\x00\x00\x00\x00\x00\x00\x00\x02"
 
-// Under KVM, Linux reads a clock that the node's kernel keeps, and that QEMU stops with the others. It follows this:
-//
-//	nanoseconds:8
-const kvmClockSection = "\x08kvmclock\x00\x00\x00\x00\x00\x00\x00\x01"
-
 // A reading is the part of a timekeeper that moves with the guest. All zeros was saved by a release that kept none.
 type reading struct {
 	due time.Duration // what the machine's clock should have read when it was saved
@@ -70,7 +65,4 @@ func (k *timekeeper) advance(stream []byte, saved reading, now clock.Time, wall 
 	// Both have counted from zero and only while the machine ran, so their ratio is the rate of its cycle counter.
 	binary.BigEndian.PutUint64(timer, cycles+uint64(float64(cycles)/float64(shown)*float64(due-shown)))
 	binary.BigEndian.PutUint64(timer[16:], uint64(due))
-	if _, kvm, _ := bytes.Cut(stream, []byte(kvmClockSection)); len(kvm) >= 8 {
-		binary.BigEndian.PutUint64(kvm, binary.BigEndian.Uint64(kvm)+uint64(due-shown))
-	}
 }

@@ -54,14 +54,3 @@ func TestALongLossIsMadeUpInStepsThatNoGuestTakesForAStepBack(t *testing.T) {
 	}
 	require.Equal(t, 140*time.Second, shown)
 }
-
-func TestKVMsClockGoesForwardWithTheOthers(t *testing.T) {
-	const shown, lost, ahead = 100 * time.Second, 2 * time.Second, 30 * time.Millisecond
-	clocks := func(at time.Duration) []byte {
-		stream := binary.BigEndian.AppendUint64(append([]byte(timerSection), make([]byte, 16)...), uint64(at))
-		return binary.BigEndian.AppendUint64(append(stream, "between"+kvmClockSection...), uint64(at+ahead))
-	}
-	stream, saved := clocks(shown), time.Unix(1e9, 0)
-	new(timekeeper).advance(stream, reading{shown + lost, saved.UnixNano()}, clock.Time(time.Hour), saved)
-	require.Equal(t, clocks(shown+lost), stream)
-}

@@ -47,10 +47,8 @@ func confine(variable string) error {
 			readable = append(readable, filepath.Join(prefix, dir))
 		}
 	}
-	runtime.LockOSThread()             // the signal at the supervisor's death is the thread's
-	limits := landlock.V3              // a later one would need the right to ioctl for KVM
-	limits.Scoped = landlock.V6.Scoped // or QEMU could stop its fence, or kill the daemon
-	err = limits.BestEffort().Restrict(
+	runtime.LockOSThread() // the signal at the supervisor's death is the thread's
+	err = landlock.V3.BestEffort().RestrictPaths(
 		landlock.RODirs(readable...).IgnoreIfMissing(),
 		landlock.ROFiles("/etc/ld.so.cache", "/etc/localtime").IgnoreIfMissing(),
 		landlock.RWFiles("/dev/null", "/dev/zero", "/dev/urandom", "/dev/kvm").IgnoreIfMissing(),

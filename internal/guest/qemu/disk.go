@@ -28,7 +28,6 @@ type disk struct {
 	client    *nbd.Client
 	term      atomic.Pointer[term]
 	traffic   traffic
-	before    func() error // stores what must be there before any change
 }
 
 // A term's requests are all put off when it ends.
@@ -38,7 +37,7 @@ type term struct {
 }
 
 func newDisk(ctx context.Context, s spec, control process.Control) *disk {
-	d := &disk{control: control, size: s.Config.DiskBytes - s.Settings.Hidden(), connected: make(chan struct{}), before: func() error { return nil }}
+	d := &disk{control: control, size: s.Config.DiskBytes, connected: make(chan struct{})}
 	d.beginTerm()
 	go func() {
 		var err error
@@ -69,18 +68,11 @@ func (d *disk) ReadAt(_ context.Context, p []byte, off int64) error {
 }
 
 func (d *disk) WriteAt(_ context.Context, p []byte, off int64) error {
-	return d.change(len(p), func(ctx context.Context) error { return d.client.WriteAt(ctx, p, off) })
+	return d.do(len(p), func(ctx context.Context) error { return d.client.WriteAt(ctx, p, off) })
 }
 
 func (d *disk) Zero(_ context.Context, off, length int64) error {
-	return d.change(0, func(ctx context.Context) error { return d.client.Zero(ctx, off, length) })
-}
-
-func (d *disk) change(data int, request func(context.Context) error) error {
-	if err := d.before(); err != nil {
-		return err
-	}
-	return d.do(data, request)
+	return d.do(0, func(ctx context.Context) error { return d.client.Zero(ctx, off, length) })
 }
 
 // do may leave behind a write that it has put off. The daemon finishes that before it takes any later request.

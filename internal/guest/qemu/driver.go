@@ -6,7 +6,6 @@
 package qemu
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -27,34 +26,28 @@ const (
 
 	// MinMemory is the least that a guest can have.
 	MinMemory = 64*mib + Reserve
-
-	minUEFIMemory = 256 * mib
 )
 
 // Options set up a Driver.
 type Options struct {
 	Node          cluster.Node
-	Dir           string       // for the driver alone, and gone after a reboot
-	DiskSocket    string       // the node's NBD server, where a guest's export is its ID
-	OutwardSocket string       // where the node takes guests' outward connections
-	Program       string       // QEMU for x86-64, as a path or a name on the PATH
-	Accelerator   string       // AutoKVM, OnlyKVM or guest.Emulation
+	Dir           string // for the driver alone, and gone after a reboot
+	DiskSocket    string // the node's NBD server, where a guest's export is its ID
+	OutwardSocket string // where the node takes guests' outward connections
+	Program       string // QEMU for x86-64, as a path or a name on the PATH
+	Accelerator   string
 	Tracker       string       // empty for process.TrackAuto
 	Log           *slog.Logger `json:"-"`
 }
 
-// A Driver makes virtual machines, which are guest.Emulators. It implements guest.Accelerated.
+// A Driver makes virtual machines, which are guest.Emulators. It implements guest.Driver.
 type Driver struct {
 	options Options
 	trials  trials
-	kvm     kvmCheck
 }
 
 // NewDriver returns a driver. It touches nothing until it is used.
-func NewDriver(o Options) *Driver {
-	try := func() (guest.Accelerator, error) { return TryKVM(context.Background(), o.Program) }
-	return &Driver{options: o, kvm: kvmCheck{try: try, log: o.Log}}
-}
+func NewDriver(o Options) *Driver { return &Driver{options: o} }
 
 // Check implements guest.Driver.
 func (d *Driver) Check(c guest.Config) error {
@@ -69,10 +62,7 @@ func CheckHardware(memoryBytes int64, args string) error {
 	if memoryBytes < MinMemory || memoryBytes%mib != 0 {
 		return fmt.Errorf("a QEMU guest's memory is a whole number of MiB, at least %d", MinMemory/mib)
 	}
-	settings, err := ParseSettings(args)
-	if err == nil && settings.IsUEFI() && memoryBytes < minUEFIMemory {
-		return fmt.Errorf("a UEFI guest's memory is at least %d MiB", minUEFIMemory/mib)
-	}
+	_, err := ParseSettings(args)
 	return err
 }
 
@@ -92,19 +82,12 @@ func (d *Driver) validate(c guest.Config) error {
 	if err := process.Check(c, d.options.Tracker); err != nil {
 		return err
 	}
-	if settings, _ := ParseSettings(c.Args); settings.IsUEFI() {
-		return cmp.Or(d.installed(), UEFIInstalled())
-	}
 	return d.installed()
 }
 
 func (d *Driver) installed() error {
 	if _, err := exec.LookPath(d.options.Program); err != nil {
 		return fmt.Errorf("%w: this node has no QEMU: install it, or name it with qemu in the node's settings: %w", guest.ErrNoEmulator, err)
-	}
-	if d.options.Accelerator == OnlyKVM {
-		_, err := d.forBoot(false)
-		return err
 	}
 	return nil
 }
@@ -139,15 +122,8 @@ func (d *Driver) Create(ctx context.Context, c guest.Config) (guest.Guest, error
 }
 
 func (d *Driver) start(ctx context.Context, c guest.Config) (process.Guest, error) {
-	settings, err := ParseSettings(c.Args)
-	if err != nil {
-		return nil, err
-	}
-	s := spec{Options: d.options, Config: c, Settings: settings, Trial: strings.HasPrefix(c.ID, trialPrefix), Assumed: c.Accelerator == ""}
-	if s.Config.Accelerator, err = d.choose(c, false); err != nil {
-		return nil, err
-	}
 	g, err := process.Create(d.options.Dir, c.ID, func(dir string) (process.Guest, error) {
+		s := spec{d.options, c}
 		s.Dir = dir
 		return process.Start(ctx, dir, Command, s, c.Memory, supervisorTimeout, d.options.Log)
 	})

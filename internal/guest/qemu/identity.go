@@ -2,7 +2,6 @@ package qemu
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -34,9 +33,9 @@ func (id identity) uuid() string {
 
 // writeSeed makes the disk from which cloud-init's NoCloud source takes a guest's name and keys.
 // Each node makes its own. They differ only in their dates, so a guest may move while it reads one.
-func writeSeed(path string, c guest.Config, s Settings) error {
+func writeSeed(path string, c guest.Config, keys []string) error {
 	metadata, err := json.Marshal(map[string]any{ // JSON is YAML
-		"instance-id": identityOf(c).uuid(), "local-hostname": c.Desktop, "public-keys": append([]string{}, s.SSHKeys...),
+		"instance-id": identityOf(c).uuid(), "local-hostname": c.Desktop, "public-keys": append([]string{}, keys...),
 	})
 	if err != nil {
 		return err
@@ -48,7 +47,7 @@ func writeSeed(path string, c guest.Config, s Settings) error {
 	var image bytes.Buffer
 	err = errors.Join(
 		w.AddFile(bytes.NewReader(metadata), "meta-data"),
-		w.AddFile(strings.NewReader(cmp.Or(s.UserData, "#cloud-config\n{}\n")), "user-data"),
+		w.AddFile(strings.NewReader("#cloud-config\n{}\n"), "user-data"),
 		w.WriteTo(&image, "cidata"),
 		w.Cleanup(),
 	)

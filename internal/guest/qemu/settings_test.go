@@ -1,7 +1,6 @@
 package qemu
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -47,21 +46,4 @@ func FuzzKeysThatAreReadMakeGoodSettings(f *testing.F) {
 			require.Equal(t, keys, settings.SSHKeys)
 		}
 	})
-}
-
-func TestUserDataIsReadAsPeopleSaveIt(t *testing.T) {
-	const clean = "#cloud-config\npassword: 'pä\"ss'\n"
-	wide, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(clean)
-	require.NoError(t, err)
-	for _, file := range []string{clean, "\ufeff\r\n" + strings.ReplaceAll(clean, "\n", "\r\n"), wide} {
-		text, err := ParseUserData([]byte(file))
-		require.NoError(t, err)
-		kept, err := ParseSettings(Settings{CPUs: 1, UserData: text}.Args())
-		require.NoError(t, err)
-		require.Equal(t, clean, kept.UserData)
-	}
-	for file, why := range map[string]string{"password: x": "first line", "#cloud-config\na: [": "yaml", "#cloud-config\na: \xe4": "UTF-8"} {
-		_, err := ParseUserData([]byte(file))
-		require.ErrorContains(t, err, why)
-	}
 }

@@ -40,7 +40,7 @@ const (
 
 var (
 	trackers     = []string{"auto", "kernel", "compare"}
-	accelerators = []string{"auto", "tcg", "kvm"}
+	accelerators = []string{"tcg", "kvm"}
 )
 
 // A Node is one daemon's settings. [Load] fills in every default and makes every path absolute.
