@@ -22,6 +22,7 @@ const GuardedSince = 3
 const (
 	Version4 = 4
 	Version5 = 5
+	Version6 = 6
 )
 
 // foundingFormat begins a node's first join of a new site whose founders all speak its version. The ledger takes that
