@@ -238,7 +238,7 @@ func TestAJoinTokenWorksOnceAndOnlyForItsCluster(t *testing.T) {
 	settings.Token = strings.TrimSpace(f.expect(0, "invite", "north/3"))
 	later := client.New(settings)
 	defer later.Close()
-	_, err = later.JoinCluster(f.soon(), &apiv1.JoinClusterRequest{DatagramKey: make([]byte, 32), Protocol: wan.Version - 1})
+	_, err = later.JoinCluster(f.soon(), &apiv1.JoinClusterRequest{DatagramKey: make([]byte, 32), Protocol: wan.Version - 2})
 	require.ErrorContains(t, err, "speaks protocol version")
 	_, err = later.JoinCluster(f.soon(), &apiv1.JoinClusterRequest{DatagramKey: make([]byte, 32), Protocol: wan.Version + 2})
 	require.ErrorContains(t, err, "a release at a time")
