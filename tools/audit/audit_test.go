@@ -3,6 +3,7 @@
 package main
 
 import (
+	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
@@ -11,14 +12,33 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/lab/prebuilt"
 	"github.com/driftdesk/driftdesk/tools/audit/check"
 	"github.com/driftdesk/driftdesk/tools/audit/history"
 )
 
+func product(t *testing.T) string {
+	binary := filepath.Join(t.TempDir(), "driftdesk")
+	require.NoError(t, prebuilt.Write(binary, "audited", func(path string) error {
+		build := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-o", path, "../../cmd/driftdesk")
+		build.Stderr = t.Output()
+		return build.Run()
+	}))
+	return binary
+}
+
+// CI runs this first, and the audit then copies what it has built: see package prebuilt.
+func TestAllThatOtherTestsRunBuilds(t *testing.T) {
+	require.NoError(t, exec.CommandContext(t.Context(), product(t), "--help").Run())
+}
+
 func TestThePromisesHoldUnderRandomFaults(t *testing.T) {
-	p := plan{binary: filepath.Join(t.TempDir(), "driftdesk"), dir: t.TempDir(), seed: 1, single: 150 * time.Second}
-	output, err := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-o", p.binary, "../../cmd/driftdesk").CombinedOutput()
-	require.NoError(t, err, "%s", output)
+	p := plan{binary: product(t), dir: t.TempDir(), seed: 1, single: 150 * time.Second}
+	t.Cleanup(func() {
+		if t.Failed() { // the flag -artifacts then keeps the record and the logs
+			assert.NoError(t, os.CopyFS(t.ArtifactDir(), os.DirFS(p.dir)))
+		}
+	})
 	require.NoError(t, p.audit(t.Context(), t.Output()))
 
 	h, err := history.Read(p.record())

@@ -75,7 +75,7 @@ func judge(out io.Writer, record string) error {
 	verdict := check.Judge(h)
 	check.Report(out, h, verdict)
 	if all := verdict.Violations; len(all) > 0 {
-		return fmt.Errorf("a promise was broken, with %d violations from %s %s: %s", len(all), all[0].Rule, all[0].Desktop, all[0].Detail)
+		return fmt.Errorf("a promise was broken, with %d violations:\n%s", len(all), check.Excerpt(h, all))
 	}
 	return nil
 }

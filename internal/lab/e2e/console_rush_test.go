@@ -187,6 +187,7 @@ func TestTheConsoleForecastsAndTriesAFasterLink(t *testing.T) {
 }
 
 func TestTheConsoleFitsIn1280PixelsWhateverTheNames(t *testing.T) {
+	t.Parallel()
 	for _, length := range []int{0, 12, 63} {
 		t.Run(fmt.Sprint(length), func(t *testing.T) {
 			m := newMorning(length)

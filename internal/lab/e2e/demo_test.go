@@ -84,6 +84,7 @@ func (s *showing) ends(code int) {
 }
 
 func TestDemo(t *testing.T) {
+	t.Parallel()
 	const figures = `round trip before +\d\d+ ms +\d\d+ ms`
 	t.Run("as an ordinary user", func(t *testing.T) {
 		const nobody = 65534

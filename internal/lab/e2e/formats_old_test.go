@@ -17,6 +17,7 @@ import (
 
 // A node that never starts on this release holds its site's ledger in a version that no running node speaks.
 func TestAnOldLedgerIsUpgradedOnceItsDeadNodeIsLost(t *testing.T) {
+	t.Parallel()
 	for _, release := range []string{"5ede9da", "cf2d4c0"} {
 		t.Run(release, func(t *testing.T) {
 			const dead = "north/3"

@@ -101,6 +101,7 @@ func (w *world) createStored(name, user string, image, content []byte) *mirror {
 
 // eachArchive opens every archive in a folder, once it has recorded any that the flags ask for.
 func eachArchive(t *testing.T, dir string, record, open func(*testing.T, string)) {
+	t.Parallel()
 	if *recordAs != "" {
 		require.True(t, t.Run("record", func(t *testing.T) { record(t, filepath.Join(dir, *recordAs+".zip")) }))
 	}

@@ -14,6 +14,7 @@ import (
 )
 
 func TestALabRunThatIsInterruptedStillWritesItsReport(t *testing.T) {
+	t.Parallel()
 	for _, stage := range []string{"starting 1 sites", "phase long"} {
 		t.Run(stage, func(t *testing.T) {
 			takeTurn(t)

@@ -63,6 +63,7 @@ func TestASitesDrainNamesWhatOnlyThatSiteHas(t *testing.T) {
 }
 
 func TestARecoveryPassesOverCheckpointsThatHaveRotted(t *testing.T) {
+	t.Parallel()
 	for name, rotten := range map[string]int{"one node has it sound": 2, "each has other blocks sound": 3} {
 		t.Run(name, func(t *testing.T) {
 			w := onLoopback(t)

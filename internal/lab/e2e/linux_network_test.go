@@ -51,7 +51,7 @@ func (w *world) bootServer(options testbed.Options) *server {
 	image, memory := *debianImage, "512MiB"
 	if image == "" {
 		image, memory, s.login = filepath.Join(w.t.TempDir(), "small.raw"), "256MiB", "root"
-		require.NoError(w.t, smallguest.Build(w.t.Context(), image, "/usr/bin/redis-server", "/usr/sbin/dropbear"))
+		require.NoError(w.t, smallguest.Build(w.t.Context(), image, serverPrograms...))
 	}
 	w.raise(options)
 	require.True(w.t, w.tool("ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", s.key))

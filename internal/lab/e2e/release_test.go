@@ -4,12 +4,15 @@ package e2e
 
 import (
 	"flag"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/lab/prebuilt"
 )
 
 // lastRelease holds the source of the release from which an upgrade must work. See docs/testing.md for how it is made.
@@ -27,17 +30,26 @@ func lastReleaseBinary(t *testing.T) string {
 
 // releaseBinary builds an archived release.
 func releaseBinary(t *testing.T, archive string) string {
-	source := t.TempDir()
-	runIn(t, ".", "tar", "-xzf", archive, "-C", source)
-	return buildDriftdesk(t, source)
+	return built(t, filepath.Base(archive), func() string {
+		source := t.TempDir()
+		runIn(t, ".", "tar", "-xzf", archive, "-C", source)
+		return source
+	})
 }
 
 const repository = "../../.."
 
-// buildDriftdesk returns the path of a new binary.
+// buildDriftdesk returns the path of a binary of the source in that folder.
 func buildDriftdesk(t *testing.T, source string) string {
+	return built(t, url.PathEscape(source), func() string { return source })
+}
+
+func built(t *testing.T, name string, source func() (folder string)) string {
 	binary := filepath.Join(t.TempDir(), "driftdesk")
-	runIn(t, source, "go", "build", "-buildvcs=false", "-o", binary, "./cmd/driftdesk")
+	require.NoError(t, prebuilt.Write(binary, "driftdesk-"+name, func(path string) error {
+		runIn(t, source(), "go", "build", "-buildvcs=false", "-o", path, "./cmd/driftdesk")
+		return nil
+	}))
 	return binary
 }
 

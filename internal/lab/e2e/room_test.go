@@ -74,6 +74,7 @@ func TestAFullSiteRefusesAndStillFailsANodeOver(t *testing.T) {
 }
 
 func TestADesktopStartsOnAnotherNodeIfItsOwnHasFilled(t *testing.T) {
+	t.Parallel()
 	for _, nodes := range []int{3, 4} {
 		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
 			sites := threeSites()

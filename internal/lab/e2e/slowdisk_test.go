@@ -45,6 +45,7 @@ func TestTheFreezeHoldsWithTheSlowestSyncsAndPathThatArePromised(t *testing.T) {
 }
 
 func TestTheFreezeHoldsThroughAFaultWithTheSlowestSyncsAndPath(t *testing.T) {
+	t.Parallel()
 	for _, fault := range nodeFaults() {
 		if fault.name != "cut destination" && fault.name != "kill peer" {
 			continue

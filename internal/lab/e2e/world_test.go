@@ -2,13 +2,10 @@ package e2e
 
 import (
 	"context"
-	"flag"
 	"fmt"
 	"net"
 	"os"
 	"path/filepath"
-	"runtime"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -40,22 +37,6 @@ const (
 	poll     = 10 * time.Millisecond
 )
 
-var clustersAtOnce = flag.Int("clusters", 0, "how many clusters run at once, in place of a share of the cores")
-
-// clusters bounds how many run at once, since their desktops are held to real leases.
-var clusters = sync.OnceValue(func() chan struct{} {
-	cores := runtime.GOMAXPROCS(0)
-	switch build, _ := debug.ReadBuildInfo(); {
-	case *clustersAtOnce > 0:
-		return make(chan struct{}, *clustersAtOnce)
-	case slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}):
-		return make(chan struct{}, max(cores/4, 1))
-	case holdToDeadlines:
-		return make(chan struct{}, max(cores/2, 1))
-	}
-	return make(chan struct{}, max(cores/2, 2))
-})
-
 // A world is a stage as one test uses it. Its methods fail that test on any error.
 type world struct {
 	*stage
@@ -84,13 +65,6 @@ func threeSites() []testbed.Site {
 
 func onLoopback(t *testing.T) *world {
 	return newWorld(t, testbed.Options{Sites: threeSites(), Loopback: true})
-}
-
-// takeTurn makes the test parallel, and returns once the machine has room for its cluster.
-func takeTurn(t *testing.T) {
-	t.Parallel()
-	clusters() <- struct{}{}
-	t.Cleanup(func() { <-clusters() })
 }
 
 // emptyWorld has a folder, and no cluster.

@@ -4,15 +4,23 @@ package smallguest
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"os/exec"
 	"path/filepath"
 	"strings"
+
+	"github.com/driftdesk/driftdesk/internal/lab/prebuilt"
 )
 
 // Build writes a raw disk image, whose /bin also has the given programs of this machine.
 // It runs build.sh from the source tree, which says what must be installed.
 func Build(ctx context.Context, image string, programs ...string) error {
+	name := fmt.Sprintf("guest-%x", sha256.Sum256([]byte(strings.Join(programs, "\x00"))))
+	return prebuilt.Write(image, name, func(image string) error { return build(ctx, image, programs) })
+}
+
+func build(ctx context.Context, image string, programs []string) error {
 	source, err := exec.CommandContext(ctx, "go", "list", "-f", "{{.Dir}}", "github.com/driftdesk/driftdesk/internal/lab/smallguest").Output()
 	if err != nil {
 		return fmt.Errorf("find the small guest's source: %w", err)

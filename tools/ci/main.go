@@ -1,0 +1,65 @@
+// Command ci runs the project's checks. .ci/run and .ci/changed start it, and docs/testing.md describes it.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/driftdesk/driftdesk/internal/lab/turn"
+)
+
+// longest is when a run is broken off, so that it still prints its ending before a CI service's limit of 90 minutes.
+const longest = 80 * time.Minute
+
+var errFailed = errors.New("some checks failed")
+
+func main() {
+	var patience time.Duration
+	root := &cobra.Command{Use: "ci", SilenceUsage: true, SilenceErrors: true}
+	root.PersistentFlags().DurationVar(&patience, "patience", 30*time.Minute, "how long tests wait for idle cores, all together")
+	root.AddCommand(&cobra.Command{
+		Use: "all [STAGE...]", Short: "Build, and run the given stages or all of them",
+		ValidArgs: []string{"checks", "timed", "race", "units"}, Args: cobra.OnlyValidArgs,
+		RunE: func(cmd *cobra.Command, names []string) error {
+			return run(cmd.Context(), patience, func(w workshop) ([]stage, error) { return w.everything(cmd.Context(), names) })
+		},
+	})
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
+	err := root.ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		if !errors.Is(err, errFailed) {
+			fmt.Fprintln(os.Stderr, "ci:", err)
+		}
+		os.Exit(1)
+	}
+}
+
+func run(ctx context.Context, patience time.Duration, plan func(workshop) ([]stage, error)) error {
+	w, err := newWorkshop()
+	if err != nil {
+		return err
+	}
+	defer w.close()
+	stages, err := plan(w)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, longest, fmt.Errorf("the run was broken off after %v", longest))
+	defer cancel()
+	r := &runner{workshop: w, out: os.Stdout, queue: turn.NewQueue(runtime.NumCPU(), patience), began: time.Now()}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return r.queue.Run(ctx, turn.Read) })
+	r.run(ctx, stages)
+	cancel()
+	return errors.Join(group.Wait(), r.end())
+}

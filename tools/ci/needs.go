@@ -1,0 +1,48 @@
+package main
+
+import (
+	"strings"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/lab/turn"
+)
+
+// What a turn is for, unless needs asks for more.
+var (
+	aCluster     = turn.Need{Cores: 1.5, Length: 20 * time.Second}
+	aRaceCluster = turn.Need{Cores: 2.2, Length: 20 * time.Second}
+	aPackage     = turn.Need{Cores: 8, Length: 30 * time.Second}
+
+	// These run only two at a time, so they start early.
+	aDiskCluster = turn.Need{Cores: 2, Length: time.Hour}
+)
+
+// needs lists the packages, and the tests of real clusters, that take more cores or time than most.
+// A test's entry holds for each of its subtests that takes a turn. Lengths only decide the order.
+var needs = map[string]turn.Need{
+	// It excuses no stop that its own faults do not explain, and uses six cores.
+	audit: {Cores: 20, Length: 4 * time.Minute},
+
+	// An emulated guest that is 80 ms away has little slack. Its move is rightly refused once it gets under half of a core.
+	"TestALinuxGuestMovesWithItsConsoleAndItsScreen": {Cores: 6, Length: 3 * time.Minute},
+	"TestAGuestsOwnServicesLastThroughTwentyMoves":   {Cores: 6, Length: 3 * time.Minute},
+
+	// These faults leave a freeze little slack.
+	"TestAFaultAtEveryStepOfACutover":                             {Cores: 3, Length: 35 * time.Second},
+	"TestSilentDropsAndOneWayCutsAtEachStage":                     {Cores: 3, Length: 35 * time.Second},
+	"TestTheFreezeHoldsWithTheSlowestSyncsAndPathThatArePromised": {Cores: 4},
+	"TestTheFreezeHoldsThroughAFaultWithTheSlowestSyncsAndPath":   {Cores: 4},
+
+	"TestACrowdOfRequestsArrivesAndRebootsNobody":           {Cores: 8},
+	"TestRestartingEveryDaemonOnANewBinaryRebootsNoDesktop": {Cores: 4},
+	"TestAnUpgradeFromTheLastReleaseRebootsNoDesktop":       {Cores: 4},
+}
+
+func needOf(name string, usual turn.Need) turn.Need {
+	own, listed := needs[name]
+	if !listed {
+		test, _, _ := strings.Cut(name, "/")
+		own = needs[test]
+	}
+	return turn.Need{Cores: max(own.Cores, usual.Cores), Length: max(own.Length, usual.Length)}
+}
