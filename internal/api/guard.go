@@ -96,7 +96,6 @@ var rights = map[string]right{
 	apiv1.DriftdeskServiceAssignDesktopProcedure:     {opens: true},
 	apiv1.DriftdeskServiceIssueTokenProcedure:        {opens: true},
 	apiv1.DriftdeskServiceRecoverSiteProcedure:       {anytime: true},
-	apiv1.DriftdeskServiceShareReadingsProcedure:     {anytime: true},
 	apiv1.DriftdeskServiceListMembersProcedure:       {role: pki.Viewer, anytime: true},
 	apiv1.DriftdeskServiceInviteNodeProcedure:        {anytime: true, opens: true},
 	apiv1.DriftdeskServiceJoinClusterProcedure:       {invited: true, anytime: true, opens: true},

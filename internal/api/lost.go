@@ -51,17 +51,15 @@ func (s *server) DeclareLost(ctx context.Context, q *apiv1.DeclareLostRequest) (
 	if err != nil {
 		return nil, err
 	}
-	order, p := "declare-lost "+q.GetTarget(), &recovery.Plan{Consequences: answer.GetConsequences(), Risks: recovery.RisksOf(answer.GetRisks())}
+	p := &recovery.Plan{Consequences: answer.GetConsequences(), Risks: recovery.RisksOf(answer.GetRisks())}
 	var known recovery.Sightings
 	if node == "" {
 		known = s.sightingsAt(ctx, []cluster.Site{site}, nil)
 		p.GiveUp(known.Lost())
 	}
-	if !q.GetConfirm() {
-		s.shown(ctx, order, p)
-	} else if err = s.errIfUnread(ctx, order, p, q.GetAcceptedRisks()); err == nil {
-		if answer, err = declare(true); err == nil {
-			s.carriedOut(ctx, order)
+	if q.GetConfirm() {
+		if err = errIfUnaccepted(p, q, recovery.LossOf(node)); err == nil {
+			answer, err = declare(true)
 		}
 	}
 	if err != nil || node != "" {

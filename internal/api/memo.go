@@ -36,18 +36,6 @@ func (m *memo[K, V]) get(key K) (value V, ok bool) {
 	return value, false
 }
 
-func (m *memo[K, V]) all() map[K]V {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	values := map[K]V{}
-	for key, e := range m.entries {
-		if time.Now().Before(e.until) {
-			values[key] = e.value
-		}
-	}
-	return values
-}
-
 func (m *memo[K, V]) forget(key K) {
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -1,11 +1,12 @@
 package api
 
 import (
-	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/recovery"
@@ -18,29 +19,33 @@ func planWithout(silent ...cluster.Node) *recovery.Plan {
 	return new(recovery.PlanRestart(survey, recovery.Sightings{}, func(cluster.Node) bool { return false }))
 }
 
-func TestYesAcceptsNoMoreThanThePlanThatWasRead(t *testing.T) {
-	s, ctx := new(server), context.WithValue(t.Context(), callerKey{}, caller{})
-	s.shown(ctx, siteRecovery, planWithout("a/1", "a/3"))
-	require.NoError(t, s.errIfUnread(ctx, siteRecovery, planWithout("a/3"), nil))
+func having(read ...string) consent { return &apiv1.RecoverSiteRequest{AcceptedRisks: read} }
 
-	s.shown(ctx, siteRecovery, planWithout("a/3"))
-	err := s.errIfUnread(ctx, siteRecovery, planWithout("a/1", "a/3"), nil)
+func TestYesAcceptsNoMoreThanThePlanThatWasRead(t *testing.T) {
+	small, large := planWithout("a/3"), planWithout("a/1", "a/3")
+	require.NoError(t, errIfUnaccepted(small, having(large.Risks.List()...), nil))
+
+	err := errIfUnaccepted(large, having(small.Risks.List()...), nil)
 	require.ErrorIs(t, err, ledger.ErrOvertaken)
 	require.ErrorContains(t, err, "a/1 and a/3 are declared lost")
-	require.NoError(t, s.errIfUnread(ctx, siteRecovery, planWithout("a/1", "a/3"), nil), "the refusal has shown it")
-
-	elsewhere := planWithout("a/3").Risks.List()
-	require.ErrorIs(t, s.errIfUnread(ctx, siteRecovery, planWithout("a/1", "a/3"), elsewhere), ledger.ErrOvertaken)
-	require.ErrorIs(t, new(server).errIfUnread(ctx, siteRecovery, planWithout("a/1", "a/3"), elsewhere), ledger.ErrOvertaken)
+	require.NoError(t, errIfUnaccepted(large, having(client.PlanShown(err)...), nil), "the refusal has shown it")
 }
 
 func TestAPlanThatGaveUpNothingAcceptsNoLoss(t *testing.T) {
-	s, ctx, harmless := new(server), context.WithValue(t.Context(), callerKey{}, caller{}), new(recovery.Plan)
-	require.ErrorIs(t, new(server).errIfUnread(ctx, siteRecovery, planWithout("a/3"), harmless.Risks.Shown()), ledger.ErrOvertaken)
-	require.NoError(t, s.errIfUnread(ctx, siteRecovery, harmless, harmless.Risks.Shown()))
+	harmless, loss := new(recovery.Plan), planWithout("a/3")
+	require.ErrorIs(t, errIfUnaccepted(loss, having(harmless.Risks.Shown()...), loss.Risks), ledger.ErrOvertaken)
+	require.NoError(t, errIfUnaccepted(harmless, having(harmless.Risks.Shown()...), nil))
+}
 
-	s.shown(ctx, siteRecovery, harmless)
-	require.ErrorIs(t, s.errIfUnread(ctx, siteRecovery, planWithout("a/3"), nil), ledger.ErrOvertaken)
-	s.carriedOut(ctx, siteRecovery)
-	require.NoError(t, s.errIfUnread(ctx, siteRecovery, planWithout("a/1", "a/3"), nil), "a script reads no plan")
+func TestAnOrderWithNoPlanGivesUpOnlyWhatItNames(t *testing.T) {
+	for _, unread := range []consent{having(), having(client.Unread...)} {
+		require.NoError(t, errIfUnaccepted(new(recovery.Plan), unread, nil))
+		require.Equal(t, planWithout("a/3").Risks.List(), client.PlanShown(errIfUnaccepted(planWithout("a/3"), unread, nil)))
+
+		p := recovery.PlanSiteLoss(ledger.NewState("a"), "b", false)
+		require.NoError(t, errIfUnaccepted(&p, unread, recovery.LossOf("")))
+		p.GiveUp([]recovery.Lost{{}})
+		require.ErrorContains(t, errIfUnaccepted(&p, unread, recovery.LossOf("")), "no plan that was read")
+	}
+	require.NoError(t, errIfUnaccepted(planWithout("a/1", "a/3"), &apiv1.RecoverSiteRequest{AnyPlan: true}, nil))
 }

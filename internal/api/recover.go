@@ -25,9 +25,6 @@ const (
 
 	// acceptedFor is how soon after its revision was read an order to recover the site must take effect.
 	acceptedFor = time.Minute
-
-	siteRecovery = "site recover"
-	siteVouching = "site recover --not-restored"
 )
 
 // An acceptance is the plan that an order to recover the site is bound to.
@@ -51,7 +48,6 @@ func (s *server) RecoverSite(ctx context.Context, q *apiv1.RecoverSiteRequest) (
 		if err != nil {
 			return nil, err
 		}
-		s.shown(ctx, siteRecovery, &p.Plan)
 		return &apiv1.RecoverSiteResponse{Consequences: p.Consequences, Risks: p.Risks.Shown()}, nil
 	}
 	seen, err := parseRevision(q.GetSeen())
@@ -67,21 +63,20 @@ func (s *server) RecoverSite(ctx context.Context, q *apiv1.RecoverSiteRequest) (
 		accepted = new(acceptance)
 	}
 	if q.GetNotRestored() {
-		return s.vouch(ctx, accepted, q.GetAcceptedRisks())
+		return s.vouch(ctx, accepted, q)
 	}
-	if err := s.errIfUnread(ctx, siteRecovery, &accepted.Plan, q.GetAcceptedRisks()); err != nil {
+	if err := errIfUnaccepted(&accepted.Plan, q, nil); err != nil {
 		return nil, err
 	}
 	consequences, err := s.recoverSite(ctx, accepted)
 	if err == nil {
 		s.accepted.forget(ticket)
-		s.carriedOut(ctx, siteRecovery)
 	}
 	return &apiv1.RecoverSiteResponse{Consequences: consequences}, err
 }
 
 // vouch ends the wait for a review's answers (N5), if that is the review which was under way when the order was bound. With no plan it only says what it would do.
-func (s *server) vouch(ctx context.Context, accepted *acceptance, read []string) (*apiv1.RecoverSiteResponse, error) {
+func (s *server) vouch(ctx context.Context, accepted *acceptance, q consent) (*apiv1.RecoverSiteResponse, error) {
 	var p recovery.Plan
 	var waits bool
 	var refusal error
@@ -89,19 +84,12 @@ func (s *server) vouch(ctx context.Context, accepted *acceptance, read []string)
 		p, waits, refusal = recovery.PlanVouch(state)
 		p.Waive(state, s.Site.Agent.CutOff, s.Site.Agent.ShutsOut)
 	})
-	switch err = cmp.Or(err, refusal); {
-	case err != nil:
-	case accepted == nil:
-		s.shown(ctx, siteVouching, &p)
-	default:
-		if err = s.errIfUnread(ctx, siteVouching, &p, read); err == nil && waits {
+	if err = cmp.Or(err, refusal); err == nil && accepted != nil {
+		if err = errIfUnaccepted(&p, q, p.Risks); err == nil && waits { // the order names all that it does
 			err = s.applyNow(ctx, ledger.Vouch{Round: accepted.review}, string(s.self.Site()))
 		}
 		if err == nil {
 			err = s.waive(ctx, p.Risks)
-		}
-		if err == nil {
-			s.carriedOut(ctx, siteVouching)
 		}
 	}
 	return &apiv1.RecoverSiteResponse{Consequences: p.Consequences, Risks: p.Risks.Shown()}, err

@@ -40,7 +40,7 @@ func TestEveryProcedureForEveryRole(t *testing.T) {
 			ListCheckpoints ListLostDesktops ListSightings ListMoves MeasureRush ObserveSite ReportRush SearchDesktops Status WatchMove WatchSites`,
 		pki.Helpdesk: "CancelMove ForecastMove GetRevision PinDesktop PrepareMove RecordRevocation RequestMove RevokeTokens StartDesktop StopDesktop",
 		pki.Admin: `AssignDesktop CreateDesktop DeclareLost DeleteDesktop EndDrain EraseDesktop ExpelNode ExportDisk ImportImage InviteNode IssueCredential IssueToken
-			ListCredentials ListGateways RecordSightings RecoverDesktop OpenDisk PauseMoves ReaddressNode RecordPause RecoverSite RestoreDesktop RevokeCredentials SetCommute SetUplink ShareReadings StackImage StartDrain`,
+			ListCredentials ListGateways RecordSightings RecoverDesktop OpenDisk PauseMoves ReaddressNode RecordPause RecoverSite RestoreDesktop RevokeCredentials SetCommute SetUplink StackImage StartDrain`,
 	} {
 		for name := range strings.FieldsSeq(names) {
 			require.Contains(t, paths, name)

@@ -24,7 +24,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cork"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/control/recovery"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/host/depot"
@@ -116,9 +115,7 @@ type server struct {
 	freshness  pki.Freshness
 	crowd      *crowd
 	holds      holds
-	recovering sync.Mutex // held by the call that is surveying the site
-	readings   memo[reading, recovery.Risks]
-	shared     memo[reading, string]     // what commands have shown
+	recovering sync.Mutex                // held by the call that is surveying the site
 	accepted   memo[uint64, *acceptance] // by the count in their revisions
 	uploads    []string                  // the names of the imports under way; used on the loop
 }
@@ -137,7 +134,7 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	keys := s.newKeying(ctx)
 	defer keys.close()
 	_, handler := apiv1.NewDriftdeskServiceHandler(s, connect.WithReadMaxBytes(maxMessage), strictJSON(),
-		connect.WithInterceptors(coder{}, signedOnly{}, connect.UnaryInterceptorFunc(s.deflect), newUserAuth(s.admitUser), connect.UnaryInterceptorFunc(s.bindUnary)))
+		connect.WithInterceptors(coder{}, signedOnly{}, strictScopes(s.upgraded), connect.UnaryInterceptorFunc(s.deflect), newUserAuth(s.admitUser), connect.UnaryInterceptorFunc(s.bindUnary)))
 	handler = newLobby(strangersCalls, eachUsersCalls, usersCalls).seating(s.monitored(console.Handler(s.guard(keys.watching(tunnel.Handler(handler))))))
 
 	var calls sync.RWMutex // read-held by each call, and held for good once Serve ends

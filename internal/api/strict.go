@@ -1,18 +1,44 @@
 package api
 
 import (
+	"context"
 	"fmt"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
 // strictJSON has a handler refuse JSON in which a slip could make a call do more than was meant.
-// The binary form stays lenient: it has no names to misspell, and nodes of two releases speak it to each other.
+// The binary form has no names to misspell, and nodes of two releases speak it to each other, so it may have unknown fields.
 func strictJSON() connect.Option {
 	return connect.WithOptions(connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
+}
+
+// strictScopes holds the binary form to checkScope too, once the upgrade has ended: the commands of protocol version 5 leave the flag out.
+// A call that a node passes on has been judged by the first.
+func strictScopes(upgraded func() bool) connect.UnaryInterceptorFunc {
+	return func(next connect.UnaryFunc) connect.UnaryFunc {
+		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+			if q, ok := request.Any().(*apiv1.IssueTokenRequest); ok && q.GetPlan() { // which changes nothing
+				return next(ctx, request)
+			}
+			if err := checkScope(request.Any().(proto.Message).ProtoReflect()); err != nil && request.Header().Get(viaHeader) == "" && upgraded() {
+				return nil, invalid("%v; a driftdesk command that gets this answer needs upgrading", err)
+			}
+			return next(ctx, request)
+		}
+	}
+}
+
+// upgraded reports whether this site's ledger is in protocol version 6.
+func (s *server) upgraded() (is bool) {
+	s.Site.Do(func() { is = s.Site.Agent.State().Version >= ledger.Version6 })
+	return is
 }
 
 // A jsonCodec is its own name in a content type.

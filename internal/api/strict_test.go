@@ -6,10 +6,10 @@ import (
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/assert"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 func TestASlipInJSONReachesNoHandler(t *testing.T) {
@@ -46,11 +46,17 @@ func TestASlipInJSONReachesNoHandler(t *testing.T) {
 }
 
 func TestAnEmptyFieldInTheBinaryFormDoesNotMeanAll(t *testing.T) {
-	prefix, handler := apiv1.NewDriftdeskServiceHandler(apiv1.UnimplementedDriftdeskServiceHandler{}, strictJSON())
-	const onlyAUser = "\x0a\x01a"
-	r, w := httptest.NewRequest(http.MethodPost, prefix+"RevokeTokens", strings.NewReader(onlyAUser)), httptest.NewRecorder()
-	r.Header.Set("Content-Type", "application/proto")
-	handler.ServeHTTP(w, r)
-	assert.Regexp(t, "give either|not implemented", w.Body.String())
-	openbug.Shows(t, "api-ignores-unknown-fields", func(t openbug.T) { assert.Contains(t, w.Body.String(), "give either") })
+	const onlyAUser, all = "\x0a\x01a", "\x70\x01"
+	call := func(upgraded bool, request, via string) string {
+		prefix, handler := apiv1.NewDriftdeskServiceHandler(apiv1.UnimplementedDriftdeskServiceHandler{}, connect.WithInterceptors(strictScopes(func() bool { return upgraded })))
+		r, w := httptest.NewRequest(http.MethodPost, prefix+"RevokeTokens", strings.NewReader(request)), httptest.NewRecorder()
+		r.Header.Set("Content-Type", "application/proto")
+		r.Header.Set(viaHeader, via)
+		handler.ServeHTTP(w, r)
+		return w.Body.String()
+	}
+	assert.Contains(t, call(true, onlyAUser, ""), "give either")
+	assert.Contains(t, call(true, onlyAUser+all, ""), "not implemented")
+	assert.Contains(t, call(false, onlyAUser, ""), "not implemented", "the last release's commands work until the upgrade ends")
+	assert.Contains(t, call(true, onlyAUser, "b/1"), "not implemented", "even if that has ended at a site that the call is passed on to")
 }

@@ -30,7 +30,7 @@ func newDesktopRecoverCommand() *cobra.Command {
 
 A desktop loses its memory, and all that it wrote after the checkpoint. Its disk is as a power cut would have left it then.
 Without --yes, the command only says how far each would go back. Without names, it takes them all.
-With --yes, it changes nothing if a desktop would lose more than you last read.`,
+With --yes, it changes nothing if a desktop would lose more than you last read on this machine.`,
 		Example: `  driftdesk desktop recover --site harbor
   driftdesk desktop recover --site harbor --yes
   driftdesk desktop recover alice --discard --yes`,
@@ -39,7 +39,7 @@ With --yes, it changes nothing if a desktop would lose more than you last read.`
 	from := cmd.Flags().String("from", "", "use only the checkpoints at this `SITE` or node, even if others are later")
 	discard := cmd.Flags().Bool("discard", false, "erase the named desktops' standbys instead, and free their names")
 	cmd.MarkFlagsMutuallyExclusive("from", "discard")
-	yes, output := yesFlag(cmd), jsonFlag(cmd)
+	given, output := consentFlags(cmd), jsonFlag(cmd)
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, names []string) error {
 		if *discard && len(names) == 0 {
 			return exitf(exitUsage, "--discard needs the names of the desktops")
@@ -52,21 +52,23 @@ With --yes, it changes nothing if a desktop would lose more than you last read.`
 		if err != nil {
 			return err
 		}
-		result := &apiv1.Recoveries{UnreachableSites: list.GetUnreachableSites()}
+		result := &apiv1.Recoveries{UnreachableSites: list.GetUnreachableSites(), Plan: planOf(lost, *discard)}
 		for _, d := range lost {
 			result.Recoveries = append(result.Recoveries, &apiv1.Recoveries_Recovery{Lost: d})
 		}
 		read := lostReading{openReadings(cmd, api), *site, *from, len(names) == 0}
-		if silent := incomplete(list.GetUnreachableSites()); !*yes {
+		if silent := incomplete(list.GetUnreachableSites()); !*given.yes {
 			read.keep(lost)
 			return cmp.Or(output(result, func(w io.Writer) { printRecoveryPlan(w, lost, *discard) }), silent)
 		} else if silent != nil {
 			return fmt.Errorf("nothing has changed, since later copies may be missing: %w", silent)
 		}
-		if worse := read.worse(lost, *discard); len(worse) > 0 {
+		if err := given.errIfOtherPlan(result.GetPlan()); err != nil {
+			return err
+		} else if worse := read.worse(lost, *discard); len(worse) > 0 && !given.anyPlan && given.plan == "" {
 			read.keep(lost)
 			return cmp.Or(output(result, func(w io.Writer) { printRecoveryPlan(w, lost, *discard) }),
-				exitf(exitRefused, "the plan has changed since you read it, and gives up more of %s, so nothing was done; to accept it as it is now, repeat the command", strings.Join(worse, ", ")))
+				exitf(exitRefused, "the plan gives up more of %s than any that was read on this machine, so nothing was done; to accept it as it is now, repeat the command", strings.Join(worse, ", ")))
 		}
 		if !*discard {
 			if api, err = api.Fencing(cmd.Context()); err != nil {
@@ -172,7 +174,7 @@ func printRecoveryPlan(w io.Writer, lost []*apiv1.LostDesktop, discard bool) {
 				either(discard, " It cannot be discarded until those folders are gone.", ""))
 		}
 	}
-	show.Line(w, "Nothing has changed. Add --yes to go ahead.")
+	show.Line(w, "%s", howToGoAhead(planOf(lost, discard)))
 }
 
 func printRecoveries(w io.Writer, all []*apiv1.Recoveries_Recovery) {

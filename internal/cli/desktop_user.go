@@ -16,7 +16,7 @@ func newDesktopAssignCommand() *cobra.Command {
 	var same, keepMemory *bool
 	cmd := desktopCommand("assign", "Give a desktop to a user, and shut out the one before", printUser,
 		func(ctx context.Context, api *client.Client, name string) (desktopAnswer, error) {
-			answer, err := api.AssignDesktop(ctx, &apiv1.AssignDesktopRequest{Name: name, User: *user, SameUser: *same, KeepMemory: *keepMemory})
+			answer, err := api.AssignDesktop(ctx, &apiv1.AssignDesktopRequest{Name: name, User: *user, Nobody: *user == "", SameUser: *same, KeepMemory: *keepMemory})
 			for _, token := range answer.GetDesktop().GetTokens() {
 				if *same && err == nil { // their other desktops may have been a newcomer's too
 					_, err = api.ExtendTokens(ctx, *user, token.GetId())

@@ -99,7 +99,7 @@ but the lock-out needs an operator: run the command again.`,
 				"its desktops, replicas, standbys and ledger seat go to other nodes of its site",
 				"outward connections that guests opened there are reset, unless they end within --wait-flows",
 				"it is then locked out, and can never join again under that name",
-			}, false)
+			}, false, "")
 			return nil
 		}
 		answer, err := api.StartDrain(cmd.Context(), &apiv1.StartDrainRequest{Target: args[0], Removing: true})

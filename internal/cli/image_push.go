@@ -29,7 +29,7 @@ in idle link time, and spreads on the LAN. A move or a boot that needs a layer f
 	sites := cmd.Flags().StringSlice("site", nil, "only to this `SITE`; may be repeated (default every site)")
 	output := jsonFlag(cmd)
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
-		answer, err := api.PushImage(cmd.Context(), &apiv1.PushImageRequest{Name: args[0], FromSite: *from, Sites: *sites})
+		answer, err := api.PushImage(cmd.Context(), &apiv1.PushImageRequest{Name: args[0], FromSite: *from, Sites: *sites, All: len(*sites) == 0})
 		if err != nil {
 			return err
 		}
@@ -52,7 +52,7 @@ Until then, 'image stack' can name the layers again.`,
 	}
 	site, output := siteFilter(cmd), jsonFlag(cmd)
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
-		answer, err := api.RemoveImage(cmd.Context(), &apiv1.RemoveImageRequest{Name: args[0], Site: *site})
+		answer, err := api.RemoveImage(cmd.Context(), &apiv1.RemoveImageRequest{Name: args[0], Site: *site, All: *site == ""})
 		if err != nil {
 			return err
 		}

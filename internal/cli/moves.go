@@ -38,7 +38,7 @@ func pauseCommand(cmd *cobra.Command, paused bool, reason *string) *cobra.Comman
 	cmd.Args = takes()
 	site, output := siteFilter(cmd), jsonFlag(cmd)
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, _ []string) error {
-		answer, err := api.PauseMoves(cmd.Context(), &apiv1.PauseMovesRequest{Site: *site, Paused: paused, Reason: *reason})
+		answer, err := api.PauseMoves(cmd.Context(), &apiv1.PauseMovesRequest{Site: *site, All: *site == "", Paused: paused, Reason: *reason})
 		if err != nil {
 			return err
 		}

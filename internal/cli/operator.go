@@ -94,7 +94,7 @@ If a site has not heard within 4 s, the command ends with code 4. They work ther
 		if *id == "" && cmd.Flags().Changed("id") {
 			return exitf(exitUsage, "--id is empty")
 		}
-		answer, err := api.RevokeCredentials(cmd.Context(), &apiv1.RevokeCredentialsRequest{Operator: args[0], Id: *id})
+		answer, err := api.RevokeCredentials(cmd.Context(), &apiv1.RevokeCredentialsRequest{Operator: args[0], Id: *id, All: *id == ""})
 		if err != nil {
 			return err
 		}

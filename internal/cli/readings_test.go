@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"net/http/httptest"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apitest"
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/client"
 )
 
 // A bereavedNode has lost desktops, and a plan that has the given risks. A test changes them only between calls.
@@ -52,7 +55,7 @@ func (n *bereavedNode) RecoverDesktop(_ context.Context, q *apiv1.RecoverDesktop
 func (n *bereavedNode) RecoverSite(_ context.Context, q *apiv1.RecoverSiteRequest) (answer *apiv1.RecoverSiteResponse, _ error) {
 	n.keep(q)
 	n.set(func() { answer = &apiv1.RecoverSiteResponse{Risks: n.risks} })
-	if accepted := q.GetAcceptedRisks(); len(accepted) > 0 && len(accepted) < len(answer.GetRisks()) {
+	if accepted := q.GetAcceptedRisks(); len(accepted) > 0 && !slices.Equal(accepted, client.Unread) && len(accepted) < len(answer.GetRisks()) {
 		refusal := connect.NewError(connect.CodeFailedPrecondition, errors.New("the plan is worse"))
 		detail, err := connect.NewErrorDetail(&apiv1.Overtaken{Risks: answer.GetRisks()})
 		refusal.AddDetail(detail)
@@ -81,9 +84,10 @@ func TestDesktopRecoverIsHeldToThePlanThatWasRead(t *testing.T) {
 		"a later checkpoint":        {lost{lostAsOf("ann", 30)}, "--yes", false},
 		"an earlier checkpoint":     {lost{lostAsOf("ann", 10)}, "--yes", true},
 		"the same, by name":         {lost{lostAsOf("ann", 10)}, "ann --yes", true},
-		"one that was chosen":       {lost{lostAsOf("ann", 10)}, "ann --from harbor --yes", false},
+		"one that was chosen":       {lost{lostAsOf("ann", 10)}, "ann --from harbor --yes", true},
 		"another desktop":           {lost{lostAsOf("ann", 20), lostAsOf("bob", 20)}, "--yes", true},
-		"another desktop, by name":  {lost{lostAsOf("ann", 20), lostAsOf("bob", 20)}, "bob --yes", false},
+		"another desktop, by name":  {lost{lostAsOf("ann", 20), lostAsOf("bob", 20)}, "bob --yes", true},
+		"any plan":                  {lost{lostAsOf("ann", 10), lostAsOf("bob", 20)}, "--yes --any-plan", false},
 		"discarding what was shown": {lost{lostAsOf("ann", 20)}, "ann --discard --yes", false},
 		"discarding a later one":    {lost{lostAsOf("ann", 30)}, "ann --discard --yes", true},
 		"discarding a first one":    {lost{lostAsOf("cy", 30)}, "cy --discard --yes", true},
@@ -123,7 +127,37 @@ func TestSiteRecoverSendsThePlanThatWasRead(t *testing.T) {
 	succeed(t, "site recover harbor --yes")
 	require.Len(t, accepted(), 2, "the refusal has shown them")
 	succeed(t, "site recover harbor --yes")
-	require.Empty(t, accepted(), "a plan that was carried out binds nothing")
+	require.Equal(t, client.Unread, accepted(), "a plan that was carried out accepts nothing more")
+}
+
+func TestAPlansIDAcceptsThatPlanOnAnyMachineAndNoOther(t *testing.T) {
+	for _, order := range []string{"site recover harbor", "desktop recover", "desktop recover ann --discard"} {
+		n := newBereavedNode(t)
+		stand := func(second int64, risks ...string) {
+			n.set(func() { n.lost, n.risks = []*apiv1.LostDesktop{lostAsOf("ann", second)}, risks })
+		}
+		stand(20, "disk n3")
+		shown := strings.Fields(succeed(t, order))
+		line := order + " --yes --plan " + shown[len(shown)-1]
+
+		t.Setenv("XDG_CACHE_HOME", t.TempDir())
+		stand(10, "disk n2")
+		for range 2 {
+			require.Equal(t, exitRefused, invoke(t.Context(), line).code, order)
+		}
+		stand(20, "disk n3")
+		succeed(t, line)
+		if q, ok := n.request().(*apiv1.RecoverSiteRequest); ok {
+			require.Equal(t, []string{"disk n3"}, q.GetAcceptedRisks())
+		}
+	}
+}
+
+func TestABareYesRecoversNoDesktopWhosePlanWasNotRead(t *testing.T) {
+	n := newBereavedNode(t)
+	n.set(func() { n.lost = []*apiv1.LostDesktop{lostAsOf("ann", 20)} })
+	require.Equal(t, exitRefused, invoke(t.Context(), "desktop recover ann --yes").code)
+	require.Nil(t, n.request())
 }
 
 func TestAnEmptyListOfLostDesktopsAcceptsNone(t *testing.T) {
@@ -151,11 +185,11 @@ func TestARecoveryGoesToNoSiteOfAnEarlierReleaseWhileAnotherIsUpgraded(t *testin
 		t.Setenv(clientVariable, writeFile(t, settings))
 		t.Setenv("XDG_CACHE_HOME", t.TempDir())
 
-		succeed(t, "desktop recover --yes")
+		succeed(t, "desktop recover --yes --any-plan")
 		require.NotNil(t, nodes[c.takenBy].request())
 		servers[c.takenBy].CloseClientConnections()
 		servers[c.takenBy].Close()
-		require.NotZero(t, invoke(t.Context(), "desktop recover --yes --retry-for 100ms").code)
+		require.NotZero(t, invoke(t.Context(), "desktop recover --yes --any-plan --retry-for 100ms").code)
 		require.Nil(t, nodes[1-c.takenBy].request())
 	}
 }
@@ -196,7 +230,7 @@ func TestARecoveryInAnUpgradeGoesOnAtAnotherNodeOfItsSite(t *testing.T) {
 	t.Setenv(clientVariable, writeFile(t, settings))
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 
-	succeed(t, "desktop recover --yes")
+	succeed(t, "desktop recover --yes --any-plan")
 	require.NotNil(t, nodes[1].request())
 }
 

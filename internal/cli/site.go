@@ -55,12 +55,12 @@ func newSiteRecoverCommand() *cobra.Command {
 without a rotten block of which no node has a good copy.
 
 The call goes to the named node, or to the first of the site's nodes that answers.
-Without --yes, it only says what would happen. With --yes, it gives up no more than the plan that you last read.`,
+Without --yes, it only says what would happen. With --yes, it gives up no more than the plan that you last read on this machine.`,
 		Example: `  driftdesk site recover downtown
   driftdesk site recover downtown/n2 --yes`,
 		Args: takes("SITE or NODE"),
 	}
-	yes := yesFlag(cmd)
+	given := consentFlags(cmd)
 	notRestored := cmd.Flags().Bool("not-restored", false, "only boot the desktops, and let people in, at a site that has restarted and waits for a silent one; unsafe if its disks came from a backup")
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
 		api, node, err := api.At(cmd.Context(), args[0])
@@ -68,8 +68,8 @@ Without --yes, it only says what would happen. With --yes, it gives up no more t
 			return err
 		}
 		order := fmt.Sprint("site recover ", node.Site(), either(*notRestored, " --not-restored", ""))
-		answer, err := heldToPlan(cmd, api, order, *yes, func(confirm bool, accepted []string) (*apiv1.RecoverSiteResponse, error) {
-			q := &apiv1.RecoverSiteRequest{Confirm: confirm, AcceptedRisks: accepted, NotRestored: *notRestored}
+		answer, plan, err := heldToPlan(cmd, api, order, given, func(confirm bool, accepted []string) (*apiv1.RecoverSiteResponse, error) {
+			q := &apiv1.RecoverSiteRequest{Confirm: confirm, AcceptedRisks: accepted, AnyPlan: given.anyPlan, NotRestored: *notRestored}
 			if err := client.Bind(cmd.Context(), api, q); err != nil {
 				return nil, err
 			}
@@ -78,7 +78,7 @@ Without --yes, it only says what would happen. With --yes, it gives up no more t
 		if err != nil {
 			return err
 		}
-		printConsequences(cmd.OutOrStdout(), "Recovering "+string(node.Site())+" through "+string(node), answer.GetConsequences(), *yes)
+		printConsequences(cmd.OutOrStdout(), "Recovering "+string(node.Site())+" through "+string(node), answer.GetConsequences(), *given.yes, plan)
 		return nil
 	})
 }
@@ -96,24 +96,26 @@ A site that does not answer hears of it from the others, and desktops in doubt s
 A site that is only cut off pauses its desktops before they are recovered. That is not certain if half of
 the sites or more are lost at once, or one runs an earlier release. Recoveries then wait for --switched-off.`,
 		Example: `  driftdesk site declare-lost harbor/n3
+  driftdesk site declare-lost harbor
   driftdesk site declare-lost harbor --yes`,
 		Args: takes("SITE or NODE"),
 	}
-	yes, output := yesFlag(cmd), jsonFlag(cmd)
+	given, output := consentFlags(cmd), jsonFlag(cmd)
 	off := cmd.Flags().Bool("switched-off", false, "give your word that the site is off, and stays so; if it is not, its desktops may run twice")
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
-		answer, err := heldToPlan(cmd, api, "site declare-lost "+args[0], *yes, func(confirm bool, accepted []string) (*apiv1.DeclareLostResponse, error) {
-			return api.DeclareLost(cmd.Context(), &apiv1.DeclareLostRequest{Target: args[0], Confirm: confirm, AcceptedRisks: accepted, SwitchedOff: *off})
+		answer, plan, err := heldToPlan(cmd, api, "site declare-lost "+args[0], given, func(confirm bool, accepted []string) (*apiv1.DeclareLostResponse, error) {
+			return api.DeclareLost(cmd.Context(), &apiv1.DeclareLostRequest{Target: args[0], Confirm: confirm, AcceptedRisks: accepted, AnyPlan: given.anyPlan, SwitchedOff: *off})
 		})
 		if err != nil {
 			return err
 		}
+		answer.Plan = plan
 		return cmp.Or(output(answer, func(w io.Writer) {
 			if len(answer.GetDesktops()) > 0 {
 				printLostDesktops(w, answer.GetDesktops())
 				show.Line(w, "")
 			}
-			printConsequences(w, "Declaring "+args[0]+" lost", answer.GetConsequences(), *yes)
+			printConsequences(w, "Declaring "+args[0]+" lost", answer.GetConsequences(), *given.yes, plan)
 		}), incomplete(answer.GetUnreachableSites()))
 	})
 }
@@ -122,10 +124,11 @@ func yesFlag(cmd *cobra.Command) *bool {
 	return cmd.Flags().Bool("yes", false, "accept the consequences and act")
 }
 
-func printConsequences(w io.Writer, action string, consequences []string, done bool) {
+// printConsequences takes the ID of a plan that was only shown, and that has one.
+func printConsequences(w io.Writer, action string, consequences []string, done bool, plan string) {
 	show.Line(w, "%s:", action)
 	for _, c := range consequences {
 		show.Line(w, "  - %s", c)
 	}
-	show.Line(w, "%s", either(done, "Done.", "Nothing has changed. Add --yes to go ahead."))
+	show.Line(w, "%s", either(done, "Done.", howToGoAhead(plan)))
 }

@@ -104,7 +104,7 @@ code 4, but need not be repeated. 'driftdesk status' shows an alarm until all si
 		if *id == "" && cmd.Flags().Changed("id") {
 			return exitf(exitUsage, "--id is empty")
 		}
-		answer, err := api.RevokeTokens(cmd.Context(), &apiv1.RevokeTokensRequest{User: args[0], TokenId: *id})
+		answer, err := api.RevokeTokens(cmd.Context(), &apiv1.RevokeTokensRequest{User: args[0], TokenId: *id, All: *id == ""})
 		if err != nil {
 			return err
 		}

@@ -44,7 +44,7 @@ If a site does not answer, the command ends with code 4. The tokens end there as
 		}
 		var failure error
 		for _, d := range list.GetDesktops() {
-			answer, err := api.AssignDesktop(ctx, &apiv1.AssignDesktopRequest{Name: d.GetName(), Seen: d.GetRevision()})
+			answer, err := api.AssignDesktop(ctx, &apiv1.AssignDesktopRequest{Name: d.GetName(), Nobody: true, Seen: d.GetRevision()})
 			if d.GetDeletion() != nil && connect.CodeOf(err) == connect.CodeNotFound { // as a site in protocol version 4 answers
 				show.Line(cmd.ErrOrStderr(), "deleted desktop %s keeps its user: repeat the command once site %s has been upgraded", d.GetName(), d.GetSite())
 			} else if failure = cmp.Or(failure, err); err == nil {
@@ -72,7 +72,7 @@ If a site does not answer, the command ends with code 4. The tokens end there as
 func recordRemoval(ctx context.Context, api *client.Client, user string) (revoked *apiv1.RevokeTokensResponse, err error) {
 	const tries = 3
 	for range tries {
-		if revoked, err = api.RevokeTokens(ctx, &apiv1.RevokeTokensRequest{User: user, Left: true}); !client.Overtaken(err) {
+		if revoked, err = api.RevokeTokens(ctx, &apiv1.RevokeTokensRequest{User: user, All: true, Left: true}); !client.Overtaken(err) {
 			break
 		}
 	}

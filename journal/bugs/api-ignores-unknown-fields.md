@@ -17,4 +17,5 @@
 
 **Test.** `TestASlipInJSONReachesNoHandler`, `TestAnEmptyFlagIsNotTakenForItsDefault`.
 
-**What is left.** In the binary form an empty field still means all. The last release's commands send just that, with no header that tells them from another program. `TestAnEmptyFieldInTheBinaryFormDoesNotMeanAll` is expected to fail.
+**The binary form.** There an empty field went on meaning all, since the commands of protocol version 5 send just that. They now send the flag, and a node refuses an order without it once its ledger is in version 6.
+Only the first node judges a call, or a site that had finished its upgrade would refuse what one that had not passed on. `TestAnEmptyFieldInTheBinaryFormDoesNotMeanAll` has these cases.

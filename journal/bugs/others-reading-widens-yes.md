@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `TestOneOperatorsReadingOfAPlanReplacesNoOthers`.
+**Since then,** nodes keep no readings at all, and its test has gone with them.

@@ -6,11 +6,17 @@
 
 **Cause.** Only the first machine's cache, and the node that answered, had the plan.
 
-**Fix.** The command also gives what it has shown to every node that answers in half a second. A `--yes` that has read nothing itself asks its node.
-Requiring a plan's ID would be exact. It was rejected again, since a bare `--yes` is the documented way for a script to accept the plan of its moment.
+**First fix.** The command gave what it had shown to every node that answered in half a second, and a `--yes` that had read nothing asked its node. That kept the bare `--yes` of scripts.
+It bound nothing at a node that had been away or had restarted, nor across operators, nor to a plan that a viewer had read. It also bred [others-reading-widens-yes](others-reading-widens-yes.md).
 
-**Cost.** Up to half a second more for each of the three commands, while nodes are silent.
+**Fix.** Nodes remember nothing. An order carries the risks that it accepts, from a plan that was read on its machine or from `--plan ID`, or else it says `--any-plan`. With none of these it may give up only what it names itself.
 
-**What is left.** A node that was away, or has restarted since, binds nothing. Nor does a plan that a viewer read.
+| Option | Why not |
+|---|---|
+| Keep the readings on the nodes' disks, and ask them all | The nodes that showed a plan and those that take its order need have none in common, least of all at a site that needs recovering |
+| Refuse a bare `--yes` only on a terminal | An operator's wrapper has none |
+| Refuse every bare `--yes` | It would break, for no gain, the scripts that retire an empty site or end a wait with `--not-restored` |
 
-**Test.** `TestAPlanBindsAYesFromAnotherMachineAtAnotherNode`. `TestAPlanBindsAYesAtANodeThatHasRestarted` shows what is left, and is expected to fail.
+**Cost.** A script that accepts losses unread needs `--any-plan`. A refusal counts as a reading, so one that repeats the command goes on as before.
+
+**Tests.** `TestAPlanBindsAYesAtANodeThatHasRestarted`, `TestAnOrderWithNoPlanGivesUpOnlyWhatItNames` and `TestAPlansIDAcceptsThatPlanOnAnyMachineAndNoOther`.

@@ -243,9 +243,6 @@ const (
 	// DriftdeskServiceRecoverSiteProcedure is the fully-qualified name of the DriftdeskService's
 	// RecoverSite RPC.
 	DriftdeskServiceRecoverSiteProcedure = "/driftdesk.v1.DriftdeskService/RecoverSite"
-	// DriftdeskServiceShareReadingsProcedure is the fully-qualified name of the DriftdeskService's
-	// ShareReadings RPC.
-	DriftdeskServiceShareReadingsProcedure = "/driftdesk.v1.DriftdeskService/ShareReadings"
 	// ForecastServiceForecastRushProcedure is the fully-qualified name of the ForecastService's
 	// ForecastRush RPC.
 	ForecastServiceForecastRushProcedure = "/driftdesk.v1.ForecastService/ForecastRush"
@@ -392,8 +389,6 @@ type DriftdeskServiceClient interface {
 	RecoverDesktop(context.Context, *RecoverDesktopRequest) (*RecoverDesktopResponse, error)
 	// Lets this node's site go on without the nodes that it is waiting for.
 	RecoverSite(context.Context, *RecoverSiteRequest) (*RecoverSiteResponse, error)
-	// Has the nodes that answer remember what a command has shown of its plan, or returns what this one remembers.
-	ShareReadings(context.Context, *ShareReadingsRequest) (*ShareReadingsResponse, error)
 }
 
 // NewDriftdeskServiceClient constructs a client for the driftdesk.v1.DriftdeskService service. By
@@ -827,12 +822,6 @@ func NewDriftdeskServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(driftdeskServiceMethods.ByName("RecoverSite")),
 			connect.WithClientOptions(opts...),
 		),
-		shareReadings: connect.NewClient[ShareReadingsRequest, ShareReadingsResponse](
-			httpClient,
-			baseURL+DriftdeskServiceShareReadingsProcedure,
-			connect.WithSchema(driftdeskServiceMethods.ByName("ShareReadings")),
-			connect.WithClientOptions(opts...),
-		),
 	}
 }
 
@@ -908,7 +897,6 @@ type driftdeskServiceClient struct {
 	listLostDesktops  *connect.Client[ListLostDesktopsRequest, ListLostDesktopsResponse]
 	recoverDesktop    *connect.Client[RecoverDesktopRequest, RecoverDesktopResponse]
 	recoverSite       *connect.Client[RecoverSiteRequest, RecoverSiteResponse]
-	shareReadings     *connect.Client[ShareReadingsRequest, ShareReadingsResponse]
 }
 
 // Status calls driftdesk.v1.DriftdeskService.Status.
@@ -1517,15 +1505,6 @@ func (c *driftdeskServiceClient) RecoverSite(ctx context.Context, req *RecoverSi
 	return nil, err
 }
 
-// ShareReadings calls driftdesk.v1.DriftdeskService.ShareReadings.
-func (c *driftdeskServiceClient) ShareReadings(ctx context.Context, req *ShareReadingsRequest) (*ShareReadingsResponse, error) {
-	response, err := c.shareReadings.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
 // DriftdeskServiceHandler is an implementation of the driftdesk.v1.DriftdeskService service.
 type DriftdeskServiceHandler interface {
 	// Describes sites and their nodes.
@@ -1667,8 +1646,6 @@ type DriftdeskServiceHandler interface {
 	RecoverDesktop(context.Context, *RecoverDesktopRequest) (*RecoverDesktopResponse, error)
 	// Lets this node's site go on without the nodes that it is waiting for.
 	RecoverSite(context.Context, *RecoverSiteRequest) (*RecoverSiteResponse, error)
-	// Has the nodes that answer remember what a command has shown of its plan, or returns what this one remembers.
-	ShareReadings(context.Context, *ShareReadingsRequest) (*ShareReadingsResponse, error)
 }
 
 // NewDriftdeskServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -2098,12 +2075,6 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 		connect.WithSchema(driftdeskServiceMethods.ByName("RecoverSite")),
 		connect.WithHandlerOptions(opts...),
 	)
-	driftdeskServiceShareReadingsHandler := connect.NewUnaryHandlerSimple(
-		DriftdeskServiceShareReadingsProcedure,
-		svc.ShareReadings,
-		connect.WithSchema(driftdeskServiceMethods.ByName("ShareReadings")),
-		connect.WithHandlerOptions(opts...),
-	)
 	return "/driftdesk.v1.DriftdeskService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case DriftdeskServiceStatusProcedure:
@@ -2246,8 +2217,6 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 			driftdeskServiceRecoverDesktopHandler.ServeHTTP(w, r)
 		case DriftdeskServiceRecoverSiteProcedure:
 			driftdeskServiceRecoverSiteHandler.ServeHTTP(w, r)
-		case DriftdeskServiceShareReadingsProcedure:
-			driftdeskServiceShareReadingsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -2535,10 +2504,6 @@ func (UnimplementedDriftdeskServiceHandler) RecoverDesktop(context.Context, *Rec
 
 func (UnimplementedDriftdeskServiceHandler) RecoverSite(context.Context, *RecoverSiteRequest) (*RecoverSiteResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.RecoverSite is not implemented"))
-}
-
-func (UnimplementedDriftdeskServiceHandler) ShareReadings(context.Context, *ShareReadingsRequest) (*ShareReadingsResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.ShareReadings is not implemented"))
 }
 
 // ForecastServiceClient is a client for the driftdesk.v1.ForecastService service.

@@ -101,6 +101,9 @@ func Overtaken(err error) bool {
 	return ok
 }
 
+// Unread stands for the accepted risks of an order whose giver has read no plan. A node of protocol version 5 would take none for any.
+var Unread = []string{"unread"}
+
 // PlanShown returns the risks of the plan that a refusal shows, if an order was refused because its plan had become worse.
 func PlanShown(err error) []string {
 	overtaken, _ := detail[*apiv1.Overtaken](err)

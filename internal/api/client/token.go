@@ -54,7 +54,7 @@ func (c *Client) NewTokenFor(ctx context.Context, user string, life time.Duratio
 }
 
 func (c *Client) planToken(ctx context.Context, user string, id pki.TokenID) (*apiv1.IssueTokenResponse, error) {
-	return c.IssueToken(ctx, &apiv1.IssueTokenRequest{User: user, TokenId: id.String(), Plan: true})
+	return c.IssueToken(ctx, &apiv1.IssueTokenRequest{User: user, TokenId: id.String(), All: true, Plan: true})
 }
 
 // CheckNewToken says why a user would be refused a token. It issues none.

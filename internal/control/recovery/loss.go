@@ -106,7 +106,7 @@ func LoseNode(state *ledger.State, node cluster.Node, look ledger.Look) (ledger.
 // PlanSiteLoss says what it does in any cluster to declare a site lost, and perhaps off. Each of the others adds its PlanStranded.
 func PlanSiteLoss(state *ledger.State, lost cluster.Site, off bool) Plan {
 	p := newPlan()
-	p.Risks.Add("site")
+	p.Risks.Add(riskSite)
 	p.Say("no other site hears from %s again", lost)
 	on, left := append(ledger.Except(state.SiteLeases.Running, lost), lost), ledger.Except(state.Directory.Sites, lost)
 	switch {

@@ -9,6 +9,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
 // Risks are the things that a plan gives up, such as a node, a block or a desktop's writes.
@@ -16,6 +18,7 @@ type Risks map[string]bool
 
 // The kinds of risk that more than one plan has.
 const (
+	riskSite   = "site"   // the one that is declared lost
 	RiskNode   = "node"   // it is locked out
 	RiskDisk   = "disk"   // of a node: the site goes on without it
 	RiskWrites = "writes" // of a desktop, by its ID
@@ -40,10 +43,18 @@ func RisksOf(list []string) Risks {
 	return r
 }
 
+// LossOf returns what an order to declare a node lost, or with none a site, names itself.
+func LossOf(node cluster.Node) Risks {
+	if node == "" {
+		return Risks{riskSite: true}
+	}
+	return Risks{risk([]any{RiskNode, node}): true}
+}
+
 // List returns them in order.
 func (r Risks) List() []string { return slices.Sorted(maps.Keys(r)) }
 
-// Shown is List for a caller to send back. It is never empty, since that would accept any plan.
+// Shown is List for a caller to send back. It is never empty, since that would stand for no plan at all.
 func (r Risks) Shown() []string {
 	if len(r) == 0 {
 		return []string{"nothing"}

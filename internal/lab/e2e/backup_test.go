@@ -38,7 +38,7 @@ func TestASiteIsRestoredFromBackupsOfItsRunningNodes(t *testing.T) {
 	restart()
 	file := filepath.Join(w.dir, "alice.raw")
 	w.eventually(func(c *assert.CollectT) {
-		w.on(desk).run("site", "recover", string(north), "--yes") // which is refused until the site has started
+		w.on(desk).run("site", "recover", string(north), "--yes", "--any-plan") // which is refused until the site has started
 		assert.FileExists(c, file, w.on(desk).run("desktop", "export", "alice", file).stderr)
 	})
 	require.Equal(t, disk.want, w.read(file))

@@ -72,7 +72,7 @@ func TestAnOperatorGivesUpABlockOfWhichNoCopyIsLeft(t *testing.T) {
 	disk.rot(disk.mark(2), w.Nodes(north)...)
 	require.Error(t, disk.device.ReadAt(w.soon(), make([]byte, page.Size), 2*page.Size))
 	w.alarm(north, "has rotted.*site recover north.*alice")
-	require.Regexp(t, "block 2 .*may lose acknowledged writes: alice", w.must("site", "recover", "north", "--yes"))
+	require.Regexp(t, "block 2 .*may lose acknowledged writes: alice", w.must("site", "recover", "north", "--yes", "--any-plan"))
 	w.whole()
 	copy(page.At(disk.want, 2), page.At(baseImage(baseKey), 2))
 	move(disk.desktop, south)

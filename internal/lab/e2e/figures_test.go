@@ -68,6 +68,6 @@ func TestALostSiteIsNoStandby(t *testing.T) {
 	}
 	standbys(string(south))
 	w.hit(w.Kill, w.Nodes(south)...)
-	w.must("site", "declare-lost", "south", "--yes")
+	w.must("site", "declare-lost", "south", "--yes", "--any-plan")
 	standbys()
 }

@@ -66,7 +66,7 @@ func TestDisksAreSavedFromASiteThatHasLostEveryLedger(t *testing.T) {
 	}
 	restart()
 	w.alarm(north, "has lost its ledger.*site recover")
-	require.Contains(t, w.must("site", "recover", "north/1", "--yes"), "an empty one starts")
+	require.Contains(t, w.must("site", "recover", "north/1", "--yes", "--any-plan"), "an empty one starts")
 	w.alarm(north, string(host.Name)+" has set aside .*node export.*: alice")
 
 	drain, err := w.at("north/1").StartDrain(w.soon(), &apiv1.StartDrainRequest{Target: string(north)})

@@ -30,12 +30,12 @@ func recordLost(t *testing.T, file string) {
 	move(d, west)
 	d.checkpointed(south, began)
 	wake := w.hit(w.Pause, w.Nodes(west)...)
-	w.on("north/1").must("site", "declare-lost", "west", "--yes")
+	w.on("north/1").must("site", "declare-lost", "west", "--yes", "--any-plan")
 	wake()
 	w.threeQuit("declared this node's site lost")
 	for _, node := range slices.Concat(w.Nodes(north), w.Nodes(south)) { // or opening the archive would begin the wait for west's lease again
 		require.Eventually(t, func() bool {
-			repeated := w.on(node).run("site", "declare-lost", "west", "--yes")
+			repeated := w.on(node).run("site", "declare-lost", "west", "--yes", "--any-plan")
 			return repeated.code == 0 && !strings.Contains(repeated.stdout, "run out")
 		}, 3*patience, poll, "west is fenced at %s", node)
 	}
@@ -55,7 +55,7 @@ func openLost(t *testing.T, file string) {
 	d := w.desktop("alice")
 	d.checkpointed(south, time.Time{})
 	w.eventually(func(c *assert.CollectT) { assert.Zero(c, shell.run("desktop", "recover", "alice").code) }) // north may be the last to start
-	require.Regexp(t, "alice +running +south/", shell.must("desktop", "recover", "alice", "--yes"))
+	require.Regexp(t, "alice +running +south/", shell.must("desktop", "recover", "alice", "--yes", "--any-plan"))
 	require.Equal(t, "ann", d.show().GetUser())
 	_, content := storedDisk()
 	d.open(content).compare()

@@ -34,10 +34,10 @@ func TestAnOldLedgerIsUpgradedOnceItsDeadNodeIsLost(t *testing.T) {
 				require.Equal(c, []int{wan.Version, wan.Version}, []int{version(c, south), version(c, west)})
 				assert.Contains(c, w.on(desk).run("site", "recover", "north/1", "--retry-for", "0s").stdout, dead+" may return later")
 			})
-			w.on(desk).run("site", "recover", "north/1", "--yes") // restores the quorum, though such a ledger frees no failover
+			w.on(desk).run("site", "recover", "north/1", "--yes", "--any-plan") // restores the quorum, though such a ledger frees no failover
 			require.Less(t, version(t, north), ledger.GuardedSince)
 
-			w.must("site", "declare-lost", dead, "--yes")
+			w.must("site", "declare-lost", dead, "--yes", "--any-plan")
 			d := w.desktop("alice")
 			w.eventually(func(c *assert.CollectT) {
 				assert.Equal(c, wan.Version, version(c, north))

@@ -266,7 +266,7 @@ func TestConnectionsThroughGateways(t *testing.T) {
 	w.each("end with their token", func(w *world) {
 		d, other := w.boot(newName(), light()), w.idle(newName())
 		assign := func(d *desktop, user string) {
-			_, err := w.api.AssignDesktop(w.soon(), &apiv1.AssignDesktopRequest{Name: d.name, User: user, KeepMemory: true})
+			_, err := w.api.AssignDesktop(w.soon(), &apiv1.AssignDesktopRequest{Name: d.name, User: user, Nobody: user == "", KeepMemory: true})
 			require.NoError(w.t, err)
 		}
 		assign(d, "carol")

@@ -323,7 +323,7 @@ func TestEveryNodeOfAStandbyGetsItsLayers(t *testing.T) {
 func TestARemovalRefusesALatePushAndItsOwnRepeatSucceeds(t *testing.T) {
 	w := onLoopback(t)
 	layer := w.imports(north, "office", noise(mib/16))
-	push, remove := &apiv1.PushImageRequest{Name: "office"}, &apiv1.RemoveImageRequest{Name: "office"}
+	push, remove := &apiv1.PushImageRequest{Name: "office", All: true}, &apiv1.RemoveImageRequest{Name: "office", All: true}
 	require.NoError(t, client.Bind(w.soon(), w.api, push))
 	require.NoError(t, client.Bind(w.soon(), w.api, remove))
 	for range 2 {

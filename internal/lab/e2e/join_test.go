@@ -214,7 +214,7 @@ func TestASiteFormsAfterMistakesWithItsFounders(t *testing.T) {
 	f.add("south/2", "south/3")
 	f.expel("south/1")
 	f.add("south/4")
-	f.expect(0, "site", "recover", "south", "--yes")
+	f.expect(0, "site", "recover", "south", "--yes", "--any-plan")
 	f.settled("south/4", 6)
 }
 

@@ -34,7 +34,7 @@ func TestADeleteAtALoneNodeSaysThatNoOtherSiteHasHeard(t *testing.T) {
 	nodes := w.Nodes(south)
 	w.hit(w.Kill, nodes[1:]...)
 	w.eventually(func(c *assert.CollectT) {
-		assert.Contains(c, w.on(nodes[0]).run("site", "recover", string(nodes[0]), "--yes").stdout, string(nodes[1]))
+		assert.Contains(c, w.on(nodes[0]).run("site", "recover", string(nodes[0]), "--yes", "--any-plan").stdout, string(nodes[1]))
 	})
 	require.Contains(t, w.on(nodes[0]).fails(unreachable, "desktop", "delete", "alice"), "the order stands")
 }

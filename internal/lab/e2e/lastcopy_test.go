@@ -58,7 +58,7 @@ func TestASitesDrainNamesWhatOnlyThatSiteHas(t *testing.T) {
 	w.imports(west, "same", baseImage(baseKey))
 	w.must("image", "rm", "same", "--site", "west") // its layer stays
 	require.Regexp(t, `(?s)has these images.*: base.*south does not answer.*: alice`, w.must("site", "drain", "north", "--to", "west"))
-	w.must("site", "declare-lost", "south", "--yes")
+	w.must("site", "declare-lost", "south", "--yes", "--any-plan")
 	w.waitsFor("all that is left.*alice", "site", "drain", "north", "--to", "west")
 }
 
@@ -69,13 +69,13 @@ func TestARecoveryPassesOverCheckpointsThatHaveRotted(t *testing.T) {
 			w := onLoopback(t)
 			alice := w.stranded("alice")
 			w.hit(w.KillDaemon, w.Nodes(south)...)
-			w.must("site", "declare-lost", "south", "--yes")
+			w.must("site", "declare-lost", "south", "--yes", "--any-plan")
 			kept := decode(w.on(desk), new(apiv1.Recoveries), "desktop", "recover", "alice").GetRecoveries()[0].GetLost().GetCheckpoints()
 			for i, c := range kept[:rotten] {
 				files, _ := filepath.Glob(filepath.Join(w.nodes[cluster.Node(c.GetNode())].DataDir, "desktops", "alice.*", "checkpoints", "*", "*.seg"))
 				w.flip(files[0], (8+8*i)*page.Size)
 			}
-			w.must("desktop", "recover", "alice", "--yes")
+			w.must("desktop", "recover", "alice", "--yes", "--any-plan")
 			if rotten < len(kept) {
 				require.Equal(t, kept[rotten].GetNode(), alice.show().GetHost())
 			}
@@ -102,12 +102,12 @@ func TestADesktopIsNotRecoveredWithoutItsLayers(t *testing.T) {
 	}
 	wake()
 	w.alarm(north, "images have no whole copy")
-	w.must("site", "declare-lost", "south", "--yes")
+	w.must("site", "declare-lost", "south", "--yes", "--any-plan")
 	require.Regexp(t, `(?s)no node has its layers.*0 of 1 can be recovered`, w.must("desktop", "recover", "alice"))
-	got := w.on(desk).run("desktop", "recover", "alice", "--yes")
+	got := w.on(desk).run("desktop", "recover", "alice", "--yes", "--any-plan")
 	require.Contains(t, got.stdout+got.stderr, "has all the layers under its disk")
 	w.imports(west, "again", baseImage(baseKey))
-	w.must("desktop", "recover", "alice", "--yes")
+	w.must("desktop", "recover", "alice", "--yes", "--any-plan")
 	alice.open(alice.want).compare()
 }
 
@@ -157,9 +157,9 @@ func TestARecoveredDesktopWaitsForASecondCopyOfItsLayers(t *testing.T) {
 	layer := w.imports(north, "same", baseImage(baseKey))
 	w.eventually(func(c *assert.CollectT) { assert.Subset(c, w.holders(layer), w.Nodes(north)) })
 	w.hit(w.KillDaemon, w.Nodes(south)...)
-	w.must("site", "declare-lost", "south", "--yes")
+	w.must("site", "declare-lost", "south", "--yes", "--any-plan")
 	kept := decode(w.on(desk), new(apiv1.Recoveries), "desktop", "recover", "bob").GetRecoveries()[0].GetLost().GetCheckpoints()
-	w.bootsOnlyWithASecondCopy(layer, cluster.Node(kept[0].GetNode()), "desktop", "recover", "bob", "--yes")
+	w.bootsOnlyWithASecondCopy(layer, cluster.Node(kept[0].GetNode()), "desktop", "recover", "bob", "--yes", "--any-plan")
 }
 
 func TestASitesDrainWaitsForASecondCopyOfEachLayerThatLeft(t *testing.T) {

@@ -51,7 +51,7 @@ func TestDeclareLostListsEveryDesktopOfTheSite(t *testing.T) {
 		got[d.GetName()] = d.GetStandbySites()
 	}
 	require.Equal(t, want, got)
-	require.Regexp(t, `(?s)d0 +- +south .*d8 +- +south +north.*visitor`, w.must("site", "declare-lost", "south", "--yes"))
+	require.Regexp(t, `(?s)d0 +- +south .*d8 +- +south +north.*visitor`, w.must("site", "declare-lost", "south", "--yes", "--any-plan"))
 }
 
 // checkpointed waits until each node of the site has kept a checkpoint of the desktop that is no older than the given time.
@@ -89,7 +89,7 @@ func TestALostSitesDesktopsAreRecoveredFromTheirStandbys(t *testing.T) {
 
 	wake := w.hit(w.Pause, w.Nodes(south)...)
 	require.Contains(t, w.fails(refused, "desktop", "recover", "--site", "south"), "has not been declared lost")
-	w.must("site", "declare-lost", "south", "--yes")
+	w.must("site", "declare-lost", "south", "--yes", "--any-plan")
 	w.alarm(north, "lost with their site.*alice and leaver")
 	require.Regexp(t, `(?s)alice +ann +south +north +north/\d .*native.*no checkpoint.*2 of 3 can be recovered.*Nothing has changed`, w.must("desktop", "recover"))
 	require.Contains(t, w.fails(refused, "desktop", "show", "alice"), "does not exist unless it is recovered")
@@ -105,7 +105,7 @@ func TestALostSitesDesktopsAreRecoveredFromTheirStandbys(t *testing.T) {
 	first := cluster.Node(plan.GetRecoveries()[0].GetLost().GetCheckpoints()[0].GetNode())
 	segments, _ := filepath.Glob(filepath.Join(w.nodes[first].DataDir, "desktops", "alice.*", "checkpoints", "*", "*.seg"))
 	require.NoError(t, os.Remove(segments[0]))
-	require.Regexp(t, "alice +running +north/", w.must("desktop", "recover", "alice", "--yes"))
+	require.Regexp(t, "alice +running +north/", w.must("desktop", "recover", "alice", "--yes", "--any-plan"))
 	require.NotEqual(t, string(first), alice.show().GetHost())
 	require.Greater(t, alice.show().GetEpoch(), plan.GetRecoveries()[0].GetLost().GetEpoch())
 	alice = alice.open(left)
@@ -119,9 +119,9 @@ func TestALostSitesDesktopsAreRecoveredFromTheirStandbys(t *testing.T) {
 	require.NoError(t, stream.Send(&apiv1.OpenDiskRequest{Name: "alice", Seen: seen}))
 	_, err = stream.Receive()
 	require.ErrorContains(t, err, "recovered since its disk was opened")
-	require.Contains(t, w.fails(refused, "desktop", "recover", "alice", "--yes"), "no lost desktop is named")
+	require.Contains(t, w.fails(refused, "desktop", "recover", "alice", "--yes", "--any-plan"), "no lost desktop is named")
 
-	require.Regexp(t, "leaver +discarded", w.must("desktop", "recover", "leaver", "--discard", "--yes"))
+	require.Regexp(t, "leaver +discarded", w.must("desktop", "recover", "leaver", "--discard", "--yes", "--any-plan"))
 	w.eventually(func(c *assert.CollectT) { assert.Equal(c, w.Nodes(south), w.having("leaver")) })
 	w.must(create("leaver")...)
 	require.Contains(t, w.must("desktop", "recover"), "No lost desktop is left")
@@ -183,8 +183,8 @@ func TestADiskThatNeverRestsIsRecoveredAsItWasAtOneMoment(t *testing.T) {
 	stop()
 	writer.Wait()
 
-	w.must("site", "declare-lost", "north", "--yes")
-	asOf := decode(w.on(desk), new(apiv1.Recoveries), "desktop", "recover", "--yes").GetRecoveries()[0].GetLost().GetCheckpoints()[0].GetAsOf().AsTime()
+	w.must("site", "declare-lost", "north", "--yes", "--any-plan")
+	asOf := decode(w.on(desk), new(apiv1.Recoveries), "desktop", "recover", "--yes", "--any-plan").GetRecoveries()[0].GetLost().GetCheckpoints()[0].GetAsOf().AsTime()
 	m = m.open(baseImage(baseKey))
 	got, last := make([]byte, slots*page.Size), 0
 	require.NoError(t, m.device.ReadAt(w.soon(), got, 0))
@@ -262,7 +262,7 @@ func TestAPlanBindsAYesAtANodeThatHasRestarted(t *testing.T) {
 		require.NotEmpty(c, status.GetSites()[0].GetLeader())
 	})
 	order := w.on("west/2").run("site", "declare-lost", "south", "--yes")
-	openbug.Shows(t, "yes-unbound-to-plan", func(t openbug.T) { require.Equal(t, refused, order.code) })
+	require.Equal(t, refused, order.code)
 }
 
 func TestAPlanBindsAYesFromAnotherMachineAtAnotherNode(t *testing.T) {
@@ -279,8 +279,8 @@ func TestARecoveryWaitsForNoSiteThatItsDesktopNeverVisited(t *testing.T) {
 	move(alice, south)
 	alice.checkpointed(north, began)
 	w.hit(w.Kill, w.Nodes(south)...)
-	w.must("site", "declare-lost", "south", "--yes")
+	w.must("site", "declare-lost", "south", "--yes", "--any-plan")
 	w.hit(w.Kill, w.Nodes(east)...)
-	order := w.on(desk).run("desktop", "recover", "alice", "--yes")
+	order := w.on(desk).run("desktop", "recover", "alice", "--yes", "--any-plan")
 	openbug.Shows(t, "silent-site-blocks-orders", func(t openbug.T) { require.Zero(t, order.code, order.stderr) })
 }

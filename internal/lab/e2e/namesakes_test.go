@@ -21,7 +21,7 @@ func TestARecoveredDesktopIsNotGivenToItsUsersNamesake(t *testing.T) {
 	move(old.desktop, south)
 	old.checkpointed(north, began)
 	w.hit(w.KillDaemon, w.Nodes(south)...)
-	w.must("site", "declare-lost", "south", "--yes")
+	w.must("site", "declare-lost", "south", "--yes", "--any-plan")
 	w.alarm(north, "lost with their site.*old")
 	found, err := w.api.SearchDesktops(w.soon(), &apiv1.SearchDesktopsRequest{Query: "old", Filter: apiv1.DesktopFilter_DESKTOP_FILTER_TROUBLED})
 	require.NoError(t, err)
@@ -29,7 +29,7 @@ func TestARecoveredDesktopIsNotGivenToItsUsersNamesake(t *testing.T) {
 	require.Contains(t, found.GetDesktops()[0].GetTrouble(), "desktop recover")
 	w.must("user", "remove", "sam")
 	w.give("sam", "next", north)
-	require.Contains(t, w.must("desktop", "recover", "old", "--yes"), "belongs to nobody")
+	require.Contains(t, w.must("desktop", "recover", "old", "--yes", "--any-plan"), "belongs to nobody")
 	require.Contains(t, w.must("token", "issue", "sam", "--out", w.dir+"/sam.toml"), "opens next until")
 }
 
@@ -98,7 +98,7 @@ func TestADesktopGetsItsUserThoughItsCreatorHangsUp(t *testing.T) {
 func TestALateRemovalSaysThatItIsNotDone(t *testing.T) {
 	w := onLoopback(t)
 	w.give("sam", "desk", north)
-	late := heldUp(w, w.api.RevokeTokens, &apiv1.RevokeTokensRequest{User: "sam", Left: true})
+	late := heldUp(w, w.api.RevokeTokens, &apiv1.RevokeTokensRequest{User: "sam", Left: true, All: true})
 	time.Sleep(3 * time.Second) // which makes it late
 	require.ErrorContains(t, late(), "is not removed")
 	for range 2 {

@@ -25,7 +25,7 @@ func TestADesktopThatHadBeenAtALostSiteWaitsForANewOneWithoutAPause(t *testing.T
 	f.expect(0, "move", "anns", "south")
 	f.expect(0, "move", "anns", "north")
 	f.stop(lost...)
-	f.expect(0, "site", "declare-lost", "south", "--yes")
+	f.expect(0, "site", "declare-lost", "south", "--yes", "--any-plan")
 	for _, node := range lost {
 		f.expel(node)
 	}

@@ -299,8 +299,8 @@ func TestTheNotesPageKeepsTheLastCopyThroughAReloadAndARecovery(t *testing.T) {
 	require.True(t, evaluate[bool](t, reloads, "!dispatchEvent(new Event('beforeunload', {cancelable: true}))"), "the user is asked before the tab closes")
 	evaluate[bool](t, reloads, "(onbeforeunload = null, location.reload(), true)")
 	reloads.has("body", "This page tries again")
-	w.must("site", "declare-lost", string(south), "--yes")
-	w.must("desktop", "recover", "ann", "--yes")
+	w.must("site", "declare-lost", string(south), "--yes", "--any-plan")
+	w.must("desktop", "recover", "ann", "--yes", "--any-plan")
 	for _, b := range []tab{stays, reloads} {
 		b.has("#choice", "gone back to older notes.*last copy")
 		b.shows("notes", "old new")

@@ -16,7 +16,7 @@ import (
 func TestALateSiteRecoverGivesUpNoOtherBlock(t *testing.T) {
 	w := onLoopback(t)
 	alice := w.idle("alice").open(baseImage(baseKey))
-	api, late := w.Client(w.Nodes(north)[0]), &apiv1.RecoverSiteRequest{Confirm: true}
+	api, late := w.Client(w.Nodes(north)[0]), &apiv1.RecoverSiteRequest{Confirm: true, AnyPlan: true}
 	require.NoError(t, client.Bind(w.soon(), api, late))
 
 	alice.rot(alice.mark(2), w.Nodes(north)...)
@@ -25,7 +25,7 @@ func TestALateSiteRecoverGivesUpNoOtherBlock(t *testing.T) {
 		_, err := api.RecoverSite(w.soon(), late)
 		assert.True(c, client.Overtaken(err), err)
 	})
-	require.Contains(t, w.must("site", "recover", "north", "--yes"), "block 2")
+	require.Contains(t, w.must("site", "recover", "north", "--yes", "--any-plan"), "block 2")
 	w.whole()
 }
 

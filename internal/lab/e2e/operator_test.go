@@ -26,7 +26,7 @@ func TestSiteRecoverGoesOnWithoutANodeThatNeverRestarts(t *testing.T) {
 	require.Contains(t, w.must("site", "recover", "north"), "Nothing has changed")
 	require.Zero(t, d.reboots())
 
-	require.Contains(t, w.must("site", "recover", "north", "--yes"), "Done")
+	require.Contains(t, w.must("site", "recover", "north", "--yes", "--any-plan"), "Done")
 	d.rebooted(1)
 	comeBack()
 	w.whole()
@@ -81,19 +81,19 @@ func TestADesktopThatLosesEveryReplicaBootsItsCheckpoint(t *testing.T) {
 	w.hit(w.Kill, cluster.Node(replicas[0]), cluster.Node(replicas[1]), cluster.Node(replicas[2]))
 	left := slices.DeleteFunc(slices.Clone(w.Nodes(north)), func(n cluster.Node) bool { return slices.Contains(replicas, string(n)) })
 	w.eventually(func(c *assert.CollectT) {
-		w.on(desk).run("site", "recover", string(left[0]), "--yes")
+		w.on(desk).run("site", "recover", string(left[0]), "--yes", "--any-plan")
 		for _, node := range replicas { // which that has done, unless the ledger kept its quorum
-			w.on(desk).run("site", "declare-lost", node, "--yes", "--retry-for", "0s")
+			w.on(desk).run("site", "declare-lost", node, "--yes", "--any-plan", "--retry-for", "0s")
 		}
 		assert.Contains(c, w.on(desk).run("desktop", "recover").stdout, "1 of 1 can be recovered")
 	})
-	require.Regexp(t, "alice +running +south/", w.must("desktop", "recover", "alice", "--yes"))
+	require.Regexp(t, "alice +running +south/", w.must("desktop", "recover", "alice", "--yes", "--any-plan"))
 	disk.open(disk.want).compare()
 }
 
 // recoverFrom has an operator give up a host's disk, and checks that the survivor's has every write.
 func (d *mirror) recoverFrom(survivor, host string) {
-	require.Contains(d.t, d.must("site", "recover", survivor, "--yes"), "acknowledged write")
+	require.Contains(d.t, d.must("site", "recover", survivor, "--yes", "--any-plan"), "acknowledged write")
 	d.eventually(func(c *assert.CollectT) {
 		assert.Equal(c, apiv1.DesktopState_DESKTOP_STATE_RUNNING, d.show().GetState())
 		assert.NotContains(c, d.show().GetReplicas(), host)
@@ -106,11 +106,11 @@ func TestANodeDeclaredLostIsLockedOut(t *testing.T) {
 	w := newWorld(t, shaped(100))
 	d := w.boot("alice", light())
 	host := d.host()
-	require.Contains(t, w.fails(refused, "site", "declare-lost", string(host), "--yes"), "is up")
+	require.Contains(t, w.fails(refused, "site", "declare-lost", string(host), "--yes", "--any-plan"), "is up")
 	wake := w.hit(w.links().IsolateNode, host) // it hears nothing of its fate until it is back
 	w.alarm(north, string(host)+" is silent")
 	require.Contains(t, w.must("site", "declare-lost", string(host)), "lose their memory")
-	w.must("site", "declare-lost", string(host), "--yes")
+	w.must("site", "declare-lost", string(host), "--yes", "--any-plan")
 	d.rebooted(1)
 
 	wake()
@@ -127,7 +127,7 @@ func TestANodeDeclaredLostIsLockedOut(t *testing.T) {
 func TestDeclaringASiteLostEndsTheDoubtAboutACutover(t *testing.T) {
 	w := onLoopback(t)
 	d := w.boot("alice", light())
-	require.Contains(t, w.fails(refused, "site", "declare-lost", "south", "--yes"), "still answers")
+	require.Contains(t, w.fails(refused, "site", "declare-lost", "south", "--yes", "--any-plan"), "still answers")
 	trap := d.trap("send Release", nil, func(step) {
 		w.strike(check.Fault{Severed: []cluster.Site{north, south}}, func() (testbed.Undo, error) {
 			w.hit(w.Pause, w.Nodes(south)...)
@@ -141,7 +141,7 @@ func TestDeclaringASiteLostEndsTheDoubtAboutACutover(t *testing.T) {
 	require.Len(t, d.runs(), runs, "nothing automatic resumes it")
 	require.Contains(t, w.on("north/1").must("desktop", "show", d.name), "may already run at south")
 
-	require.Contains(t, w.must("site", "declare-lost", "south", "--yes"), "resume at north from the moment of the pause")
+	require.Contains(t, w.must("site", "declare-lost", "south", "--yes", "--any-plan"), "resume at north from the moment of the pause")
 	require.Contains(t, d.ends(id, apiv1.MoveState_MOVE_STATE_FAILED).GetReason(), "lost")
 	d.writes()
 	d.stall("in doubt")
@@ -162,7 +162,7 @@ func TestADesktopThatMovedOnFromALostSiteIsNotResumed(t *testing.T) {
 	restart()
 	w.alarm(north, "waits for the verdict of site south")
 
-	require.Contains(t, w.must("site", "declare-lost", "south", "--yes"), "have moved on to site west")
+	require.Contains(t, w.must("site", "declare-lost", "south", "--yes", "--any-plan"), "have moved on to site west")
 	d.writes()
 	require.Equal(t, west, d.host().Site())
 	move(d, north)

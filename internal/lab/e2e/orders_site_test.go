@@ -35,7 +35,7 @@ func (w *world) refusesAsLate(arrive func() error) {
 func TestLateOrders(t *testing.T) {
 	w := onLoopback(t)
 	w.each("a pause does not undo the resume, at the site that had one", func(w *world) {
-		late := heldUp(w, w.api.PauseMoves, &apiv1.PauseMovesRequest{Paused: true})
+		late := heldUp(w, w.api.PauseMoves, &apiv1.PauseMovesRequest{Paused: true, All: true})
 		w.must("moves", "resume", "--site", "south")
 		w.refusesAsLate(late)
 		require.NotContains(w.t, w.must("status", "--site", "south"), "paused")
@@ -69,7 +69,7 @@ func TestLateOrders(t *testing.T) {
 		}
 		first := importAs("first")
 		orders := []func() error{
-			heldUp(w, w.api.RemoveImage, &apiv1.RemoveImageRequest{Name: "late"}),
+			heldUp(w, w.api.RemoveImage, &apiv1.RemoveImageRequest{Name: "late", All: true}),
 			heldUp(w, w.api.StackImage, &apiv1.StackImageRequest{Name: "late", Site: "north", Layers: first}),
 			heldUp(w, w.api.PushImage, &apiv1.PushImageRequest{Name: "late", Sites: []string{"west"}}),
 		}
@@ -77,7 +77,7 @@ func TestLateOrders(t *testing.T) {
 		for _, late := range orders {
 			w.refusesAsLate(late)
 		}
-		push := heldUp(w, w.api.PushImage, &apiv1.PushImageRequest{Name: "late"})
+		push := heldUp(w, w.api.PushImage, &apiv1.PushImageRequest{Name: "late", All: true})
 		require.NoError(w.t, push())
 		require.NoError(w.t, push())
 		answer, err := w.api.FindImage(w.soon(), &apiv1.FindImageRequest{Name: "late", Site: "west"})
@@ -117,8 +117,8 @@ func TestLateOrders(t *testing.T) {
 			require.NoError(w.t, err)
 		}
 		issue()
-		users := heldUp(w, w.api.RevokeTokens, &apiv1.RevokeTokensRequest{User: "late"})
-		operators := heldUp(w, w.api.RevokeCredentials, &apiv1.RevokeCredentialsRequest{Operator: "late"})
+		users := heldUp(w, w.api.RevokeTokens, &apiv1.RevokeTokensRequest{User: "late", All: true})
+		operators := heldUp(w, w.api.RevokeCredentials, &apiv1.RevokeCredentialsRequest{Operator: "late", All: true})
 		issue()
 		time.Sleep(3 * time.Second) // a prompt order spares no token
 		require.NoError(w.t, users())

@@ -63,7 +63,7 @@ func TestPausedMovesWaitAndThenGoOn(t *testing.T) {
 		d.trap("send Ready", nil, func(step) {
 			go func() {
 				defer close(paused)
-				_, err := w.api.PauseMoves(w.t.Context(), &apiv1.PauseMovesRequest{Paused: true})
+				_, err := w.api.PauseMoves(w.t.Context(), &apiv1.PauseMovesRequest{Paused: true, All: true})
 				assert.NoError(w.t, err)
 			}()
 			<-time.After(30 * time.Millisecond)

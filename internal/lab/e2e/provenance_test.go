@@ -46,7 +46,7 @@ func TestADesktopWaitsForAnOperatorOnceTwoDisksAreRestored(t *testing.T) {
 	w.hit(w.Rollback, restored...)()
 	third()
 	w.alarm(north, "a failover is stuck.*site recover north.*alice")
-	assert.Contains(t, w.on("north/3").must("site", "recover", "north", "--yes"), "lose any acknowledged write")
+	assert.Contains(t, w.on("north/3").must("site", "recover", "north", "--yes", "--any-plan"), "lose any acknowledged write")
 	w.alarm(north, "may lack acknowledged writes.*alice")
 	w.must("move", "alice", "south")
 	w.alarm(north, "may lack acknowledged writes.*alice")

@@ -93,7 +93,7 @@ func TestASiteThatIsRestoredWithItsKeysOpensNothingToThoseWhoWereRevoked(t *test
 	for _, call := range [][]string{
 		{"token", "issue", "alice", "--out", out}, {"operator", "issue", "eve", "--role", "admin", "--out", out}, {"invite", "north/9"},
 		{"desktop", "assign", "alice", "--user", "ana"}, {"desktop", "export", "alice", out},
-		{"desktop", "pin", "alice"}, {"desktop", "delete", "alice"}, {"site", "declare-lost", "south", "--yes"}, {"site", "recover", "north/1", "--yes"},
+		{"desktop", "pin", "alice"}, {"desktop", "delete", "alice"}, {"site", "declare-lost", "south", "--yes", "--any-plan"}, {"site", "recover", "north/1", "--yes", "--any-plan"},
 	} {
 		require.Contains(t, f.as(ana, append(call, "--retry-for", "0s")...).stderr, "cannot rule out that a restore", call)
 	}

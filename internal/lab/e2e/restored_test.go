@@ -43,7 +43,7 @@ func TestASiteThatIsRestoredFromABackupDefersToTheOthers(t *testing.T) {
 	require.NotRegexp(t, "leaver|erased", w.must("desktop", "list", "--site", "north"))
 	leaver.compare()
 	require.Contains(t, w.fails(refused, "desktop", "create", "visitor", "--image", "base", "--site", "north", "--memory", "1MiB"), "desktop recover visitor")
-	require.Regexp(t, "visitor +running", w.must("desktop", "recover", "visitor", "--yes"))
+	require.Regexp(t, "visitor +running", w.must("desktop", "recover", "visitor", "--yes", "--any-plan"))
 	visitor.open(visitor.want).compare()
 }
 
@@ -150,11 +150,11 @@ func TestADiscardErasesNoDiskThatIsSetAside(t *testing.T) {
 	w.eventually(func(c *assert.CollectT) {
 		assert.Contains(c, w.on(w.Nodes(north)[0]).run("site", "recover", "north", "--retry-for", "0s").stdout, "north/1, north/2 and north/3 have no ledger")
 	})
-	w.must("site", "recover", "north", "--yes")
+	w.must("site", "recover", "north", "--yes", "--any-plan")
 	w.eventually(func(c *assert.CollectT) {
 		assert.Contains(c, w.on(desk).run("desktop", "recover", "alice").stdout, "set aside on north/1, north/2, north/3")
 	})
-	require.Contains(t, w.on(desk).run("desktop", "recover", "alice", "--discard", "--yes").stdout, "may be its latest")
+	require.Contains(t, w.on(desk).run("desktop", "recover", "alice", "--discard", "--yes", "--any-plan").stdout, "may be its latest")
 
 	for _, node := range w.Nodes(north) {
 		folders := w.list(node, "aside")
@@ -162,7 +162,7 @@ func TestADiscardErasesNoDiskThatIsSetAside(t *testing.T) {
 		require.NoError(t, os.RemoveAll(folders[0]))
 	}
 	w.eventually(func(c *assert.CollectT) {
-		assert.Regexp(c, "alice +discarded", w.on(desk).run("desktop", "recover", "alice", "--discard", "--yes").stdout)
+		assert.Regexp(c, "alice +discarded", w.on(desk).run("desktop", "recover", "alice", "--discard", "--yes", "--any-plan").stdout)
 	})
 }
 

@@ -51,6 +51,6 @@ func TestNoSilentSiteHoldsUpAnother(t *testing.T) {
 		assert.Regexp(c, "waiting .* waits for 2 of its witnesses", w.on(desk).run("desktop", "show", second.name).stdout)
 	})
 	require.Contains(t, w.must("site", "recover", "north"), "though its witnesses do not answer")
-	w.must("site", "recover", "north", "--yes")
+	w.must("site", "recover", "north", "--yes", "--any-plan")
 	w.must("move", "watch", second.name)
 }

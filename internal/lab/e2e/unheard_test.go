@@ -56,7 +56,7 @@ func TestAnExpulsionDoesNotWaitForLostNodes(t *testing.T) {
 		require.NoError(t, err)
 	}
 	w.eventually(func(c *assert.CollectT) {
-		w.on("south/1").run("site", "recover", "south/1", "--yes")
+		w.on("south/1").run("site", "recover", "south/1", "--yes", "--any-plan")
 		assert.Regexp(c, "(?s)south/2 was declared lost.*south/3 was declared lost", w.on("south/1").run("status").stdout)
 	})
 	w.eventually(func(c *assert.CollectT) {

@@ -49,7 +49,7 @@ func (l *Load) loseSite(ctx context.Context, site string) error {
 
 	operator := c.Near(c.Nodes(others[0])[0])
 	var declared struct{ Desktops []struct{ Name string } }
-	if err := operator.Run(ctx, "site", "declare-lost", site, "--yes", "--json").Decode(&declared); err != nil {
+	if err := readAndConfirm(ctx, operator, "site", "declare-lost", site, "--json").Decode(&declared); err != nil {
 		return fmt.Errorf("declare %s lost: %w", site, err)
 	}
 	if len(declared.Desktops) != len(lost) {
@@ -70,6 +70,14 @@ func (l *Load) loseSite(ctx context.Context, site string) error {
 		}
 	}
 	return errors.Join(err, moveAll(ctx, users, others[1]), rig.Eventually(ctx, c.Well))
+}
+
+// readAndConfirm gives an order as an operator does, with either release: first for its plan, and then with --yes.
+func readAndConfirm(ctx context.Context, operator rig.Shell, args ...string) rig.Result {
+	if plan := operator.Run(ctx, args...); plan.Failure() != nil {
+		return plan
+	}
+	return operator.Run(ctx, append(args, "--yes")...)
 }
 
 func moveAll(ctx context.Context, desktops []*desktop, site string) error {
@@ -97,7 +105,7 @@ func (d *desktop) recover(ctx context.Context, operator rig.Shell) error {
 			}
 		}
 	}
-	r := operator.Run(ctx, "desktop", "recover", d.Name, "--yes", "--json")
+	r := readAndConfirm(ctx, operator, "desktop", "recover", d.Name, "--json")
 	if err := errors.Join(r.Failure(), r.Decode(&answer)); err != nil {
 		return err
 	}
