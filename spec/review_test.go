@@ -43,6 +43,23 @@ func TestEachRuleOfARumourIsNeeded(t *testing.T) {
 	})
 }
 
+// The claims are C1, C3, that no write is displaced unless an operator wants the other copy, and C5, that one copy is left.
+const twins = "twins.pml"
+
+func TestKeepingBothTwinsIsSafe(t *testing.T) { holds(t, twins, "") }
+
+func TestEachRuleOfTwinsIsNeeded(t *testing.T) {
+	eachRuleIsNeeded(t, twins, []counterexample{
+		{"a later epoch is enough", "", "3"},
+		{"ancestry is enough", "", "5"},
+		{"a copy that was chosen too gives way", "", "5"},
+		{"the loser's lease is not waited out", "", "1"},
+		{"a choice outlasts a restore", "", "3"},
+		{"neither copy is held", "", "1"},
+		{"ancestry decides after an operator was asked", "", "5"},
+	})
+}
+
 // The claim is C8 again, for a review that some sites never answer.
 const witness = "witness.pml"
 

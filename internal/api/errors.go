@@ -31,6 +31,8 @@ var codes = []struct {
 	{directory.ErrNotFound, connect.CodeNotFound},
 	{ledger.ErrDeleted, connect.CodeNotFound},
 	{ledger.ErrContested, connect.CodeFailedPrecondition},
+	{ledger.ErrUnchosen, connect.CodeFailedPrecondition},
+	{ledger.ErrNoRival, connect.CodeFailedPrecondition},
 	{ledger.ErrNotDeleted, connect.CodeFailedPrecondition},
 	{ledger.ErrExists, connect.CodeAlreadyExists},
 	{ledger.ErrFull, connect.CodeResourceExhausted},

@@ -44,6 +44,8 @@ func describeOrder(c ledger.Command) ledger.Event {
 		return event("desktop.restore", "")
 	case ledger.Delete:
 		return event("desktop.erase", "")
+	case ledger.Choose:
+		return event("desktop.choose", "the copy at site "+string(c.Site))
 	case ledger.SetUser:
 		return event("desktop.assign", "to "+cmp.Or(c.User, "nobody"))
 	case ledger.SetPin:

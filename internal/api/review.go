@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -23,7 +24,10 @@ func reviewAlarms(state *ledger.State, dir *directory.Directory) (alarms []strin
 	if state.Directory.Review.Partial {
 		restarted, wait = "most of the site's voters have restarted together", "stand still, or do not boot,"
 	}
-	waiting := slices.DeleteFunc(state.Names(), func(name string) bool { return state.ErrIfMayBeStale(state.Desktop(name)) == nil })
+	waiting := slices.DeleteFunc(state.Names(), func(name string) bool {
+		err := state.ErrIfMayBeStale(state.Desktop(name))
+		return err == nil || errors.Is(err, ledger.ErrUnchosen) // which has its own alarm
+	})
 	if len(waiting) > 0 && (state.Directory.Review.Round == 0 || dir.SyncingNames() > recovery.StuckAfter) {
 		wayOut := fmt.Sprintf("if no backup was put back here, run 'driftdesk site recover %s --not-restored'", state.Site)
 		alarm("these %s until other sites have confirmed that they have not left (%s): %s", wait,

@@ -96,10 +96,8 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 		if d.Presence != ledger.Resident {
 			continue
 		}
-		for _, twin := range d.Twins {
-			if twin.Site == d.Contested || agent.Unsettled(d.Name) > recovery.StuckAfter {
-				troubles.Add(twinTrouble(d, twin.Site), d.Name)
-			}
+		for _, trouble := range twinTroubles(state, d, agent.Unsettled(d.Name) > recovery.StuckAfter) {
+			troubles.Add(trouble, d.Name)
 		}
 		if state.MayBeStale(d) && d.InUse() && len(d.Unrevoked()) > 0 && agent.Directory().SyncingNames() > recovery.StuckAfter {
 			troubles.Add("users are kept out of these until other sites have answered, since a restore may have brought ended tokens back "+
@@ -179,15 +177,6 @@ func rebootedLately(d *ledger.Desktop) bool {
 
 func outOfReach(state *ledger.State, d *ledger.Desktop) bool {
 	return d.InUse() && !d.Stopped && (d.Revoked || !state.Live(d.Host))
-}
-
-func twinTrouble(d *ledger.Desktop, at cluster.Site) string {
-	if at == d.Contested {
-		return fmt.Sprintf("site %s has these desktops too, left by a restore or a recovery, and nothing shows which is stale, so neither runs "+
-			"(delete the one that you do not want, with a client file that lists only its own site's nodes, start the other, and then erase the first)", at)
-	}
-	return fmt.Sprintf("site %s may have desktops of the same names, left by a restore or a recovery "+
-		"(if that lasts, export the one that you do not want and erase it, with a client file that lists only its own site's nodes)", at)
 }
 
 // mismatchTrouble goes by the desktop's own record, since a site in protocol version 3 may have heard of the mismatch, and reboots nothing.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -81,11 +82,20 @@ func TestAnAlarmSaysThatWrongMemoryIsGoneOnlyAfterAReboot(t *testing.T) {
 	require.Contains(t, mismatchTrouble(d), "were rebooted")
 }
 
-func TestAnAlarmSaysHowToEndAContest(t *testing.T) {
-	d := resident()
-	d.Contested = "b"
-	require.Regexp(t, "site b has these desktops too.*neither runs.*delete the one", twinTrouble(d, "b"))
-	require.NotContains(t, twinTrouble(d, "c"), "neither runs")
+func TestAnAlarmSaysWhichTwinCanBeUsedAndHowToChoose(t *testing.T) {
+	state, d := ledger.NewState("a"), resident()
+	state.Version, d.Twins = ledger.Version6, []ledger.Twin{{Site: "b"}}
+	alarm := func(overdue bool) string { return strings.Join(twinTroubles(state, d, overdue), "\n") }
+	require.Empty(t, alarm(false))
+	require.Contains(t, alarm(true), "site b may have")
+	d.Rivals = []ledger.Rival{{Site: "b", Rivalled: true}}
+	require.Regexp(t, "site b has these desktops too.*only this site's can be used.*desktop choose NAME SITE", alarm(false))
+	d.Rivalled = true
+	require.Contains(t, alarm(false), "neither site's can be used")
+	d.Rivals[0].Rivalled = false
+	require.Contains(t, alarm(false), "only that site's can be used")
+	state.LostSites["b"] = true
+	require.Regexp(t, "^[^\n]*the lost site b.*desktop choose NAME SITE[^\n]*$", alarm(false))
 }
 
 func TestTheAlarmOfAForgottenCutoverNamesTheSiteThatHasGoneBack(t *testing.T) {

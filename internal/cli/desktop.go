@@ -46,6 +46,7 @@ func newDesktopCommand() *cobra.Command {
 			}),
 		newDesktopEraseCommand(),
 		newDesktopRecoverCommand(),
+		newDesktopChooseCommand(),
 		newDesktopStandbysCommand(),
 	)
 	return cmd

@@ -6,4 +6,6 @@
 
 **Cause.** `outlives` is only asked about a twin whose epoch is no higher. Node drains raise the unused copy's epoch past the other's, so `weigh` gives way by epoch alone. The site drain was not traced: from reading, `followIdle` starts the idle time anew on arrival.
 
-**What is left.** All of it. `TestACopyThatWasOnlyDrainedDisplacesNoNewerDisk` shows the node drains, and is expected to fail. A copy should count as used only if its disk was written or its guest ran.
+**Fix.** [Keeping both twins](../twins.md): a later epoch alone displaces nothing.
+
+**Test.** `TestARestoreThatRedoesAMoveKeepsBothCopiesUntilAnOperatorChooses`, with five node drains.

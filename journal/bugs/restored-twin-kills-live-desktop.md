@@ -12,6 +12,6 @@
 
 **Cost.** To go back to the later backup, an operator restores both sites, or imports the disk that was set aside.
 
-**What is left.** The moves still decide if the backup is of protocol version 2, or the other site runs 044f7a6.
+**What was left, and its fix.** The moves still decided if the backup was of protocol version 2, or the other site ran 044f7a6. [Keeping both twins](../twins.md) replaced this fix: a copy that is in use gives way only to an operator's choice.
 
-**Test.** `TestARestoreThatRedoesAMoveLeavesOneOwner`. `TestARestoreThatRedoesAMoveBesideASiteThatSaysLess` shows what is left, and is expected to fail.
+**Test.** `TestARestoreThatRedoesAMoveKeepsBothCopiesUntilAnOperatorChooses`.

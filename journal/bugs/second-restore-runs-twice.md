@@ -10,4 +10,6 @@
 
 **Cost.** One flag in a review's answer.
 
-**Test.** `TestARestoreThatRedoesAMoveLeavesOneOwner`. `TestARestoreThatRedoesAMoveBesideASiteThatSaysLess` shows what is left, and is expected to fail.
+**What was left, and its fix.** [Keeping both twins](../twins.md) closed the rest: any answer that has the desktop is a twin, unless that copy is held until this site has answered, and a site in a cutover is asked again.
+
+**Test.** `TestATwinIsFoundWhileItMoves`, `TestATwinAtASiteThatSaysLessIsHeldToo` and `spec/twins.pml`.

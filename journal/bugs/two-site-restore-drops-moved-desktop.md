@@ -12,6 +12,6 @@
 
 **Cost.** A stale copy is listed as held, and not set aside, for as long as the desktop's real site is silent.
 
-**What is left.** If the site that is named has been declared lost, the copy is still set aside, since only an operator may choose what replaces a lost site's desktop.
+**What was left, and its fix.** If the site that was named had been declared lost, the copy was still set aside, since only an operator may choose what replaces a lost site's desktop. Now it [stays held](../twins.md) until one does.
 
-**Test.** `TestADesktopOutlivesARestoreOfBothEndsOfItsMove`, `TestDesktopsThatHaveChangedPlacesOutliveARestoreOfBothSites`, `internal/control/ledger/rumour_test.go` and `spec/rumour.pml`. `TestACopyWhoseDesktopLeftForALostSiteIsNotSetAside` shows what is left, and is expected to fail.
+**Test.** `TestADesktopOutlivesARestoreOfBothEndsOfItsMove`, `TestDesktopsThatHaveChangedPlacesOutliveARestoreOfBothSites`, `internal/control/ledger/rumour_test.go` and `spec/rumour.pml`. `TestACopyWhoseDesktopLeftForALostSiteWaitsForAnOperator` has the lost site.

@@ -12,6 +12,6 @@
 
 **Cost.** Opening a disk only to read it counts as a use. So does a stop after the restore, even one by the site itself, and so does any stop from before protocol version 5.
 
-**Test.** `TestARestoreThatRedoesAMoveLeavesOneOwner`. Only the tester's script covers the deleted copy.
+**What was left, and its fix.** Those cases displaced the newer disk. A restored ledger cannot say when a desktop that it has as running last ran, and no ledger hears of writes to an open disk. [Keeping both twins](../twins.md) replaced the dates by the disks' lineages, and asks an operator where those show no descent.
 
-**What is left.** Those cases displace the newer disk. `TestACopyThatWasOnlyStoppedDisplacesNoNewerDisk` shows the stop, and is expected to fail. A restored ledger cannot say when a desktop that it has as running last ran, and no ledger hears of writes to an open disk. Taking either for unused would set acknowledged writes aside, so a fix must compare the disks' positions.
+**Test.** `TestARestoreThatRedoesAMoveKeepsBothCopiesUntilAnOperatorChooses` and `TestErasingOneTwinCostsTheOtherNothing`.

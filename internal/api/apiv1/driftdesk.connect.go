@@ -126,6 +126,9 @@ const (
 	// DriftdeskServiceRestoreDesktopProcedure is the fully-qualified name of the DriftdeskService's
 	// RestoreDesktop RPC.
 	DriftdeskServiceRestoreDesktopProcedure = "/driftdesk.v1.DriftdeskService/RestoreDesktop"
+	// DriftdeskServiceChooseCopyProcedure is the fully-qualified name of the DriftdeskService's
+	// ChooseCopy RPC.
+	DriftdeskServiceChooseCopyProcedure = "/driftdesk.v1.DriftdeskService/ChooseCopy"
 	// DriftdeskServiceEraseDesktopProcedure is the fully-qualified name of the DriftdeskService's
 	// EraseDesktop RPC.
 	DriftdeskServiceEraseDesktopProcedure = "/driftdesk.v1.DriftdeskService/EraseDesktop"
@@ -309,6 +312,8 @@ type DriftdeskServiceClient interface {
 	DeleteDesktop(context.Context, *DeleteDesktopRequest) (*DeleteDesktopResponse, error)
 	// Brings a deleted desktop back, stopped. The tokens of its user's other desktops open it. If that name has a new user by now, it is nobody's.
 	RestoreDesktop(context.Context, *RestoreDesktopRequest) (*RestoreDesktopResponse, error)
+	// Says which copy goes on, of a desktop that restores have left at two sites. The other's disk is set aside.
+	ChooseCopy(context.Context, *ChooseCopyRequest) (*ChooseCopyResponse, error)
 	// Frees a deleted desktop's name, and has every copy erased. It refuses a desktop that has not been deleted.
 	EraseDesktop(context.Context, *EraseDesktopRequest) (*EraseDesktopResponse, error)
 	// Lists the desktops that can be restored, and the copies that wait to be erased.
@@ -588,6 +593,12 @@ func NewDriftdeskServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(driftdeskServiceMethods.ByName("RestoreDesktop")),
 			connect.WithClientOptions(opts...),
 		),
+		chooseCopy: connect.NewClient[ChooseCopyRequest, ChooseCopyResponse](
+			httpClient,
+			baseURL+DriftdeskServiceChooseCopyProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("ChooseCopy")),
+			connect.WithClientOptions(opts...),
+		),
 		eraseDesktop: connect.NewClient[EraseDesktopRequest, EraseDesktopResponse](
 			httpClient,
 			baseURL+DriftdeskServiceEraseDesktopProcedure,
@@ -858,6 +869,7 @@ type driftdeskServiceClient struct {
 	setHardware       *connect.Client[SetHardwareRequest, SetHardwareResponse]
 	deleteDesktop     *connect.Client[DeleteDesktopRequest, DeleteDesktopResponse]
 	restoreDesktop    *connect.Client[RestoreDesktopRequest, RestoreDesktopResponse]
+	chooseCopy        *connect.Client[ChooseCopyRequest, ChooseCopyResponse]
 	eraseDesktop      *connect.Client[EraseDesktopRequest, EraseDesktopResponse]
 	listDeleted       *connect.Client[ListDeletedRequest, ListDeletedResponse]
 	setCommute        *connect.Client[SetCommuteRequest, SetCommuteResponse]
@@ -1160,6 +1172,15 @@ func (c *driftdeskServiceClient) DeleteDesktop(ctx context.Context, req *DeleteD
 // RestoreDesktop calls driftdesk.v1.DriftdeskService.RestoreDesktop.
 func (c *driftdeskServiceClient) RestoreDesktop(ctx context.Context, req *RestoreDesktopRequest) (*RestoreDesktopResponse, error) {
 	response, err := c.restoreDesktop.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ChooseCopy calls driftdesk.v1.DriftdeskService.ChooseCopy.
+func (c *driftdeskServiceClient) ChooseCopy(ctx context.Context, req *ChooseCopyRequest) (*ChooseCopyResponse, error) {
+	response, err := c.chooseCopy.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1566,6 +1587,8 @@ type DriftdeskServiceHandler interface {
 	DeleteDesktop(context.Context, *DeleteDesktopRequest) (*DeleteDesktopResponse, error)
 	// Brings a deleted desktop back, stopped. The tokens of its user's other desktops open it. If that name has a new user by now, it is nobody's.
 	RestoreDesktop(context.Context, *RestoreDesktopRequest) (*RestoreDesktopResponse, error)
+	// Says which copy goes on, of a desktop that restores have left at two sites. The other's disk is set aside.
+	ChooseCopy(context.Context, *ChooseCopyRequest) (*ChooseCopyResponse, error)
 	// Frees a deleted desktop's name, and has every copy erased. It refuses a desktop that has not been deleted.
 	EraseDesktop(context.Context, *EraseDesktopRequest) (*EraseDesktopResponse, error)
 	// Lists the desktops that can be restored, and the copies that wait to be erased.
@@ -1839,6 +1862,12 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 		DriftdeskServiceRestoreDesktopProcedure,
 		svc.RestoreDesktop,
 		connect.WithSchema(driftdeskServiceMethods.ByName("RestoreDesktop")),
+		connect.WithHandlerOptions(opts...),
+	)
+	driftdeskServiceChooseCopyHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServiceChooseCopyProcedure,
+		svc.ChooseCopy,
+		connect.WithSchema(driftdeskServiceMethods.ByName("ChooseCopy")),
 		connect.WithHandlerOptions(opts...),
 	)
 	driftdeskServiceEraseDesktopHandler := connect.NewUnaryHandlerSimple(
@@ -2139,6 +2168,8 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 			driftdeskServiceDeleteDesktopHandler.ServeHTTP(w, r)
 		case DriftdeskServiceRestoreDesktopProcedure:
 			driftdeskServiceRestoreDesktopHandler.ServeHTTP(w, r)
+		case DriftdeskServiceChooseCopyProcedure:
+			driftdeskServiceChooseCopyHandler.ServeHTTP(w, r)
 		case DriftdeskServiceEraseDesktopProcedure:
 			driftdeskServiceEraseDesktopHandler.ServeHTTP(w, r)
 		case DriftdeskServiceListDeletedProcedure:
@@ -2348,6 +2379,10 @@ func (UnimplementedDriftdeskServiceHandler) DeleteDesktop(context.Context, *Dele
 
 func (UnimplementedDriftdeskServiceHandler) RestoreDesktop(context.Context, *RestoreDesktopRequest) (*RestoreDesktopResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.RestoreDesktop is not implemented"))
+}
+
+func (UnimplementedDriftdeskServiceHandler) ChooseCopy(context.Context, *ChooseCopyRequest) (*ChooseCopyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.ChooseCopy is not implemented"))
 }
 
 func (UnimplementedDriftdeskServiceHandler) EraseDesktop(context.Context, *EraseDesktopRequest) (*EraseDesktopResponse, error) {

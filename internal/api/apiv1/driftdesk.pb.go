@@ -9157,6 +9157,113 @@ func (x *RestoreDesktopResponse) GetNotice() string {
 	return ""
 }
 
+type ChooseCopyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Whose copy goes on. It may be a lost site, for which the desktop had left.
+	Site          string `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChooseCopyRequest) Reset() {
+	*x = ChooseCopyRequest{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[113]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChooseCopyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChooseCopyRequest) ProtoMessage() {}
+
+func (x *ChooseCopyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[113]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChooseCopyRequest.ProtoReflect.Descriptor instead.
+func (*ChooseCopyRequest) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{113}
+}
+
+func (x *ChooseCopyRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ChooseCopyRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+type ChooseCopyResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What the choice still waited for after some seconds, if anything. It stands until the chosen site restarts as a whole.
+	Waiting string `protobuf:"bytes,1,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	// The chosen site is lost, so RecoverDesktop must follow.
+	Recover       bool `protobuf:"varint,2,opt,name=recover,proto3" json:"recover,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChooseCopyResponse) Reset() {
+	*x = ChooseCopyResponse{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[114]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChooseCopyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChooseCopyResponse) ProtoMessage() {}
+
+func (x *ChooseCopyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[114]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChooseCopyResponse.ProtoReflect.Descriptor instead.
+func (*ChooseCopyResponse) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{114}
+}
+
+func (x *ChooseCopyResponse) GetWaiting() string {
+	if x != nil {
+		return x.Waiting
+	}
+	return ""
+}
+
+func (x *ChooseCopyResponse) GetRecover() bool {
+	if x != nil {
+		return x.Recover
+	}
+	return false
+}
+
 type EraseDesktopRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -9167,7 +9274,7 @@ type EraseDesktopRequest struct {
 
 func (x *EraseDesktopRequest) Reset() {
 	*x = EraseDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[113]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9179,7 +9286,7 @@ func (x *EraseDesktopRequest) String() string {
 func (*EraseDesktopRequest) ProtoMessage() {}
 
 func (x *EraseDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[113]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9192,7 +9299,7 @@ func (x *EraseDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseDesktopRequest.ProtoReflect.Descriptor instead.
 func (*EraseDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{113}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{115}
 }
 
 func (x *EraseDesktopRequest) GetName() string {
@@ -9221,7 +9328,7 @@ type EraseDesktopResponse struct {
 
 func (x *EraseDesktopResponse) Reset() {
 	*x = EraseDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[114]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[116]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9233,7 +9340,7 @@ func (x *EraseDesktopResponse) String() string {
 func (*EraseDesktopResponse) ProtoMessage() {}
 
 func (x *EraseDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[114]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[116]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9246,7 +9353,7 @@ func (x *EraseDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseDesktopResponse.ProtoReflect.Descriptor instead.
 func (*EraseDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{114}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{116}
 }
 
 func (x *EraseDesktopResponse) GetWaiting() *Erasure {
@@ -9273,7 +9380,7 @@ type ListDeletedRequest struct {
 
 func (x *ListDeletedRequest) Reset() {
 	*x = ListDeletedRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[115]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[117]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9285,7 +9392,7 @@ func (x *ListDeletedRequest) String() string {
 func (*ListDeletedRequest) ProtoMessage() {}
 
 func (x *ListDeletedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[115]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[117]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9298,7 +9405,7 @@ func (x *ListDeletedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeletedRequest.ProtoReflect.Descriptor instead.
 func (*ListDeletedRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{115}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{117}
 }
 
 func (x *ListDeletedRequest) GetSite() string {
@@ -9319,7 +9426,7 @@ type ListDeletedResponse struct {
 
 func (x *ListDeletedResponse) Reset() {
 	*x = ListDeletedResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[116]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[118]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9331,7 +9438,7 @@ func (x *ListDeletedResponse) String() string {
 func (*ListDeletedResponse) ProtoMessage() {}
 
 func (x *ListDeletedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[116]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[118]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9344,7 +9451,7 @@ func (x *ListDeletedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeletedResponse.ProtoReflect.Descriptor instead.
 func (*ListDeletedResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{116}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{118}
 }
 
 func (x *ListDeletedResponse) GetDesktops() []*Desktop {
@@ -9383,7 +9490,7 @@ type SetCommuteRequest struct {
 
 func (x *SetCommuteRequest) Reset() {
 	*x = SetCommuteRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[117]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9395,7 +9502,7 @@ func (x *SetCommuteRequest) String() string {
 func (*SetCommuteRequest) ProtoMessage() {}
 
 func (x *SetCommuteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[117]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9408,7 +9515,7 @@ func (x *SetCommuteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCommuteRequest.ProtoReflect.Descriptor instead.
 func (*SetCommuteRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{117}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{119}
 }
 
 func (x *SetCommuteRequest) GetName() string {
@@ -9461,7 +9568,7 @@ type SetCommuteResponse struct {
 
 func (x *SetCommuteResponse) Reset() {
 	*x = SetCommuteResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[118]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9473,7 +9580,7 @@ func (x *SetCommuteResponse) String() string {
 func (*SetCommuteResponse) ProtoMessage() {}
 
 func (x *SetCommuteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[118]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9486,7 +9593,7 @@ func (x *SetCommuteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCommuteResponse.ProtoReflect.Descriptor instead.
 func (*SetCommuteResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{118}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{120}
 }
 
 // What 'desktop ready' makes of ListDesktops and ListStandbys.
@@ -9502,7 +9609,7 @@ type Readiness struct {
 
 func (x *Readiness) Reset() {
 	*x = Readiness{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9514,7 +9621,7 @@ func (x *Readiness) String() string {
 func (*Readiness) ProtoMessage() {}
 
 func (x *Readiness) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9527,7 +9634,7 @@ func (x *Readiness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness.ProtoReflect.Descriptor instead.
 func (*Readiness) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{119}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{121}
 }
 
 func (x *Readiness) GetTrips() []*Readiness_Trip {
@@ -9560,7 +9667,7 @@ type SiteSilent struct {
 
 func (x *SiteSilent) Reset() {
 	*x = SiteSilent{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9572,7 +9679,7 @@ func (x *SiteSilent) String() string {
 func (*SiteSilent) ProtoMessage() {}
 
 func (x *SiteSilent) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9585,7 +9692,7 @@ func (x *SiteSilent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteSilent.ProtoReflect.Descriptor instead.
 func (*SiteSilent) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{120}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{122}
 }
 
 // A detail of the error with which a late order is refused.
@@ -9599,7 +9706,7 @@ type Overtaken struct {
 
 func (x *Overtaken) Reset() {
 	*x = Overtaken{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9611,7 +9718,7 @@ func (x *Overtaken) String() string {
 func (*Overtaken) ProtoMessage() {}
 
 func (x *Overtaken) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9624,7 +9731,7 @@ func (x *Overtaken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overtaken.ProtoReflect.Descriptor instead.
 func (*Overtaken) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{121}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{123}
 }
 
 func (x *Overtaken) GetRisks() []string {
@@ -9644,7 +9751,7 @@ type Challenge struct {
 
 func (x *Challenge) Reset() {
 	*x = Challenge{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9656,7 +9763,7 @@ func (x *Challenge) String() string {
 func (*Challenge) ProtoMessage() {}
 
 func (x *Challenge) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9669,7 +9776,7 @@ func (x *Challenge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Challenge.ProtoReflect.Descriptor instead.
 func (*Challenge) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{122}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{124}
 }
 
 func (x *Challenge) GetNonce() uint64 {
@@ -9696,7 +9803,7 @@ type GetRevisionRequest struct {
 
 func (x *GetRevisionRequest) Reset() {
 	*x = GetRevisionRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9708,7 +9815,7 @@ func (x *GetRevisionRequest) String() string {
 func (*GetRevisionRequest) ProtoMessage() {}
 
 func (x *GetRevisionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9721,7 +9828,7 @@ func (x *GetRevisionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRevisionRequest.ProtoReflect.Descriptor instead.
 func (*GetRevisionRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{123}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{125}
 }
 
 func (x *GetRevisionRequest) GetSubject() isGetRevisionRequest_Subject {
@@ -9840,7 +9947,7 @@ type GetRevisionResponse struct {
 
 func (x *GetRevisionResponse) Reset() {
 	*x = GetRevisionResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9852,7 +9959,7 @@ func (x *GetRevisionResponse) String() string {
 func (*GetRevisionResponse) ProtoMessage() {}
 
 func (x *GetRevisionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9865,7 +9972,7 @@ func (x *GetRevisionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRevisionResponse.ProtoReflect.Descriptor instead.
 func (*GetRevisionResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{124}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{126}
 }
 
 func (x *GetRevisionResponse) GetRevision() string {
@@ -9884,7 +9991,7 @@ type ExportDiskRequest struct {
 
 func (x *ExportDiskRequest) Reset() {
 	*x = ExportDiskRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9896,7 +10003,7 @@ func (x *ExportDiskRequest) String() string {
 func (*ExportDiskRequest) ProtoMessage() {}
 
 func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9909,7 +10016,7 @@ func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskRequest.ProtoReflect.Descriptor instead.
 func (*ExportDiskRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{125}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{127}
 }
 
 func (x *ExportDiskRequest) GetName() string {
@@ -9931,7 +10038,7 @@ type ExportDiskResponse struct {
 
 func (x *ExportDiskResponse) Reset() {
 	*x = ExportDiskResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9943,7 +10050,7 @@ func (x *ExportDiskResponse) String() string {
 func (*ExportDiskResponse) ProtoMessage() {}
 
 func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9956,7 +10063,7 @@ func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskResponse.ProtoReflect.Descriptor instead.
 func (*ExportDiskResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{126}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{128}
 }
 
 func (x *ExportDiskResponse) GetSizeBytes() uint64 {
@@ -9995,7 +10102,7 @@ type OpenDiskRequest struct {
 
 func (x *OpenDiskRequest) Reset() {
 	*x = OpenDiskRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10007,7 +10114,7 @@ func (x *OpenDiskRequest) String() string {
 func (*OpenDiskRequest) ProtoMessage() {}
 
 func (x *OpenDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10020,7 +10127,7 @@ func (x *OpenDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenDiskRequest.ProtoReflect.Descriptor instead.
 func (*OpenDiskRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{127}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{129}
 }
 
 func (x *OpenDiskRequest) GetName() string {
@@ -10062,7 +10169,7 @@ type OpenDiskResponse struct {
 
 func (x *OpenDiskResponse) Reset() {
 	*x = OpenDiskResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10074,7 +10181,7 @@ func (x *OpenDiskResponse) String() string {
 func (*OpenDiskResponse) ProtoMessage() {}
 
 func (x *OpenDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10087,7 +10194,7 @@ func (x *OpenDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenDiskResponse.ProtoReflect.Descriptor instead.
 func (*OpenDiskResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{128}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{130}
 }
 
 func (x *OpenDiskResponse) GetData() []byte {
@@ -10120,7 +10227,7 @@ type RequestMoveRequest struct {
 
 func (x *RequestMoveRequest) Reset() {
 	*x = RequestMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10132,7 +10239,7 @@ func (x *RequestMoveRequest) String() string {
 func (*RequestMoveRequest) ProtoMessage() {}
 
 func (x *RequestMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10145,7 +10252,7 @@ func (x *RequestMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestMoveRequest.ProtoReflect.Descriptor instead.
 func (*RequestMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{129}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{131}
 }
 
 func (x *RequestMoveRequest) GetId() string {
@@ -10192,7 +10299,7 @@ type RequestMoveResponse struct {
 
 func (x *RequestMoveResponse) Reset() {
 	*x = RequestMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10204,7 +10311,7 @@ func (x *RequestMoveResponse) String() string {
 func (*RequestMoveResponse) ProtoMessage() {}
 
 func (x *RequestMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10217,7 +10324,7 @@ func (x *RequestMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestMoveResponse.ProtoReflect.Descriptor instead.
 func (*RequestMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{130}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{132}
 }
 
 func (x *RequestMoveResponse) GetMove() *Move {
@@ -10238,7 +10345,7 @@ type WatchMoveRequest struct {
 
 func (x *WatchMoveRequest) Reset() {
 	*x = WatchMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10250,7 +10357,7 @@ func (x *WatchMoveRequest) String() string {
 func (*WatchMoveRequest) ProtoMessage() {}
 
 func (x *WatchMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10263,7 +10370,7 @@ func (x *WatchMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMoveRequest.ProtoReflect.Descriptor instead.
 func (*WatchMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{131}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{133}
 }
 
 func (x *WatchMoveRequest) GetName() string {
@@ -10289,7 +10396,7 @@ type WatchMoveResponse struct {
 
 func (x *WatchMoveResponse) Reset() {
 	*x = WatchMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10301,7 +10408,7 @@ func (x *WatchMoveResponse) String() string {
 func (*WatchMoveResponse) ProtoMessage() {}
 
 func (x *WatchMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10314,7 +10421,7 @@ func (x *WatchMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMoveResponse.ProtoReflect.Descriptor instead.
 func (*WatchMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{132}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{134}
 }
 
 func (x *WatchMoveResponse) GetMove() *Move {
@@ -10337,7 +10444,7 @@ type GetFullHashRequest struct {
 
 func (x *GetFullHashRequest) Reset() {
 	*x = GetFullHashRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10349,7 +10456,7 @@ func (x *GetFullHashRequest) String() string {
 func (*GetFullHashRequest) ProtoMessage() {}
 
 func (x *GetFullHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10362,7 +10469,7 @@ func (x *GetFullHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFullHashRequest.ProtoReflect.Descriptor instead.
 func (*GetFullHashRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{133}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{135}
 }
 
 func (x *GetFullHashRequest) GetName() string {
@@ -10398,7 +10505,7 @@ type GetFullHashResponse struct {
 
 func (x *GetFullHashResponse) Reset() {
 	*x = GetFullHashResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10410,7 +10517,7 @@ func (x *GetFullHashResponse) String() string {
 func (*GetFullHashResponse) ProtoMessage() {}
 
 func (x *GetFullHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10423,7 +10530,7 @@ func (x *GetFullHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFullHashResponse.ProtoReflect.Descriptor instead.
 func (*GetFullHashResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{134}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{136}
 }
 
 func (x *GetFullHashResponse) GetPending() bool {
@@ -10452,7 +10559,7 @@ type CancelMoveRequest struct {
 
 func (x *CancelMoveRequest) Reset() {
 	*x = CancelMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10464,7 +10571,7 @@ func (x *CancelMoveRequest) String() string {
 func (*CancelMoveRequest) ProtoMessage() {}
 
 func (x *CancelMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10477,7 +10584,7 @@ func (x *CancelMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMoveRequest.ProtoReflect.Descriptor instead.
 func (*CancelMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{135}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{137}
 }
 
 func (x *CancelMoveRequest) GetName() string {
@@ -10510,7 +10617,7 @@ type CancelMoveResponse struct {
 
 func (x *CancelMoveResponse) Reset() {
 	*x = CancelMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10522,7 +10629,7 @@ func (x *CancelMoveResponse) String() string {
 func (*CancelMoveResponse) ProtoMessage() {}
 
 func (x *CancelMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10535,7 +10642,7 @@ func (x *CancelMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMoveResponse.ProtoReflect.Descriptor instead.
 func (*CancelMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{136}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{138}
 }
 
 func (x *CancelMoveResponse) GetMove() *Move {
@@ -10559,7 +10666,7 @@ type PrepareMoveRequest struct {
 
 func (x *PrepareMoveRequest) Reset() {
 	*x = PrepareMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10571,7 +10678,7 @@ func (x *PrepareMoveRequest) String() string {
 func (*PrepareMoveRequest) ProtoMessage() {}
 
 func (x *PrepareMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10584,7 +10691,7 @@ func (x *PrepareMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareMoveRequest.ProtoReflect.Descriptor instead.
 func (*PrepareMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{137}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{139}
 }
 
 func (x *PrepareMoveRequest) GetName() string {
@@ -10623,7 +10730,7 @@ type PrepareMoveResponse struct {
 
 func (x *PrepareMoveResponse) Reset() {
 	*x = PrepareMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10635,7 +10742,7 @@ func (x *PrepareMoveResponse) String() string {
 func (*PrepareMoveResponse) ProtoMessage() {}
 
 func (x *PrepareMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10648,7 +10755,7 @@ func (x *PrepareMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareMoveResponse.ProtoReflect.Descriptor instead.
 func (*PrepareMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{138}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{140}
 }
 
 // A field that is not set stays as it is.
@@ -10666,7 +10773,7 @@ type SetUplinkRequest struct {
 
 func (x *SetUplinkRequest) Reset() {
 	*x = SetUplinkRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10678,7 +10785,7 @@ func (x *SetUplinkRequest) String() string {
 func (*SetUplinkRequest) ProtoMessage() {}
 
 func (x *SetUplinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10691,7 +10798,7 @@ func (x *SetUplinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUplinkRequest.ProtoReflect.Descriptor instead.
 func (*SetUplinkRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{139}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{141}
 }
 
 func (x *SetUplinkRequest) GetSite() string {
@@ -10732,7 +10839,7 @@ type SetUplinkResponse struct {
 
 func (x *SetUplinkResponse) Reset() {
 	*x = SetUplinkResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10744,7 +10851,7 @@ func (x *SetUplinkResponse) String() string {
 func (*SetUplinkResponse) ProtoMessage() {}
 
 func (x *SetUplinkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10757,7 +10864,7 @@ func (x *SetUplinkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUplinkResponse.ProtoReflect.Descriptor instead.
 func (*SetUplinkResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{140}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{142}
 }
 
 func (x *SetUplinkResponse) GetMbit() float64 {
@@ -10785,7 +10892,7 @@ type ForecastMoveRequest struct {
 
 func (x *ForecastMoveRequest) Reset() {
 	*x = ForecastMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10797,7 +10904,7 @@ func (x *ForecastMoveRequest) String() string {
 func (*ForecastMoveRequest) ProtoMessage() {}
 
 func (x *ForecastMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10810,7 +10917,7 @@ func (x *ForecastMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForecastMoveRequest.ProtoReflect.Descriptor instead.
 func (*ForecastMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{141}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{143}
 }
 
 func (x *ForecastMoveRequest) GetName() string {
@@ -10860,7 +10967,7 @@ type ForecastMoveResponse struct {
 
 func (x *ForecastMoveResponse) Reset() {
 	*x = ForecastMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10872,7 +10979,7 @@ func (x *ForecastMoveResponse) String() string {
 func (*ForecastMoveResponse) ProtoMessage() {}
 
 func (x *ForecastMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10885,7 +10992,7 @@ func (x *ForecastMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForecastMoveResponse.ProtoReflect.Descriptor instead.
 func (*ForecastMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{142}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{144}
 }
 
 func (x *ForecastMoveResponse) GetRefusal() string {
@@ -11023,7 +11130,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11035,7 +11142,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11048,7 +11155,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{143}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{145}
 }
 
 func (x *Drain) GetTarget() string {
@@ -11192,7 +11299,7 @@ type StartDrainRequest struct {
 
 func (x *StartDrainRequest) Reset() {
 	*x = StartDrainRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11204,7 +11311,7 @@ func (x *StartDrainRequest) String() string {
 func (*StartDrainRequest) ProtoMessage() {}
 
 func (x *StartDrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11217,7 +11324,7 @@ func (x *StartDrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDrainRequest.ProtoReflect.Descriptor instead.
 func (*StartDrainRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{144}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{146}
 }
 
 func (x *StartDrainRequest) GetTarget() string {
@@ -11257,7 +11364,7 @@ type StartDrainResponse struct {
 
 func (x *StartDrainResponse) Reset() {
 	*x = StartDrainResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11269,7 +11376,7 @@ func (x *StartDrainResponse) String() string {
 func (*StartDrainResponse) ProtoMessage() {}
 
 func (x *StartDrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11282,7 +11389,7 @@ func (x *StartDrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDrainResponse.ProtoReflect.Descriptor instead.
 func (*StartDrainResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{145}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{147}
 }
 
 func (x *StartDrainResponse) GetDrain() *Drain {
@@ -11303,7 +11410,7 @@ type EndDrainRequest struct {
 
 func (x *EndDrainRequest) Reset() {
 	*x = EndDrainRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11315,7 +11422,7 @@ func (x *EndDrainRequest) String() string {
 func (*EndDrainRequest) ProtoMessage() {}
 
 func (x *EndDrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11328,7 +11435,7 @@ func (x *EndDrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndDrainRequest.ProtoReflect.Descriptor instead.
 func (*EndDrainRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{146}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{148}
 }
 
 func (x *EndDrainRequest) GetTarget() string {
@@ -11353,7 +11460,7 @@ type EndDrainResponse struct {
 
 func (x *EndDrainResponse) Reset() {
 	*x = EndDrainResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11365,7 +11472,7 @@ func (x *EndDrainResponse) String() string {
 func (*EndDrainResponse) ProtoMessage() {}
 
 func (x *EndDrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11378,7 +11485,7 @@ func (x *EndDrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndDrainResponse.ProtoReflect.Descriptor instead.
 func (*EndDrainResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{147}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{149}
 }
 
 type ListDrainsRequest struct {
@@ -11393,7 +11500,7 @@ type ListDrainsRequest struct {
 
 func (x *ListDrainsRequest) Reset() {
 	*x = ListDrainsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11405,7 +11512,7 @@ func (x *ListDrainsRequest) String() string {
 func (*ListDrainsRequest) ProtoMessage() {}
 
 func (x *ListDrainsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11418,7 +11525,7 @@ func (x *ListDrainsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDrainsRequest.ProtoReflect.Descriptor instead.
 func (*ListDrainsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{148}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{150}
 }
 
 func (x *ListDrainsRequest) GetSite() string {
@@ -11451,7 +11558,7 @@ type ListDrainsResponse struct {
 
 func (x *ListDrainsResponse) Reset() {
 	*x = ListDrainsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11463,7 +11570,7 @@ func (x *ListDrainsResponse) String() string {
 func (*ListDrainsResponse) ProtoMessage() {}
 
 func (x *ListDrainsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11476,7 +11583,7 @@ func (x *ListDrainsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDrainsResponse.ProtoReflect.Descriptor instead.
 func (*ListDrainsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{149}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{151}
 }
 
 func (x *ListDrainsResponse) GetDrains() []*Drain {
@@ -11531,7 +11638,7 @@ type PauseMovesRequest struct {
 
 func (x *PauseMovesRequest) Reset() {
 	*x = PauseMovesRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11543,7 +11650,7 @@ func (x *PauseMovesRequest) String() string {
 func (*PauseMovesRequest) ProtoMessage() {}
 
 func (x *PauseMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11556,7 +11663,7 @@ func (x *PauseMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseMovesRequest.ProtoReflect.Descriptor instead.
 func (*PauseMovesRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{150}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{152}
 }
 
 func (x *PauseMovesRequest) GetSite() string {
@@ -11605,7 +11712,7 @@ type PauseMovesResponse struct {
 
 func (x *PauseMovesResponse) Reset() {
 	*x = PauseMovesResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11617,7 +11724,7 @@ func (x *PauseMovesResponse) String() string {
 func (*PauseMovesResponse) ProtoMessage() {}
 
 func (x *PauseMovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11630,7 +11737,7 @@ func (x *PauseMovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseMovesResponse.ProtoReflect.Descriptor instead.
 func (*PauseMovesResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{151}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{153}
 }
 
 func (x *PauseMovesResponse) GetSites() []string {
@@ -11663,7 +11770,7 @@ type RecordPauseRequest struct {
 
 func (x *RecordPauseRequest) Reset() {
 	*x = RecordPauseRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11675,7 +11782,7 @@ func (x *RecordPauseRequest) String() string {
 func (*RecordPauseRequest) ProtoMessage() {}
 
 func (x *RecordPauseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11688,7 +11795,7 @@ func (x *RecordPauseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordPauseRequest.ProtoReflect.Descriptor instead.
 func (*RecordPauseRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{152}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{154}
 }
 
 func (x *RecordPauseRequest) GetSite() string {
@@ -11741,7 +11848,7 @@ type RecordPauseResponse struct {
 
 func (x *RecordPauseResponse) Reset() {
 	*x = RecordPauseResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11753,7 +11860,7 @@ func (x *RecordPauseResponse) String() string {
 func (*RecordPauseResponse) ProtoMessage() {}
 
 func (x *RecordPauseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11766,7 +11873,7 @@ func (x *RecordPauseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordPauseResponse.ProtoReflect.Descriptor instead.
 func (*RecordPauseResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{153}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{155}
 }
 
 type AssignDesktopRequest struct {
@@ -11787,7 +11894,7 @@ type AssignDesktopRequest struct {
 
 func (x *AssignDesktopRequest) Reset() {
 	*x = AssignDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11799,7 +11906,7 @@ func (x *AssignDesktopRequest) String() string {
 func (*AssignDesktopRequest) ProtoMessage() {}
 
 func (x *AssignDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11812,7 +11919,7 @@ func (x *AssignDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignDesktopRequest.ProtoReflect.Descriptor instead.
 func (*AssignDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{154}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{156}
 }
 
 func (x *AssignDesktopRequest) GetName() string {
@@ -11866,7 +11973,7 @@ type AssignDesktopResponse struct {
 
 func (x *AssignDesktopResponse) Reset() {
 	*x = AssignDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11878,7 +11985,7 @@ func (x *AssignDesktopResponse) String() string {
 func (*AssignDesktopResponse) ProtoMessage() {}
 
 func (x *AssignDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11891,7 +11998,7 @@ func (x *AssignDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignDesktopResponse.ProtoReflect.Descriptor instead.
 func (*AssignDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{155}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{157}
 }
 
 func (x *AssignDesktopResponse) GetDesktop() *Desktop {
@@ -11914,7 +12021,7 @@ type PinDesktopRequest struct {
 
 func (x *PinDesktopRequest) Reset() {
 	*x = PinDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11926,7 +12033,7 @@ func (x *PinDesktopRequest) String() string {
 func (*PinDesktopRequest) ProtoMessage() {}
 
 func (x *PinDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11939,7 +12046,7 @@ func (x *PinDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinDesktopRequest.ProtoReflect.Descriptor instead.
 func (*PinDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{156}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{158}
 }
 
 func (x *PinDesktopRequest) GetName() string {
@@ -11979,7 +12086,7 @@ type PinDesktopResponse struct {
 
 func (x *PinDesktopResponse) Reset() {
 	*x = PinDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11991,7 +12098,7 @@ func (x *PinDesktopResponse) String() string {
 func (*PinDesktopResponse) ProtoMessage() {}
 
 func (x *PinDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12004,7 +12111,7 @@ func (x *PinDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinDesktopResponse.ProtoReflect.Descriptor instead.
 func (*PinDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{157}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{159}
 }
 
 func (x *PinDesktopResponse) GetDesktop() *Desktop {
@@ -12036,7 +12143,7 @@ type IssueTokenRequest struct {
 
 func (x *IssueTokenRequest) Reset() {
 	*x = IssueTokenRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12048,7 +12155,7 @@ func (x *IssueTokenRequest) String() string {
 func (*IssueTokenRequest) ProtoMessage() {}
 
 func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12061,7 +12168,7 @@ func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{158}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{160}
 }
 
 func (x *IssueTokenRequest) GetUser() string {
@@ -12135,7 +12242,7 @@ type IssueTokenResponse struct {
 
 func (x *IssueTokenResponse) Reset() {
 	*x = IssueTokenResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12147,7 +12254,7 @@ func (x *IssueTokenResponse) String() string {
 func (*IssueTokenResponse) ProtoMessage() {}
 
 func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12160,7 +12267,7 @@ func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenResponse.ProtoReflect.Descriptor instead.
 func (*IssueTokenResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{159}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{161}
 }
 
 func (x *IssueTokenResponse) GetToken() *Token {
@@ -12201,7 +12308,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12213,7 +12320,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12226,7 +12333,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{160}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{162}
 }
 
 func (x *ListTokensRequest) GetUser() string {
@@ -12246,7 +12353,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12258,7 +12365,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12271,7 +12378,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{161}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{163}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -12304,7 +12411,7 @@ type RevokeTokensRequest struct {
 
 func (x *RevokeTokensRequest) Reset() {
 	*x = RevokeTokensRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12316,7 +12423,7 @@ func (x *RevokeTokensRequest) String() string {
 func (*RevokeTokensRequest) ProtoMessage() {}
 
 func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12329,7 +12436,7 @@ func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokensRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{162}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{164}
 }
 
 func (x *RevokeTokensRequest) GetUser() string {
@@ -12380,7 +12487,7 @@ type RevokeTokensResponse struct {
 
 func (x *RevokeTokensResponse) Reset() {
 	*x = RevokeTokensResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12392,7 +12499,7 @@ func (x *RevokeTokensResponse) String() string {
 func (*RevokeTokensResponse) ProtoMessage() {}
 
 func (x *RevokeTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12405,7 +12512,7 @@ func (x *RevokeTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokensResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{163}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{165}
 }
 
 func (x *RevokeTokensResponse) GetTokens() []*Token {
@@ -12451,7 +12558,7 @@ type RecordRevocationRequest struct {
 
 func (x *RecordRevocationRequest) Reset() {
 	*x = RecordRevocationRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12463,7 +12570,7 @@ func (x *RecordRevocationRequest) String() string {
 func (*RecordRevocationRequest) ProtoMessage() {}
 
 func (x *RecordRevocationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12476,7 +12583,7 @@ func (x *RecordRevocationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRevocationRequest.ProtoReflect.Descriptor instead.
 func (*RecordRevocationRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{164}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{166}
 }
 
 func (x *RecordRevocationRequest) GetSite() string {
@@ -12558,7 +12665,7 @@ type RecordRevocationResponse struct {
 
 func (x *RecordRevocationResponse) Reset() {
 	*x = RecordRevocationResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12570,7 +12677,7 @@ func (x *RecordRevocationResponse) String() string {
 func (*RecordRevocationResponse) ProtoMessage() {}
 
 func (x *RecordRevocationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12583,7 +12690,7 @@ func (x *RecordRevocationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRevocationResponse.ProtoReflect.Descriptor instead.
 func (*RecordRevocationResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{165}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{167}
 }
 
 func (x *RecordRevocationResponse) GetDesktops() []*Desktop {
@@ -12623,7 +12730,7 @@ type ListGatewaysRequest struct {
 
 func (x *ListGatewaysRequest) Reset() {
 	*x = ListGatewaysRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12635,7 +12742,7 @@ func (x *ListGatewaysRequest) String() string {
 func (*ListGatewaysRequest) ProtoMessage() {}
 
 func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12648,7 +12755,7 @@ func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysRequest.ProtoReflect.Descriptor instead.
 func (*ListGatewaysRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{166}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{168}
 }
 
 func (x *ListGatewaysRequest) GetName() string {
@@ -12667,7 +12774,7 @@ type ListGatewaysResponse struct {
 
 func (x *ListGatewaysResponse) Reset() {
 	*x = ListGatewaysResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12679,7 +12786,7 @@ func (x *ListGatewaysResponse) String() string {
 func (*ListGatewaysResponse) ProtoMessage() {}
 
 func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12692,7 +12799,7 @@ func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysResponse.ProtoReflect.Descriptor instead.
 func (*ListGatewaysResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{167}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{169}
 }
 
 func (x *ListGatewaysResponse) GetGateways() []*Gateway {
@@ -12716,7 +12823,7 @@ type Gateway struct {
 
 func (x *Gateway) Reset() {
 	*x = Gateway{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12728,7 +12835,7 @@ func (x *Gateway) String() string {
 func (*Gateway) ProtoMessage() {}
 
 func (x *Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12741,7 +12848,7 @@ func (x *Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gateway.ProtoReflect.Descriptor instead.
 func (*Gateway) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{168}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{170}
 }
 
 func (x *Gateway) GetNode() string {
@@ -12787,7 +12894,7 @@ type DeclareLostRequest struct {
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12799,7 +12906,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12812,7 +12919,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{169}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{171}
 }
 
 func (x *DeclareLostRequest) GetTarget() string {
@@ -12880,7 +12987,7 @@ type DeclareLostResponse struct {
 
 func (x *DeclareLostResponse) Reset() {
 	*x = DeclareLostResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12892,7 +12999,7 @@ func (x *DeclareLostResponse) String() string {
 func (*DeclareLostResponse) ProtoMessage() {}
 
 func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12905,7 +13012,7 @@ func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostResponse.ProtoReflect.Descriptor instead.
 func (*DeclareLostResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{170}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{172}
 }
 
 func (x *DeclareLostResponse) GetConsequences() []string {
@@ -12969,7 +13076,7 @@ type LostDesktop struct {
 
 func (x *LostDesktop) Reset() {
 	*x = LostDesktop{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12981,7 +13088,7 @@ func (x *LostDesktop) String() string {
 func (*LostDesktop) ProtoMessage() {}
 
 func (x *LostDesktop) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12994,7 +13101,7 @@ func (x *LostDesktop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostDesktop.ProtoReflect.Descriptor instead.
 func (*LostDesktop) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{171}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{173}
 }
 
 func (x *LostDesktop) GetName() string {
@@ -13088,7 +13195,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13100,7 +13207,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13113,7 +13220,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{172}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{174}
 }
 
 func (x *Checkpoint) GetDesktop() string {
@@ -13181,7 +13288,7 @@ type ListCheckpointsRequest struct {
 
 func (x *ListCheckpointsRequest) Reset() {
 	*x = ListCheckpointsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[175]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13193,7 +13300,7 @@ func (x *ListCheckpointsRequest) String() string {
 func (*ListCheckpointsRequest) ProtoMessage() {}
 
 func (x *ListCheckpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[175]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13206,7 +13313,7 @@ func (x *ListCheckpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCheckpointsRequest.ProtoReflect.Descriptor instead.
 func (*ListCheckpointsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{173}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{175}
 }
 
 func (x *ListCheckpointsRequest) GetNames() []string {
@@ -13225,7 +13332,7 @@ type ListCheckpointsResponse struct {
 
 func (x *ListCheckpointsResponse) Reset() {
 	*x = ListCheckpointsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[176]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13237,7 +13344,7 @@ func (x *ListCheckpointsResponse) String() string {
 func (*ListCheckpointsResponse) ProtoMessage() {}
 
 func (x *ListCheckpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[176]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13250,7 +13357,7 @@ func (x *ListCheckpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCheckpointsResponse.ProtoReflect.Descriptor instead.
 func (*ListCheckpointsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{174}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{176}
 }
 
 func (x *ListCheckpointsResponse) GetCheckpoints() []*Checkpoint {
@@ -13270,7 +13377,7 @@ type ListLostDesktopsRequest struct {
 
 func (x *ListLostDesktopsRequest) Reset() {
 	*x = ListLostDesktopsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[175]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[177]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13282,7 +13389,7 @@ func (x *ListLostDesktopsRequest) String() string {
 func (*ListLostDesktopsRequest) ProtoMessage() {}
 
 func (x *ListLostDesktopsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[175]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[177]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13295,7 +13402,7 @@ func (x *ListLostDesktopsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLostDesktopsRequest.ProtoReflect.Descriptor instead.
 func (*ListLostDesktopsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{175}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{177}
 }
 
 func (x *ListLostDesktopsRequest) GetSite() string {
@@ -13318,7 +13425,7 @@ type ListLostDesktopsResponse struct {
 
 func (x *ListLostDesktopsResponse) Reset() {
 	*x = ListLostDesktopsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[176]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[178]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13330,7 +13437,7 @@ func (x *ListLostDesktopsResponse) String() string {
 func (*ListLostDesktopsResponse) ProtoMessage() {}
 
 func (x *ListLostDesktopsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[176]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[178]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13343,7 +13450,7 @@ func (x *ListLostDesktopsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLostDesktopsResponse.ProtoReflect.Descriptor instead.
 func (*ListLostDesktopsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{176}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{178}
 }
 
 func (x *ListLostDesktopsResponse) GetDesktops() []*LostDesktop {
@@ -13381,7 +13488,7 @@ type RecoverDesktopRequest struct {
 
 func (x *RecoverDesktopRequest) Reset() {
 	*x = RecoverDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[177]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[179]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13393,7 +13500,7 @@ func (x *RecoverDesktopRequest) String() string {
 func (*RecoverDesktopRequest) ProtoMessage() {}
 
 func (x *RecoverDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[177]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[179]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13406,7 +13513,7 @@ func (x *RecoverDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverDesktopRequest.ProtoReflect.Descriptor instead.
 func (*RecoverDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{177}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{179}
 }
 
 func (x *RecoverDesktopRequest) GetDesktop() *LostDesktop {
@@ -13440,7 +13547,7 @@ type RecoverDesktopResponse struct {
 
 func (x *RecoverDesktopResponse) Reset() {
 	*x = RecoverDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[178]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[180]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13452,7 +13559,7 @@ func (x *RecoverDesktopResponse) String() string {
 func (*RecoverDesktopResponse) ProtoMessage() {}
 
 func (x *RecoverDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[178]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[180]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13465,7 +13572,7 @@ func (x *RecoverDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverDesktopResponse.ProtoReflect.Descriptor instead.
 func (*RecoverDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{178}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{180}
 }
 
 func (x *RecoverDesktopResponse) GetDesktop() *Desktop {
@@ -13488,7 +13595,7 @@ type Recoveries struct {
 
 func (x *Recoveries) Reset() {
 	*x = Recoveries{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[179]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[181]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13500,7 +13607,7 @@ func (x *Recoveries) String() string {
 func (*Recoveries) ProtoMessage() {}
 
 func (x *Recoveries) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[179]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[181]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13513,7 +13620,7 @@ func (x *Recoveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recoveries.ProtoReflect.Descriptor instead.
 func (*Recoveries) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{179}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{181}
 }
 
 func (x *Recoveries) GetRecoveries() []*Recoveries_Recovery {
@@ -13547,7 +13654,7 @@ type RecordSightingsRequest struct {
 
 func (x *RecordSightingsRequest) Reset() {
 	*x = RecordSightingsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[180]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[182]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13559,7 +13666,7 @@ func (x *RecordSightingsRequest) String() string {
 func (*RecordSightingsRequest) ProtoMessage() {}
 
 func (x *RecordSightingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[180]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[182]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13572,7 +13679,7 @@ func (x *RecordSightingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordSightingsRequest.ProtoReflect.Descriptor instead.
 func (*RecordSightingsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{180}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{182}
 }
 
 func (x *RecordSightingsRequest) GetSite() string {
@@ -13597,7 +13704,7 @@ type RecordSightingsResponse struct {
 
 func (x *RecordSightingsResponse) Reset() {
 	*x = RecordSightingsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[181]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13609,7 +13716,7 @@ func (x *RecordSightingsResponse) String() string {
 func (*RecordSightingsResponse) ProtoMessage() {}
 
 func (x *RecordSightingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[181]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13622,7 +13729,7 @@ func (x *RecordSightingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordSightingsResponse.ProtoReflect.Descriptor instead.
 func (*RecordSightingsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{181}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{183}
 }
 
 // What one site knows of a name.
@@ -13642,7 +13749,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[182]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13654,7 +13761,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[182]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13667,7 +13774,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{182}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{184}
 }
 
 func (x *Sighting) GetDesktop() *LostDesktop {
@@ -13718,7 +13825,7 @@ type ListSightingsRequest struct {
 
 func (x *ListSightingsRequest) Reset() {
 	*x = ListSightingsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13730,7 +13837,7 @@ func (x *ListSightingsRequest) String() string {
 func (*ListSightingsRequest) ProtoMessage() {}
 
 func (x *ListSightingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13743,7 +13850,7 @@ func (x *ListSightingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSightingsRequest.ProtoReflect.Descriptor instead.
 func (*ListSightingsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{183}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{185}
 }
 
 func (x *ListSightingsRequest) GetSite() string {
@@ -13776,7 +13883,7 @@ type ListSightingsResponse struct {
 
 func (x *ListSightingsResponse) Reset() {
 	*x = ListSightingsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13788,7 +13895,7 @@ func (x *ListSightingsResponse) String() string {
 func (*ListSightingsResponse) ProtoMessage() {}
 
 func (x *ListSightingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13801,7 +13908,7 @@ func (x *ListSightingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSightingsResponse.ProtoReflect.Descriptor instead.
 func (*ListSightingsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{184}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{186}
 }
 
 func (x *ListSightingsResponse) GetSightings() []*Sighting {
@@ -13829,7 +13936,7 @@ type RecoverSiteRequest struct {
 
 func (x *RecoverSiteRequest) Reset() {
 	*x = RecoverSiteRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[187]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13841,7 +13948,7 @@ func (x *RecoverSiteRequest) String() string {
 func (*RecoverSiteRequest) ProtoMessage() {}
 
 func (x *RecoverSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[187]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13854,7 +13961,7 @@ func (x *RecoverSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverSiteRequest.ProtoReflect.Descriptor instead.
 func (*RecoverSiteRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{185}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{187}
 }
 
 func (x *RecoverSiteRequest) GetConfirm() bool {
@@ -13903,7 +14010,7 @@ type RecoverSiteResponse struct {
 
 func (x *RecoverSiteResponse) Reset() {
 	*x = RecoverSiteResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[188]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13915,7 +14022,7 @@ func (x *RecoverSiteResponse) String() string {
 func (*RecoverSiteResponse) ProtoMessage() {}
 
 func (x *RecoverSiteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[188]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13928,7 +14035,7 @@ func (x *RecoverSiteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverSiteResponse.ProtoReflect.Descriptor instead.
 func (*RecoverSiteResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{186}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{188}
 }
 
 func (x *RecoverSiteResponse) GetConsequences() []string {
@@ -13956,7 +14063,7 @@ type ListLayersResponse_Holding struct {
 
 func (x *ListLayersResponse_Holding) Reset() {
 	*x = ListLayersResponse_Holding{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[190]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13968,7 +14075,7 @@ func (x *ListLayersResponse_Holding) String() string {
 func (*ListLayersResponse_Holding) ProtoMessage() {}
 
 func (x *ListLayersResponse_Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[190]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14013,7 +14120,7 @@ type ListLayersResponse_Use struct {
 
 func (x *ListLayersResponse_Use) Reset() {
 	*x = ListLayersResponse_Use{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[191]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14025,7 +14132,7 @@ func (x *ListLayersResponse_Use) String() string {
 func (*ListLayersResponse_Use) ProtoMessage() {}
 
 func (x *ListLayersResponse_Use) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[191]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14092,7 +14199,7 @@ type ImportImageRequest_Header struct {
 
 func (x *ImportImageRequest_Header) Reset() {
 	*x = ImportImageRequest_Header{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[194]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14104,7 +14211,7 @@ func (x *ImportImageRequest_Header) String() string {
 func (*ImportImageRequest_Header) ProtoMessage() {}
 
 func (x *ImportImageRequest_Header) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[194]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14167,7 +14274,7 @@ type ImportImageRequest_Extent struct {
 
 func (x *ImportImageRequest_Extent) Reset() {
 	*x = ImportImageRequest_Extent{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[195]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14179,7 +14286,7 @@ func (x *ImportImageRequest_Extent) String() string {
 func (*ImportImageRequest_Extent) ProtoMessage() {}
 
 func (x *ImportImageRequest_Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[195]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14224,7 +14331,7 @@ type Readiness_Trip struct {
 
 func (x *Readiness_Trip) Reset() {
 	*x = Readiness_Trip{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[196]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[198]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14236,7 +14343,7 @@ func (x *Readiness_Trip) String() string {
 func (*Readiness_Trip) ProtoMessage() {}
 
 func (x *Readiness_Trip) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[196]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[198]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14249,7 +14356,7 @@ func (x *Readiness_Trip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness_Trip.ProtoReflect.Descriptor instead.
 func (*Readiness_Trip) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{119, 0}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{121, 0}
 }
 
 func (x *Readiness_Trip) GetDesktop() string {
@@ -14303,7 +14410,7 @@ type Readiness_Site struct {
 
 func (x *Readiness_Site) Reset() {
 	*x = Readiness_Site{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[197]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[199]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14315,7 +14422,7 @@ func (x *Readiness_Site) String() string {
 func (*Readiness_Site) ProtoMessage() {}
 
 func (x *Readiness_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[197]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[199]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14328,7 +14435,7 @@ func (x *Readiness_Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness_Site.ProtoReflect.Descriptor instead.
 func (*Readiness_Site) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{119, 1}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{121, 1}
 }
 
 func (x *Readiness_Site) GetName() string {
@@ -14376,7 +14483,7 @@ type Readiness_Reason struct {
 
 func (x *Readiness_Reason) Reset() {
 	*x = Readiness_Reason{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[198]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[200]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14388,7 +14495,7 @@ func (x *Readiness_Reason) String() string {
 func (*Readiness_Reason) ProtoMessage() {}
 
 func (x *Readiness_Reason) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[198]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[200]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14401,7 +14508,7 @@ func (x *Readiness_Reason) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness_Reason.ProtoReflect.Descriptor instead.
 func (*Readiness_Reason) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{119, 2}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{121, 2}
 }
 
 func (x *Readiness_Reason) GetReason() string {
@@ -14431,7 +14538,7 @@ type Recoveries_Recovery struct {
 
 func (x *Recoveries_Recovery) Reset() {
 	*x = Recoveries_Recovery{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[201]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[203]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14443,7 +14550,7 @@ func (x *Recoveries_Recovery) String() string {
 func (*Recoveries_Recovery) ProtoMessage() {}
 
 func (x *Recoveries_Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[201]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[203]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14456,7 +14563,7 @@ func (x *Recoveries_Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recoveries_Recovery.ProtoReflect.Descriptor instead.
 func (*Recoveries_Recovery) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{179, 0}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{181, 0}
 }
 
 func (x *Recoveries_Recovery) GetLost() *LostDesktop {
@@ -15253,7 +15360,13 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"a\n" +
 	"\x16RestoreDesktopResponse\x12/\n" +
 	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\x12\x16\n" +
-	"\x06notice\x18\x02 \x01(\tR\x06notice\"=\n" +
+	"\x06notice\x18\x02 \x01(\tR\x06notice\";\n" +
+	"\x11ChooseCopyRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\"H\n" +
+	"\x12ChooseCopyResponse\x12\x18\n" +
+	"\awaiting\x18\x01 \x01(\tR\awaiting\x12\x18\n" +
+	"\arecover\x18\x02 \x01(\bR\arecover\"=\n" +
 	"\x13EraseDesktopRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"t\n" +
@@ -15671,7 +15784,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x10LAYER_STATE_GOOD\x10\x01\x12\x18\n" +
 	"\x14LAYER_STATE_REPAIRED\x10\x02\x12\x13\n" +
 	"\x0fLAYER_STATE_BAD\x10\x03\x12\x16\n" +
-	"\x12LAYER_STATE_ABSENT\x10\x042\xce.\n" +
+	"\x12LAYER_STATE_ABSENT\x10\x042\x9f/\n" +
 	"\x10DriftdeskService\x12C\n" +
 	"\x06Status\x12\x1b.driftdesk.v1.StatusRequest\x1a\x1c.driftdesk.v1.StatusResponse\x12R\n" +
 	"\vGetRevision\x12 .driftdesk.v1.GetRevisionRequest\x1a!.driftdesk.v1.GetRevisionResponse\x12O\n" +
@@ -15710,7 +15823,9 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\vStopDesktop\x12 .driftdesk.v1.StopDesktopRequest\x1a!.driftdesk.v1.StopDesktopResponse\x12R\n" +
 	"\vSetHardware\x12 .driftdesk.v1.SetHardwareRequest\x1a!.driftdesk.v1.SetHardwareResponse\x12X\n" +
 	"\rDeleteDesktop\x12\".driftdesk.v1.DeleteDesktopRequest\x1a#.driftdesk.v1.DeleteDesktopResponse\x12[\n" +
-	"\x0eRestoreDesktop\x12#.driftdesk.v1.RestoreDesktopRequest\x1a$.driftdesk.v1.RestoreDesktopResponse\x12U\n" +
+	"\x0eRestoreDesktop\x12#.driftdesk.v1.RestoreDesktopRequest\x1a$.driftdesk.v1.RestoreDesktopResponse\x12O\n" +
+	"\n" +
+	"ChooseCopy\x12\x1f.driftdesk.v1.ChooseCopyRequest\x1a .driftdesk.v1.ChooseCopyResponse\x12U\n" +
 	"\fEraseDesktop\x12!.driftdesk.v1.EraseDesktopRequest\x1a\".driftdesk.v1.EraseDesktopResponse\x12R\n" +
 	"\vListDeleted\x12 .driftdesk.v1.ListDeletedRequest\x1a!.driftdesk.v1.ListDeletedResponse\x12O\n" +
 	"\n" +
@@ -15776,7 +15891,7 @@ func file_driftdesk_v1_driftdesk_proto_rawDescGZIP() []byte {
 }
 
 var file_driftdesk_v1_driftdesk_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_driftdesk_v1_driftdesk_proto_msgTypes = make([]protoimpl.MessageInfo, 202)
+var file_driftdesk_v1_driftdesk_proto_msgTypes = make([]protoimpl.MessageInfo, 204)
 var file_driftdesk_v1_driftdesk_proto_goTypes = []any{
 	(MemberState)(0),                   // 0: driftdesk.v1.MemberState
 	(DesktopState)(0),                  // 1: driftdesk.v1.DesktopState
@@ -15898,111 +16013,113 @@ var file_driftdesk_v1_driftdesk_proto_goTypes = []any{
 	(*DeleteDesktopResponse)(nil),      // 117: driftdesk.v1.DeleteDesktopResponse
 	(*RestoreDesktopRequest)(nil),      // 118: driftdesk.v1.RestoreDesktopRequest
 	(*RestoreDesktopResponse)(nil),     // 119: driftdesk.v1.RestoreDesktopResponse
-	(*EraseDesktopRequest)(nil),        // 120: driftdesk.v1.EraseDesktopRequest
-	(*EraseDesktopResponse)(nil),       // 121: driftdesk.v1.EraseDesktopResponse
-	(*ListDeletedRequest)(nil),         // 122: driftdesk.v1.ListDeletedRequest
-	(*ListDeletedResponse)(nil),        // 123: driftdesk.v1.ListDeletedResponse
-	(*SetCommuteRequest)(nil),          // 124: driftdesk.v1.SetCommuteRequest
-	(*SetCommuteResponse)(nil),         // 125: driftdesk.v1.SetCommuteResponse
-	(*Readiness)(nil),                  // 126: driftdesk.v1.Readiness
-	(*SiteSilent)(nil),                 // 127: driftdesk.v1.SiteSilent
-	(*Overtaken)(nil),                  // 128: driftdesk.v1.Overtaken
-	(*Challenge)(nil),                  // 129: driftdesk.v1.Challenge
-	(*GetRevisionRequest)(nil),         // 130: driftdesk.v1.GetRevisionRequest
-	(*GetRevisionResponse)(nil),        // 131: driftdesk.v1.GetRevisionResponse
-	(*ExportDiskRequest)(nil),          // 132: driftdesk.v1.ExportDiskRequest
-	(*ExportDiskResponse)(nil),         // 133: driftdesk.v1.ExportDiskResponse
-	(*OpenDiskRequest)(nil),            // 134: driftdesk.v1.OpenDiskRequest
-	(*OpenDiskResponse)(nil),           // 135: driftdesk.v1.OpenDiskResponse
-	(*RequestMoveRequest)(nil),         // 136: driftdesk.v1.RequestMoveRequest
-	(*RequestMoveResponse)(nil),        // 137: driftdesk.v1.RequestMoveResponse
-	(*WatchMoveRequest)(nil),           // 138: driftdesk.v1.WatchMoveRequest
-	(*WatchMoveResponse)(nil),          // 139: driftdesk.v1.WatchMoveResponse
-	(*GetFullHashRequest)(nil),         // 140: driftdesk.v1.GetFullHashRequest
-	(*GetFullHashResponse)(nil),        // 141: driftdesk.v1.GetFullHashResponse
-	(*CancelMoveRequest)(nil),          // 142: driftdesk.v1.CancelMoveRequest
-	(*CancelMoveResponse)(nil),         // 143: driftdesk.v1.CancelMoveResponse
-	(*PrepareMoveRequest)(nil),         // 144: driftdesk.v1.PrepareMoveRequest
-	(*PrepareMoveResponse)(nil),        // 145: driftdesk.v1.PrepareMoveResponse
-	(*SetUplinkRequest)(nil),           // 146: driftdesk.v1.SetUplinkRequest
-	(*SetUplinkResponse)(nil),          // 147: driftdesk.v1.SetUplinkResponse
-	(*ForecastMoveRequest)(nil),        // 148: driftdesk.v1.ForecastMoveRequest
-	(*ForecastMoveResponse)(nil),       // 149: driftdesk.v1.ForecastMoveResponse
-	(*Drain)(nil),                      // 150: driftdesk.v1.Drain
-	(*StartDrainRequest)(nil),          // 151: driftdesk.v1.StartDrainRequest
-	(*StartDrainResponse)(nil),         // 152: driftdesk.v1.StartDrainResponse
-	(*EndDrainRequest)(nil),            // 153: driftdesk.v1.EndDrainRequest
-	(*EndDrainResponse)(nil),           // 154: driftdesk.v1.EndDrainResponse
-	(*ListDrainsRequest)(nil),          // 155: driftdesk.v1.ListDrainsRequest
-	(*ListDrainsResponse)(nil),         // 156: driftdesk.v1.ListDrainsResponse
-	(*PauseMovesRequest)(nil),          // 157: driftdesk.v1.PauseMovesRequest
-	(*PauseMovesResponse)(nil),         // 158: driftdesk.v1.PauseMovesResponse
-	(*RecordPauseRequest)(nil),         // 159: driftdesk.v1.RecordPauseRequest
-	(*RecordPauseResponse)(nil),        // 160: driftdesk.v1.RecordPauseResponse
-	(*AssignDesktopRequest)(nil),       // 161: driftdesk.v1.AssignDesktopRequest
-	(*AssignDesktopResponse)(nil),      // 162: driftdesk.v1.AssignDesktopResponse
-	(*PinDesktopRequest)(nil),          // 163: driftdesk.v1.PinDesktopRequest
-	(*PinDesktopResponse)(nil),         // 164: driftdesk.v1.PinDesktopResponse
-	(*IssueTokenRequest)(nil),          // 165: driftdesk.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),         // 166: driftdesk.v1.IssueTokenResponse
-	(*ListTokensRequest)(nil),          // 167: driftdesk.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),         // 168: driftdesk.v1.ListTokensResponse
-	(*RevokeTokensRequest)(nil),        // 169: driftdesk.v1.RevokeTokensRequest
-	(*RevokeTokensResponse)(nil),       // 170: driftdesk.v1.RevokeTokensResponse
-	(*RecordRevocationRequest)(nil),    // 171: driftdesk.v1.RecordRevocationRequest
-	(*RecordRevocationResponse)(nil),   // 172: driftdesk.v1.RecordRevocationResponse
-	(*ListGatewaysRequest)(nil),        // 173: driftdesk.v1.ListGatewaysRequest
-	(*ListGatewaysResponse)(nil),       // 174: driftdesk.v1.ListGatewaysResponse
-	(*Gateway)(nil),                    // 175: driftdesk.v1.Gateway
-	(*DeclareLostRequest)(nil),         // 176: driftdesk.v1.DeclareLostRequest
-	(*DeclareLostResponse)(nil),        // 177: driftdesk.v1.DeclareLostResponse
-	(*LostDesktop)(nil),                // 178: driftdesk.v1.LostDesktop
-	(*Checkpoint)(nil),                 // 179: driftdesk.v1.Checkpoint
-	(*ListCheckpointsRequest)(nil),     // 180: driftdesk.v1.ListCheckpointsRequest
-	(*ListCheckpointsResponse)(nil),    // 181: driftdesk.v1.ListCheckpointsResponse
-	(*ListLostDesktopsRequest)(nil),    // 182: driftdesk.v1.ListLostDesktopsRequest
-	(*ListLostDesktopsResponse)(nil),   // 183: driftdesk.v1.ListLostDesktopsResponse
-	(*RecoverDesktopRequest)(nil),      // 184: driftdesk.v1.RecoverDesktopRequest
-	(*RecoverDesktopResponse)(nil),     // 185: driftdesk.v1.RecoverDesktopResponse
-	(*Recoveries)(nil),                 // 186: driftdesk.v1.Recoveries
-	(*RecordSightingsRequest)(nil),     // 187: driftdesk.v1.RecordSightingsRequest
-	(*RecordSightingsResponse)(nil),    // 188: driftdesk.v1.RecordSightingsResponse
-	(*Sighting)(nil),                   // 189: driftdesk.v1.Sighting
-	(*ListSightingsRequest)(nil),       // 190: driftdesk.v1.ListSightingsRequest
-	(*ListSightingsResponse)(nil),      // 191: driftdesk.v1.ListSightingsResponse
-	(*RecoverSiteRequest)(nil),         // 192: driftdesk.v1.RecoverSiteRequest
-	(*RecoverSiteResponse)(nil),        // 193: driftdesk.v1.RecoverSiteResponse
-	nil,                                // 194: driftdesk.v1.LinkLoad.FromSitesEntry
-	nil,                                // 195: driftdesk.v1.DesktopMeasures.LackingBytesEntry
-	nil,                                // 196: driftdesk.v1.ForecastRushRequest.LinkMbitEntry
-	(*ListLayersResponse_Holding)(nil), // 197: driftdesk.v1.ListLayersResponse.Holding
-	(*ListLayersResponse_Use)(nil),     // 198: driftdesk.v1.ListLayersResponse.Use
-	(*ImportImageRequest_Header)(nil),  // 199: driftdesk.v1.ImportImageRequest.Header
-	(*ImportImageRequest_Extent)(nil),  // 200: driftdesk.v1.ImportImageRequest.Extent
-	nil,                                // 201: driftdesk.v1.ListDesktopsResponse.UserSitesEntry
-	nil,                                // 202: driftdesk.v1.ListDesktopsResponse.UserSequelsEntry
-	(*Readiness_Trip)(nil),             // 203: driftdesk.v1.Readiness.Trip
-	(*Readiness_Site)(nil),             // 204: driftdesk.v1.Readiness.Site
-	(*Readiness_Reason)(nil),           // 205: driftdesk.v1.Readiness.Reason
-	nil,                                // 206: driftdesk.v1.IssueTokenResponse.RevisionsEntry
-	nil,                                // 207: driftdesk.v1.RecordRevocationRequest.EndorsementsEntry
-	(*Recoveries_Recovery)(nil),        // 208: driftdesk.v1.Recoveries.Recovery
-	(*timestamppb.Timestamp)(nil),      // 209: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),        // 210: google.protobuf.Duration
+	(*ChooseCopyRequest)(nil),          // 120: driftdesk.v1.ChooseCopyRequest
+	(*ChooseCopyResponse)(nil),         // 121: driftdesk.v1.ChooseCopyResponse
+	(*EraseDesktopRequest)(nil),        // 122: driftdesk.v1.EraseDesktopRequest
+	(*EraseDesktopResponse)(nil),       // 123: driftdesk.v1.EraseDesktopResponse
+	(*ListDeletedRequest)(nil),         // 124: driftdesk.v1.ListDeletedRequest
+	(*ListDeletedResponse)(nil),        // 125: driftdesk.v1.ListDeletedResponse
+	(*SetCommuteRequest)(nil),          // 126: driftdesk.v1.SetCommuteRequest
+	(*SetCommuteResponse)(nil),         // 127: driftdesk.v1.SetCommuteResponse
+	(*Readiness)(nil),                  // 128: driftdesk.v1.Readiness
+	(*SiteSilent)(nil),                 // 129: driftdesk.v1.SiteSilent
+	(*Overtaken)(nil),                  // 130: driftdesk.v1.Overtaken
+	(*Challenge)(nil),                  // 131: driftdesk.v1.Challenge
+	(*GetRevisionRequest)(nil),         // 132: driftdesk.v1.GetRevisionRequest
+	(*GetRevisionResponse)(nil),        // 133: driftdesk.v1.GetRevisionResponse
+	(*ExportDiskRequest)(nil),          // 134: driftdesk.v1.ExportDiskRequest
+	(*ExportDiskResponse)(nil),         // 135: driftdesk.v1.ExportDiskResponse
+	(*OpenDiskRequest)(nil),            // 136: driftdesk.v1.OpenDiskRequest
+	(*OpenDiskResponse)(nil),           // 137: driftdesk.v1.OpenDiskResponse
+	(*RequestMoveRequest)(nil),         // 138: driftdesk.v1.RequestMoveRequest
+	(*RequestMoveResponse)(nil),        // 139: driftdesk.v1.RequestMoveResponse
+	(*WatchMoveRequest)(nil),           // 140: driftdesk.v1.WatchMoveRequest
+	(*WatchMoveResponse)(nil),          // 141: driftdesk.v1.WatchMoveResponse
+	(*GetFullHashRequest)(nil),         // 142: driftdesk.v1.GetFullHashRequest
+	(*GetFullHashResponse)(nil),        // 143: driftdesk.v1.GetFullHashResponse
+	(*CancelMoveRequest)(nil),          // 144: driftdesk.v1.CancelMoveRequest
+	(*CancelMoveResponse)(nil),         // 145: driftdesk.v1.CancelMoveResponse
+	(*PrepareMoveRequest)(nil),         // 146: driftdesk.v1.PrepareMoveRequest
+	(*PrepareMoveResponse)(nil),        // 147: driftdesk.v1.PrepareMoveResponse
+	(*SetUplinkRequest)(nil),           // 148: driftdesk.v1.SetUplinkRequest
+	(*SetUplinkResponse)(nil),          // 149: driftdesk.v1.SetUplinkResponse
+	(*ForecastMoveRequest)(nil),        // 150: driftdesk.v1.ForecastMoveRequest
+	(*ForecastMoveResponse)(nil),       // 151: driftdesk.v1.ForecastMoveResponse
+	(*Drain)(nil),                      // 152: driftdesk.v1.Drain
+	(*StartDrainRequest)(nil),          // 153: driftdesk.v1.StartDrainRequest
+	(*StartDrainResponse)(nil),         // 154: driftdesk.v1.StartDrainResponse
+	(*EndDrainRequest)(nil),            // 155: driftdesk.v1.EndDrainRequest
+	(*EndDrainResponse)(nil),           // 156: driftdesk.v1.EndDrainResponse
+	(*ListDrainsRequest)(nil),          // 157: driftdesk.v1.ListDrainsRequest
+	(*ListDrainsResponse)(nil),         // 158: driftdesk.v1.ListDrainsResponse
+	(*PauseMovesRequest)(nil),          // 159: driftdesk.v1.PauseMovesRequest
+	(*PauseMovesResponse)(nil),         // 160: driftdesk.v1.PauseMovesResponse
+	(*RecordPauseRequest)(nil),         // 161: driftdesk.v1.RecordPauseRequest
+	(*RecordPauseResponse)(nil),        // 162: driftdesk.v1.RecordPauseResponse
+	(*AssignDesktopRequest)(nil),       // 163: driftdesk.v1.AssignDesktopRequest
+	(*AssignDesktopResponse)(nil),      // 164: driftdesk.v1.AssignDesktopResponse
+	(*PinDesktopRequest)(nil),          // 165: driftdesk.v1.PinDesktopRequest
+	(*PinDesktopResponse)(nil),         // 166: driftdesk.v1.PinDesktopResponse
+	(*IssueTokenRequest)(nil),          // 167: driftdesk.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),         // 168: driftdesk.v1.IssueTokenResponse
+	(*ListTokensRequest)(nil),          // 169: driftdesk.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),         // 170: driftdesk.v1.ListTokensResponse
+	(*RevokeTokensRequest)(nil),        // 171: driftdesk.v1.RevokeTokensRequest
+	(*RevokeTokensResponse)(nil),       // 172: driftdesk.v1.RevokeTokensResponse
+	(*RecordRevocationRequest)(nil),    // 173: driftdesk.v1.RecordRevocationRequest
+	(*RecordRevocationResponse)(nil),   // 174: driftdesk.v1.RecordRevocationResponse
+	(*ListGatewaysRequest)(nil),        // 175: driftdesk.v1.ListGatewaysRequest
+	(*ListGatewaysResponse)(nil),       // 176: driftdesk.v1.ListGatewaysResponse
+	(*Gateway)(nil),                    // 177: driftdesk.v1.Gateway
+	(*DeclareLostRequest)(nil),         // 178: driftdesk.v1.DeclareLostRequest
+	(*DeclareLostResponse)(nil),        // 179: driftdesk.v1.DeclareLostResponse
+	(*LostDesktop)(nil),                // 180: driftdesk.v1.LostDesktop
+	(*Checkpoint)(nil),                 // 181: driftdesk.v1.Checkpoint
+	(*ListCheckpointsRequest)(nil),     // 182: driftdesk.v1.ListCheckpointsRequest
+	(*ListCheckpointsResponse)(nil),    // 183: driftdesk.v1.ListCheckpointsResponse
+	(*ListLostDesktopsRequest)(nil),    // 184: driftdesk.v1.ListLostDesktopsRequest
+	(*ListLostDesktopsResponse)(nil),   // 185: driftdesk.v1.ListLostDesktopsResponse
+	(*RecoverDesktopRequest)(nil),      // 186: driftdesk.v1.RecoverDesktopRequest
+	(*RecoverDesktopResponse)(nil),     // 187: driftdesk.v1.RecoverDesktopResponse
+	(*Recoveries)(nil),                 // 188: driftdesk.v1.Recoveries
+	(*RecordSightingsRequest)(nil),     // 189: driftdesk.v1.RecordSightingsRequest
+	(*RecordSightingsResponse)(nil),    // 190: driftdesk.v1.RecordSightingsResponse
+	(*Sighting)(nil),                   // 191: driftdesk.v1.Sighting
+	(*ListSightingsRequest)(nil),       // 192: driftdesk.v1.ListSightingsRequest
+	(*ListSightingsResponse)(nil),      // 193: driftdesk.v1.ListSightingsResponse
+	(*RecoverSiteRequest)(nil),         // 194: driftdesk.v1.RecoverSiteRequest
+	(*RecoverSiteResponse)(nil),        // 195: driftdesk.v1.RecoverSiteResponse
+	nil,                                // 196: driftdesk.v1.LinkLoad.FromSitesEntry
+	nil,                                // 197: driftdesk.v1.DesktopMeasures.LackingBytesEntry
+	nil,                                // 198: driftdesk.v1.ForecastRushRequest.LinkMbitEntry
+	(*ListLayersResponse_Holding)(nil), // 199: driftdesk.v1.ListLayersResponse.Holding
+	(*ListLayersResponse_Use)(nil),     // 200: driftdesk.v1.ListLayersResponse.Use
+	(*ImportImageRequest_Header)(nil),  // 201: driftdesk.v1.ImportImageRequest.Header
+	(*ImportImageRequest_Extent)(nil),  // 202: driftdesk.v1.ImportImageRequest.Extent
+	nil,                                // 203: driftdesk.v1.ListDesktopsResponse.UserSitesEntry
+	nil,                                // 204: driftdesk.v1.ListDesktopsResponse.UserSequelsEntry
+	(*Readiness_Trip)(nil),             // 205: driftdesk.v1.Readiness.Trip
+	(*Readiness_Site)(nil),             // 206: driftdesk.v1.Readiness.Site
+	(*Readiness_Reason)(nil),           // 207: driftdesk.v1.Readiness.Reason
+	nil,                                // 208: driftdesk.v1.IssueTokenResponse.RevisionsEntry
+	nil,                                // 209: driftdesk.v1.RecordRevocationRequest.EndorsementsEntry
+	(*Recoveries_Recovery)(nil),        // 210: driftdesk.v1.Recoveries.Recovery
+	(*timestamppb.Timestamp)(nil),      // 211: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),        // 212: google.protobuf.Duration
 }
 var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	8,   // 0: driftdesk.v1.Site.nodes:type_name -> driftdesk.v1.Node
 	40,  // 1: driftdesk.v1.Site.out:type_name -> driftdesk.v1.LinkLoad
 	40,  // 2: driftdesk.v1.Site.in:type_name -> driftdesk.v1.LinkLoad
 	0,   // 3: driftdesk.v1.Member.state:type_name -> driftdesk.v1.MemberState
-	209, // 4: driftdesk.v1.Member.joined:type_name -> google.protobuf.Timestamp
+	211, // 4: driftdesk.v1.Member.joined:type_name -> google.protobuf.Timestamp
 	9,   // 5: driftdesk.v1.ListMembersResponse.members:type_name -> driftdesk.v1.Member
-	210, // 6: driftdesk.v1.InviteNodeRequest.life:type_name -> google.protobuf.Duration
-	209, // 7: driftdesk.v1.InviteNodeResponse.expires:type_name -> google.protobuf.Timestamp
+	212, // 6: driftdesk.v1.InviteNodeRequest.life:type_name -> google.protobuf.Duration
+	211, // 7: driftdesk.v1.InviteNodeResponse.expires:type_name -> google.protobuf.Timestamp
 	2,   // 8: driftdesk.v1.Credential.state:type_name -> driftdesk.v1.TokenState
-	209, // 9: driftdesk.v1.Credential.issued:type_name -> google.protobuf.Timestamp
-	209, // 10: driftdesk.v1.Credential.expires:type_name -> google.protobuf.Timestamp
-	209, // 11: driftdesk.v1.IssueCredentialRequest.expires:type_name -> google.protobuf.Timestamp
+	211, // 9: driftdesk.v1.Credential.issued:type_name -> google.protobuf.Timestamp
+	211, // 10: driftdesk.v1.Credential.expires:type_name -> google.protobuf.Timestamp
+	211, // 11: driftdesk.v1.IssueCredentialRequest.expires:type_name -> google.protobuf.Timestamp
 	20,  // 12: driftdesk.v1.IssueCredentialResponse.credential:type_name -> driftdesk.v1.Credential
 	20,  // 13: driftdesk.v1.ListCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
 	20,  // 14: driftdesk.v1.RevokeCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
@@ -16011,109 +16128,109 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	34,  // 17: driftdesk.v1.Desktop.stalls:type_name -> driftdesk.v1.Stall
 	33,  // 18: driftdesk.v1.Desktop.tokens:type_name -> driftdesk.v1.Token
 	32,  // 19: driftdesk.v1.Desktop.pin:type_name -> driftdesk.v1.Pin
-	210, // 20: driftdesk.v1.Desktop.leaves_home:type_name -> google.protobuf.Duration
-	210, // 21: driftdesk.v1.Desktop.leaves_work:type_name -> google.protobuf.Duration
+	212, // 20: driftdesk.v1.Desktop.leaves_home:type_name -> google.protobuf.Duration
+	212, // 21: driftdesk.v1.Desktop.leaves_work:type_name -> google.protobuf.Duration
 	30,  // 22: driftdesk.v1.Desktop.deletion:type_name -> driftdesk.v1.Deletion
-	209, // 23: driftdesk.v1.Desktop.fails_over:type_name -> google.protobuf.Timestamp
+	211, // 23: driftdesk.v1.Desktop.fails_over:type_name -> google.protobuf.Timestamp
 	29,  // 24: driftdesk.v1.Desktop.held_flows:type_name -> driftdesk.v1.HeldFlow
-	209, // 25: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
-	209, // 26: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
-	209, // 27: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
-	209, // 28: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
+	211, // 25: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
+	211, // 26: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
+	211, // 27: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
+	211, // 28: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
 	2,   // 29: driftdesk.v1.Token.state:type_name -> driftdesk.v1.TokenState
-	209, // 30: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
-	209, // 31: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
-	209, // 32: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
-	210, // 33: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
-	210, // 34: driftdesk.v1.Stall.length_at_most:type_name -> google.protobuf.Duration
+	211, // 30: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
+	211, // 31: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
+	211, // 32: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
+	212, // 33: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
+	212, // 34: driftdesk.v1.Stall.length_at_most:type_name -> google.protobuf.Duration
 	3,   // 35: driftdesk.v1.Move.state:type_name -> driftdesk.v1.MoveState
-	209, // 36: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
-	209, // 37: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
-	210, // 38: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
-	210, // 39: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
+	211, // 36: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
+	211, // 37: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
+	212, // 38: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
+	212, // 39: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
 	75,  // 40: driftdesk.v1.Move.source:type_name -> driftdesk.v1.Checksums
 	75,  // 41: driftdesk.v1.Move.destination:type_name -> driftdesk.v1.Checksums
-	210, // 42: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
+	212, // 42: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
 	37,  // 43: driftdesk.v1.Move.rounds:type_name -> driftdesk.v1.Round
 	34,  // 44: driftdesk.v1.Move.reboot:type_name -> driftdesk.v1.Stall
-	210, // 45: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
+	212, // 45: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
 	36,  // 46: driftdesk.v1.Move.time_spent:type_name -> driftdesk.v1.TimeSpent
 	4,   // 47: driftdesk.v1.Move.punctuality:type_name -> driftdesk.v1.Punctuality
-	210, // 48: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
-	210, // 49: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
-	210, // 50: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
-	210, // 51: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
+	212, // 48: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
+	212, // 49: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
+	212, // 50: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
+	212, // 51: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
 	7,   // 52: driftdesk.v1.ObserveSiteResponse.site:type_name -> driftdesk.v1.Site
 	40,  // 53: driftdesk.v1.ObserveSiteResponse.out:type_name -> driftdesk.v1.LinkLoad
 	40,  // 54: driftdesk.v1.ObserveSiteResponse.in:type_name -> driftdesk.v1.LinkLoad
 	35,  // 55: driftdesk.v1.ObserveSiteResponse.moves:type_name -> driftdesk.v1.Move
-	194, // 56: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
+	196, // 56: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
 	39,  // 57: driftdesk.v1.WatchSitesResponse.observations:type_name -> driftdesk.v1.ObserveSiteResponse
 	5,   // 58: driftdesk.v1.SearchDesktopsRequest.filter:type_name -> driftdesk.v1.DesktopFilter
 	45,  // 59: driftdesk.v1.SearchDesktopsResponse.desktops:type_name -> driftdesk.v1.DesktopSummary
 	1,   // 60: driftdesk.v1.DesktopSummary.state:type_name -> driftdesk.v1.DesktopState
 	35,  // 61: driftdesk.v1.DesktopSummary.move:type_name -> driftdesk.v1.Move
 	30,  // 62: driftdesk.v1.DesktopSummary.deletion:type_name -> driftdesk.v1.Deletion
-	209, // 63: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
-	209, // 64: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
+	211, // 63: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
+	211, // 64: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
 	35,  // 65: driftdesk.v1.ListMovesResponse.moves:type_name -> driftdesk.v1.Move
 	48,  // 66: driftdesk.v1.ListMovesResponse.traffic:type_name -> driftdesk.v1.Traffic
-	209, // 67: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
-	210, // 68: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
+	211, // 67: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
+	212, // 68: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
 	49,  // 69: driftdesk.v1.Traffic.in:type_name -> driftdesk.v1.LinkUse
 	49,  // 70: driftdesk.v1.Traffic.out:type_name -> driftdesk.v1.LinkUse
-	210, // 71: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
-	209, // 72: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
-	209, // 73: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
-	209, // 74: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
-	209, // 75: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
-	210, // 76: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
+	212, // 71: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
+	211, // 72: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
+	211, // 73: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
+	211, // 74: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
+	211, // 75: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
+	212, // 76: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
 	52,  // 77: driftdesk.v1.ReportRushResponse.total:type_name -> driftdesk.v1.MoveFigures
 	54,  // 78: driftdesk.v1.ReportRushResponse.links:type_name -> driftdesk.v1.LinkReport
 	35,  // 79: driftdesk.v1.ReportRushResponse.slowest:type_name -> driftdesk.v1.Move
-	209, // 80: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
-	210, // 81: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
+	211, // 80: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
+	212, // 81: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
 	53,  // 82: driftdesk.v1.MoveFigures.wait:type_name -> driftdesk.v1.Spread
 	53,  // 83: driftdesk.v1.MoveFigures.freeze:type_name -> driftdesk.v1.Spread
 	36,  // 84: driftdesk.v1.MoveFigures.time_spent:type_name -> driftdesk.v1.TimeSpent
-	210, // 85: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
-	210, // 86: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
-	210, // 87: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
+	212, // 85: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
+	212, // 86: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
+	212, // 87: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
 	52,  // 88: driftdesk.v1.LinkReport.moves:type_name -> driftdesk.v1.MoveFigures
 	49,  // 89: driftdesk.v1.LinkReport.use:type_name -> driftdesk.v1.LinkUse
-	209, // 90: driftdesk.v1.MeasureRushResponse.time:type_name -> google.protobuf.Timestamp
-	210, // 91: driftdesk.v1.MeasureRushResponse.due_within:type_name -> google.protobuf.Duration
+	211, // 90: driftdesk.v1.MeasureRushResponse.time:type_name -> google.protobuf.Timestamp
+	212, // 91: driftdesk.v1.MeasureRushResponse.due_within:type_name -> google.protobuf.Duration
 	58,  // 92: driftdesk.v1.MeasureRushResponse.sites:type_name -> driftdesk.v1.SiteMeasures
 	59,  // 93: driftdesk.v1.MeasureRushResponse.desktops:type_name -> driftdesk.v1.DesktopMeasures
 	57,  // 94: driftdesk.v1.MeasureRushResponse.slow_routes:type_name -> driftdesk.v1.SlowRoute
-	210, // 95: driftdesk.v1.SlowRoute.wait:type_name -> google.protobuf.Duration
-	195, // 96: driftdesk.v1.DesktopMeasures.lacking_bytes:type_name -> driftdesk.v1.DesktopMeasures.LackingBytesEntry
-	210, // 97: driftdesk.v1.ForecastRushRequest.ahead:type_name -> google.protobuf.Duration
-	196, // 98: driftdesk.v1.ForecastRushRequest.link_mbit:type_name -> driftdesk.v1.ForecastRushRequest.LinkMbitEntry
+	212, // 95: driftdesk.v1.SlowRoute.wait:type_name -> google.protobuf.Duration
+	197, // 96: driftdesk.v1.DesktopMeasures.lacking_bytes:type_name -> driftdesk.v1.DesktopMeasures.LackingBytesEntry
+	212, // 97: driftdesk.v1.ForecastRushRequest.ahead:type_name -> google.protobuf.Duration
+	198, // 98: driftdesk.v1.ForecastRushRequest.link_mbit:type_name -> driftdesk.v1.ForecastRushRequest.LinkMbitEntry
 	51,  // 99: driftdesk.v1.ForecastRushResponse.expected:type_name -> driftdesk.v1.ReportRushResponse
 	62,  // 100: driftdesk.v1.ForecastRushResponse.sites:type_name -> driftdesk.v1.SiteForecast
 	35,  // 101: driftdesk.v1.ForecastRushResponse.late:type_name -> driftdesk.v1.Move
 	63,  // 102: driftdesk.v1.SiteForecast.in:type_name -> driftdesk.v1.LinkDemand
 	63,  // 103: driftdesk.v1.SiteForecast.out:type_name -> driftdesk.v1.LinkDemand
-	209, // 104: driftdesk.v1.LinkDemand.by:type_name -> google.protobuf.Timestamp
+	211, // 104: driftdesk.v1.LinkDemand.by:type_name -> google.protobuf.Timestamp
 	67,  // 105: driftdesk.v1.ListStandbysResponse.standbys:type_name -> driftdesk.v1.Standby
 	66,  // 106: driftdesk.v1.ListStandbysResponse.content:type_name -> driftdesk.v1.StandbyContent
-	209, // 107: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
-	209, // 108: driftdesk.v1.Standby.disk_as_of:type_name -> google.protobuf.Timestamp
+	211, // 107: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
+	211, // 108: driftdesk.v1.Standby.disk_as_of:type_name -> google.protobuf.Timestamp
 	70,  // 109: driftdesk.v1.GetImageSkewResponse.images:type_name -> driftdesk.v1.ImageSkew
 	71,  // 110: driftdesk.v1.ImageSkew.sites:type_name -> driftdesk.v1.SiteSkew
 	72,  // 111: driftdesk.v1.SiteSkew.lacks:type_name -> driftdesk.v1.Lack
-	197, // 112: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
-	198, // 113: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
-	209, // 114: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
-	210, // 115: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
-	210, // 116: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
-	209, // 117: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
-	209, // 118: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
+	199, // 112: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
+	200, // 113: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
+	211, // 114: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
+	212, // 115: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
+	212, // 116: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
+	211, // 117: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
+	211, // 118: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
 	76,  // 119: driftdesk.v1.ListEventsResponse.events:type_name -> driftdesk.v1.Event
 	7,   // 120: driftdesk.v1.StatusResponse.sites:type_name -> driftdesk.v1.Site
-	199, // 121: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
-	200, // 122: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
+	201, // 121: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
+	202, // 122: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
 	27,  // 123: driftdesk.v1.ImportImageResponse.image:type_name -> driftdesk.v1.Image
 	27,  // 124: driftdesk.v1.StackImageResponse.image:type_name -> driftdesk.v1.Image
 	27,  // 125: driftdesk.v1.PushImageResponse.images:type_name -> driftdesk.v1.Image
@@ -16129,66 +16246,66 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	28,  // 135: driftdesk.v1.CreateDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	28,  // 136: driftdesk.v1.ListDesktopsResponse.desktops:type_name -> driftdesk.v1.Desktop
 	33,  // 137: driftdesk.v1.ListDesktopsResponse.tokens:type_name -> driftdesk.v1.Token
-	201, // 138: driftdesk.v1.ListDesktopsResponse.user_sites:type_name -> driftdesk.v1.ListDesktopsResponse.UserSitesEntry
+	203, // 138: driftdesk.v1.ListDesktopsResponse.user_sites:type_name -> driftdesk.v1.ListDesktopsResponse.UserSitesEntry
 	28,  // 139: driftdesk.v1.ListDesktopsResponse.departed:type_name -> driftdesk.v1.Desktop
-	202, // 140: driftdesk.v1.ListDesktopsResponse.user_sequels:type_name -> driftdesk.v1.ListDesktopsResponse.UserSequelsEntry
+	204, // 140: driftdesk.v1.ListDesktopsResponse.user_sequels:type_name -> driftdesk.v1.ListDesktopsResponse.UserSequelsEntry
 	28,  // 141: driftdesk.v1.GetDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	28,  // 142: driftdesk.v1.StartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	210, // 143: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
+	212, // 143: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
 	28,  // 144: driftdesk.v1.StopDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	28,  // 145: driftdesk.v1.SetHardwareResponse.desktop:type_name -> driftdesk.v1.Desktop
-	210, // 146: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
+	212, // 146: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
 	30,  // 147: driftdesk.v1.DeleteDesktopResponse.deletion:type_name -> driftdesk.v1.Deletion
 	31,  // 148: driftdesk.v1.DeleteDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
 	28,  // 149: driftdesk.v1.RestoreDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	31,  // 150: driftdesk.v1.EraseDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
 	28,  // 151: driftdesk.v1.ListDeletedResponse.desktops:type_name -> driftdesk.v1.Desktop
 	31,  // 152: driftdesk.v1.ListDeletedResponse.waiting:type_name -> driftdesk.v1.Erasure
-	210, // 153: driftdesk.v1.SetCommuteRequest.leaves_home:type_name -> google.protobuf.Duration
-	210, // 154: driftdesk.v1.SetCommuteRequest.leaves_work:type_name -> google.protobuf.Duration
-	203, // 155: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
-	204, // 156: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
+	212, // 153: driftdesk.v1.SetCommuteRequest.leaves_home:type_name -> google.protobuf.Duration
+	212, // 154: driftdesk.v1.SetCommuteRequest.leaves_work:type_name -> google.protobuf.Duration
+	205, // 155: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
+	206, // 156: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
 	35,  // 157: driftdesk.v1.RequestMoveResponse.move:type_name -> driftdesk.v1.Move
 	35,  // 158: driftdesk.v1.WatchMoveResponse.move:type_name -> driftdesk.v1.Move
 	35,  // 159: driftdesk.v1.CancelMoveResponse.move:type_name -> driftdesk.v1.Move
-	210, // 160: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
-	210, // 161: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
-	210, // 162: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
-	209, // 163: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
-	150, // 164: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
-	150, // 165: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
-	209, // 166: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
+	212, // 160: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
+	212, // 161: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
+	212, // 162: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
+	211, // 163: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
+	152, // 164: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
+	152, // 165: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
+	211, // 166: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
 	28,  // 167: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	28,  // 168: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	33,  // 169: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
-	206, // 170: driftdesk.v1.IssueTokenResponse.revisions:type_name -> driftdesk.v1.IssueTokenResponse.RevisionsEntry
+	208, // 170: driftdesk.v1.IssueTokenResponse.revisions:type_name -> driftdesk.v1.IssueTokenResponse.RevisionsEntry
 	33,  // 171: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
 	33,  // 172: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	209, // 173: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
-	210, // 174: driftdesk.v1.RecordRevocationRequest.sweep_age:type_name -> google.protobuf.Duration
-	207, // 175: driftdesk.v1.RecordRevocationRequest.endorsements:type_name -> driftdesk.v1.RecordRevocationRequest.EndorsementsEntry
+	211, // 173: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
+	212, // 174: driftdesk.v1.RecordRevocationRequest.sweep_age:type_name -> google.protobuf.Duration
+	209, // 175: driftdesk.v1.RecordRevocationRequest.endorsements:type_name -> driftdesk.v1.RecordRevocationRequest.EndorsementsEntry
 	28,  // 176: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
-	210, // 177: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
+	212, // 177: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
 	33,  // 178: driftdesk.v1.RecordRevocationResponse.tokens:type_name -> driftdesk.v1.Token
-	175, // 179: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
-	178, // 180: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	179, // 181: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	209, // 182: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
-	179, // 183: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	178, // 184: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	178, // 185: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
+	177, // 179: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
+	180, // 180: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	181, // 181: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	211, // 182: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
+	181, // 183: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	180, // 184: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	180, // 185: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
 	28,  // 186: driftdesk.v1.RecoverDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	208, // 187: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
-	189, // 188: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
-	178, // 189: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
-	189, // 190: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
+	210, // 187: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
+	191, // 188: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
+	180, // 189: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
+	191, // 190: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
 	27,  // 191: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
 	67,  // 192: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
-	205, // 193: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
-	178, // 194: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
+	207, // 193: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
+	180, // 194: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
 	28,  // 195: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
 	79,  // 196: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
-	130, // 197: driftdesk.v1.DriftdeskService.GetRevision:input_type -> driftdesk.v1.GetRevisionRequest
+	132, // 197: driftdesk.v1.DriftdeskService.GetRevision:input_type -> driftdesk.v1.GetRevisionRequest
 	77,  // 198: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
 	38,  // 199: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
 	41,  // 200: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
@@ -16218,119 +16335,121 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	114, // 224: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
 	116, // 225: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
 	118, // 226: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
-	120, // 227: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
-	122, // 228: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
-	124, // 229: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
-	132, // 230: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
-	134, // 231: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
-	136, // 232: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
-	138, // 233: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
-	140, // 234: driftdesk.v1.DriftdeskService.GetFullHash:input_type -> driftdesk.v1.GetFullHashRequest
-	142, // 235: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
-	144, // 236: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
-	146, // 237: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
-	148, // 238: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
-	151, // 239: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
-	153, // 240: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
-	155, // 241: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
-	157, // 242: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
-	159, // 243: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
-	161, // 244: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
-	163, // 245: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
-	165, // 246: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
-	167, // 247: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
-	169, // 248: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
-	171, // 249: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
-	173, // 250: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
-	10,  // 251: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
-	12,  // 252: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
-	14,  // 253: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
-	16,  // 254: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
-	18,  // 255: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
-	21,  // 256: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
-	23,  // 257: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
-	25,  // 258: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
-	176, // 259: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
-	190, // 260: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
-	180, // 261: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
-	187, // 262: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
-	182, // 263: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
-	184, // 264: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
-	192, // 265: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
-	60,  // 266: driftdesk.v1.ForecastService.ForecastRush:input_type -> driftdesk.v1.ForecastRushRequest
-	80,  // 267: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
-	131, // 268: driftdesk.v1.DriftdeskService.GetRevision:output_type -> driftdesk.v1.GetRevisionResponse
-	78,  // 269: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
-	39,  // 270: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
-	42,  // 271: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
-	44,  // 272: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
-	47,  // 273: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
-	51,  // 274: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
-	56,  // 275: driftdesk.v1.DriftdeskService.MeasureRush:output_type -> driftdesk.v1.MeasureRushResponse
-	65,  // 276: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
-	69,  // 277: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
-	74,  // 278: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
-	82,  // 279: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
-	84,  // 280: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
-	86,  // 281: driftdesk.v1.DriftdeskService.InspectImage:output_type -> driftdesk.v1.InspectImageResponse
-	101, // 282: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
-	88,  // 283: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
-	90,  // 284: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
-	97,  // 285: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
-	92,  // 286: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
-	94,  // 287: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
-	99,  // 288: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
-	105, // 289: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
-	104, // 290: driftdesk.v1.DriftdeskService.HoldName:output_type -> driftdesk.v1.HoldNameResponse
-	107, // 291: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
-	109, // 292: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
-	111, // 293: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
-	113, // 294: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
-	115, // 295: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
-	117, // 296: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
-	119, // 297: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
-	121, // 298: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
-	123, // 299: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
-	125, // 300: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
-	133, // 301: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
-	135, // 302: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
-	137, // 303: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
-	139, // 304: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
-	141, // 305: driftdesk.v1.DriftdeskService.GetFullHash:output_type -> driftdesk.v1.GetFullHashResponse
-	143, // 306: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
-	145, // 307: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
-	147, // 308: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
-	149, // 309: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
-	152, // 310: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
-	154, // 311: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
-	156, // 312: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
-	158, // 313: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
-	160, // 314: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
-	162, // 315: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
-	164, // 316: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
-	166, // 317: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
-	168, // 318: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
-	170, // 319: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
-	172, // 320: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
-	174, // 321: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
-	11,  // 322: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
-	13,  // 323: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
-	15,  // 324: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
-	17,  // 325: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
-	19,  // 326: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
-	22,  // 327: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
-	24,  // 328: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
-	26,  // 329: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
-	177, // 330: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
-	191, // 331: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
-	181, // 332: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
-	188, // 333: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
-	183, // 334: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
-	185, // 335: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
-	193, // 336: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
-	61,  // 337: driftdesk.v1.ForecastService.ForecastRush:output_type -> driftdesk.v1.ForecastRushResponse
-	267, // [267:338] is the sub-list for method output_type
-	196, // [196:267] is the sub-list for method input_type
+	120, // 227: driftdesk.v1.DriftdeskService.ChooseCopy:input_type -> driftdesk.v1.ChooseCopyRequest
+	122, // 228: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
+	124, // 229: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
+	126, // 230: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
+	134, // 231: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
+	136, // 232: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
+	138, // 233: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
+	140, // 234: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
+	142, // 235: driftdesk.v1.DriftdeskService.GetFullHash:input_type -> driftdesk.v1.GetFullHashRequest
+	144, // 236: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
+	146, // 237: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
+	148, // 238: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
+	150, // 239: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
+	153, // 240: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
+	155, // 241: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
+	157, // 242: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
+	159, // 243: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
+	161, // 244: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
+	163, // 245: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
+	165, // 246: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
+	167, // 247: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
+	169, // 248: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
+	171, // 249: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
+	173, // 250: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
+	175, // 251: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
+	10,  // 252: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
+	12,  // 253: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
+	14,  // 254: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
+	16,  // 255: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
+	18,  // 256: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
+	21,  // 257: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
+	23,  // 258: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
+	25,  // 259: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
+	178, // 260: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
+	192, // 261: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
+	182, // 262: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
+	189, // 263: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
+	184, // 264: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
+	186, // 265: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
+	194, // 266: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
+	60,  // 267: driftdesk.v1.ForecastService.ForecastRush:input_type -> driftdesk.v1.ForecastRushRequest
+	80,  // 268: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
+	133, // 269: driftdesk.v1.DriftdeskService.GetRevision:output_type -> driftdesk.v1.GetRevisionResponse
+	78,  // 270: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
+	39,  // 271: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
+	42,  // 272: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
+	44,  // 273: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
+	47,  // 274: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
+	51,  // 275: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
+	56,  // 276: driftdesk.v1.DriftdeskService.MeasureRush:output_type -> driftdesk.v1.MeasureRushResponse
+	65,  // 277: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
+	69,  // 278: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
+	74,  // 279: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
+	82,  // 280: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
+	84,  // 281: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
+	86,  // 282: driftdesk.v1.DriftdeskService.InspectImage:output_type -> driftdesk.v1.InspectImageResponse
+	101, // 283: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
+	88,  // 284: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
+	90,  // 285: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
+	97,  // 286: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
+	92,  // 287: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
+	94,  // 288: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
+	99,  // 289: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
+	105, // 290: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
+	104, // 291: driftdesk.v1.DriftdeskService.HoldName:output_type -> driftdesk.v1.HoldNameResponse
+	107, // 292: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
+	109, // 293: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
+	111, // 294: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
+	113, // 295: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
+	115, // 296: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
+	117, // 297: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
+	119, // 298: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
+	121, // 299: driftdesk.v1.DriftdeskService.ChooseCopy:output_type -> driftdesk.v1.ChooseCopyResponse
+	123, // 300: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
+	125, // 301: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
+	127, // 302: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
+	135, // 303: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
+	137, // 304: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
+	139, // 305: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
+	141, // 306: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
+	143, // 307: driftdesk.v1.DriftdeskService.GetFullHash:output_type -> driftdesk.v1.GetFullHashResponse
+	145, // 308: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
+	147, // 309: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
+	149, // 310: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
+	151, // 311: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
+	154, // 312: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
+	156, // 313: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
+	158, // 314: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
+	160, // 315: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
+	162, // 316: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
+	164, // 317: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
+	166, // 318: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
+	168, // 319: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
+	170, // 320: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
+	172, // 321: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
+	174, // 322: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
+	176, // 323: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
+	11,  // 324: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
+	13,  // 325: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
+	15,  // 326: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
+	17,  // 327: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
+	19,  // 328: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
+	22,  // 329: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
+	24,  // 330: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
+	26,  // 331: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
+	179, // 332: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
+	193, // 333: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
+	183, // 334: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
+	190, // 335: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
+	185, // 336: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
+	187, // 337: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
+	195, // 338: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
+	61,  // 339: driftdesk.v1.ForecastService.ForecastRush:output_type -> driftdesk.v1.ForecastRushResponse
+	268, // [268:340] is the sub-list for method output_type
+	196, // [196:268] is the sub-list for method input_type
 	196, // [196:196] is the sub-list for extension type_name
 	196, // [196:196] is the sub-list for extension extendee
 	0,   // [0:196] is the sub-list for field type_name
@@ -16348,7 +16467,7 @@ func file_driftdesk_v1_driftdesk_proto_init() {
 		(*ImportImageRequest_Extent_)(nil),
 		(*ImportImageRequest_End)(nil),
 	}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[123].OneofWrappers = []any{
+	file_driftdesk_v1_driftdesk_proto_msgTypes[125].OneofWrappers = []any{
 		(*GetRevisionRequest_Site)(nil),
 		(*GetRevisionRequest_EverySite)(nil),
 		(*GetRevisionRequest_DesktopName)(nil),
@@ -16356,15 +16475,15 @@ func file_driftdesk_v1_driftdesk_proto_init() {
 		(*GetRevisionRequest_Roster)(nil),
 		(*GetRevisionRequest_Recovery)(nil),
 	}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[137].OneofWrappers = []any{}
 	file_driftdesk_v1_driftdesk_proto_msgTypes[139].OneofWrappers = []any{}
+	file_driftdesk_v1_driftdesk_proto_msgTypes[141].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftdesk_v1_driftdesk_proto_rawDesc), len(file_driftdesk_v1_driftdesk_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   202,
+			NumMessages:   204,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

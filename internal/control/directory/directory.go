@@ -95,7 +95,7 @@ func (d *Directory) Receive(from cluster.Node, msg any) {
 		} else if msg.Search == d.muster.search {
 			d.muster.answered(from.Site(), msg)
 		} else if q := d.questions[msg.Name]; q != nil && q.twinSearch != 0 && q.twinSearch == msg.Search {
-			q.settleTwin(ledger.SettleTwin{By: from.Site(), Sighting: msg.Sighting, Exit: msg.Exit, Contests: msg.Contests})
+			q.heardOfTwin(from.Site(), msg)
 		} else if q != nil && q.pursuit != 0 && q.pursuit == msg.Search {
 			q.pursued(from.Site(), msg)
 		} else if q != nil {

@@ -59,6 +59,7 @@ type nameSync struct {
 	began       clock.Time
 	progressed  clock.Time                 // when it began, or a part of a roll last came for the first time
 	parts       map[cluster.Site]*rollCall // nil while there is no name sync
+	trails      trails
 }
 
 type rollCall struct {
@@ -75,10 +76,10 @@ type rollCall struct {
 func (m *nameSync) follow() {
 	switch dir := m.node.State().Directory; {
 	case len(dir.Awaited) == 0:
-		m.parts = nil
+		m.parts, m.trails = nil, nil
 	case m.parts == nil || m.view != dir.View || m.round != dir.Review.Round:
 		m.view, m.round, m.began, m.parts = dir.View, dir.Review.Round, m.node.Now(), map[cluster.Site]*rollCall{}
-		m.progressed = m.began
+		m.progressed, m.trails = m.began, trails{}
 		m.alarm.In(0)
 	}
 }
@@ -173,6 +174,13 @@ func (m *nameSync) enrol(site cluster.Site, call *rollCall, part NameList) {
 	recall, recalled := call.recall.Next(revocations)
 	last := len(roll) < maxRoll && recalled
 	c := ledger.Enrol{Site: site, View: m.view, Roll: roll, Last: last && !call.busy, Review: m.round, Kept: part.Kept, Own: part.Own, Granting: !call.partial}
+	if state := m.node.State(); state.Version < ledger.Version6 { // whose older nodes would drop these
+		for i := range roll {
+			roll[i].Defers, roll[i].Leaving = false, 0
+		}
+	} else if m.trails.read(state, site, roll); c.Last && c.Review != 0 {
+		c.Leads = m.trails.leads(state, site)
+	}
 	if c.Review != 0 {
 		c.Unowned = m.node.State().Unowned(site, roll, call.after, len(roll) == maxRoll)
 		c.Roll = slices.DeleteFunc(append(m.node.State().Exhumed(part.Graves), roll...), func(seen ledger.Sighting) bool { return !m.node.State().Concerns(site, seen) })

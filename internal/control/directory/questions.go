@@ -1,6 +1,8 @@
 package directory
 
 import (
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/port"
 )
@@ -14,6 +16,7 @@ type Questions struct {
 	propose   func(ledger.Command)
 
 	twinSearch uint64
+	gone       map[cluster.Site]clock.Time // when each site first said that its twin has
 	pursuit    uint64
 	doubt      doubt
 }
@@ -28,7 +31,7 @@ func (d *Directory) MustAsk(name string) bool {
 
 // Begin takes answers about a name until End, and gives propose the commands that they lead to. It may drop those, since they are repeated.
 func (d *Directory) Begin(name string, propose func(ledger.Command)) *Questions {
-	d.questions[name] = &Questions{node: d.node, directory: d, name: name, propose: propose}
+	d.questions[name] = &Questions{node: d.node, directory: d, name: name, propose: propose, gone: map[cluster.Site]clock.Time{}}
 	return d.questions[name]
 }
 

@@ -18,7 +18,7 @@ func (q *Questions) pursue(turn int) {
 	}
 	q.pursued("", Located{Sighting: ledger.Sighting{Name: q.name}}) // in case no word is needed any more
 	at := rumour.Site
-	if at == ledger.Nowhere {
+	if q.node.State().Vanished(at) {
 		at = q.node.State().Registrar(q.name)
 	} else {
 		q.node.SendSite(at, turn, Overtaken{rumour})

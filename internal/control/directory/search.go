@@ -48,7 +48,9 @@ type (
 
 		// Twin, unless it is zero, is the epoch in which the seeker's site has a desktop of the name itself (N6).
 		Twin cluster.Epoch `cbor:",omitempty"`
-		Exit ledger.Exit   `cbor:",omitzero"` // by which that last left the site that is asked
+
+		// Yielding means that the seeker's copy is held and may yet give way by itself, so that it need not be recorded.
+		Yielding bool `cbor:",omitempty"`
 	}
 
 	// Located answers it. Node, and the token's Standing, are set by the site that owns the desktop.
@@ -87,9 +89,9 @@ type (
 		// Grave is the erasure of the question's Copy, if the name has had another desktop since.
 		Grave ledger.Sighting `cbor:",omitzero"`
 
-		// Exit tells the site of a twin when this desktop last left it.
-		Exit     ledger.Exit `cbor:",omitzero"`
-		Contests bool        `cbor:",omitempty"` // as in ledger.SettleTwin
+		// Stance answers the site of a twin. Contests has one in protocol version 5 stop its copy, since this may run.
+		Stance   ledger.Stance `cbor:",omitzero"`
+		Contests bool          `cbor:",omitempty"`
 	}
 )
 
@@ -104,6 +106,10 @@ func (d *Directory) locate(q Locate) Located {
 	if rec.Presence != ledger.Resident {
 		l.Registrar = d.node.State().Directory.Founded && slices.Contains(d.node.State().Registrars(q.Name), d.node.Site())
 		l.Final = !l.Exists && d.node.State().Grants(q.Name)
+		return l
+	}
+	if twin, ok := d.node.State().UsableTwin(rec); ok { // so that everybody finds the copy that can be used
+		l.Sighting = twin
 		return l
 	}
 	if rec.Undecided(q.Token) || d.node.State().Suspends(rec, q.Token) || d.port.ShutsOut(rec, q.Token) { // so the search goes on, until a verdict or other sites' word has come
@@ -139,7 +145,9 @@ func (l Located) denies(q Locate) bool {
 
 func (d *Directory) answer(q Locate) {
 	l := d.locate(q)
-	l.Exit, l.Contests = d.exitFor(q)
+	if q.Twin != 0 && !d.answerTwin(q, &l) {
+		return
+	}
 	l.Grave = d.node.State().Desktop(q.Name).Grave(q.Copy)
 	if d.node.Send(q.Seeker, l); l.Exists && l.Site != d.node.Site() && l.Epoch > q.After {
 		q.After = l.Epoch

@@ -215,6 +215,9 @@ type Delete struct {
 
 func (c Delete) apply(t *txn) error {
 	return t.editSeen(c.Name, c.Epoch, func(d *Desktop) error {
+		if d.Rivalled { // the news would end the other copy's standbys
+			return t.ErrIfHeld(d)
+		}
 		t.bury(d)
 		return nil
 	})

@@ -22,10 +22,14 @@ type Sighting struct {
 	Standby  bool `cbor:",omitempty"` // in an answer to a review: the site that answers has had a copy
 	Claimed  bool `cbor:",omitempty"` // likewise: that site owns it, and no cutover or review of its own is left to show otherwise
 	Proven   bool `cbor:",omitempty"` // likewise: it is Claimed, is not held, and can have had no twin
-	InUse    bool `cbor:",omitempty"` // likewise: it is Proven, and has not been deleted
+	Defers   bool `cbor:",omitempty"` // likewise: it is held there until the asker has answered that site's own review
 	Setbacks
 
-	Idle time.Time `cbor:",omitzero"` // as in a Desktop, if it is InUse
+	Leaving cluster.Epoch `cbor:",omitempty"` // likewise: the epoch of a cutover that the site has open for it
+
+	// Only protocol version 5 gives these, for NoteTwin.
+	InUse bool      `cbor:",omitempty"`
+	Idle  time.Time `cbor:",omitzero"`
 
 	HandedOver Revocation `cbor:",omitzero"` // in a roll or a notice
 }

@@ -23,7 +23,7 @@ func (Disown) needs() int { return GuardedSince }
 func (c Disown) apply(t *txn) error {
 	var seen Sighting
 	err := t.editSeen(c.Name, c.Epoch, func(d *Desktop) error {
-		if !t.Diskless(d) || t.Directory.Review.Round != 0 {
+		if !t.Diskless(d) || t.Directory.Review.Round != 0 || d.Rivalled {
 			return ErrStale
 		}
 		seen = d.Sighting()

@@ -192,8 +192,9 @@ func (s *State) Roll(site cluster.Site, after string, limit int, all bool) []Sig
 		seen := d.News()
 		seen.Claimed = all && d.Presence == Resident && d.Attempt == nil && (d.Unproven == 0 || !slices.Contains(s.Directory.Awaited, site)) && !d.saidToHaveLeft()
 		seen.Proven = seen.Claimed && s.Version >= Version5 && !d.Held && !s.Directory.Review.Wary && len(d.Twins) == 0
-		if seen.InUse = seen.Proven && d.InUse(); seen.InUse {
-			seen.Idle = d.Idle
+		seen.Defers = all && d.Presence == Resident && s.MayBeStale(d) && slices.Contains(s.Directory.Awaited, site)
+		if all && d.Presence == Resident && d.Attempt != nil {
+			seen.Leaving = d.Attempt.Epoch
 		}
 		if seen.Standby = all && s.HadStandby(d); d.Held {
 			seen.Epoch, seen.Deleted, seen.Sole = d.Unproven, false, false
@@ -230,6 +231,9 @@ type Enrol struct {
 
 	// Unowned is what State.Unowned makes of the part.
 	Unowned []Sighting `cbor:",omitempty"`
+
+	// Leads are where a resident's twin may have come since that site answered.
+	Leads []Sighting `cbor:",omitempty"`
 
 	// Granting means that the site had the last word on all the names of which it was the first registrar.
 	Granting bool `cbor:",omitempty"`

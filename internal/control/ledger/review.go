@@ -63,10 +63,16 @@ func (s *State) ErrIfHeld(d *Desktop) error {
 	if !d.Held {
 		return nil
 	}
+	if err := s.errIfUnchosen(d); err != nil {
+		return err
+	}
 	awaited := s.Directory.Awaited
-	if s.Reclaims(d) {
+	switch {
+	case d.Rivalled:
+		awaited = []cluster.Site{d.Twins[0].Site}
+	case s.Reclaims(d):
 		awaited = []cluster.Site{s.Registrar(d.Name)}
-	} else if len(awaited) == 0 {
+	case len(awaited) == 0:
 		awaited = []cluster.Site{d.Rumour.Site}
 	}
 	return fmt.Errorf("site %s has restarted, and waits for %s to confirm that it still owns the desktop", s.Site, prose.Enumerate(awaited))
@@ -82,12 +88,12 @@ func (r Review) Discredited() bool { return r.Copied || r.Contradicted }
 func (s *State) MayBeStale(d *Desktop) bool {
 	r := s.Directory.Review
 	cleared := r.Excused || r.Vouched && len(s.awaited(d.Bound)) == 0
-	return d.Held && (!cleared || r.Discredited() || s.Version < Version5 || d.saidToHaveLeft())
+	return d.Held && (!cleared || r.Discredited() || s.Version < Version5 || d.inQuestion())
 }
 
 // Stilled reports whether a desktop that has started must stand still, with its memory, since it MayBeStale.
 func (s *State) Stilled(d *Desktop) bool {
-	return (s.Directory.Review.Partial || d.Lingering == d.Epoch || d.saidToHaveLeft()) && d.Started && !d.Stopped && s.MayBeStale(d)
+	return (s.Directory.Review.Partial || d.Lingering == d.Epoch || d.inQuestion()) && d.Started && !d.Stopped && s.MayBeStale(d)
 }
 
 // ErrIfMayBeStale says why a desktop that is due to run must wait for other sites, if it must.
@@ -152,7 +158,10 @@ func (s *State) TakesWord() bool {
 }
 
 // touchHeld has the hosts of held desktops look at them again.
-func (t *txn) touchHeld() { t.changed = append(t.changed, t.Holding()...) }
+func (t *txn) touchHeld() {
+	t.changed = append(t.changed, t.Holding()...)
+	t.editAll(func(d *Desktop) bool { return d.Stood != 0 && !t.MayBeStale(d) }, func(d *Desktop) { d.Stood = 0 })
+}
 
 // distrust follows a sign that the site was restored. Its files may only have been moved, so that is no proof, and no epoch is lifted.
 func (t *txn) distrust() {
@@ -166,6 +175,7 @@ func (t *txn) distrust() {
 
 // suspect notes the epoch in which the ledger has each of its desktops, before it takes any other, and begins a review.
 func (t *txn) suspect() {
+	t.editAll(func(d *Desktop) bool { return len(d.Rivals) > 0 }, func(d *Desktop) { d.choose(false) }) // a choice may be from a backup
 	t.editAll(func(d *Desktop) bool { return !d.Assigned.IsZero() && d.UserUnproven == 0 }, func(d *Desktop) { d.UserUnproven = d.Unproven })
 	t.editAll(func(d *Desktop) bool { return d.Presence == Resident && !d.Held }, func(d *Desktop) {
 		if d.Unproven == 0 && d.UserUnproven == 0 {
@@ -308,7 +318,7 @@ func (c Outdated) apply(t *txn) error {
 // Concerns reports whether a sighting from a site's answer to a review is worth a place in the ledger.
 func (s *State) Concerns(by cluster.Site, seen Sighting) bool {
 	d := s.Desktop(seen.Name)
-	if _, missing := s.Directory.Review.Missing[seen.Name]; missing || d.Unproven != 0 && seen.Epoch > d.Unproven || s.rivals(by, seen) || s.undead(by, seen) || s.forgotStandby(by, seen) {
+	if _, missing := s.Directory.Review.Missing[seen.Name]; missing || d.Unproven != 0 && seen.Epoch > d.Unproven || s.doubles(by, seen) || s.doublesArrival(by, seen) || s.rivals(by, seen) || s.undead(by, seen) || s.forgotStandby(by, seen) {
 		return true
 	}
 	return s.forgotHandover(seen) || s.missedHandover(seen) || seen.Epoch > d.Epoch && (d.Presence != Unknown || seen.Site == s.Site || slices.Contains(s.Registrars(seen.Name), s.Site))
@@ -320,6 +330,11 @@ func (t *txn) weighAll(c Enrol) (err error) {
 			err = fmt.Errorf("desktop %s is %w", seen.Name, ErrBusy)
 		} else if t.forgotStandby(c.Site, seen) {
 			t.recallStandby(c.Site, seen.Name)
+		}
+	}
+	for _, seen := range c.Leads {
+		if t.doubles(seen.Site, seen) && !t.noteDouble(seen) {
+			err = fmt.Errorf("desktop %s is %w", seen.Name, ErrBusy)
 		}
 	}
 	return err
@@ -355,6 +370,10 @@ func (t *txn) weigh(by cluster.Site, seen Sighting) bool {
 		return false
 	case d.Attempt != nil && d.Presence == Away && same && here && seen.Epoch == d.Attempt.Epoch: // it did arrive, whatever restored replicas may say
 		return false
+	case t.doublesArrival(by, seen):
+		return false
+	case t.doubles(by, seen):
+		return t.noteDouble(seen)
 	case t.rivals(by, seen):
 		return NoteTwin{seen}.apply(t) == nil
 	case t.undead(by, seen):
@@ -417,6 +436,10 @@ func (t *txn) overrule(seen Sighting) {
 
 // surrender gives up a desktop that had left, or ended, in entries that were lost. Its nodes set its disk aside, unless it was erased here.
 func (t *txn) surrender(seen Sighting) {
+	t.surrenderFor(seen, fmt.Sprintf("this site's copy was stale, since site %s had the name in epoch %d", seen.Site, seen.Epoch))
+}
+
+func (t *txn) surrenderFor(seen Sighting, cause string) {
 	old := t.Desktop(seen.Name)
 	if seen.Deleted && seen.Site != t.Site {
 		seen.ID = "" // it may have been a stale twin that was erased
@@ -428,7 +451,7 @@ func (t *txn) surrender(seen Sighting) {
 		t.letGo(d, seen)
 		return nil
 	})
-	t.note(Event{Action: "desktop.surrendered", Subject: seen.Name, Detail: fmt.Sprintf("this site's copy was stale, since site %s had the name in epoch %d", seen.Site, seen.Epoch)})
+	t.note(Event{Action: "desktop.surrendered", Subject: seen.Name, Detail: cause})
 	if t.compare(seen); old.saidToHaveLeft() && old.Rumour.Epoch > seen.Epoch {
 		t.placeElsewhere(old.Rumour)
 	}
@@ -454,7 +477,7 @@ func (t *txn) reviewed() {
 		missing, owned := r.Missing, r.Owned
 		*r = Review{}
 		t.editAll(func(d *Desktop) bool {
-			return (d.Unproven != 0 || d.UserUnproven != 0 || !d.Assigned.IsZero()) && !d.saidToHaveLeft()
+			return (d.Unproven != 0 || d.UserUnproven != 0 || !d.Assigned.IsZero()) && !d.inQuestion()
 		}, t.prove)
 		for _, name := range slices.Sorted(maps.Keys(missing)) {
 			t.account(missing[name], owned[name])

@@ -24,10 +24,10 @@ func (s *State) Reclaims(d *Desktop) bool {
 	return d.Presence == Resident && d.saidToHaveLeft() && d.Rumour.Site == Nowhere && s.Directory.Review.Round == 0
 }
 
-// hearsay reports whether a site's answer places a resident at some other site, which can be asked.
+// hearsay reports whether a site's answer places a resident at some other site. If that is lost, an operator answers for it.
 func (s *State) hearsay(by cluster.Site, seen Sighting) bool {
 	d := s.Desktop(seen.Name)
-	return s.Version >= Version5 && d.Presence == Resident && seen.ID == d.Spec.ID && seen.Site != by && !seen.Deleted && !s.LostSites[seen.Site]
+	return s.Version >= Version5 && d.Presence == Resident && seen.ID == d.Spec.ID && seen.Site != by && !seen.Deleted && (!s.LostSites[seen.Site] || s.Version >= Version6)
 }
 
 func (t *txn) noteRumour(seen Sighting) {
@@ -88,9 +88,9 @@ func (c Pursue) Decides(s *State) bool {
 	switch {
 	case !ok || d.Attempt != nil:
 		return false
-	case d.Presence == Deleted || s.LostSites[rumour.Site]:
+	case d.Presence == Deleted || s.LostSites[rumour.Site] && s.Version < Version6:
 		return true
-	case rumour.Site == Nowhere: // which only a grant undoes
+	case s.Vanished(rumour.Site): // which only a grant undoes
 		return c.Epoch > rumour.Epoch && (c.Site != s.Site || c.Deleted)
 	}
 	namesake := c.Site == c.By && c.ID != rumour.ID && !c.Deleted
@@ -122,6 +122,12 @@ func (c Pursue) apply(t *txn) error {
 		t.surrender(d.Rumour)
 	case leadsOn && t.hearsay(c.By, seen):
 		t.noteRumour(seen)
+	case t.doubles(c.By, c.Sighting):
+		t.noteDouble(c.Sighting)
+		return t.edit(c.Name, func(d *Desktop) error {
+			d.Rumour = Sighting{}
+			return nil
+		})
 	default:
 		t.surrender(seen)
 	}
@@ -141,7 +147,7 @@ func (t *txn) reclaim(seen Sighting) {
 	}
 	t.overrule(seen)
 	_ = t.edit(seen.Name, func(d *Desktop) error {
-		if t.Directory.Review.Round == 0 {
+		if t.Directory.Review.Round == 0 && !d.Rivalled {
 			t.prove(d)
 		}
 		t.tellAll(d)

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // rumoured ends a review in which only site c has placed the desktop at d.
@@ -90,14 +89,42 @@ func TestOnlyWhatASitesAnswerHasNotCaughtUpWithIsPursued(t *testing.T) {
 	require.Equal(t, []Sighting{at("tied", "b", 5)}, f.Unowned("b", roll[1:], "behind", true))
 }
 
-func TestACopyWhoseDesktopLeftForALostSiteIsNotSetAside(t *testing.T) {
-	f, name := newReviewFixture(t)
-	f.Version = Version5
-	f.do(LoseSite{Site: "d"})
-	f.coldStart()
-	f.hear("c", Sighting{Name: name, ID: specOf(name).ID, Site: "d", Epoch: 2})
-	f.answer("b")
-	require.Zero(t, f.Directory.Review)
-	doubt := f.Doubts("a/1", name, specOf(name).ID)
-	openbug.Shows(t, "two-site-restore-drops-moved-desktop", func(t openbug.T) { require.NotEqual(t, Stale, doubt) })
+func TestACopyWhoseDesktopLeftForALostSiteWaitsForAnOperator(t *testing.T) {
+	lose := func(f fixture) {
+		f.do(LoseSite{Site: "d"})
+	}
+	for when, review := range map[string]func(fixture, Sighting){
+		"before the review": func(f fixture, seen Sighting) { lose(f); f.coldStart(); f.hear("c", seen); f.answer("b") },
+		"in the review":     func(f fixture, seen Sighting) { f.coldStart(); f.hear("c", seen); lose(f); f.answer("b", "c") },
+		"after its answer": func(f fixture, seen Sighting) {
+			f.coldStart()
+			f.hear("d", seen)
+			lose(f)
+			f.answer("b", "c")
+			f.do(Confront{By: "d", Sighting: Sighting{Name: seen.Name}})
+		},
+	} {
+		held := func() (fixture, Sighting) {
+			f, name := newReviewFixture(t)
+			f.Version = Version6
+			seen := Sighting{Name: name, ID: specOf(name).ID, Site: "d", Epoch: 2}
+			review(f, seen)
+			require.Zero(t, f.Directory.Review, when)
+			require.ErrorIs(t, f.try(Pursue{Sighting: Sighting{Name: name}}), ErrStale, when)
+			require.NotEqual(t, Stale, f.Doubts("a/1", name, seen.ID), when)
+			require.ErrorIs(t, f.ErrIfMayBeStale(f.Desktop(name)), ErrUnchosen, when)
+			return f, seen
+		}
+		f, seen := held()
+		f.do(Choose{Name: seen.Name, Site: "a"})
+		require.ErrorContains(t, f.ErrIfMayBeStale(f.Desktop(seen.Name)), "waits for b", when)
+		f.do(Grant{Name: seen.Name, ID: seen.ID, By: "b", Epoch: 2 + 2*epochLead})
+		require.NoError(t, f.ErrIfMayBeStale(f.Desktop(seen.Name)), when)
+
+		f, seen = held()
+		require.ErrorIs(t, f.try(Choose{Name: seen.Name, Site: "c"}), ErrNoRival, when)
+		f.do(Choose{Name: seen.Name, Site: "d"})
+		require.Equal(t, seen, f.Desktop(seen.Name).Sighting(), when)
+		require.Equal(t, Stale, f.Doubts("a/1", seen.Name, seen.ID), when)
+	}
 }

@@ -142,7 +142,7 @@ type Authenticity struct {
 	// Rumour is where other sites place the desktop, until that site has confirmed it (N10). State.Rumoured says whether it still counts.
 	Rumour Sighting `cbor:",omitzero"`
 
-	// Idle is since when a resident has neither run nor had its disk opened, by this site's clocks. It is zero if that is not known.
+	// Idle is since when a resident has neither run nor had its disk opened, by this site's clocks. Only protocol version 5 keeps it, and the next two.
 	Idle time.Time `cbor:",omitzero"`
 
 	// Outlived is the site of a twin that was in use beyond question when this desktop came back from a backup (N6).
@@ -165,6 +165,8 @@ type Authenticity struct {
 
 	// Disowned means that it is this site's ledger that has forgotten the desktop, so that any of its nodes may have the disk.
 	Disowned bool `cbor:",omitempty"`
+
+	Rivalry
 }
 
 // Debts are what other sites have yet to hear, or may ask for. No site is twice in Tell, and no verdict is Owed for an epoch above Highest.

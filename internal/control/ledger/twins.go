@@ -9,8 +9,8 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
-// A ledger that went back in protocol version 2 held no stale copy, so that took epochs like the real one.
-// Epochs then say nothing of which is which, and the desktops' histories of moves decide (N6).
+// This file keeps the list of a desktop's twins, and rivals.go decides between them (N6).
+// Protocol version 5 decided by dates of use and of moves instead. Its stored entries still replay through NoteTwin and SettleTwin.
 
 // A Twin says that another site may have a desktop of this one's name.
 type Twin struct {
@@ -65,7 +65,7 @@ func (s *State) rivals(by cluster.Site, seen Sighting) bool {
 func (s *State) forked(by cluster.Site, seen Sighting) bool {
 	d := s.Desktop(seen.Name)
 	both := d.Presence == Resident && seen.ID == d.Spec.ID && seen.Site == by && !seen.Deleted
-	return s.Version >= Version5 && both && (seen.Claimed && seen.Epoch < d.Unproven || d.Unproven != 0 && seen.Epoch == d.Unproven)
+	return s.Version == Version5 && both && (seen.Claimed && seen.Epoch < d.Unproven || d.Unproven != 0 && seen.Epoch == d.Unproven)
 }
 
 // undead reports whether a wary review has found that a resident which has run since was erased: here, in entries that were lost, or by the site that answers, which had ruled a twin out.
@@ -84,6 +84,10 @@ func (c NoteTwin) apply(t *txn) error {
 	return t.editSettled(c.Name, func(d *Desktop) error {
 		switch _, known := d.Twin(c.Site); {
 		case t.Version < Version5 || known || c.ID != d.Spec.ID:
+		case !c.Deleted && t.Version >= Version6:
+			if t.MayBeStale(d) {
+				d.hold()
+			}
 		case !c.Deleted:
 			if d.Unmatched = d.Unmatched || d.Held; d.Held && c.outlives(d) && !t.Directory.Review.Wary {
 				d.Outlived = c.Site
@@ -98,14 +102,14 @@ func (c NoteTwin) apply(t *txn) error {
 
 // outlives reports whether the twin has been used since the desktop last left the twin's site.
 func (c NoteTwin) outlives(d *Desktop) bool {
-	return c.InUse && (c.Idle.IsZero() || !d.Exit(c.Site).At.After(c.Idle))
+	return c.InUse && (c.Idle.IsZero() || !d.exit(c.Site).At.After(c.Idle))
 }
 
 // ActionOpenDisk is that of the event with which an operator opens a desktop's disk.
 const ActionOpenDisk = "disk.open"
 
 func (t *txn) followIdle(old, d *Desktop) {
-	if d.Presence != Resident || !d.Stopped {
+	if d.Presence != Resident || !d.Stopped || t.Version >= Version6 {
 		d.Idle = time.Time{}
 	} else if t.Version >= Version5 && (old.Presence != Resident || !old.Stopped) {
 		d.Idle = t.now
@@ -128,8 +132,8 @@ type Exit struct {
 	At   time.Time
 }
 
-// Exit returns the latest that is on record.
-func (h *History) Exit(from cluster.Site) Exit {
+// exit returns the latest that is on record.
+func (h *History) exit(from cluster.Site) Exit {
 	for _, m := range slices.Backward(h.Moves) {
 		if m.Outcome == Arrived && m.From == from && m.To != from {
 			return Exit{m.ID, m.Requested}
@@ -178,7 +182,7 @@ func (c SettleTwin) Decides(s *State) bool {
 	if _, ok := d.Twin(c.By); !ok || d.Attempt != nil {
 		return false
 	} else if c.owned() {
-		return c.ID == d.Spec.ID && (c.showsStale(d) || s.Version >= Version4 && s.Directory.Review.Round == 0 && c.Contests != (d.Contested == c.By))
+		return s.Version < Version6 && c.ID == d.Spec.ID && (c.showsStale(d) || s.Version >= Version4 && s.Directory.Review.Round == 0 && c.Contests != (d.Contested == c.By))
 	}
 	return c.leadsOn(s) || s.Directory.Review.Round == 0
 }
@@ -197,11 +201,7 @@ func (c SettleTwin) apply(t *txn) error {
 		return t.edit(c.Name, c.contest(t))
 	} else if c.owned() {
 		c.Epoch = max(c.Epoch, t.Desktop(c.Name).Sighting().Epoch) // or a review would take others' news of this one for a desktop that was forgotten
-		if review := t.Directory.Review; twin.Fresh {
-			if t.lift(); review.Round == 0 {
-				t.Directory.Review = review
-			}
-		}
+		t.liftFor(twin)
 		t.surrender(c.Sighting)
 		return nil
 	}
@@ -230,6 +230,15 @@ func (c SettleTwin) apply(t *txn) error {
 	})
 }
 
+// liftFor comes before a desktop gives way to a twin.
+func (t *txn) liftFor(twin Twin) {
+	if review := t.Directory.Review; twin.Fresh {
+		if t.lift(); review.Round == 0 {
+			t.Directory.Review = review
+		}
+	}
+}
+
 // contest stops a desktop that nothing tells from its twin, whose site does the same, until an operator has deleted one of them.
 func (c SettleTwin) contest(t *txn) func(*Desktop) error {
 	return func(d *Desktop) error {
@@ -242,12 +251,6 @@ func (c SettleTwin) contest(t *txn) func(*Desktop) error {
 	}
 }
 
-// Contests reports whether a desktop of the name is in use here, and is not shown to be stale by its twin's exit from this site.
-func (s *State) Contests(name string, exit Exit) bool {
-	d := s.Desktop(name)
-	return s.Version >= Version4 && d.InUse() && s.Directory.Review.Round == 0 && !d.missed(exit)
-}
-
 // ErrContested refuses to start a desktop that nothing tells from its twin.
 var ErrContested = errors.New("is at two sites, and nothing shows which of the two is stale")
 
@@ -255,7 +258,7 @@ func (d *Desktop) errIfContested() error {
 	if _, ok := d.Twin(d.Contested); !ok {
 		return nil
 	}
-	return fmt.Errorf("desktop %s %w: delete it at %s or at %s, with a client file that lists only that site's nodes", d.Name, ErrContested, d.Site, d.Contested)
+	return fmt.Errorf("desktop %s %w: see 'driftdesk desktop choose'", d.Name, ErrContested)
 }
 
 // prevail has every site take a resident's word over that of a twin which has gone, once it has no other.

@@ -37,6 +37,7 @@ func (t *txn) edit(name string, change func(*Desktop) error) error {
 	t.followTrashed(old, d)
 	t.followKeeping(old, d)
 	t.followIdle(old, d)
+	t.followRivals(old, d)
 	t.registerDropped(old, d)
 	t.markRevoked(d)
 	t.keepGrave(old, d)

@@ -248,6 +248,6 @@ func (t *txn) releaseUnbound() {
 		return
 	}
 	if t.touchHeld(); !t.Unconfirmed() {
-		t.editAll(func(d *Desktop) bool { return d.Held && len(t.awaited(d.Bound)) == 0 && !d.saidToHaveLeft() }, func(d *Desktop) { d.Held = false })
+		t.editAll(func(d *Desktop) bool { return d.Held && len(t.awaited(d.Bound)) == 0 && !d.inQuestion() }, func(d *Desktop) { d.Held = false })
 	}
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
-	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
@@ -135,50 +134,6 @@ func TestADesktopThatIsSaidToHaveLeftWaitsForTheSiteThatIsNamed(t *testing.T) {
 	})
 }
 
-// Site a's review hears nothing of the move, and then site b's hears of no later epoch. The disk at a may have been written in between.
-func TestARestoreThatRedoesAMoveLeavesOneOwner(t *testing.T) {
-	runs := func(s stage) {
-		s.command("a", ledger.SetPower{Name: s.d.name, On: true})
-		s.runsOn("a", soon)
-		s.keepsWriting(time.Second)
-	}
-	for name, c := range map[string]struct {
-		use          func(stage)
-		owner, stale cluster.Site
-	}{
-		"it is unused":        {func(stage) {}, "b", "a"},
-		"it runs":             {runs, "a", "b"},
-		"it has run":          {func(s stage) { runs(s); s.stopsForRestores() }, "a", "b"},
-		"its disk was opened": {stage.opensDisk, "a", "b"},
-	} {
-		for _, moves := range [][]cluster.Site{{"b"}, {"b", "a", "b", "a", "b"}} {
-			t.Run(fmt.Sprint(name, moves), func(t *testing.T) {
-				play(t, func(s stage) {
-					s.stopsForRestores()
-					before := s.backups()
-					s.movesStopped(moves...)
-					after := s.backups()
-					s.putsBack(before, "a", "b", "c")
-					s.settlesAt("a")
-					c.use(s)
-					process := s.d.running()
-					s.putsBack(after, "b")
-					s.settlesAt(c.owner)
-					require.Same(s, process, s.d.running())
-					for _, n := range s.site(c.stale) {
-						require.Len(s, n.aside(s.d), 1, n)
-					}
-				})
-			})
-		}
-	}
-}
-
-// opensDisk records what the API does as an operator opens the disk.
-func (s stage) opensDisk() {
-	s.command(s.d.record.Site, ledger.Order{Command: ledger.Once{ID: "open"}, Event: ledger.Event{Action: ledger.ActionOpenDisk, Subject: s.d.name}})
-}
-
 func TestASiteAccountsForADesktopThatOnlyAnothersBackupPlacesThere(t *testing.T) {
 	undone := func(s stage, again cluster.Site) {
 		s.stopsForRestores()
@@ -210,34 +165,4 @@ func TestASiteAccountsForADesktopThatOnlyAnothersBackupPlacesThere(t *testing.T)
 			s.d.remove()
 		})
 	})
-}
-
-// A site claims no desktop that is in a cutover, and one that runs 044f7a6 neither claims nor proves any.
-func TestARestoreThatRedoesAMoveBesideASiteThatSaysLess(t *testing.T) {
-	for bug, c := range map[string]struct {
-		claimed bool
-		claim   string
-	}{"second-restore-runs-twice": {false, "one is left"}, "restored-twin-kills-live-desktop": {true, "the backup gives way"}} {
-		showsOn(t, config{sites: []int{3, 3, 3}, failoverAfter: shortFailover}, bug, c.claim, func(s stage, trigger bool) {
-			s.stopsForRestores()
-			before := s.backups()
-			s.movesStopped("b", "a", "b", "a", "b")
-			after := s.backups()
-			s.putsBack(before, "a", "b", "c")
-			s.settlesAt("a")
-			s.opensDisk()
-			s.net.listen(func(p packet) bool {
-				list, _ := p.msg.(directory.NameList)
-				for i := 0; trigger && i < len(list.Roll); i++ {
-					list.Roll[i].Claimed, list.Roll[i].Proven, list.Roll[i].InUse = list.Roll[i].Claimed && c.claimed, false, false
-				}
-				return false
-			})
-			s.putsBack(after, "b")
-			s.run(5 * soon)
-			require.NotEqual(s, s.record("a/1").Presence, s.record("b/1").Presence, "one is left")
-			require.Equal(s, ledger.Resident, s.record("a/1").Presence, "the backup gives way")
-			s.settlesAt("a")
-		})
-	}
 }

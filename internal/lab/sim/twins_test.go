@@ -47,61 +47,19 @@ func (s stage) twinned(places ...cluster.Site) {
 	s.restoresBlindly(backups)
 }
 
-func TestTwinsFindOutFromTheirMovesWhichIsStale(t *testing.T) {
-	for _, first := range []cluster.Site{"a", "b"} {
+// Neither is held, so the first to find out holds its own.
+func TestTwinsThatNoReviewHasFoundWaitForAnOperator(t *testing.T) {
+	for first, other := range map[cluster.Site]cluster.Site{"a": "b", "b": "a"} {
 		t.Run("found at "+string(first), func(t *testing.T) {
 			play(t, func(s stage) {
 				s.twinned("b")
-				other := map[cluster.Site]cluster.Node{"a": "b/1", "b": "a/1"}[first]
-				s.command(first, ledger.NoteTwin{Sighting: s.record(other).Sighting()})
-				s.until("one is left", 3*soon, func() bool {
-					require.Empty(s, s.record("b/1").Contested)
-					return s.record("a/1").Site == "b" && len(s.record("b/1").Twins) == 0
-				})
-				s.rest()
-				for _, n := range s.site("a") {
-					require.Len(s, n.aside(s.d), 1, n)
-					host, err := s.find(n, s.d.name)
-					require.NoError(s, err)
-					require.EqualValues(s, "b", host.Site())
-				}
+				s.command(first, ledger.NoteTwin{Sighting: s.record(s.site(other)[0].name).Sighting()})
+				s.until("one is held", soon, func() bool { return len(s.usable()) == 1 })
+				s.disputed(first, other)
+				s.chooses("b", "a")
 			})
 		})
 	}
-}
-
-// The move away from a is no longer on record.
-func TestTwinsThatTheirMovesDoNotTellApartWaitForAnOperator(t *testing.T) {
-	play(t, func(s stage) {
-		s.command("a", ledger.SetPower{Name: s.d.name})
-		s.rest()
-		s.doubtful = true
-		backups := s.backups()
-		s.movesStopped("b")
-		s.run(time.Minute)
-		for range 6 {
-			s.movesStopped("c", "b")
-		}
-		s.restoresBlindly(backups)
-		s.command("b", ledger.SetPower{Name: s.d.name, On: true})
-		s.runsOn("b", soon)
-
-		s.d.last.doomed = true
-		s.command("a", ledger.NoteTwin{Sighting: s.record("b/1").Sighting()})
-		s.until("both are stopped", 3*soon, func() bool {
-			return s.record("a/1").Contested == "b" && s.record("b/1").Contested == "a" && s.d.running() == nil
-		})
-		for _, n := range append(s.site("a"), s.site("b")...) {
-			require.True(s, n.holds(s.d), n)
-		}
-		s.command("a", ledger.Trash{Name: s.d.name, For: time.Hour})
-		s.until("the other may start", 2*soon, func() bool { return s.record("b/1").Contested == "" })
-		s.command("b", ledger.SetPower{Name: s.d.name, On: true})
-		s.runsOn("b", soon)
-		s.command("a", ledger.Erase{Name: s.d.name})
-		s.until("it has no twin", 2*soon, func() bool { return len(s.record("b/1").Twins) == 0 })
-		s.keepsWriting(time.Second)
-	})
 }
 
 // The standby's site has acted on a deletion that the restore has undone, in an epoch that the desktop has yet to reach again.
