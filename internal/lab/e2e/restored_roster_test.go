@@ -36,6 +36,10 @@ func TestASiteThatIsRestoredWithItsKeysFromBeforeAnyOtherFindsTheOthers(t *testi
 		require.NoError(t, os.RemoveAll(home))
 		require.NoError(t, os.Rename(home+".old", home))
 	})
+	f.eventually(func(c *assert.CollectT) { // it has booted, so its disk may have writes that the other lacks
+		assert.Regexp(c, `site north has these desktops too.*only this site's can be used.*: alice`, f.as(f.admin, "status").stdout)
+	})
+	f.expect(0, "desktop", "choose", "alice", "south")
 	f.eventually(func(c *assert.CollectT) {
 		assert.Regexp(c, `has set aside .*alice \(at south\)`, f.as(f.admin, "status").stdout)
 	})
