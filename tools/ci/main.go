@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"strings"
 	"syscall"
 	"time"
 
@@ -33,6 +34,7 @@ func main() {
 			return run(cmd.Context(), patience, func(w workshop) ([]stage, error) { return w.everything(cmd.Context(), names) })
 		},
 	})
+	root.AddCommand(changedCommand(&patience))
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	stop()
@@ -42,6 +44,27 @@ func main() {
 		}
 		os.Exit(1)
 	}
+}
+
+func changedCommand(patience *time.Duration) *cobra.Command {
+	cmd := &cobra.Command{Use: "changed [BASE]", Short: "Check what has changed since BASE, or main", Args: cobra.MaximumNArgs(1)}
+	also := cmd.Flags().String("clusters", "", "also run the tests of real clusters that match this `pattern`")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		c, err := changeSince(cmd.Context(), append(args, "main")[0])
+		if err != nil {
+			return err
+		}
+		var left []string
+		err = run(cmd.Context(), min(*patience, budget/2), func(w workshop) (stages []stage, _ error) {
+			stages, left = w.changed(c, *also)
+			return stages, nil
+		})
+		if len(left) > 0 {
+			fmt.Println("The change can also affect slow tests, which are left to .ci/run:", strings.Join(left, " "))
+		}
+		return err
+	}
+	return cmd
 }
 
 func run(ctx context.Context, patience time.Duration, plan func(workshop) ([]stage, error)) error {

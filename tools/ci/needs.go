@@ -36,7 +36,16 @@ var needs = map[string]turn.Need{
 	"TestACrowdOfRequestsArrivesAndRebootsNobody":           {Cores: 8},
 	"TestRestartingEveryDaemonOnANewBinaryRebootsNoDesktop": {Cores: 4},
 	"TestAnUpgradeFromTheLastReleaseRebootsNoDesktop":       {Cores: 4},
+
+	// These are only long.
+	"TestALinuxGuestOutlivesFaults": {Length: 180 * time.Second},
+	"TestTheConsole":                {Length: 110 * time.Second},
+	"TestAGuestReachesOnlyWhatItMayAndOnlyWhileItIsTheOwner": {Length: 100 * time.Second},
+	"TestTheNotesPageThroughOutages":                         {Length: 100 * time.Second},
 }
+
+// clustersOf has the tests that start many clusters.
+var clustersOf = map[string]int{"TestAFaultAtEveryStepOfACutover": 72, "TestSilentDropsAndOneWayCutsAtEachStage": 4}
 
 func needOf(name string, usual turn.Need) turn.Need {
 	own, listed := needs[name]
