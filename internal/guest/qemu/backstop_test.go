@@ -76,7 +76,11 @@ func TestAStaleQEMUThatWakesBeforeTheRestOfItsNodeStops(t *testing.T) {
 	require.NoError(t, syscall.Kill(-qemu.PGRP, syscall.SIGSTOP))
 	require.Eventually(t, func() bool {
 		all, _ := procfs.AllProcs()
-		return !slices.ContainsFunc(all, func(p procfs.Proc) bool { s, _ := p.Stat(); return s.PGRP == qemu.PGRP && s.State != "T" })
+		return !slices.ContainsFunc(all, func(p procfs.Proc) bool {
+			s, _ := p.Stat()
+			// A new backstop forks once, to try pidfds. Stopped then, it waits for that child or leaves it a zombie, and neither ever shows as stopped.
+			return s.PGRP == qemu.PGRP && (s.State == "R" || s.State == "S")
+		})
 	}, patience, 10*time.Millisecond)
 	ran := false
 	for range 3 { // a last stop may be under way
