@@ -214,6 +214,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [calendars](calendars.md) | Calendars |
 | [month-simulator](month-simulator.md) | Simulating a month |
 | [quick-ci](quick-ci.md) | A quick CI |
+| [one-queue-ci](one-queue-ci.md) | One queue for the tests that judge time |
 
 ## Older names
 
@@ -802,6 +803,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [stale-caps-lock-capitalises-accents](bugs/stale-caps-lock-capitalises-accents.md) | A stale Caps Lock made capitals of accented letters |
 | [stale-node-takes-site](bugs/stale-node-takes-site.md) | A recovery on a long-absent node replaced a healthy site's ledger |
 | [stale-qemu-computes](bugs/stale-qemu-computes.md) | A stale QEMU computed past its lease |
+| [stale-qemu-test-hangs](bugs/stale-qemu-test-hangs.md) | A test of a stale QEMU waited for a zombie to stop |
 | [stalled-host-overstates-freeze](bugs/stalled-host-overstates-freeze.md) | A move's reported freeze can be too long by a stall of its new host |
 | [stalled-save-blocks-moves](bugs/stalled-save-blocks-moves.md) | One ill-timed pause left a guest that could never move |
 | [standby-lacks-private-layer](bugs/standby-lacks-private-layer.md) | A standby had three checkpoints and one copy of its layer |

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -43,6 +44,7 @@ func TestThePromisesHoldUnderRandomFaults(t *testing.T) {
 
 	h, err := history.Read(p.record())
 	require.NoError(t, err)
+	assert.True(t, slices.ContainsFunc(h.Faults, func(f history.Fault) bool { return f.Kind == history.Starve }), "the run starved no node")
 	counts := check.Judge(h).Counts
 	for _, what := range []string{
 		"disk reads", "disk writes", "disk writes of many blocks", "freezes compared", "memories compared", "checksums compared",

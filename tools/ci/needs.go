@@ -11,7 +11,7 @@ import (
 var (
 	aCluster     = turn.Need{Cores: 1.5, Length: 20 * time.Second}
 	aRaceCluster = turn.Need{Cores: 2.2, Length: 20 * time.Second}
-	aPackage     = turn.Need{Cores: 8, Length: 30 * time.Second}
+	aPackage     = turn.Need{Cores: 4, Length: 15 * time.Second}
 
 	// These run only two at a time, so they start early.
 	aDiskCluster = turn.Need{Cores: 2, Length: time.Hour}
@@ -29,7 +29,7 @@ var needs = map[string]turn.Need{
 
 	// These faults leave a freeze little slack.
 	"TestAFaultAtEveryStepOfACutover":                             {Cores: 3, Length: 35 * time.Second},
-	"TestSilentDropsAndOneWayCutsAtEachStage":                     {Cores: 3, Length: 35 * time.Second},
+	"TestSilentDropsAndOneWayCutsAtEachStage":                     {Cores: 3, Length: 60 * time.Second},
 	"TestTheFreezeHoldsWithTheSlowestSyncsAndPathThatArePromised": {Cores: 4},
 	"TestTheFreezeHoldsThroughAFaultWithTheSlowestSyncsAndPath":   {Cores: 4},
 
@@ -38,8 +38,11 @@ var needs = map[string]turn.Need{
 	"TestAnUpgradeFromTheLastReleaseRebootsNoDesktop":       {Cores: 4},
 
 	// These are only long.
-	"TestALinuxGuestOutlivesFaults": {Length: 180 * time.Second},
-	"TestTheConsole":                {Length: 110 * time.Second},
+	"./internal/guest/qemu":                                  {Length: 170 * time.Second},
+	"./internal/lab/network":                                 {Length: 70 * time.Second},
+	"./internal/storage/image/qcow2":                         {Length: 50 * time.Second},
+	"TestALinuxGuestOutlivesFaults":                          {Length: 180 * time.Second},
+	"TestTheConsole":                                         {Length: 110 * time.Second},
 	"TestAGuestReachesOnlyWhatItMayAndOnlyWhileItIsTheOwner": {Length: 100 * time.Second},
 	"TestTheNotesPageThroughOutages":                         {Length: 100 * time.Second},
 }

@@ -1,0 +1,54 @@
+# One queue for the tests that judge time
+
+## The problem
+
+`.ci/run` had grown from [12 minutes](quick-ci.md) to 33, and refused five of nine submissions. Of 19 failures that the journal traces to it, four were starved cores, and each of those tests had been given a stage of its own: [the audit](bugs/ci-lanes-starve-audit.md), [the cutovers](bugs/cutover-tests-starved.md) and [the distant guests](bugs/far-guests-starved.md).
+Stages cure neither of two causes. The host once withheld 40% of the cores' time. And compilers still ran beside timed tests: old releases were built six times, and the package and the laptops' builds in the next lane.
+
+## What the tests use
+
+Each of 324 tests of real clusters ran in a process of its own, seven at once on six cores. The cutovers and upgrades were left out. All passed.
+
+| | Seconds | Cores |
+|---|---|---|
+| All 324 | 6,461 | 0.67 each |
+| The two distant guests | 183 and 95 | 1.25 each |
+| The crowd of 60 desktops | 29 | 1.4 |
+| `guest/qemu`, `lab/network`, `image/qcow2` | 169, 71, 48 | 1.0, 0.8, 0.3 |
+| The other eleven packages with external tests | 66 | 0.7 |
+
+Only six clusters live for over 90 s, so a short list gives nearly all the gain of running the longest first.
+Eleven tests were not parallel themselves, though their subtests were. Go ran those one after another, before any other test, with a few clusters each: over 440 s of clusters. Nine lines of `t.Parallel` end that.
+
+## The choices
+
+| Question | Chosen | Turned down |
+|---|---|---|
+| Who holds the queue? | `tools/ci`, and `takeTurn` asks it over a socket. So the audit, the packages and the clusters share one | A queue in the tests' process, which the audit and the packages cannot join. Lock files, which give no order |
+| A process for each test? | One for all the clusters, as in every run that has passed | It would contain a panic, but one test has 72 clusters and needs the socket all the same |
+| Where are a test's cores stated? | In one table, `tools/ci/needs.go`. A test fails if it names a test that is gone | An argument of `takeTurn`, which most tests reach through two or three helpers |
+| Is each test pinned to its cores? | No. Its cores are only counted | Daemons size their pools by the cores that they see, and a cluster's start takes several for a moment |
+| Does apt run beside the compiler? | No | It gains 24 s, and apt replaces libc's headers under cgo |
+
+**The rule for admission.** The review proposed to admit a test while half of the cores that the host delivers are idle. With N cores, of which B are busy and S stolen, the host delivers N·B/(B+S). Asking that B be under half of that is the same as B+S < N/2, so the steal has dropped out. A host that gave 12 cores of 32 would be asked for 16, and steal a quarter for ever.
+So there is a second rule, that under a fifth of the time asked for was stolen. It needs a floor, because a wakeup counts as stolen: with four cores busy, single seconds showed 4% to 15%. With 10 to 26 busy, half-minutes showed 0.3% to 6%.
+An idle core shows no steal, so a host that slows every core alike is only found by running something on it. The queue then keeps a few tests running where it would have had twenty. A busy loop as a probe would find it sooner, and would itself be load beside timed tests.
+
+**`go tool test2json BINARY`** ignores SIGINT and SIGQUIT, and the tests' children would inherit that. So the binary's output is piped into it.
+
+**Checking one change.** `.ci/changed` follows imports. That selects nothing among the real clusters, since each runs the whole product. A map from coverage would be stale after every change, and nearly all tests cover the ledger and the cutover. So it runs the clusters of changed test files, and names what it leaves out.
+
+## The eight tests that the review expected to fail
+
+| Test | What was found |
+|---|---|
+| The audit | It now has process IDs of its own, and 20 cores. Its seed deals `starve` fourth, and it fails if a change to the deck loses that fault |
+| A fault at every step of a cutover | Three cores a cluster, where it uses two thirds of one |
+| The crowd | Eight cores, where it had 1.5 |
+| The slowest syncs, and the rolling restart | Four cores each, where they had 1.5 |
+| Waiting standbys | Explained below |
+| Cancel in every state | It needs one cancel to win, of the ten or so that come before the release. No fault was found |
+| A stale QEMU that wakes | [It hung in one run of twenty](bugs/stale-qemu-test-hangs.md) |
+
+`TestWaitingStandbysCostTheirLinkLittle` had twice counted 4,000 bytes a second, and not 70. A move holds the link there, so that eight standbys wait. The scheduler forgets a flow that has been silent for 300 ms, and gives its link to the next. That is right, and the test then counts the standbys' own bytes.
+Stopping the moving desktop's node for 0.4, 0.7 and 2 s let 111, 106 and 332 kB cross, where the test allows 14 kB and the failures had 544. So it fails on a stall of 300 ms, as every test of a freeze would. My first guess, that the move had become late and so gave way, was wrong: it has 15 minutes.
