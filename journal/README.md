@@ -582,6 +582,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [not-restored-believed](bugs/not-restored-believed.md) | A wrong `--not-restored` let a stale copy run for good |
 | [not-restored-ignores-copies](bugs/not-restored-ignores-copies.md) | `--not-restored` was believed by a site that had seen its disks to be copies |
 | [notes-doubled-in-composition](bugs/notes-doubled-in-composition.md) | An input method's draft stayed in the notes |
+| [notes-lose-last-copy](bugs/notes-lose-last-copy.md) | The notes page saved half an edit, and let last copies go |
 | [notes-lost-after-recovery](bugs/notes-lost-after-recovery.md) | A recovered desktop replaced the last copy of its notes |
 | [notes-tab-forgets](bugs/notes-tab-forgets.md) | A tab gave up the last copy once it could not place it |
 | [odd-file-in-aside-breaks-status](bugs/odd-file-in-aside-breaks-status.md) | A file in `aside` whose name was not UTF-8 broke `status` |

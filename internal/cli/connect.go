@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -24,6 +25,8 @@ const (
 	// tryServiceWithin is how long a desktop has to say that it lacks a service, before it is given the benefit of the doubt.
 	tryServiceWithin = 3 * time.Second
 )
+
+var errConnectStopped = errors.New("“driftdesk connect” was stopped")
 
 func newConnectCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -78,7 +81,9 @@ The address is open only to you, and not to other users of this machine.`,
 			return err
 		}
 		show.Line(cmd.OutOrStdout(), "%s", listener.Addr())
-		return tokenTrouble(session.Serve(cmd.Context(), listener, *service))
+		err = tokenTrouble(session.Serve(cmd.Context(), listener, *service))
+		session.Farewell(cmd.Context(), listener.Addr(), inWords(cmp.Or(err, errConnectStopped)))
+		return err
 	}
 	return cmd
 }

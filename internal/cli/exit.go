@@ -36,16 +36,20 @@ func exitf(code int, format string, args ...any) error {
 	return exitError{code, fmt.Errorf(format, args...)}
 }
 
+// inWords leaves out the code of the API's answer.
+func inWords(err error) string {
+	if answer, answered := errors.AsType[*connect.Error](err); answered && answer.Message() != "" {
+		return strings.Replace(err.Error(), answer.Error(), answer.Message(), 1)
+	}
+	return err.Error()
+}
+
 // report prints err as one line, and returns the exit code that stands for it.
 func report(ctx context.Context, cmd *cobra.Command, err error) int {
 	if err == nil {
 		return 0
 	}
-	code, text := exitFailed, err.Error()
-	answer, answered := errors.AsType[*connect.Error](err)
-	if answered && answer.Message() != "" {
-		text = strings.Replace(text, answer.Error(), answer.Message(), 1)
-	}
+	code, text := exitFailed, inWords(err)
 	switch own, chosen := errors.AsType[exitError](err); {
 	case chosen:
 		code = own.code

@@ -133,6 +133,7 @@ func (n *narrator) tour(ctx context.Context, t town, c *commuter) error {
 		return err
 	}
 	n.say("\nOpen http://%s/ and type while Alice travels on, now with copying ahead. Ctrl-C ends the demo.", listener.Addr())
+	defer c.session.Farewell(ctx, listener.Addr(), "the demo is over, and its desktop has been deleted")
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return c.session.Serve(ctx, listener, "web") })
 	group.Go(func() error {

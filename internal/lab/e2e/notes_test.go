@@ -98,7 +98,7 @@ func TestTheNotesPageThroughOutages(t *testing.T) {
 		b.do(chromedp.KeyEvent("ann's"))
 		b.shows("status", "Saved")
 		w.must("token", "revoke", "ann")
-		warns(b, "token has expired or been revoked")
+		warns(b, "your token has been revoked")
 		first.quits("token")
 		b.do(chromedp.KeyEvent(" secret"))
 		second := serve(w, "bob", first.address)
@@ -162,7 +162,7 @@ func TestTheNotesPageThroughOutages(t *testing.T) {
 		w.eventually(func(t *assert.CollectT) {
 			assert.Contains(t, evaluate[string](t, b, "sessionStorage.notes ?? ''"), "meanwhile")
 		})
-		evaluate[bool](w.t, b, "(onbeforeunload = null, location.reload(), true)")
+		b.reload()
 		b.has("body", "This page tries again")
 		w.must("desktop", "start", "lu")
 		b.has("#status", "^Saved$")
@@ -296,8 +296,8 @@ func TestTheNotesPageKeepsTheLastCopyThroughAReloadAndARecovery(t *testing.T) {
 
 	w.hit(w.Kill, w.Nodes(south)...)
 	reloads.has("#trouble", "does not answer")
-	require.True(t, evaluate[bool](t, reloads, "!dispatchEvent(new Event('beforeunload', {cancelable: true}))"), "the user is asked before the tab closes")
-	evaluate[bool](t, reloads, "(onbeforeunload = null, location.reload(), true)")
+	require.True(t, reloads.asksBeforeClosing(), "the user is asked before the tab closes")
+	reloads.reload()
 	reloads.has("body", "This page tries again")
 	w.must("site", "declare-lost", string(south), "--yes", "--any-plan")
 	w.must("desktop", "recover", "ann", "--yes", "--any-plan")

@@ -65,6 +65,7 @@ type Session struct {
 	woke       atomic.Int64          // the clock.Time of the latest start
 	silent     atomic.Pointer[error] // why the desktop does not answer, once that has been told
 	refusal    atomic.Pointer[error] // the API's, if that ended the Session
+	browsed    atomic.Bool           // Serve has had a client of the web service
 }
 
 // Open returns once a gateway has accepted the token. The desktop need not be running, and is started if its guest has powered off. ctx bounds only the call.

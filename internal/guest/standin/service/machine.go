@@ -43,8 +43,10 @@ func (m *machine) Disk() []byte {
 	if m.host.header.stages[m.index] != running {
 		return nil
 	}
-	return m.lent(m.cacheAt, m.diskSize)
+	return m.Cache()
 }
+
+func (m *machine) Cache() []byte { return m.lent(m.cacheAt, m.diskSize) }
 
 func (m *machine) Save(offset, length int) {
 	if len(m.Disk()[offset:][:length]) > 0 {

@@ -66,6 +66,9 @@ type Machine interface {
 	// It is read before Boot. A part that the app has never saved holds arbitrary bytes.
 	Disk() []byte
 
+	// Cache returns the same bytes as Disk, also if the desktop has no disk. Only what Save is given leaves them.
+	Cache() []byte
+
 	// Save starts writing a range of Disk back. Each 4 KiB block is written whole or not at all, in no order.
 	Save(offset, length int)
 

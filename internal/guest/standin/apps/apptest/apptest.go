@@ -28,8 +28,9 @@ type Machine struct {
 
 // Boot starts an app on a desktop with this much memory. Its disk is a copy of disk, and may be nil.
 func Boot(app service.App, desktopMemory int64, disk []byte) *Machine {
-	size, _ := app.Size(desktopMemory)
-	m := &Machine{app: app, site: "home", memory: make([]byte, size), cache: bytes.Clone(disk), durable: bytes.Clone(disk)}
+	size, diskSize := app.Size(desktopMemory)
+	m := &Machine{app: app, site: "home", memory: make([]byte, size), cache: make([]byte, diskSize), durable: bytes.Clone(disk)}
+	copy(m.cache, disk)
 	app.Boot(m)
 	return m
 }
@@ -41,7 +42,15 @@ func (*Machine) Desktop() service.Desktop { return service.Desktop{Name: "alice"
 func (m *Machine) Memory() []byte { return m.memory }
 
 // Disk implements service.Machine.
-func (m *Machine) Disk() []byte { return m.cache }
+func (m *Machine) Disk() []byte {
+	if m.durable == nil {
+		return nil
+	}
+	return m.cache
+}
+
+// Cache implements service.Machine.
+func (m *Machine) Cache() []byte { return m.cache }
 
 // Site implements service.Machine.
 func (m *Machine) Site() string { return m.site }

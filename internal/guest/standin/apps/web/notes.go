@@ -30,7 +30,11 @@ type notesState struct {
 
 	Branches branches
 	Edited   cluster.Epoch // in which the last of them began; zero if that was before the boot
+
+	Stage stage
 }
+
+var errFull = errors.New("the notes are full")
 
 // notes are a text in the desktop's memory, which is always valid UTF-8.
 type notes struct {
@@ -69,7 +73,7 @@ func (n *notes) apply(e edit) error {
 	text = slices.Concat(text[:e.At], []byte(e.Insert), text[e.At+e.Remove:])
 	switch {
 	case len(text) > capacity:
-		return errors.New("the notes are full")
+		return errFull
 	case !utf8.Valid(text):
 		return errors.New("the edit cuts a character")
 	}
@@ -92,7 +96,7 @@ func (n *notes) problem() string {
 	return ""
 }
 
-func (n *notes) slot(i uint8) []byte { return n.machine.Disk()[int(i)*slotSize:][:slotSize] }
+func (n *notes) slot(i uint8) []byte { return n.machine.Cache()[int(i)*slotSize:][:slotSize] }
 
 // load takes up the latest save that is whole.
 func (n *notes) load() {

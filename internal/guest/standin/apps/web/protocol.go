@@ -53,3 +53,11 @@ type edit struct {
 	Remove int    `json:"remove"`
 	Insert string `json:"insert"`
 }
+
+// A long edit goes as binary messages, and takes effect with the last. Each is a piece, in big-endian order, and then some of the insertion.
+// A desktop of an earlier release finds no JSON there, and so applies none of it.
+type piece struct {
+	Base           uint64
+	At, Remove     uint32
+	Offset, Length uint32 // in the insertion, and of all of that
+}

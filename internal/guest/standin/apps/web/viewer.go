@@ -32,6 +32,7 @@ type viewerState struct {
 	Sent     uint32 // bytes of that text
 	Whole    bool   // the last part has been sent
 	Frame    int64  // the last that was due
+	Staging  uint64 // the stage's serial, if a long edit has begun there
 }
 
 // A viewer is a browser's connection.
@@ -79,21 +80,23 @@ func (v *viewer) hear(n *notes, m wsutil.Message) {
 	case ws.OpPing:
 		v.write(ws.NewPongFrame(m.Payload), 0)
 	case ws.OpText, ws.OpBinary:
-		if err := v.edit(n, m.Payload); err != nil {
+		if err := v.edit(n, m); err != nil {
 			v.close(ws.StatusPolicyViolation, err.Error())
 		}
 	}
 }
 
-func (v *viewer) edit(n *notes, payload []byte) error {
-	var e edit
-	if json.Unmarshal(payload, &e) != nil {
-		return errors.New("the message is not an edit")
+func (v *viewer) edit(n *notes, m wsutil.Message) (err error) {
+	e := new(edit)
+	if m.OpCode == ws.OpBinary {
+		e, err = v.gather(n, m.Payload)
+	} else if json.Unmarshal(m.Payload, e) != nil {
+		err = errors.New("the message is not an edit")
 	}
-	if e.Base != n.Revision {
-		return nil
+	if err != nil || e == nil || e.Base != n.Revision {
+		return err
 	}
-	if err := n.apply(e); err != nil {
+	if err := n.apply(*e); err != nil {
 		return err
 	}
 	v.send(message{Applied: n.Revision}, 0)

@@ -34,6 +34,7 @@ type tab struct {
 	branches []namedBranch
 	frame    frame
 	frames   int
+	answers  int // whole texts, and edits that were applied
 	farewell string
 }
 
@@ -67,9 +68,11 @@ func (b *tab) hear(output []byte) {
 		case m.Part != nil:
 			if b.parts = b.parts[:m.Part.Offset] + m.Part.Text; m.Part.Last {
 				b.text, b.revision, b.branches = b.parts, m.Part.Revision, m.Part.Branches
+				b.answers++
 			}
 		default:
 			b.revision = m.Applied
+			b.answers++
 		}
 	}
 }
@@ -230,6 +233,8 @@ func TestABadMessageEndsOnlyItsConnection(t *testing.T) {
 		"the edit cuts a character":    func(b *tab) { b.send(1, 0, "a") },
 		"the edit is outside the text": func(b *tab) { b.send(1, 2, "") },
 		"the message is not an edit":   raw(ws.NewTextFrame([]byte("[]"))),
+		"not a piece of an edit":       raw(ws.NewBinaryFrame(make([]byte, 25))),
+		"the notes are full":           func(b *tab) { b.conn.Send(b.pieces(strings.Repeat("a", capacity+1))[0]) },
 		"the message is too large":     raw(ws.NewTextFrame(make([]byte, service.MinBuffer))),
 		"must be masked":               func(b *tab) { b.conn.Send(ws.MustCompileFrame(ws.NewTextFrame(nil))) },
 	} {
@@ -258,6 +263,7 @@ func TestAPageThatDoesNotReadMissesFramesAndCanStillEdit(t *testing.T) {
 func FuzzSocket(f *testing.F) {
 	f.Add(masked(ws.NewFrame(ws.OpText, false, []byte(`{"insert":"é`)), ws.NewFrame(ws.OpContinuation, true, []byte(`\ud800"}`))))
 	f.Add(masked(ws.NewPingFrame(nil), ws.NewTextFrame([]byte(`{"at":9223372036854775807,"remove":2}`)), ws.NewCloseFrame(nil)))
+	f.Add(bytes.Join((&tab{t: f}).pieces(strings.Repeat("語", 3000)), nil))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		m := boot(nil)
 		b := open(t, m)

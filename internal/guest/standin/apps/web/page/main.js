@@ -1,4 +1,5 @@
 // @ts-check
+import { showAside } from './aside.js'
 import { Notes } from './notes.js'
 import { chartSpan, drawGaps, drawScene } from './scene.js'
 import { Undo } from './undo.js'
@@ -12,12 +13,13 @@ const keepWithin = 200
 const choices = {
   apart: 'The desktop has other notes, shown below. The text above is not saved until you choose.',
   wentBack: 'The desktop has gone back to older notes, as after a recovery, and they may have been edited since. They are shown below. This tab may have the last copy of the text above.',
+  unsaved: 'The desktop cannot save notes, and lost them when it rebooted. What it has now is shown below. This tab may have the last copy of the text above.',
   newer: 'The desktop has gone back to older notes, shown below, as after a recovery. The text above is newer, and this tab may have its last copy.',
 }
 
 const troubles = {
-  silent: 'The desktop does not answer: it is stopped or out of reach. “driftdesk connect” says which.',
-  refused: 'The connection has ended: your token has expired or been revoked, or “driftdesk connect” was stopped. Its last line says which.',
+  silent: 'The desktop does not answer: it is stopped or out of reach. The command that serves this page says which.',
+  refused: 'The connection has ended. The last line of the command that served this page says why.',
 }
 
 /** @param {string} id */
@@ -51,14 +53,19 @@ let drawing = 0
 let keeping = 0
 /** Why there are no frames, if there have been none for a while. */
 let outage = ''
+/** What the command that served the page said as it ended, until the address answers again. */
+let lastWords = ''
+/** @type {import('./protocol').Aside[]} Those that are shown. */
+let asides = []
 
 /** @param {MessageEvent<import('./protocol').Arrival[]>} event */
 socket.onmessage = ({ data: arrivals }) => {
   order('more')
-  for (const { at, message, trouble } of arrivals) {
+  for (const { at, message, trouble, why } of arrivals) {
     if (message) notes.hear(message)
     if (message?.frame && notes.connected) showFrame(message.frame, at)
-    if (trouble && trouble !== 'closed') outage = troubles[trouble]
+    lastWords = why || (trouble === 'refused' ? lastWords : '')
+    if (trouble && trouble !== 'closed') outage = lastWords || troubles[trouble]
     if (trouble && trouble !== 'silent') {
       notes.disconnected()
       order('reconnect')
@@ -77,7 +84,7 @@ function show(id, text) {
 }
 
 function showStatus() {
-  const { owner, stranger, conflict, unsaved, wentBack, newer, discarded } = notes
+  const { owner, stranger, conflict, unsaved, wentBack, newer } = notes
   const trouble = stranger === undefined ? outage
     : `This address now leads to another desktop, ${stranger}, which gets nothing from this tab. Reload the page to open it.`
   element('trouble').hidden = !trouble
@@ -87,14 +94,20 @@ function showStatus() {
   element('site').classList.toggle('old', Boolean(trouble))
   if (trouble) show('round-trip', '–')
   element('conflict').hidden = conflict === undefined
-  show('choice', newer ? choices.newer : wentBack ? choices.wentBack : choices.apart)
+  show('choice', wentBack && latest?.frame.problem ? choices.unsaved : newer ? choices.newer : wentBack ? choices.wentBack : choices.apart)
   show('theirs', conflict ?? '')
-  element('aside').hidden = !discarded
-  show('discarded', discarded)
+  if (owner || trouble) showAsides() // or the tab has yet to find which of its texts is this desktop's
   const [state, text] = trouble ? ['bad', unsaved ? 'Not saved: no connection' : 'No connection'] : notes.status
   element('status').dataset.state = state
   show('status', text)
   if (!keeping) keeping = setTimeout(keep, keepWithin)
+}
+
+function showAsides() {
+  const now = notes.asides
+  if (now.length === asides.length && now.every(({ text, desktop }, i) => text === asides[i].text && desktop === asides[i].desktop)) return
+  asides = now
+  element('asides').replaceChildren(...now.map(aside => showAside(aside, edit(() => notes.swap(aside.text)), edit(() => notes.forget(aside)))))
 }
 
 /** It does not wait for the page to be left, since a tab that is duplicated or discarded is never told. */
@@ -115,7 +128,8 @@ function showFrame(frame, at) {
     if (freeze) show('freeze', duration(length))
     if (frame.boot !== latest.frame.boot) {
       show('notice-text', `The desktop rebooted at ${new Date().toLocaleTimeString()} and lost its memory. ` +
-        (notes.wentBack ? 'Its disk lacked notes that had been saved.' : 'Saved notes were read back from its disk.'))
+        (frame.problem ? `Its notes were lost with that, because ${frame.problem}.`
+          : notes.wentBack ? 'Its disk lacked notes that had been saved.' : 'Saved notes were read back from its disk.'))
       element('notice').hidden = false
     }
   }
@@ -158,8 +172,7 @@ area.addEventListener('keydown', event => { // the browser tells of no undo or r
 })
 element('keep-ours').onclick = edit(() => notes.keepOurs())
 element('take-theirs').onclick = edit(() => notes.takeTheirs())
-element('swap').onclick = edit(() => notes.swap())
 element('dismiss').onclick = () => { element('notice').hidden = true }
-// A desktop that is silent may have been lost, and then the tab has the last copy. A reload keeps that, but closing the tab does not.
-window.onbeforeunload = event => { if (notes.unsent || outage === troubles.silent && area.value) event.preventDefault() }
+// A desktop that does not answer may have been lost or deleted, and then the tab has the last copy. A reload keeps that, but closing the tab does not.
+window.onbeforeunload = event => { if (notes.unsent || notes.asides.length > 0 || !element('trouble').hidden && area.value) event.preventDefault() }
 window.onpagehide = keep

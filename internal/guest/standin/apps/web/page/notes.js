@@ -1,11 +1,11 @@
 // @ts-check
-import { apply, difference } from './splice.js'
-
-/** An edit inserts at most this many characters, so that it fits the desktop's buffer however they are escaped. */
-const longestInsert = 500
+import { difference } from './splice.js'
 
 /** @param {string} text */
 const bytes = text => new TextEncoder().encode(text).length
+
+/** @param {import('./protocol').Keepsake} kept */
+const discardedIn = kept => [kept.discarded ?? []].flat().filter(Boolean)
 
 /**
  * Returns whether a desktop's text was not made from a save, because the desktop has been recovered from an earlier one.
@@ -38,8 +38,8 @@ export class Notes {
   wentBack = false
   /** Whether the area's text is known to be the newer one: the desktop has gone back, and has not been edited since. */
   newer = false
-  /** The text that lost the last conflict. */
-  discarded = ''
+  /** @type {string[]} The texts that have lost conflicts. Only the user deletes one. */
+  discarded = []
 
   /** The desktop's text at #revision. */
   #text = ''
@@ -47,8 +47,8 @@ export class Notes {
   #revision
   /** @type {string | undefined} What the desktop will hold once it has applied the edit in flight. */
   #sent
-  /** @type {string[]} Texts that the area has held, which the desktop is to go through in turn. */
-  #queue = []
+  /** @type {string | undefined} The area's text, if that is yet to be sent. */
+  #next
   /** @type {Map<number, string>} The revisions that led to the area's text, from the last that was saved, in order. */
   #ancestors = new Map()
   /** The revision of this tab's last edit, or zero if another's has followed it. */
@@ -91,13 +91,11 @@ export class Notes {
     this.#draft ??= { from: this.#area.value, under: this.#area.value }
   }
 
-  /** Ends any draft, and queues the area's text. It replaces the last in the queue if one edit can still reach it. */
+  /** Ends any draft, and has the area's text sent. */
   typed() {
     this.#commit()
-    const text = this.#area.value, before = this.#queue.at(-2) ?? this.#sent ?? this.#text
     if (this.#excess() > 0) return
-    if (difference(before, text).insert.length <= longestInsert) this.#queue.pop()
-    this.#queue.push(text)
+    this.#next = this.#area.value
     this.#flush()
   }
 
@@ -111,7 +109,8 @@ export class Notes {
     if (this.#revision === undefined) return
     if (frame) {
       this.#saved = frame.saved
-      if (frame.saved <= this.#revision) this.#save = { revision: frame.saved, boot: this.#boot, branch: frame.branch }
+      if (frame.problem) this.#save = { revision: this.#revision, boot: this.#boot } // its memory is all that keeps the notes
+      else if (frame.saved <= this.#revision) this.#save = { revision: frame.saved, boot: this.#boot, branch: frame.branch }
       if (frame.branch) this.#branches.add(frame.branch)
       this.#problem = frame.problem ?? ''
       const oldest = this.#problem ? this.#revision : Math.min(frame.saved, this.#revision)
@@ -127,31 +126,44 @@ export class Notes {
 
   /** Ends a conflict by replacing the desktop's text with the area's. */
   keepOurs() {
-    this.discarded = this.#text
+    this.#discard(this.#text)
     this.#settle()
     this.typed()
   }
 
   /** Ends a conflict by replacing the area's text with the desktop's. */
   takeTheirs() {
-    this.discarded = this.#value
+    this.#discard(this.#value)
     this.#adopt()
   }
 
-  /** Types the discarded text in place of the area's, which is then the discarded one. */
-  swap() {
-    const { discarded } = this
-    this.discarded = this.#area.value
-    this.#replace(difference(this.#area.value, discarded))
+  /** @param {string} text is a discarded one, and changes places with the area's */
+  swap(text) {
+    this.forget({ text })
+    this.#discard(this.#area.value)
+    this.#replace(difference(this.#area.value, text))
     this.typed()
+  }
+
+  /** @param {import('./protocol').Aside} aside */
+  forget({ text, desktop }) {
+    if (!desktop) this.discarded = this.discarded.filter(other => other !== text)
+    else if (desktop.text === text) Object.assign(desktop, { text: '', save: { revision: 0, boot: '' }, bases: undefined, conflict: undefined, wentBack: false })
+    if (desktop) desktop.discarded = discardedIn(desktop).filter(other => other !== text)
+  }
+
+  /** @returns {import('./protocol').Aside[]} every text that the tab has besides the area's */
+  get asides() {
+    const others = this.#kept.flatMap(desktop => [desktop.text, ...discardedIn(desktop)].map(text => ({ text, desktop })))
+    return [...this.discarded.map(text => ({ text })), ...others.filter(({ text }) => text)]
   }
 
   /** @returns {import('./protocol').Keepsake[]} what the next load of the page needs, so that it loses no text */
   get keepsake() {
     if (!this.owner) return this.#kept
-    const { owner: { id }, conflict, wentBack, newer, discarded } = this
+    const { owner: { id, name }, conflict, wentBack, newer, discarded } = this
     const bases = this.unsaved ? [this.#text, this.#sent ?? this.#text] : undefined
-    return [...this.#kept, { id, text: this.#area.value, save: this.#save, branches: [...this.#branches], bases, conflict, wentBack, newer, discarded }]
+    return [...this.#kept, { id, name, text: this.#area.value, save: this.#save, branches: [...this.#branches], bases, conflict, wentBack, newer, discarded }]
   }
 
   /** Whether the connection leads to the owner, and has brought its text. */
@@ -187,7 +199,7 @@ export class Notes {
 
   /** Whether the desktop has yet to take #value. */
   get #pending() {
-    return this.#queue.length > 0 || this.#sent !== undefined || this.conflict !== undefined || this.#excess() > 0
+    return this.#next !== undefined || this.#sent !== undefined || this.conflict !== undefined || this.#excess() > 0
   }
 
   #excess() {
@@ -201,10 +213,15 @@ export class Notes {
     this.onreplace()
   }
 
+  /** @param {string} text */
+  #discard(text) {
+    if (text && !this.discarded.includes(text)) this.discarded = [...this.discarded, text]
+  }
+
   #settle() {
     this.conflict = undefined
     this.wentBack = this.newer = false
-    this.#queue = []
+    this.#next = undefined
   }
 
   /** Shows the desktop's text. */
@@ -229,8 +246,8 @@ export class Notes {
     this.conflict = kept.conflict ?? (kept.wentBack ? text : undefined)
     this.wentBack = kept.wentBack
     this.newer = kept.newer ?? false
-    this.discarded = kept.discarded ?? ''
-    if (kept.bases && this.#excess() <= 0) this.#queue = [kept.text]
+    this.discarded = discardedIn(kept)
+    if (kept.bases && this.#excess() <= 0) this.#next = kept.text
     if (kept.bases?.includes(text)) this.#ancestors.set(revision, text)
   }
 
@@ -273,7 +290,7 @@ export class Notes {
     if (!ours || text === this.#value) {
       this.#adopt()
     } else if (known && this.conflict === undefined) {
-      this.#queue.unshift(...undone.map(([, later]) => later))
+      this.#next ??= undone.at(-1)?.[1]
     } else {
       this.newer = this.conflict === undefined ? wentBack && untouched : this.newer && this.conflict === text
       this.conflict = text
@@ -302,14 +319,13 @@ export class Notes {
     this.#flush()
   }
 
-  /** Sends the next edit, if it is time for one. */
+  /** Sends the next edit, if it is time for one. The desktop applies all of it or none, so it only ever has a text that the area has held. */
   #flush() {
     if (this.#revision === undefined || this.#sent !== undefined || this.conflict !== undefined) return
-    while (this.#queue[0] === this.#text) this.#queue.shift()
-    if (this.#queue.length === 0) return
-    const splice = difference(this.#text, this.#queue[0])
-    splice.insert = [...splice.insert].slice(0, longestInsert).join('')
-    this.#sent = apply(this.#text, splice)
+    if (this.#next === this.#text) this.#next = undefined
+    if (this.#next === undefined) return
+    const splice = difference(this.#text, this.#next)
+    this.#sent = this.#next
     this.#edited = this.#revision + 1
     this.#ancestors.set(this.#edited, this.#sent)
     this.#send({

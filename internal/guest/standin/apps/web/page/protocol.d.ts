@@ -46,6 +46,8 @@ export interface Arrival {
   at: number
   message?: Message
   trouble?: Trouble
+  /** What the command that served the page said as it ended. */
+  why?: string
 }
 
 export type Order = 'reconnect' | 'more' | Edit
@@ -59,8 +61,10 @@ export interface Save {
   branch?: string
 }
 
+/** The page that connect shows while the desktop is silent reads text and discarded too. */
 export interface Keepsake {
   id: string
+  name?: string
   text: string
   save: Save
   branches?: string[]
@@ -69,5 +73,11 @@ export interface Keepsake {
   conflict?: string
   wentBack: boolean
   newer?: boolean
-  discarded?: string
+  discarded?: string | string[]
+}
+
+/** A text that is shown under the notes. It is of the tab's own desktop, unless it names another. */
+export interface Aside {
+  text: string
+  desktop?: Keepsake
 }

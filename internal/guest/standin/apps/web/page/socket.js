@@ -6,6 +6,9 @@
 const silentAfter = 1500
 const reconnectDelay = 500
 
+/** An edit that inserts more bytes than this goes in pieces. A message must fit the desktop's buffer, however it is escaped. */
+const longestInsert = 2000, pieceSize = 8000
+
 /** @type {WebSocket | undefined} */
 let socket
 /** @type {import('./protocol').Arrival[]} */
@@ -22,8 +25,11 @@ function deliver(...news) {
   ready = false
 }
 
-/** @param {import('./protocol').Trouble} trouble */
-const report = trouble => deliver({ at: performance.now(), trouble })
+/**
+ * @param {import('./protocol').Trouble} trouble
+ * @param {string} [why]
+ */
+const report = (trouble, why) => deliver({ at: performance.now(), trouble, why })
 
 function restartWatchdog() {
   clearTimeout(watchdog)
@@ -32,14 +38,13 @@ function restartWatchdog() {
 
 /**
  * A plain request goes first. It fails at once if nothing listens, and waits if only the desktop is missing.
- * A WebSocket cannot tell these apart, since a browser holds it back for seconds after a few have failed.
+ * A command that is ending answers it with the reason. A WebSocket cannot tell these apart, since a browser holds it back for seconds after a few have failed.
  */
 async function connect() {
-  try {
-    await fetch('icon.svg', { method: 'HEAD' })
-  } catch {
+  const why = await fetch('icon.svg').then(async answer => answer.ok ? undefined : answer.text()).catch(() => '')
+  if (why !== undefined) {
     restartWatchdog()
-    report('refused')
+    report('refused', why)
     return
   }
   socket = new WebSocket(`ws://${location.host}/socket`)
@@ -48,6 +53,19 @@ async function connect() {
     deliver({ at: event.timeStamp, message: JSON.parse(event.data) })
   }
   socket.onclose = () => report('closed')
+}
+
+/** @param {import('./protocol').Edit} edit is sent as protocol.go says */
+function send(edit) {
+  const insert = new TextEncoder().encode(edit.insert)
+  if (insert.length <= longestInsert) return socket?.send(JSON.stringify(edit))
+  for (let offset = 0; offset < insert.length; offset += pieceSize) {
+    const text = insert.subarray(offset, offset + pieceSize), piece = new Uint8Array(24 + text.length), head = new DataView(piece.buffer)
+    head.setBigUint64(0, BigInt(edit.base))
+    for (const [i, number] of [edit.at, edit.remove, offset, insert.length].entries()) head.setUint32(8 + 4 * i, number)
+    piece.set(text, 24)
+    socket?.send(piece)
+  }
 }
 
 /**
@@ -61,7 +79,7 @@ onmessage = ({ data: order }) => {
     ready = true
     deliver()
   } else {
-    socket?.send(JSON.stringify(order))
+    send(order)
   }
 }
 

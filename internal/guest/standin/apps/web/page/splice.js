@@ -18,11 +18,3 @@ export function difference(from, to) {
   const kept = a.slice(a.length - tail).join('').length
   return { start, end: from.length - kept, insert: to.slice(start, to.length - kept) }
 }
-
-/**
- * @param {string} text
- * @param {Splice} splice
- */
-export function apply(text, { start, end, insert }) {
-  return text.slice(0, start) + insert + text.slice(end)
-}

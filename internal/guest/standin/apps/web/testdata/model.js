@@ -152,7 +152,6 @@ export function recover(edits, twist = '') {
 /** Returns a desktop that has gone back to "old", and two tabs that saw more saved and have yet to hear of that. */
 function recovered(more = ' new') {
   const home = new Desktop('home'), tabs = [new Tab(home), new Tab(home)]
-  for (let end = 0; end < more.length; end += 500) home.shown.add('old' + more.slice(0, end)) // a long text arrives in parts
   tabs[0].save('old')
   const checkpoint = home.disk
   tabs[0].save(more)
@@ -166,6 +165,12 @@ function recovered(more = ' new') {
 function view(tab) {
   tab.settle()
   return [tab.area.value, tab.notes.conflict, tab.notes.newer].join('|')
+}
+
+/** @param {Tab} tab @returns {string} the texts under its notes, once it has heard all */
+function aside(tab) {
+  tab.settle()
+  return tab.notes.asides.map(({ text }) => text).join('|')
 }
 
 /** Each story returns pairs of what a tab or its desktop has, and what it should have. */
@@ -217,8 +222,45 @@ export const stories = {
     tab.notes.takeTheirs()
     tab.reload()
     const taken = view(tab)
-    tab.notes.swap()
-    return [[taken, 'old||false'], [view(tab), 'old new||false'], [home.now.text, 'old new'], [tab.notes.discarded, 'old']]
+    tab.notes.swap('old new')
+    return [[taken, 'old||false'], [view(tab), 'old new||false'], [home.now.text, 'old new'], [tab.notes.discarded.join(), 'old']]
+  },
+
+  'keeps every text that has lost a choice'() {
+    const { home, tabs: [tab] } = recovered()
+    tab.settle()
+    tab.notes.takeTheirs()
+    tab.reconnect(home)
+    home.shown.add(tab.area.value = 'old and mine')
+    tab.notes.typed()
+    new Tab(home).save(' and theirs')
+    tab.settle()
+    tab.notes.keepOurs()
+    tab.reload()
+    return [[view(tab), 'old and mine||false'], [aside(tab), 'old new|old and theirs']]
+  },
+
+  'shows the text of a desktop that its address no longer leads to'() {
+    const home = new Desktop('home'), tab = new Tab(home)
+    tab.save('mine')
+    tab.reload()
+    tab.reconnect(new Desktop('other'))
+    const shown = aside(tab)
+    tab.notes.forget(tab.notes.asides[0])
+    const forgotten = aside(tab)
+    tab.reload()
+    return [[shown, 'mine'], [forgotten, ''], [view(tab), 'mine||false']]
+  },
+
+  'sends typing at both ends of a long text as one edit'() {
+    const home = new Desktop('home'), tab = new Tab(home), long = 'x'.repeat(50000)
+    tab.save(long)
+    tab.reconnect(home)
+    home.shown.add(tab.area.value = `<${long}>`)
+    tab.notes.typed()
+    tab.reload()
+    tab.settle()
+    return [[home.now.text, `<${long}>`], [String(home.now.revision), '2']]
   },
 
   'offers its text once the desktop has forgotten its branch'() {
