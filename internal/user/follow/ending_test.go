@@ -13,8 +13,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // stopped serves a listener whose ending has begun before any client is accepted.
@@ -114,8 +112,8 @@ func TestAStopThatResetsAPortAfterItsInputHasArrivedLosesNothing(t *testing.T) {
 			_, err = io.WriteString(service, "hello")
 			require.NoError(t, err)
 		}
-		got, err := io.ReadAll(service)
-		require.NoError(t, err)
+		got, err := io.ReadAll(io.LimitReader(service, int64(len("request"))))
+		require.NoError(t, errors.Join(err, service.Close()))
 		require.Equal(t, "request", string(got))
 		require.NoError(t, <-served)
 	}
@@ -164,18 +162,50 @@ func TestAStopWaitsForTheInputOfAClientThatLeftAnAnswerUnread(t *testing.T) {
 	}
 }
 
+// The stop's grace is for input that has yet to arrive, and so passes here with no effect.
 func TestAGuestsServerMayGoOnAnsweringAClosedClientAsConnectStops(t *testing.T) {
+	const grace = 500 * time.Millisecond
+	for _, revoked := range []bool{false, true} {
+		listener, client := listenAndDial(t)
+		require.NoError(t, client.Close())
+		accepted, err := listener.Accept()
+		require.NoError(t, err)
+		local := arm(accepted)
+		require.Eventually(t, local.readable, time.Minute, time.Millisecond)
+		failed, spliced := make(chan struct{}), make(chan error, 1)
+		end, release := newEnding(t.Context(), failed, grace)
+		end.begin()
+		remote, server := net.Pipe()
+		go func() { spliced <- splice(end, local, guestPort{remote}, func() {}) }()
+		if revoked {
+			require.NoError(t, server.SetReadDeadline(time.Now().Add(lastWordsWithin/2)))
+			close(failed)
+			_, err = server.Read(make([]byte, 1))
+			require.ErrorIs(t, err, io.EOF)
+		} else {
+			require.NoError(t, server.SetReadDeadline(time.Now().Add(grace*3/2)))
+			_, err = server.Read(make([]byte, 1))
+			require.ErrorIs(t, err, os.ErrDeadlineExceeded, "it is still open")
+			for range 3 {
+				_, err = io.WriteString(server, "done")
+				require.NoError(t, err)
+			}
+			require.NoError(t, server.Close())
+			require.NoError(t, <-spliced)
+		}
+		release()
+	}
+}
+
+func TestAStopResetsAPortWhoseClientIsStillThere(t *testing.T) {
 	listener, client := listenAndDial(t)
-	require.NoError(t, client.Close())
-	accepted, err := listener.Accept()
+	_, err := io.WriteString(client, "request")
 	require.NoError(t, err)
-	end, release := newEnding(t.Context(), nil, time.Hour)
-	defer release()
-	end.begin()
 	remote, server := net.Pipe()
-	defer server.Close()
-	require.NoError(t, server.SetReadDeadline(time.Now().Add(time.Minute)))
-	go func() { _ = splice(end, arm(accepted), guestPort{remote}, func() {}) }()
-	_, err = server.Read(make([]byte, 1))
-	openbug.Shows(t, "port-reset-before-server-reads", func(t openbug.T) { require.ErrorIs(t, err, os.ErrDeadlineExceeded, "it is still open") })
+	served := stopped(t, listener, time.Hour, dialing(guestPort{remote}))
+	require.NoError(t, server.SetReadDeadline(time.Now().Add(lastWordsWithin/2)))
+	got, err := io.ReadAll(server)
+	require.NoError(t, err)
+	require.Equal(t, "request", string(got))
+	require.NoError(t, <-served)
 }

@@ -30,7 +30,8 @@ func splice(end ending, local armed, remote net.Conn, queued func()) (err error)
 		}
 		remote.Close()
 	}
-	defer context.AfterFunc(end.over, abort)()
+	outlast := context.AfterFunc(end.over, abort)
+	defer outlast()
 	passOnReset := func() {
 		hangup.Flush(end.begun, local.socket(), lastWordsWithin)
 		abort()
@@ -40,8 +41,10 @@ func splice(end ending, local armed, remote net.Conn, queued func()) (err error)
 	var unsent error
 	var cutShort bool
 	answered, answer := context.WithCancel(end.begun) // or no longer waited for
+	heard := make(chan struct{})                      // closed once the desktop's side has no more to say
 	sending.Go(func() {
-		unsent = deliver(end.begun, remote, local, queued)
+		var ended bool
+		ended, unsent = deliver(end.begun, remote, local, queued)
 		cutShort = end.over.Err() != nil
 		switch {
 		case unsent == nil:
@@ -57,28 +60,31 @@ func splice(end ending, local armed, remote net.Conn, queued func()) (err error)
 			local.rearm()
 			passOnReset()
 		}
-		if <-answered.Done(); end.begun.Err() != nil {
+		if <-answered.Done(); isPort && ended && unsent == nil { // a reset would destroy the input that the guest's server has yet to read
+			outlast()
+			select {
+			case <-heard:
+			case <-end.failed:
+			case <-time.After(lastWordsWithin):
+			}
+		}
+		if end.begun.Err() != nil {
 			abort()
 		}
 	})
-	var dropped chan struct{}
 	if err = relay(local, remote); isLocal(err) { // the client has gone, and what it wrote before may still be in its socket
-		dropped = make(chan struct{})
-		defer func() { abort(); <-dropped }()
-		go func() { _, _ = io.Copy(io.Discard, remote); close(dropped) }()
+		defer func() { abort(); <-heard }()
+		go func() { _, _ = io.Copy(io.Discard, remote); close(heard) }()
 	} else if err != nil {
 		passOnReset()
 	} else if local.complete(); !isPort { // a service cannot close just its own half
 		defer time.AfterFunc(lastWordsWithin, abort).Stop()
 	}
-	answer()
-	if sending.Wait(); dropped != nil && isPort && unsent == nil { // a reset would destroy the input that the guest's server has yet to read
-		select {
-		case <-dropped:
-		case <-end.begun.Done():
-		case <-time.After(lastWordsWithin):
-		}
+	if !isLocal(err) {
+		close(heard)
 	}
+	answer()
+	sending.Wait()
 	if end.begun.Err() != nil { // and so the answer was cut off from here
 		err = nil
 	}
@@ -98,10 +104,10 @@ func ofDesktop(err error) error {
 	return err
 }
 
-// deliver returns nil once the desktop has the client's input: all of it, or all that it had sent by the end of ctx.
-func deliver(ctx context.Context, remote net.Conn, local armed, queued func()) error {
-	err := relayInput(ctx, remote, local)
-	if err == nil {
+// deliver returns nil once the desktop has the client's input: all of it, or all that it had sent by the end of ctx. It also tells which.
+func deliver(ctx context.Context, remote net.Conn, local armed, queued func()) (ended bool, err error) {
+	err = relayInput(ctx, remote, local)
+	if ended = err == nil; ended {
 		closeWrite(remote)
 	}
 	if shared, ok := remote.(interface{ LineUp() }); ok && (err == nil || errors.Is(err, errDrained)) {
@@ -115,12 +121,12 @@ func deliver(ctx context.Context, remote net.Conn, local armed, queued func()) e
 			defer time.AfterFunc(lastWordsWithin, port.Reset).Stop()
 		}
 	case err != nil:
-		return err
+		return false, err
 	}
 	if buffered, ok := remote.(interface{ Flush() error }); ok {
-		return cmp.Or(buffered.Flush(), err)
+		err = cmp.Or(buffered.Flush(), err)
 	}
-	return err
+	return ended, err
 }
 
 // leaves waits for a local client that has ended its data to go altogether, and reports whether it does before it has its answer.

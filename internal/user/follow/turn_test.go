@@ -73,7 +73,8 @@ func TestATurnPassesWithoutWaitingForTheDesktop(t *testing.T) {
 		require.True(t, passed)
 		return nil
 	}}
-	require.NoError(t, deliver(t.Context(), remote, arm(local), func() { passed = len(sizes) == 1 }))
+	_, err = deliver(t.Context(), remote, arm(local), func() { passed = len(sizes) == 1 })
+	require.NoError(t, err)
 	require.True(t, passed)
 }
 
@@ -92,7 +93,8 @@ func TestATurnPassesOnceItsInputIsInLine(t *testing.T) {
 	defer local.Close()
 	var inLine bool
 	pipe, _ := net.Pipe()
-	require.NoError(t, deliver(t.Context(), liningUp{pipe, func() { inLine = true }}, arm(local), func() { require.True(t, inLine) }))
+	_, err = deliver(t.Context(), liningUp{pipe, func() { inLine = true }}, arm(local), func() { require.True(t, inLine) })
+	require.NoError(t, err)
 }
 
 func TestConnectionsThatWaitForTheirTurnDoNotFillTheDesktop(t *testing.T) {
