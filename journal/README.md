@@ -266,6 +266,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [boot-crowd-stalls-disks](bugs/boot-crowd-stalls-disks.md) | Running desktops waited for their disks while many others booted |
 | [both-leaders-off-wan](bugs/both-leaders-off-wan.md) | Two nodes that have both lost their WAN do not reach each other |
 | [brief-eio-reboots-desktop](bugs/brief-eio-reboots-desktop.md) | Six seconds of I/O errors at the host rebooted its desktop |
+| [broken-log-pipe-kills-daemon](bugs/broken-log-pipe-kills-daemon.md) | A daemon died when the reader of its log ended |
 | [broken-move-retried-without-limit](bugs/broken-move-retried-without-limit.md) | A move that always broke was retried for ever |
 | [bulk-create-gives-desktop-away](bugs/bulk-create-gives-desktop-away.md) | `bulk-create` gave a leaver's desktop to a newcomer |
 | [bulk-create-misses-lost-name](bugs/bulk-create-misses-lost-name.md) | `bulk-create` half did a sheet that named a lost desktop |

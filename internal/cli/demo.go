@@ -20,6 +20,7 @@ As root the links are shaped. Otherwise the nodes run on loopback, and the user'
 	}
 	stay := cmd.Flags().Bool("stay", false, "keep travelling until Ctrl-C, and print a URL at which to use the desktop")
 	return inLab(cmd, func(cmd *cobra.Command, dir string, _ []string) error {
+		outliveReaders()
 		return demo.Run(cmd.Context(), dir, *stay, cmd.OutOrStdout())
 	})
 }

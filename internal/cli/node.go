@@ -29,6 +29,7 @@ A node that has been removed or declared lost exits with 3, and need not be star
 			if err != nil {
 				return err
 			}
+			outliveReaders()
 			log, flush := logqueue.Start(cmd.ErrOrStderr(), cfg.Logger)
 			defer flush()
 			err = node.Run(cmd.Context(), cfg, log, nil)

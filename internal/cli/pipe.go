@@ -1,0 +1,11 @@
+package cli
+
+import (
+	"os"
+	"os/signal"
+	"syscall"
+)
+
+// outliveReaders is for commands that serve. Go would end them at their first line into a pipe whose reader has gone.
+// Ignoring the signal would do too, but children would inherit that.
+func outliveReaders() { signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) }
