@@ -893,6 +893,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [waived-site-confirms-lost-assign](bugs/waived-site-confirms-lost-assign.md) | A site whose lease is waived confirms a change of user that its loss undoes |
 | [waiver-never-ends](bugs/waiver-never-ends.md) | A waiver of the lease between sites never ended at the site with the longer lease |
 | [wake-asks-once](bugs/wake-asks-once.md) | A connection that came during a shutdown never started the guest |
+| [wan-cut-breaks-guest-clock](bugs/wan-cut-breaks-guest-clock.md) | A long pause left a guest's clock behind, and its timers crawling |
 | [wiped-source-keeps-checkpoint](bugs/wiped-source-keeps-checkpoint.md) | A source whose replica was wiped offered an empty disk as a checkpoint |
 | [witnesses-change-while-off](bugs/witnesses-change-while-off.md) | A site whose witnesses changed while it was off waited for every site |
 | [witnesses-let-deletion-run-out](bugs/witnesses-let-deletion-run-out.md) | Witnesses let a deletion from a backup run out |

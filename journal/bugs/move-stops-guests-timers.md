@@ -6,8 +6,6 @@
 
 **Cause.** A load made up all lost time in one step. Linux reads 32 bits of the HPET, which wrap in 43 s, and takes a step of over half that for one backwards.
 
-**Fix.** One load makes up at most 15 s, and the rest is carried to later ones. That leaves 6 s for which the guest may have been idle. QEMU's clocks can be set only by a load, so one move cannot make two steps.
+**Fix.** At first one load made up at most 15 s, and carried the rest to later ones. So after a longer loss the clock stayed behind until further moves. The supervisor now makes up the rest while the guest runs, as [wan-cut-breaks-guest-clock](wan-cut-breaks-guest-clock.md) tells.
 
-**Still open.** After a longer loss the clock stays behind until further moves, or NTP. A step of 2 s would also suit `acpi_pm`, but would take four moves for 8 s. A guest that chooses that source can still have its timers wait for up to 2.3 s.
-
-**Test.** `TestALongLossIsMadeUpInStepsThatNoGuestTakesForAStepBack`, which failed before.
+**Tests.** `TestALongLossIsMadeUpInStepsThatNoGuestTakesForAStepBack` and `TestOneMoveMakesUpALongLoss`.

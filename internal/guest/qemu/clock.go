@@ -8,8 +8,8 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 )
 
-// QEMU stops a machine's clocks while the machine is stopped, so each checkpoint and pause would set the guest back for good. They cannot be set
-// while QEMU runs, but they are in the state that it loads. So the supervisor keeps what they should read, and each load puts them forward to that.
+// QEMU stops a machine's clocks while the machine is stopped, so each checkpoint and pause would set the guest back for good. So the supervisor keeps
+// what they should read. They are in the state that QEMU loads, and each load puts them forward. A catchUp makes up the rest.
 
 // The time from a save to its load is taken from two nodes' clocks. If that gives more than a freeze can last, or less than nothing, the clocks differ.
 const (
@@ -17,14 +17,24 @@ const (
 	usualGap   = 100 * time.Millisecond
 )
 
-// longestStep is the most that one load puts the clocks forward. Later ones make up the rest. Linux reads 32 bits
-// of the HPET, and takes over 21 s between two readings for a step back, after which its timers wait for the counter to come round.
-const longestStep = 15 * time.Second
+// longestStep is the most that the clocks are put forward at once. Linux reads 32 bits of the HPET, and may be idle for 19 s.
+// It takes over 21 s between two readings for a step back, after which its timers wait for the counter to come round.
+const longestStep = 2 * time.Second
 
-// In the stream, the clocks follow this name and version, with numbers in big-endian order:
-//
-//	cycles:8  unused:8  nanoseconds:8
+// In the stream, the clocks follow this name and version, in big-endian order.
 const timerSection = "\x05timer\x00\x00\x00\x00\x00\x00\x00\x02"
+
+type clocks struct {
+	Cycles, Unused uint64
+	Shown          time.Duration
+}
+
+// clocksIn also returns their place in the start of a stream. They are zeros if it is not understood.
+func clocksIn(stream []byte) (c clocks, place []byte) {
+	_, place, _ = bytes.Cut(stream, []byte(timerSection))
+	_, _ = binary.Decode(place, binary.BigEndian, &c)
+	return c, place
+}
 
 // A reading is the part of a timekeeper that moves with the guest. All zeros was saved by a release that kept none.
 type reading struct {
@@ -33,14 +43,22 @@ type reading struct {
 }
 
 // A timekeeper knows what a machine's clock would read if the machine had never been stopped.
-type timekeeper struct{ origin clock.Time }
+type timekeeper struct {
+	origin  clock.Time
+	stopped clock.Time    // when the machine last was
+	lost    time.Duration // by its clock, or up to a step more
+}
 
 // start is called each time that the machine is about to run.
 func (k *timekeeper) start(now clock.Time) {
 	if k.origin == 0 {
 		k.origin = now
+	} else if k.stopped != 0 {
+		k.lost += now.Sub(k.stopped)
 	}
 }
+
+func (k *timekeeper) stop(now clock.Time) { k.stopped = now }
 
 func (k *timekeeper) read(now clock.Time, wall time.Time) reading {
 	return reading{now.Sub(k.origin), wall.UnixNano()}
@@ -48,21 +66,25 @@ func (k *timekeeper) read(now clock.Time, wall time.Time) reading {
 
 // advance puts the clocks in the start of a stream forward, and never back. It leaves alone a stream that it does not understand.
 func (k *timekeeper) advance(stream []byte, saved reading, now clock.Time, wall time.Time) {
-	_, timer, _ := bytes.Cut(stream, []byte(timerSection))
-	if len(timer) < 24 {
-		return
-	}
-	cycles, shown := binary.BigEndian.Uint64(timer), time.Duration(binary.BigEndian.Uint64(timer[16:]))
-	if shown <= 0 {
+	c, place := clocksIn(stream)
+	if c.Shown <= 0 {
 		return
 	}
 	gap := wall.Sub(time.Unix(0, saved.at))
 	if gap < 0 || gap > longestGap {
 		gap = usualGap
 	}
-	due := max(saved.due, shown) + gap
-	k.origin, due = now.Add(-due), min(due, shown+longestStep)
+	k.origin = now.Add(-max(saved.due, c.Shown) - gap)
+	_, _ = binary.Encode(place, binary.BigEndian, k.forward(c, now)) // they were read from there
+}
+
+// forward returns a stopped machine's clocks after one step.
+func (k *timekeeper) forward(c clocks, now clock.Time) clocks {
+	behind := max(now.Sub(k.origin)-c.Shown, 0)
+	step := min(behind, longestStep)
+	if k.stopped, k.lost = now, behind; step == behind {
+		k.lost = 0
+	}
 	// Both have counted from zero and only while the machine ran, so their ratio is the rate of its cycle counter.
-	binary.BigEndian.PutUint64(timer, cycles+uint64(float64(cycles)/float64(shown)*float64(due-shown)))
-	binary.BigEndian.PutUint64(timer[16:], uint64(due))
+	return clocks{c.Cycles + uint64(float64(c.Cycles)/float64(c.Shown)*float64(step)), c.Unused, c.Shown + step}
 }

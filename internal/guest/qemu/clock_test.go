@@ -8,11 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 func TestALoadPutsTheClocksForwardByAllThatTheyHaveLost(t *testing.T) {
-	const perNanosecond, shown, lost = 3, 100 * time.Second, 2 * time.Second
+	const perNanosecond, shown, lost = 3, 100 * time.Second, time.Second
 	timer := func(at time.Duration) []byte {
 		stream := binary.BigEndian.AppendUint64([]byte("before"+timerSection), uint64(perNanosecond*at))
 		return binary.BigEndian.AppendUint64(append(stream, "-unused-"...), uint64(at))
@@ -37,20 +36,21 @@ func TestALoadPutsTheClocksForwardByAllThatTheyHaveLost(t *testing.T) {
 	}
 }
 
+const halfTheHPET = 1 << 31 * 10 * time.Nanosecond
+
 func TestALongLossIsMadeUpInStepsThatNoGuestTakesForAStepBack(t *testing.T) {
-	const halfTheHPET = 1 << 31 * 10 * time.Nanosecond
-	shown, wall, now := 100*time.Second, time.Unix(1e9, 0), clock.Time(time.Hour)
-	stream := binary.BigEndian.AppendUint64([]byte(timerSection+"\x00-cycles-unused-"), uint64(shown))
-	saved := reading{shown + 40*time.Second, wall.UnixNano()}
-	for move := range 3 {
-		var k timekeeper
-		k.advance(stream, saved, now, wall)
-		next := time.Duration(binary.BigEndian.Uint64(stream[len(stream)-8:]))
-		require.Less(t, next-shown, halfTheHPET)
-		shown, saved = next, k.read(now, wall)
-		if move == 0 {
-			openbug.Shows(t, "move-stops-guests-timers", func(t openbug.T) { require.Equal(t, saved.due, shown, "one move has not made it all up") })
+	const longestIdle, shown, loss = 19112604467 * time.Nanosecond, 100 * time.Second, time.Hour // Linux's max_idle_ns
+	wall, now := time.Unix(1e9, 0), clock.Time(24*time.Hour)
+	stream, err := binary.Append([]byte(timerSection), binary.BigEndian, clocks{Cycles: 3 * uint64(shown), Shown: shown})
+	require.NoError(t, err)
+	var k timekeeper
+	k.advance(stream, reading{shown + loss, wall.UnixNano()}, now, wall)
+	c, _ := clocksIn(stream)
+	for before := shown; ; before, c = c.Shown, k.forward(c, now) {
+		require.Less(t, longestIdle+c.Shown-before, halfTheHPET)
+		if k.lost < leastLoss {
+			break
 		}
 	}
-	require.Equal(t, 140*time.Second, shown)
+	require.Equal(t, clocks{Cycles: 3 * uint64(shown+loss), Shown: shown + loss}, c, "one move has made it all up")
 }

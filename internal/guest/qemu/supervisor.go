@@ -37,6 +37,7 @@ type supervisor struct {
 	users   *users
 	wake    nudger
 	time    timekeeper
+	catchUp catchUp
 	warmUp  warmUp
 	vitals  vitals
 	pollAt  clock.Time // of warmUp
@@ -119,6 +120,7 @@ func newSupervisor(ctx context.Context, s spec, shell *process.Shell) (v *superv
 		})
 	})
 	if err == nil {
+		v.catchUp = newCatchUp(s, v.qemu.cmd.Process.Pid)
 		v.users.display, err = socket.NewPin(filepath.Join(s.Dir, screenSocket))
 	}
 	return v, err
@@ -163,7 +165,7 @@ func (v *supervisor) turn(p process.Permit) (time.Duration, error) {
 		return 0, v.run(p)
 	case p.MayRun():
 		err := v.attendPowerButton()
-		wait := min(v.users.serve(p.Now), v.followWarmUp(p.Now))
+		wait := min(v.keepTime(p), v.users.serve(p.Now), v.followWarmUp(p.Now))
 		v.control.SetTrouble(v.checkVitals(p.Now))
 		v.watchKeyboard(p.Now) // last, so that it keeps no check from the monitor
 		return wait, err
@@ -212,6 +214,7 @@ func (v *supervisor) run(p process.Permit) error {
 		}
 	}
 	v.time.start(clock.Now())
+	v.catchUp.stepAt = p.Now.Add(settleFor)
 	v.vitals.checkAt = p.Now.Add(checkEvery) // it has just answered, and a move's next stop should not wait for a check
 	v.users.resume(p)
 	v.fence.arm(true)
@@ -241,6 +244,7 @@ func (v *supervisor) halt() error {
 	}
 	v.fence.arm(false)
 	v.running = false
+	v.time.stop(clock.Now())
 	v.vitals.noteRestart(v.qemu) // of which the next QEMU would know nothing
 	v.tellRestart()
 	v.reserve.clock = v.time.read(clock.Now(), time.Now())

@@ -2,6 +2,7 @@ package qemu
 
 import (
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -46,11 +47,13 @@ type users struct {
 	inbox   port.Inbox
 	console *console
 	screen  *vnc.Relay
-	display socket.Pin // QEMU's, which cannot listen again if its folder is removed
+	deaf    atomic.Bool // QEMU would drop the screen's input, so the relay waits
+	display socket.Pin  // QEMU's, which cannot listen again if its folder is removed
 	lan     *lan.LAN
 
-	server *session.Server // from the first run here
-	served clock.Time
+	server       *session.Server // from the first run here
+	served       clock.Time
+	screenServed bool // in this turn
 }
 
 // newUsers calls wake, from any goroutine, when serve has work that cannot wait.
@@ -94,6 +97,7 @@ func (u *users) resume(p process.Permit) {
 
 // serve does what is due while the guest runs, and returns how long to wait before the next call.
 func (u *users) serve(now clock.Time) time.Duration {
+	u.screenServed = !u.deaf.Load()
 	for _, l := range u.inbox.Collect() {
 		u.server.Receive(l.At, l.Route, l.Packet)
 	}
@@ -108,7 +112,9 @@ func (u *users) serve(now clock.Time) time.Duration {
 			wait = pollWatched
 		}
 	}
-	u.screen.Sweep()
+	if u.screenServed {
+		u.screen.Sweep()
+	}
 	u.server.Step(clock.Now(), min(now.Sub(u.served), time.Second)) // for any longer, it had no lease
 	u.served = now
 	return min(wait, max(min(u.server.Deadline(), u.lan.Deadline()).Sub(now), 0))
@@ -147,7 +153,8 @@ func (u *users) Serve(c *session.Conn) {
 	case packetService:
 		u.lan.Serve(c)
 	default:
-		c.TakeSlowly()
-		u.screen.Serve(c, vnc.Layout(max(c.Service(), firstLayoutService)-firstLayoutService))
+		if c.TakeSlowly(); u.screenServed {
+			u.screen.Serve(c, vnc.Layout(max(c.Service(), firstLayoutService)-firstLayoutService))
+		}
 	}
 }

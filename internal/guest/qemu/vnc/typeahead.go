@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 )
 
 // ignoredAfter is how many looks in a row may find keys unread before the guest is taken to ignore its keyboard.
@@ -19,6 +20,7 @@ type typeahead struct {
 	sent, lookedFor, read uint64
 
 	unheeded int // looks
+	struck   time.Time
 }
 
 func (t *typeahead) takesKey() bool {
@@ -30,8 +32,11 @@ func (t *typeahead) takesKey() bool {
 func (t *typeahead) add() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.sent++
+	t.sent, t.struck = t.sent+1, time.Now()
 }
+
+// UsedWithin reports whether the guest has lately been sent a stroke.
+func (r *Relay) UsedWithin(d time.Duration) bool { return time.Since(r.typeahead.struck) < d }
 
 // KeyboardQuery returns nil unless the relay needs to know whether the keyboard is empty. The caller may then look,
 // and give the answer from any goroutine, before it makes another look.

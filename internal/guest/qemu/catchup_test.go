@@ -1,0 +1,70 @@
+//go:build external
+
+package qemu
+
+import (
+	"regexp"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/guest/process"
+)
+
+var uptimes = regexp.MustCompile(`up (\d+\.\d+) `)
+
+// ticking returns a guest that keeps telling its uptime, as long as its timers work.
+func (r *rig) ticking(source string) vm {
+	v := r.running("echo " + source + " >/sys/devices/system/clocksource/clocksource0/current_clocksource; while sleep 0.1; do echo up $(cat /proc/uptime); done")
+	v.says("up ", 5)
+	return v
+}
+
+// lag is how far the guest's next uptime is behind this machine's clock.
+func (v vm) lag() time.Duration {
+	v.says("\n", 2)
+	now, told := clock.Now(), uptimes.FindAllSubmatch(v.said(), -1)
+	seconds, err := strconv.ParseFloat(string(told[len(told)-1][1]), 64)
+	require.NoError(v, err)
+	return time.Duration(now) - time.Duration(seconds*float64(time.Second))
+}
+
+func (v vm) comesToLag(want time.Duration) {
+	var lag time.Duration
+	assert.Eventually(v, func() bool { lag = v.lag(); return (lag - want).Abs() < time.Second }, time.Minute, time.Millisecond)
+	require.InDelta(v, want.Seconds(), lag.Seconds(), 1)
+}
+
+func TestAGuestsClockIsRightAfterALapseOfOverHalfItsCounter(t *testing.T) {
+	t.Parallel()
+	const renewed = time.Second
+	v := newRig(t, process.TrackAuto).ticking("hpet")
+	before := v.lag()
+	v.Lease(clock.Now().Add(renewed))
+	time.Sleep(renewed + halfTheHPET + time.Second)
+	v.Lease(clock.Now().Add(time.Hour))
+	v.comesToLag(before)
+}
+
+func TestOneMoveMakesUpALongLoss(t *testing.T) {
+	const loss = 3 * time.Minute
+	for _, source := range []string{"hpet", "tsc"} {
+		v := newRig(t, process.TrackAuto).ticking(source)
+		before := v.lag()
+		v.pause()
+		v.clock.due += loss
+		next := v.successor()
+		require.NoError(t, next.Restore(t.Context()))
+		next.run()
+		next.comesToLag(before - loss)
+
+		next.pause()
+		time.Sleep(2 * time.Second) // as in a move that is given up
+		next.Resume()
+		next.comesToLag(before - loss)
+	}
+}
