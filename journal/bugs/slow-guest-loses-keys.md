@@ -20,8 +20,9 @@
 
 Clicks were lost in the same way. A press now waits as a key does, since the PS/2 mouse shares the controller. No pointer event is sent while QEMU has yet to read the last, so one that stood still gets no burst.
 
-**What is left.** The virtio tablet's queue is not watched. A guest whose processors stall while the rest of QEMU runs can still lose clicks after about 20 pointer events.
+The virtio tablet's queue was not watched at first, so a guest whose processors stalled while the rest of QEMU ran lost all clicks after 16. The same look now reads that queue's two counters too. Motion alone would fill it, so every fourth event of the pointer waits as a press does.
+`x-query-virtio-queue-status` would not do: its count of the guest's buffers is only as new as QEMU's last need for one. `x-query-virtio-queue-element` reads the rings themselves.
 
-**Cost.** One or two calls of the monitor for each event, inside the gap of 10 ms. A guest that never reads its keyboard holds up the pointer once, for about two seconds.
+**Cost.** Up to three calls of the monitor for each stroke, inside the gap of 10 ms. A guest that never reads its keyboard or its tablet holds up the viewer once, for over ten seconds. That was two, which a starved guest could outlast.
 
-**Test.** `TestNoKeyOrClickIsLostWhileAGuestGetsNoCore`, seen to fail, and vnc/typeahead_test.go. That test's last step shows what is left, and is expected to fail.
+**Test.** `TestNoKeyOrClickIsLostWhileAGuestGetsNoCore`, seen to fail, and vnc/typeahead_test.go. Its last step used to wait for a key that was typed after the held clicks, which only their loss could let through. It now marks their end with a click.

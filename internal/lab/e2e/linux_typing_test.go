@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 	"github.com/driftdesk/driftdesk/internal/lab/testbed"
 )
 
@@ -59,18 +58,19 @@ func TestNoKeyOrClickIsLostWhileAGuestGetsNoCore(t *testing.T) {
 	starve(func() { click(left, clicks) })
 	g.eventually(func(c *assert.CollectT) { assert.Equal(c, clicks, presses(c, left)) })
 
-	// Masking the tablet's interrupts stands for processors that stall while the rest of QEMU runs. The key marks the end of the clicks.
+	// Masking the tablet's interrupts stands for processors that stall while the rest of QEMU runs. Motion alone would fill its queue too.
 	const setMSIX = `printf '\%o' | dd of=/sys/bus/pci/devices/0000:00:0a.0/config bs=1 seek=155`
 	_, err = shell.Run(fmt.Sprintf(setMSIX, 0xc0))
 	require.NoError(t, err)
+	for x := range byte(clicks) {
+		viewer.send([6]byte{pointerEvent, 0, 0, x})
+		time.Sleep(stall / clicks)
+	}
 	click(left, clicks)
-	viewer.press(enter)
-	_, err = shell.Run(fmt.Sprintf("head -n 1 <&3; "+setMSIX, 0x80))
+	click(right, 1) // which marks the end
+	time.Sleep(2 * stall)
+	_, err = shell.Run(fmt.Sprintf(setMSIX, 0x80))
 	require.NoError(t, err)
-	g.eventually(func(c *assert.CollectT) {
-		click(right, 1)
-		assert.Positive(c, presses(c, right))
-	})
-	heard := presses(t, left) - clicks
-	openbug.Shows(t, "slow-guest-loses-keys", func(t openbug.T) { require.Equal(t, clicks, heard) })
+	g.eventually(func(c *assert.CollectT) { assert.Equal(c, 1, presses(c, right)) })
+	require.Equal(t, 2*clicks, presses(t, left))
 }

@@ -9,6 +9,9 @@ const (
 	coldGap    = 50 * time.Millisecond
 	coldFor    = 300 * time.Millisecond
 
+	// freeMoves is how many events may follow one that has waited for the guest, before the next must.
+	freeMoves = 3
+
 	// buttons are the bits of a pointer event that can be held. A press of any other is a notch of a wheel.
 	buttons = 0b111
 
@@ -19,8 +22,9 @@ const (
 // point passes on a pointer event, unless it is too soon. None piles up for a QEMU that stands still, which would give the guest all at once.
 func (v *viewer) point(f *feed, event [6]byte) (done bool) {
 	now := time.Now()
-	presses := event[1]&^v.Pointer[1] != 0
-	if now.Before(f.nextPointer) || f.unread() > 0 || presses && !v.relay.typeahead.takesKey() {
+	ahead := &v.relay.typeahead
+	waits := event[1]&^v.Pointer[1] != 0 || ahead.moves >= freeMoves
+	if now.Before(f.nextPointer) || f.unread() > 0 || waits && !ahead.takesKey() {
 		return v.superseded(event)
 	}
 	if f.nextPointer = now.Add(pointerGap); now.Sub(f.opened) < coldFor {
@@ -33,8 +37,11 @@ func (v *viewer) point(f *feed, event [6]byte) (done bool) {
 	be.PutUint16(event[2:], uint16((x*((width+widthUnit-1)&^(widthUnit-1))+width/2)/width))
 	be.PutUint16(event[4:], min(be.Uint16(event[4:]), height-1))
 	v.comeBack(f)
-	if event[1] != v.Pointer[1] { // the mouse shares the keyboard's controller
-		v.relay.typeahead.add()
+	if ahead.moves++; waits {
+		ahead.moves = 0
+	}
+	if waits || event[1] != v.Pointer[1] {
+		ahead.add()
 	}
 	v.Pointer = event
 	f.send(event[:])

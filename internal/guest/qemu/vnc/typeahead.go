@@ -7,12 +7,13 @@ import (
 	"time"
 )
 
-// ignoredAfter is how many looks in a row may find keys unread before the guest is taken to ignore its keyboard.
+// ignoredAfter is how many looks in a row may find keys unread before the guest is taken to ignore its keyboard or its tablet.
 // The pointer waits behind a key, so keys then go on, and are lost as on a real machine. Looks are at least 2 ms apart.
 // They are counted in place of time, since a QEMU that stands still answers none.
-const ignoredAfter = 1000
+const ignoredAfter = 5000
 
-// A typeahead holds a key back until the guest has read those before it. The keyboard has room for five, and drops the rest.
+// A typeahead holds a stroke back until the guest has read those before it. The keyboard has room for five keys, and the tablet
+// for 16 clicks or moves, and each drops the rest. A stroke is a key, a click, or the pointer's first event after freeMoves others.
 type typeahead struct {
 	mu sync.Mutex
 
@@ -21,6 +22,7 @@ type typeahead struct {
 
 	unheeded int // looks
 	struck   time.Time
+	moves    int // of the pointer, since one last waited
 }
 
 func (t *typeahead) takesKey() bool {
@@ -38,7 +40,7 @@ func (t *typeahead) add() {
 // UsedWithin reports whether the guest has lately been sent a stroke.
 func (r *Relay) UsedWithin(d time.Duration) bool { return time.Since(r.typeahead.struck) < d }
 
-// KeyboardQuery returns nil unless the relay needs to know whether the keyboard is empty. The caller may then look,
+// KeyboardQuery returns nil unless the relay needs to know whether the keyboard and the tablet are empty. The caller may then look,
 // and give the answer from any goroutine, before it makes another look.
 func (r *Relay) KeyboardQuery() (answer func(empty bool)) {
 	t := &r.typeahead

@@ -2,6 +2,7 @@ package vnc
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -34,12 +35,13 @@ func TestAGuestThatIgnoresItsKeyboardHoldsUpNoInputForGood(t *testing.T) {
 
 func (r *rig) tellUnread(times int) {
 	r.until(func() bool {
-		if answer := r.relay.KeyboardQuery(); answer != nil {
+		for answer := r.relay.KeyboardQuery(); answer != nil && times > 0; times-- {
 			answer(false)
-			times--
 		}
 		return times == 0
 	})
+	time.Sleep(coldGap) // so that only the guest can hold the next event up
+	r.turn()
 }
 
 func TestAClickWaitsUntilTheGuestHasReadTheOneBefore(t *testing.T) {
@@ -49,6 +51,21 @@ func TestAClickWaitsUntilTheGuestHasReadTheOneBefore(t *testing.T) {
 	r.send(pointer(1, 0), pointer(0, 0), pointer(1, 0))
 	r.until(func() bool { return len(r.input) <= len(encode(pointer(1, 0))) })
 	r.tellUnread(ignoredAfter - 1)
+	require.NotEmpty(t, r.input)
+	r.unread = false
+	r.until(func() bool { return len(r.input) == 0 })
+}
+
+func TestMotionDoesNotFillTheQueueOfAGuestThatReadsNone(t *testing.T) {
+	r := typing(t)
+	r.until(r.relay.typeahead.takesKey)
+	r.unread = true
+	for x := range uint16(2*freeMoves + 1) {
+		r.send(pointer(0, x))
+		r.until(func() bool { return len(r.input) == 0 })
+	}
+	r.send(pointer(0, 0))
+	r.tellUnread(100)
 	require.NotEmpty(t, r.input)
 	r.unread = false
 	r.until(func() bool { return len(r.input) == 0 })
