@@ -264,6 +264,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [backup-mixes-two-stores](bugs/backup-mixes-two-stores.md) | A backup that was copied over a replica could mix two stores |
 | [backup-runbook-mixes-stores](bugs/backup-runbook-mixes-stores.md) | The runbook unpacked a backup over the old files |
 | [boot-crowd-stalls-disks](bugs/boot-crowd-stalls-disks.md) | Running desktops waited for their disks while many others booted |
+| [boot-loop-shown-running](bugs/boot-loop-shown-running.md) | A guest that reset without end was shown as running |
 | [both-leaders-off-wan](bugs/both-leaders-off-wan.md) | Two nodes that have both lost their WAN do not reach each other |
 | [brief-eio-reboots-desktop](bugs/brief-eio-reboots-desktop.md) | Six seconds of I/O errors at the host rebooted its desktop |
 | [broken-log-pipe-kills-daemon](bugs/broken-log-pipe-kills-daemon.md) | A daemon died when the reader of its log ended |

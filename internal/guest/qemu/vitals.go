@@ -32,6 +32,7 @@ type vitals struct {
 	// When the guest last restarted itself, by QEMU's clock: as of that answer, and as the relay has been told.
 	restarted atomic.Int64
 	told      int64
+	restarts  restarts
 }
 
 // checkVitals does what is due, and says why the guest does not really run, if it does not.
@@ -61,6 +62,8 @@ func (v *supervisor) checkVitals(now clock.Time) (trouble string) {
 		return guest.EmulatorHung
 	case w.halted.Load():
 		return "its QEMU keeps halting it"
+	case w.restarts.loop(now):
+		return "its guest keeps restarting itself, as when it has too little memory or a broken kernel"
 	case ignored >= deadAfter && v.users.lan.HasSpoken():
 		return "its guest has stopped answering on its network, and does not wake"
 	}
@@ -78,6 +81,7 @@ func (w *vitals) noteRestart(e *emulator) {
 func (v *supervisor) tellRestart() {
 	if at := v.vitals.restarted.Load(); at != v.vitals.told {
 		v.vitals.told = at
+		v.vitals.restarts.add(clock.Now())
 		v.users.screen.Restarted()
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -79,4 +80,13 @@ func TestARestartJustBeforeAPauseTurnsOffALockThatHasNoLight(t *testing.T) {
 	require.NoError(t, monitor.Await("RESET", func(qmp.Event) bool { return true }))
 	v.pause()
 	require.Zero(t, v.locks.On)
+}
+
+func TestAGuestThatResetsWithoutEndIsReported(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, process.TrackAuto)
+	r.memory = MinMemory // too little for its kernel
+	v := r.create(false)
+	v.run()
+	require.Eventually(t, func() bool { return strings.Contains(v.Trouble(), "keeps restarting") }, patience, 10*time.Millisecond)
 }
