@@ -69,6 +69,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [dead-connections](dead-connections.md) | Noticing that a connection between nodes is dead |
 | [cutting-the-control-plane](cutting-the-control-plane.md) | Cutting the control plane by subject |
 | [outbox](outbox.md) | One outbox |
+| [old-ledgers](old-ledgers.md) | A ledger two versions behind only replays and upgrades |
 | [pinned-replay](pinned-replay.md) | Keeping old ledgers' replay fixed |
 | [vouching](vouching.md) | Confirming a lease without one's own clock |
 

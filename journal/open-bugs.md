@@ -14,7 +14,6 @@ The [README](../README.md#known-issues) has those with a test.
 - On crowded cores, a move stopped a busy emulated guest for 643 ms.
 - Under random faults, two stops were listed 0.6 and 1.4 s too short, and on crowded cores one move arrived 66 s after the last fault.
 - A reboot of 9.1 s was listed as 7.5 s, and a slow reader of a guest's port stalled for 18 s and was reset. Both were at 044f7a6.
-- At seed 789 of `TestRestoresDuringAnUpgradeLoseNoLaterCheckpoint`, a node that was dropped from a standby in protocol version 3, and taken back as the desktop arrived, lost its later checkpoint. The other two set theirs aside.
 - `TestElectionTakesUnderASecond` fails for about one seed in 400 when the leader is cut off inwards. `TestRandomRestoresLoseNoLaterCheckpoint` once had a site that was not back in 30 s, on a tree that was never merged.
 - `node remove` of a node whose disk hung once waited for over a minute.
 - On a machine with two to five times as much work as cores, `TestCancelInEveryStateTwiceAndRacingTheRelease` had no cancel that won its race of 20 ms, and `TestACrowdOfRequestsArrivesAndRebootsNobody` had a freeze of 591 ms. That build still paused on busy cores.
@@ -25,6 +24,4 @@ The [README](../README.md#known-issues) has those with a test.
 No tester has tried the fixes that followed 77613513. Readers of them left these, none of which is confirmed.
 
 - [A swapped disk](bugs/swapped-disk-boots-unnoticed.md) may still go unnoticed if the substitute's daemon restarts between being listed and its next logbook entry.
-- [A name sync](bugs/late-node-makes-upgrade-a-restore.md) gives the lower epoch until the upgrade ends, which may hide a real restore during an upgrade from protocol version 2.
-- [A failover](bugs/power-cut-waits-for-one-old-node.md) may not wait for the only node of a partly upgraded site that could show two restored disks.
 - [A collected handover](bugs/phantom-standby-confirms-assign.md) may be applied to a later desktop of the same name, and it is not known what 044f7a6 makes of a roll that has one.

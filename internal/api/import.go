@@ -43,8 +43,8 @@ func (s *server) ImportImage(ctx context.Context, stream *upload) (*apiv1.Import
 	if node := s.taker(ctx, stream.Msg()); node != "" {
 		return s.passUpload(ctx, node, stream)
 	}
-	stack := ledger.Image{Size: int64(page.Count(int64(size))) * page.Size}
-	if err := s.read(func(state *ledger.State) { stack.Private = header.GetPrivate() && state.Version >= ledger.Version5 }); err != nil {
+	stack := ledger.Image{Size: int64(page.Count(int64(size))) * page.Size, Private: header.GetPrivate()}
+	if err := s.current(); err != nil {
 		return nil, err
 	}
 	defer s.uploading(name)()

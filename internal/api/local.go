@@ -18,10 +18,28 @@ const (
 
 // read calls f on the site's loop, unless this node's ledger may be more than a lease old. f must not keep the state.
 func (s *server) read(f func(*ledger.State)) error {
-	if !s.Site.Read(f) {
-		return unavailable("node %s is not in touch with a majority of its site", s.self)
+	if s.Site.Read(f) {
+		return nil
 	}
-	return nil
+	var outdated error
+	if s.Site.Do(func() { outdated = s.Site.Agent.ErrIfOutdated(s.self.Site()) }); outdated != nil {
+		return unavailable("%v", outdated)
+	}
+	return unavailable("node %s is not in touch with a majority of its site", s.self)
+}
+
+// readEvenIfOutdated is read for the orders by which such a ledger gets rid of the nodes that hold it back.
+func (s *server) readEvenIfOutdated(f func(*ledger.State)) error {
+	var dormant bool
+	s.Site.Do(func() {
+		if dormant = s.Site.Agent.Dormant(); dormant {
+			f(s.Site.Agent.State())
+		}
+	})
+	if dormant {
+		return nil
+	}
+	return s.read(f)
 }
 
 // readLatest is read for a list, which must have every change that a caller has been told of, through whichever node.

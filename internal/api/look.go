@@ -52,14 +52,18 @@ func (s *server) countAt(ctx context.Context, site cluster.Site, q *apiv1.GetRev
 	if site != s.self.Site() {
 		return atSite(ctx, s, site, hedgeAfter, peer.GetRevision, q)
 	}
-	if err := s.crowd.admit(ctx, s.current); err != nil {
+	read := s.read
+	if q.GetSite() != "" { // which binds the loss of a node
+		read = s.readEvenIfOutdated
+	}
+	if err := s.crowd.admit(ctx, func() error { return read(func(*ledger.State) {}) }); err != nil {
 		return nil, err
 	}
 	if err := s.catchUp(ctx); err != nil {
 		return nil, err
 	}
 	r := revision{map[string]uint64{}, time.Now()}
-	failed := s.read(func(state *ledger.State) {
+	failed := read(func(state *ledger.State) {
 		if r.counts[key], err = count(state); q.GetSite() != "" {
 			r.at = state.AfterPauses(r.at)
 		}

@@ -91,7 +91,7 @@ func (s *server) loseNode(ctx context.Context, node cluster.Node, confirm bool, 
 	var p recovery.Plan
 	var c ledger.Command
 	var refusal error
-	err = s.read(func(state *ledger.State) {
+	err = s.readEvenIfOutdated(func(state *ledger.State) {
 		look := s.Site.Agent.Look()
 		if r != nil {
 			look.Index = r.counts[string(state.Site)]

@@ -108,9 +108,6 @@ func (s *server) JoinCluster(ctx context.Context, q *apiv1.JoinClusterRequest) (
 	}
 	var reached int // clients go by that, and take it for the whole cluster's for good
 	s.Site.Read(func(state *ledger.State) { reached = state.Version })
-	if s.Members.View().TakesKeys {
-		reached = max(reached, ledger.Version5)
-	}
 	if theirs := int(q.GetProtocol()); !wan.Compatible(wan.Version, theirs) || theirs < reached {
 		return nil, errorf(connect.CodeFailedPrecondition, "the new node speaks protocol version %d, and %s speaks %d: %w", theirs, s.self, wan.Version, wan.ErrVersion)
 	}

@@ -144,13 +144,7 @@ func (s *server) recoverHere(ctx context.Context, lost *apiv1.LostDesktop, c *ap
 				"start a node that has them, or import the same disk again as an image", lost.GetName())
 		}
 		var adopt ledger.Adopt
-		var guarded bool
-		s.Site.Do(func() {
-			adopt, guarded = s.Site.Agent.Copies().Adoption(lostOf(lost).Sighting()), s.Site.Agent.State().Guarded()
-		})
-		if !guarded { // such a ledger would forget a deletion
-			return ledger.Recover{}, fmt.Errorf("to recover desktop %s %w", lost.GetName(), ledger.ErrTooNew)
-		}
+		s.Site.Do(func() { adopt = s.Site.Agent.Copies().Adoption(lostOf(lost).Sighting()) })
 		if err := s.commit(ctx, adopt); err != nil {
 			return ledger.Recover{}, err
 		}

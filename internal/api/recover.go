@@ -210,6 +210,10 @@ func (s *server) recoverSite(ctx context.Context, accepted *acceptance) (consequ
 	if err != nil {
 		return nil, err
 	}
+	var outdated error
+	if s.Site.Do(func() { outdated = s.Site.Agent.ErrIfOutdated(s.self.Site()) }); outdated != nil && restart != nil {
+		return append(consequences, outdated.Error()), nil
+	}
 	p, _, err := s.planRepairs()
 	if err != nil {
 		return nil, err
@@ -232,7 +236,7 @@ func (s *server) recoverSite(ctx context.Context, accepted *acceptance) (consequ
 func (s *server) awaitRestart(ctx context.Context, r *recovery.Survey) error {
 	for began := time.Now(); ; {
 		joined := true
-		err := s.read(func(state *ledger.State) {
+		err := s.readEvenIfOutdated(func(state *ledger.State) {
 			for m := range r.Present {
 				joined = joined && (state.Live(m) || state.LockedOut(m.Node) || !slices.Contains(r.Survivors, m.Node))
 			}

@@ -59,6 +59,6 @@ func (s *server) retire(ctx context.Context, ids []pki.CredentialID) error {
 }
 
 func knowsOnly(site *apiv1.Site, lost []cluster.Site) bool {
-	return site.GetLeader() != "" && site.GetProtocol() >= ledger.Version5 &&
+	return site.GetLeader() != "" && site.GetProtocol() >= ledger.OldestServed &&
 		!slices.ContainsFunc(site.GetLostSites(), func(other string) bool { return !slices.Contains(lost, cluster.Site(other)) })
 }

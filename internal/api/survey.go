@@ -39,6 +39,8 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 	switch awaited := agent.Awaited(); {
 	case agent.Current():
 		status.Leader = string(agent.Leader())
+	case agent.Dormant():
+		alarm("%v", state.ErrIfOutdated())
 	case agent.Bereft() && len(awaited) == 0:
 		alarm("%s has lost its ledger, and no node that answers has one; if the site's data volumes are not mounted, mount them and restart the daemons; "+
 			"only if every ledger is gone for good, run 'driftdesk site recover %[1]s', which starts an empty one", s.self)
@@ -48,6 +50,11 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 		alarm("%s has restarted, and its ledger waits to hear from %s; %s", s.self, enumerate(awaited), silent.advice(awaited, goOn))
 	default:
 		alarm("%s is not in touch with a majority of its site, so these figures may be old; %s", s.self, silent.ofQuorum(agent.Votes).advice(s.Roster.Nodes(s.self.Site()), goOn))
+	}
+	for _, other := range state.Directory.Sites {
+		if err := agent.ErrIfOutdated(other); err != nil && agent.Current() {
+			alarm("%v", err)
+		}
 	}
 	if err := agent.DiskError(); err != nil {
 		alarm("%s cannot write to its disk: %v", s.self, err)
@@ -60,7 +67,7 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 	for _, node := range s.Roster.Nodes(state.Site) {
 		n, load := state.Nodes[node], state.Load(node)
 		status.Nodes = append(status.Nodes, &apiv1.Node{
-			Name: string(node), Up: n.Health == ledger.Up && (agent.Current() || node == s.self), Voter: agent.Votes(node), Release: n.Release,
+			Name: string(node), Up: n.Health == ledger.Up && (agent.Current() || agent.Dormant() || node == s.self), Voter: agent.Votes(node), Release: n.Release,
 			Draining: state.Draining(node), Lost: n.Health == ledger.Lost, Desktops: uint32(load.Desktops), MemoryBytes: uint64(n.Memory), MemoryUsedBytes: uint64(load.Memory),
 		})
 		if n.Health != ledger.Up && agent.Current() {
@@ -179,7 +186,6 @@ func outOfReach(state *ledger.State, d *ledger.Desktop) bool {
 	return d.InUse() && !d.Stopped && (d.Revoked || !state.Live(d.Host))
 }
 
-// mismatchTrouble goes by the desktop's own record, since a site in protocol version 3 may have heard of the mismatch, and reboots nothing.
 func mismatchTrouble(d *ledger.Desktop) string {
 	m := d.Mismatched(time.Now().Add(-rebootsWithin))
 	if m == nil || !d.InUse() {
@@ -310,10 +316,7 @@ func stuckOn(state *ledger.State, d *ledger.Desktop, silent silence) string {
 
 // beforeDisowning says what must happen, if anything, before a desktop that has no replica can be reported as lost.
 func beforeDisowning(state *ledger.State) string {
-	switch {
-	case !state.Guarded():
-		return "upgrade every node of this site, "
-	case state.Directory.Review.Round != 0:
+	if state.Directory.Review.Round != 0 {
 		return fmt.Sprintf("wait until this site has heard from %s, ", enumerate(state.Directory.Awaited))
 	}
 	return ""

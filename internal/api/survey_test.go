@@ -47,8 +47,6 @@ func TestAnAlarmSaysWhatMustComeBeforeARecovery(t *testing.T) {
 	require.Contains(t, stuckOn(state, d, silence{}), "checkpoint, run 'driftdesk site recover a'")
 	state.Directory.Review.Round, state.Directory.Awaited = 1, []cluster.Site{"b"}
 	require.Contains(t, stuckOn(state, d, silence{}), "wait until this site has heard from b, run")
-	state.Version--
-	require.Contains(t, stuckOn(state, d, silence{}), "upgrade every node of this site, run")
 }
 
 func TestAStoppedNodeThatHasNoVoteIsNoReasonToRecover(t *testing.T) {

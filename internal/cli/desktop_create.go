@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"io"
 
 	"github.com/spf13/cobra"
@@ -9,7 +8,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/show"
-	"github.com/driftdesk/driftdesk/internal/guest/choice"
 )
 
 func newDesktopCreateCommand() *cobra.Command {
@@ -40,11 +38,7 @@ a partition table or a file system only with --guest standin.`,
 		if err != nil {
 			return err
 		}
-		asked := wish.choose()
-		guest, err := spareDisk(cmd.Context(), api, asked, *image, site)
-		if err != nil {
-			return err
-		}
+		guest := wish.choose()
 		answer, err := api.CreateDesktop(cmd.Context(), &apiv1.CreateDesktopRequest{
 			RequestId: client.NewID(), Name: args[0], Site: site, Image: *image, User: *user, SameUser: *same,
 			Guest: guest.kind, MemoryBytes: guest.memory, GuestArgs: guest.args,
@@ -52,30 +46,9 @@ a partition table or a file system only with --guest standin.`,
 		if err != nil {
 			return err
 		}
-		if guest != asked {
-			show.Line(cmd.ErrOrStderr(), "%s", choice.Notice(*image, args[0]))
-		}
 		printNotice(cmd, answer)
 		return output(answer.GetDesktop(), func(w io.Writer) { printState(w, answer.GetDesktop()) })
 	})
-}
-
-// spareDisk keeps a stand-in that nobody has asked for off the disk, which a node of an earlier release would not. The node still chooses the kind.
-func spareDisk(ctx context.Context, api *client.Client, g guestChoice, image, site string) (guestChoice, error) {
-	_, cautious, _ := choice.Choose(choice.Content{}, g.args)
-	if g.kind != "" || cautious == "" || cautious == g.args {
-		return g, nil
-	}
-	found, err := api.FindImage(ctx, &apiv1.FindImageRequest{Name: image, Site: site})
-	if err == nil && found.GetImage() == nil { // a site that lacks it takes it from the one that is asked
-		found, err = api.FindImage(ctx, &apiv1.FindImageRequest{Name: image})
-	}
-	if found.GetImage() == nil {
-		return g, err
-	}
-	disk, err := inspect(ctx, api, found.GetImage())
-	_, g.args, _ = choice.Choose(disk, g.args) // which refuses no Args that say nothing
-	return g, err
 }
 
 // printNotice prints what an answer has to add, if it is of a kind that can.

@@ -70,11 +70,6 @@ With --yes, it changes nothing if a desktop would lose more than you last read o
 			return cmp.Or(output(result, func(w io.Writer) { printRecoveryPlan(w, lost, *discard) }),
 				exitf(exitRefused, "the plan gives up more of %s than any that was read on this machine, so nothing was done; to accept it as it is now, repeat the command", strings.Join(worse, ", ")))
 		}
-		if !*discard {
-			if api, err = api.Fencing(cmd.Context()); err != nil {
-				return fmt.Errorf("nothing has changed: %w", err)
-			}
-		}
 		failed := recoverAll(cmd.Context(), api, result.GetRecoveries(), *discard)
 		read.end(result.GetRecoveries())
 		if err := output(result, func(w io.Writer) { printRecoveries(w, result.GetRecoveries()) }); err != nil || failed == 0 {

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"errors"
-	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -167,31 +166,6 @@ func TestAnEmptyListOfLostDesktopsAcceptsNone(t *testing.T) {
 	require.Equal(t, exitRefused, invoke(t.Context(), "desktop recover --yes").code)
 	require.Nil(t, n.request())
 	succeed(t, "desktop recover --yes")
-}
-
-func TestARecoveryGoesToNoSiteOfAnEarlierReleaseWhileAnotherIsUpgraded(t *testing.T) {
-	for _, c := range []struct {
-		harbor, downtown uint32
-		takenBy          int
-	}{{4, 5, 1}, {5, 4, 0}} {
-		nodes, cluster := []*bereavedNode{{}, {}}, apitest.NewCluster(t)
-		for _, n := range nodes {
-			n.lost = []*apiv1.LostDesktop{lostAsOf("ann", 20)}
-			n.sites = []*apiv1.Site{{Name: "harbor", Protocol: c.harbor}, {Name: "downtown", Protocol: c.downtown}}
-		}
-		servers := []*httptest.Server{cluster.Add("harbor/n1", nodes[0]), cluster.Add("downtown/n1", nodes[1])}
-		settings, err := toml.Marshal(cluster.Settings)
-		require.NoError(t, err)
-		t.Setenv(clientVariable, writeFile(t, settings))
-		t.Setenv("XDG_CACHE_HOME", t.TempDir())
-
-		succeed(t, "desktop recover --yes --any-plan")
-		require.NotNil(t, nodes[c.takenBy].request())
-		servers[c.takenBy].CloseClientConnections()
-		servers[c.takenBy].Close()
-		require.NotZero(t, invoke(t.Context(), "desktop recover --yes --any-plan --retry-for 100ms").code)
-		require.Nil(t, nodes[1-c.takenBy].request())
-	}
 }
 
 // A fadingNode lists its site's nodes, and may fail every recovery by closing its server.

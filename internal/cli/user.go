@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
@@ -45,9 +44,7 @@ If a site does not answer, the command ends with code 4. The tokens end there as
 		var failure error
 		for _, d := range list.GetDesktops() {
 			answer, err := api.AssignDesktop(ctx, &apiv1.AssignDesktopRequest{Name: d.GetName(), Nobody: true, Seen: d.GetRevision()})
-			if d.GetDeletion() != nil && connect.CodeOf(err) == connect.CodeNotFound { // as a site in protocol version 4 answers
-				show.Line(cmd.ErrOrStderr(), "deleted desktop %s keeps its user: repeat the command once site %s has been upgraded", d.GetName(), d.GetSite())
-			} else if failure = cmp.Or(failure, err); err == nil {
+			if failure = cmp.Or(failure, err); err == nil {
 				printUser(out, answer.GetDesktop())
 			}
 		}

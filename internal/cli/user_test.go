@@ -14,7 +14,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 )
 
-// A leaversNode has one deleted desktop, whose user it cannot change, as in protocol version 4.
+// A leaversNode has one deleted desktop.
 type leaversNode struct {
 	fakeNode
 	userOfLost string
@@ -32,7 +32,7 @@ func (n *leaversNode) RevokeTokens(context.Context, *apiv1.RevokeTokensRequest) 
 }
 
 func (*leaversNode) AssignDesktop(context.Context, *apiv1.AssignDesktopRequest) (*apiv1.AssignDesktopResponse, error) {
-	return nil, connect.NewError(connect.CodeNotFound, errors.New("desktop old has been deleted"))
+	return &apiv1.AssignDesktopResponse{Desktop: &apiv1.Desktop{Name: "old"}}, nil
 }
 
 func (n *leaversNode) ListLostDesktops(context.Context, *apiv1.ListLostDesktopsRequest) (*apiv1.ListLostDesktopsResponse, error) {
@@ -49,11 +49,10 @@ func (n *leaversNode) removeSam(t *testing.T) outcome {
 	return invoke(t.Context(), "user remove sam")
 }
 
-func TestAUserIsRemovedDuringAnUpgrade(t *testing.T) {
+func TestAUserIsRemovedOnlyIfEverySiteAnswers(t *testing.T) {
 	o := new(leaversNode).removeSam(t)
 	require.Zero(t, o.code, o.stderr)
 	require.Contains(t, o.stdout, "user sam is removed")
-	require.Contains(t, o.stderr, "old keeps its user")
 	require.Equal(t, exitUnreachable, (&leaversNode{fakeNode: fakeNode{silent: []string{"west"}}}).removeSam(t).code)
 }
 

@@ -21,7 +21,7 @@ func (n *node) watchDetours(ctx context.Context) error {
 		n.site.Read(func(s *ledger.State) {
 			known := s.Nodes[n.cfg.Name]
 			word = s.DetoursOf(detoured, narrow)
-			news = s.Version >= ledger.Version4 && (!slices.Equal(word.To, known.Detours) || !slices.Equal(word.Narrow, known.Narrow))
+			news = !slices.Equal(word.To, known.Detours) || !slices.Equal(word.Narrow, known.Narrow)
 		})
 		if news {
 			_ = n.site.Apply(ctx, word) // the next round tries again

@@ -49,6 +49,8 @@ func (n *node) unready() error {
 		return errors.New("its certificate has ended")
 	case agent.DiskError() != nil:
 		return errors.New("it cannot write to its disk")
+	case agent.Dormant():
+		return errors.New("its site's ledger waits to be upgraded")
 	case !agent.Current() && len(agent.Awaited()) > 0:
 		return errors.New("it has restarted, and waits to hear from its site's other nodes")
 	case !agent.Current():

@@ -34,7 +34,7 @@ func (n *node) recordTraffic(ctx context.Context) error {
 		now := time.Now()
 		if start := now.Truncate(period).UnixMilli(); start != part.Start || now.Sub(recorded) >= recordTrafficEvery {
 			if !idle(part.In) || !idle(part.Out) {
-				_ = n.site.Apply(ctx, ledger.RecordTraffic{Traffic: part}) // refused only while some node runs an older release
+				_ = n.site.Apply(ctx, ledger.RecordTraffic{Traffic: part}) // the figures are only for reports
 			}
 			part, recorded = ledger.Traffic{Start: start, Length: period}, now
 		}

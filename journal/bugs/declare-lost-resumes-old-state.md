@@ -17,4 +17,4 @@
 
 **Test.** `TestADesktopThatHasWrittenAtALostSiteWaitsForLeaveAndResumesInAHigherEpoch` in the simulation, and `connect_doubt_test.go` on real nodes.
 
-**What is left.** A source whose ledger is in protocol version 4 resumes as before. Every node of such a ledger must apply the resumption as 044f7a6 does. `TestADesktopThatResumesInVersion4TakesAHigherEpoch` shows it, and is expected to fail.
+**What 7abad894 left.** A source whose ledger is in protocol version 4 resumes as before. Every node of such a ledger must apply the resumption as 044f7a6 does. A ledger below protocol version 5 now [only replays and upgrades](../old-ledgers.md), so that case is gone. `TestAnOldLedgerRunsNothingAndRefusesEveryOrder` shows the refusal.

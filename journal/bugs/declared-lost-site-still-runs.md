@@ -40,4 +40,4 @@ Each is an admin's order, is in the history, and states something false when it 
 - A site in version 4 recovers without waiting, unless [an upgraded site takes the order](loss-plan-promises-fence-in-upgrade.md). A loss that it has recorded counts as fenced there after its upgrade, though [not at the sites that it answers](upgrade-releases-unfenced-recovery.md). Its leases cannot say that it is new.
 - A sole survivor that was restored from snapshots, with its roster, does not know of sites that were added since, and so breaks step 2. If the restore shows, it needs `--switched-off`.
 
-`TestASiteInVersion4RecoversNoDesktopThatStillRuns` shows a case that is left, and is expected to fail.
+The first was left in 7abad894. A ledger below protocol version 5 now [only replays and upgrades](../old-ledgers.md), so that case is gone. `TestAnOldLedgerRunsNothingAndRefusesEveryOrder` shows the refusal.

@@ -12,4 +12,4 @@
 
 **Test.** `TestAResumedDesktopIsPausedForAStandbyThatItGotAfterItsCutover`, and `spec/doubt.pml`.
 
-**What is left.** The bug remains at [a source in protocol version 4](declare-lost-resumes-old-state.md). `TestADesktopThatResumesInVersion4ListsItsLaterStandby` shows it, and is expected to fail.
+**What 7abad894 left.** The bug remained at [a source in protocol version 4](declare-lost-resumes-old-state.md). A ledger below protocol version 5 now [only replays and upgrades](../old-ledgers.md), so that case is gone. `TestAnOldLedgerRunsNothingAndRefusesEveryOrder` shows the refusal.

@@ -10,4 +10,7 @@
 
 **Cost.** One more entry in the source's ledger for each move between sites, written during the freeze, and a checkpoint's description in each standby's record. Nothing waits for the entry, so it helps only if it has been committed, for which it has at least a round trip between the sites. A site in protocol version 4 relies on its host as before.
 
-**Test.** `TestASourceKeepsACheckpointThoughItsHostDoesNotHearTheVerdict`. `TestAVersion4SourceKeepsACheckpointThoughItsHostHasAPowerCut` is expected to fail. A power cut before the entry is committed has no test.
+**Test.** `TestASourceKeepsACheckpointThoughItsHostDoesNotHearTheVerdict`.
+
+**What 7abad894 left.** A source in version 4. A ledger below protocol version 5 now [only replays and upgrades](../old-ledgers.md), so that case is gone. `TestAnOldLedgerRunsNothingAndRefusesEveryOrder` shows the refusal.
+A power cut before the entry is committed still leaves that standby without a checkpoint until the next copy to it, and `desktop show` lists none. That has no test.

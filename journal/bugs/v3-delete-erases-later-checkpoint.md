@@ -11,6 +11,6 @@ Holding every deletion was tried first, and the simulation showed standbys that 
 
 **Cost.** The standby stays until then, and `desktop deleted` lists it.
 
-**What is left.** If one of the standby's nodes has no checkpoint from after the backup, it heeds the deletion for all. This takes a site that has not finished the upgrade before last.
+**What 7abad894 left.** If one of the standby's nodes has no checkpoint from after the backup, it heeds the deletion for all. This takes a site that has not finished the upgrade before last.
 
-**Test.** `TestADeletionSparesALaterCheckpointAtASiteThatCannotYetJudgeIt`. `TestADeletionSparesALaterCheckpointThatOneNodeOfAVersion3SiteLacks` shows what is left, and is expected to fail.
+**The end of it.** A ledger below protocol version 5 now [only replays and upgrades](../old-ledgers.md), so that case is gone. `TestAnOldLedgerRunsNothingAndRefusesEveryOrder` shows the refusal.

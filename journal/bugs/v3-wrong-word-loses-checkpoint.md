@@ -9,6 +9,6 @@
 **Tried.** Setting a checkpoint aside if it lacks one of the desktop's resumptions, whatever its epoch. That mended 4 of the 13 histories in 360 that failed, and was not kept. Two restores from one backup can make the very same resumption.
 The ledger's rules for version 3 cannot change, since older daemons apply the same entries. Refusing the word would leave such a site with no way to boot while another is silent.
 
-**What is left.** All of it. It takes a site that has not finished the upgrade before last, and a false word.
+**What 7abad894 left.** All of it. It takes a site that has not finished the upgrade before last, and a false word.
 
-**Test.** `TestAWrongWordAtAVersion3SiteCostsNoLaterCheckpoint` is expected to fail, and passes if the site is upgraded first. `TestRestoresDuringAnUpgradeLoseNoLaterCheckpoint` boots such sites early, and excuses only the checkpoints of the epoch that is used again.
+**The end of it.** A ledger below protocol version 5 now [only replays and upgrades](../old-ledgers.md), so that case is gone. `TestAnOldLedgerRunsNothingAndRefusesEveryOrder` shows the refusal.

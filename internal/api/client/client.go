@@ -38,7 +38,6 @@ type Client struct {
 	patience  time.Duration
 	onSilence func(error) bool  // may be nil
 	via       map[string]string // for the client files that it makes
-	upgrade   upgrade
 }
 
 type options struct {

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/rand"
 	"maps"
 	"slices"
 	"time"
@@ -24,10 +23,8 @@ func (c *Client) NewUserToken(ctx context.Context, user string, life time.Durati
 // NewTokenFor is NewUserToken for a caller that knows the user's desktops, each with its revision, so that every site need not be asked for them.
 // Its knowledge is partial if a site did not answer.
 func (c *Client) NewTokenFor(ctx context.Context, user string, life time.Duration, revisions map[string]string, partial bool) (config.Client, *apiv1.IssueTokenResponse, error) {
-	token, id, err := c.makeToken(ctx, life)
-	if err != nil {
-		return config.Client{}, nil, err
-	}
+	token, id := pki.NewUserToken(time.Now().Add(life))
+	var err error
 	var plan, answer *apiv1.IssueTokenResponse
 	desktops := slices.Sorted(maps.Keys(revisions))
 	if len(desktops) == 0 { // an order that named no desktop could not be bound to any
@@ -59,21 +56,9 @@ func (c *Client) planToken(ctx context.Context, user string, id pki.TokenID) (*a
 
 // CheckNewToken says why a user would be refused a token. It issues none.
 func (c *Client) CheckNewToken(ctx context.Context, user string, life time.Duration) error {
-	_, id, err := c.makeToken(ctx, life)
-	if err == nil {
-		_, err = c.planToken(ctx, user, id)
-	}
+	_, id := pki.NewUserToken(time.Now().Add(life))
+	_, err := c.planToken(ctx, user, id)
 	return err
-}
-
-// makeToken makes a user's token of the kind that the cluster takes.
-func (c *Client) makeToken(ctx context.Context, life time.Duration) (string, pki.TokenID, error) {
-	keys, err := c.issuesKeys(ctx)
-	token, id := pki.NewUserToken(time.Now().Add(life))
-	if !keys {
-		token, id = pki.NewBearerToken(id.Expires())
-	}
-	return token, id, err
 }
 
 // ExtendTokens has new tokens open the desktops that their users were given as they were issued, and names those. An empty user means any.
@@ -113,24 +98,13 @@ func RetryAfter(err error) time.Duration {
 
 // NewCredential issues an operator's token, and returns the settings that the operator needs. They hold its only copy.
 func (c *Client) NewCredential(ctx context.Context, operator string, role pki.Role, life time.Duration) (config.Client, *apiv1.Credential, error) {
-	keys, err := c.issuesKeys(ctx)
-	if err != nil {
-		return config.Client{}, nil, err
-	}
 	key := pki.NewKey()
-	q := &apiv1.IssueCredentialRequest{Operator: operator, Role: string(role), Expires: timestamppb.New(time.Now().Add(life))}
-	if public := key.Public(); keys {
-		q.PublicKey = public[:]
-	} else {
-		q.Secret = rand.Text()
-	}
+	public := key.Public()
+	q := &apiv1.IssueCredentialRequest{Operator: operator, Role: string(role), Expires: timestamppb.New(time.Now().Add(life)), PublicKey: public[:]}
 	answer, err := c.IssueCredential(ctx, q)
 	if err != nil {
 		return config.Client{}, nil, err
 	}
-	token := answer.GetToken()
-	if keys {
-		token = key.OperatorToken(token)
-	}
+	token := key.OperatorToken(answer.GetToken())
 	return config.Client{API: answer.GetAddresses(), Authority: c.route.transport.authority, Token: token, Via: c.via}, answer.GetCredential(), nil
 }

@@ -61,42 +61,13 @@ func TestATokenIsIssuedOnlyByBoundOrders(t *testing.T) {
 	require.Empty(t, node.seen)
 }
 
-// A relic says which protocol version another site speaks, and whether some credential is a key.
-type relic struct {
-	issuer
-	protocol uint32
-	signs    bool
-}
-
-func (r relic) Status(context.Context, *apiv1.StatusRequest) (*apiv1.StatusResponse, error) {
-	return &apiv1.StatusResponse{Sites: []*apiv1.Site{{Leader: "a/n1", Protocol: 5}, {Leader: "b/n1", Protocol: r.protocol}}}, nil
-}
-
-func (r relic) ListCredentials(context.Context, *apiv1.ListCredentialsRequest) (*apiv1.ListCredentialsResponse, error) {
-	return &apiv1.ListCredentialsResponse{Credentials: []*apiv1.Credential{{Signs: r.signs}}}, nil
-}
-
-func TestOnlyABearerInAnUpgradeIssuesBearerTokens(t *testing.T) {
-	for _, c := range []struct {
-		bearer bool
-		node   relic
-		key    bool
-	}{
-		{false, relic{protocol: 4}, true},
-		{true, relic{protocol: 4}, false},
-		{true, relic{}, false}, // a silent site
-		{true, relic{protocol: 4, signs: true}, true},
-		{true, relic{protocol: 5}, true},
-	} {
-		cluster := apitest.NewCluster(t)
-		if c.node.seen = make(chan string, 9); c.bearer {
-			cluster.Settings.Token = "from an earlier release"
-		}
-		cluster.Add("a/n1", c.node)
-		api := client.New(cluster.Settings)
-		issued, _, err := api.NewUserToken(t.Context(), "ann", time.Hour)
-		api.Close()
-		require.NoError(t, err)
-		require.Equal(t, c.key, pki.IsKey(issued.Token), "%+v", c)
-	}
+func TestEvenTheHolderOfABearerTokenIssuesKeys(t *testing.T) {
+	c := apitest.NewCluster(t)
+	c.Settings.Token = "from an earlier release"
+	c.Add("a/n1", issuer{seen: make(chan string, 9)})
+	api := client.New(c.Settings)
+	defer api.Close()
+	issued, _, err := api.NewUserToken(t.Context(), "ann", time.Hour)
+	require.NoError(t, err)
+	require.True(t, pki.IsKey(issued.Token))
 }

@@ -72,18 +72,12 @@ func (g *Guard) Recalled(answer []ledger.Revocation, owed []int) {
 }
 
 // Syncing is called as another site begins a name sync, and owes it users' records again.
-// One whose leader speaks protocol version 3 recalls nothing, and is owed all revocations instead.
-func (g *Guard) Syncing(site cluster.Site, recalls bool) {
+func (g *Guard) Syncing(site cluster.Site) {
 	if !g.node.Current() || g.node.Now() < g.repeated[site] {
 		return
 	}
 	g.repeated[site] = g.node.Now().Add(announceRepeat)
 	if len(g.node.State().RegisteredAt(site)) > 0 {
 		g.node.Propose(ledger.RetellUsers{Site: site}, nil)
-	}
-	if !recalls {
-		for some := range slices.Chunk(g.node.State().Revoked.All(), maxRevocations) {
-			g.node.Propose(ledger.Revoke{Revocations: some, Tell: []cluster.Site{site}}, nil)
-		}
 	}
 }

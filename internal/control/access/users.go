@@ -39,7 +39,7 @@ func (g *Guard) userLetters() (letters []outbox.Letter) {
 }
 
 func (g *Guard) usersCame(from cluster.Node, msg UserNews) {
-	if len(msg.Users) > maxUsers || !g.node.Current() || g.node.State().Version < ledger.Version4 {
+	if len(msg.Users) > maxUsers || !g.node.Current() {
 		return
 	}
 	users := ledger.Users{}

@@ -212,9 +212,6 @@ func (s *reaper) purge(from cluster.Node, p Purge) {
 	} else if s.twins[p.Name] == p.Sighting && rec.Site != p.Site && rec.Epoch < p.Epoch {
 		return // the standby is the real desktop's
 	} else if !s.node.State().Heeded(p.Sighting) {
-		if s.awaitsUpgrade(rec, p) {
-			return
-		}
 		if !s.folders.trace(ledger.Trace{Name: p.Name, ID: p.ID, Descent: p.Descent, Resumptions: p.Resumptions}, func() { s.purge(from, p) }) {
 			port.ProposeOnce(s.node, ledger.Purge{Sighting: p.Sighting}, nil)
 		}
@@ -223,18 +220,6 @@ func (s *reaper) purge(from cluster.Node, p Purge) {
 	} else if len(e.Nodes) == 0 {
 		s.node.Send(from, Purged{p.Sighting})
 	}
-}
-
-// awaitsUpgrade reports whether a deletion may cost a later checkpoint, which a ledger that cannot trace lineages would not set aside.
-// A node that has no part of the standby leaves that for the others to say.
-func (s *reaper) awaitsUpgrade(rec *ledger.Desktop, p Purge) bool {
-	if p.Deleted || s.node.State().Version >= ledger.Version4 || len(p.Descent.Lineage) == 0 || rec.Spec.ID != p.ID || len(rec.Replicas) == 0 {
-		return false
-	}
-	told := *rec
-	told.Traced, told.Lineage = p.Descent.Epoch, p.Descent.Lineage
-	kept, ok := s.folders.Checkpoint(p.Name, p.ID)
-	return ok && told.Undid(kept) || !slices.Contains(rec.Copies(), s.node.Self.Node)
 }
 
 // purgeResident takes news that another site has deleted a desktop which this one owns. Either that was a stale twin,

@@ -25,7 +25,7 @@ type Port interface {
 // Revocations are those that a name sync carries beside the names. They are an access.Guard's.
 type Revocations interface {
 	// Syncing says that another site has begun a name sync, and whether it asks for them in that.
-	Syncing(site cluster.Site, asks bool)
+	Syncing(site cluster.Site)
 
 	// Answer returns those that another site asks for, and Recalled takes those that one has sent.
 	Answer(access.Recall) []ledger.Revocation
@@ -112,7 +112,7 @@ func (d *Directory) Receive(from cluster.Node, msg any) {
 	case ListNames:
 		d.nameSync.asked(from, msg)
 		if msg.After == "" && msg.View == d.node.State().Directory.View {
-			d.nameSync.revocations.Syncing(from.Site(), msg.Recall.Asks)
+			d.nameSync.revocations.Syncing(from.Site())
 		}
 	case Declare:
 		d.declared(from, msg)

@@ -109,9 +109,9 @@ func (r *report) believe() {
 	}
 	var c ledger.Command
 	switch {
-	case r.node.State().Guarded() && r.proof != cluster.Proof{}:
+	case r.proof != cluster.Proof{}:
 		c = ledger.LoseSilentSite{Site: r.about, Look: r.daemon.Look(), Proof: r.proof}
-	case r.node.Roster.Emptied(r.about) && (r.node.State().Guarded() || !r.node.State().WaitsFor(r.about)): // an older ledger would end its doubts at once
+	case r.node.Roster.Emptied(r.about):
 		c = ledger.LoseSite{Site: r.about}
 	case r.node.State().MayHearOf(r.about):
 		c = ledger.LoseSite{Site: r.about, Hearsay: true}

@@ -40,7 +40,7 @@ type leftovers struct {
 
 func (l *leftovers) follow() {
 	state := l.node.State()
-	if state.Unconfirmed() || state.Version < ledger.Version5 {
+	if state.Unconfirmed() {
 		l.awaited = -1
 		return
 	}
@@ -104,11 +104,9 @@ func (l *leftovers) located(found Located) {
 }
 
 func (d *Directory) declared(from cluster.Node, c Declare) {
-	if d.node.State().Version >= ledger.Version5 {
-		port.ProposeOnce(d.node, ledger.Enlist{Name: c.Name, ID: c.ID, Site: from.Site()}, func(err error) {
-			if err == nil {
-				d.node.Send(from, Declared(c))
-			}
-		})
-	}
+	port.ProposeOnce(d.node, ledger.Enlist{Name: c.Name, ID: c.ID, Site: from.Site()}, func(err error) {
+		if err == nil {
+			d.node.Send(from, Declared(c))
+		}
+	})
 }

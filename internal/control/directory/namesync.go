@@ -31,7 +31,7 @@ type (
 		// Review, unless it is zero, asks for all names, for that round of a review (N4).
 		Review uint64 `cbor:",omitempty"`
 
-		// Recall asks for revocations too. A node of protocol version 3 sets none, and answers with none.
+		// Recall asks for revocations too.
 		Recall access.Recall `cbor:",omitzero"`
 	}
 

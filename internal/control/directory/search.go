@@ -77,7 +77,7 @@ type (
 		View      uint64 `cbor:",omitempty"`
 		Unsettled bool   `cbor:",omitempty"`
 
-		// Copyless means that the site is sure to have no standby. One in protocol version 4 never says so.
+		// Copyless means that the site is sure to have no standby.
 		Copyless bool `cbor:",omitempty"`
 
 		// Arriving means that it may yet come to the site from anywhere, by a cutover or a recovery (S5).

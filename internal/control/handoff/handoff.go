@@ -119,7 +119,7 @@ type (
 		// Lead is the most that the desktop had been paused when the first READY left.
 		Lead time.Duration
 
-		// Notice is the least time by which the first PREPARED left before the pause. Protocol version 4 leaves it zero.
+		// Notice is the least time by which the first PREPARED left before the pause.
 		Notice time.Duration
 	}
 

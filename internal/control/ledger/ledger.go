@@ -158,8 +158,8 @@ func (l *Ledger) Resubmit() {
 					b.Seen[i] = o.Seen
 				}
 			}
-			if c, ok := p.command.(novel); ok {
-				b.Needs[i] = c.needs()
+			if version := l.needs(p.command); version != 0 {
+				b.Needs[i] = version
 			}
 			b.Commands = append(b.Commands, commands.Append(nil, p.command))
 		}

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -54,16 +53,6 @@ func (c Mismatch) apply(t *txn) error {
 		}
 		return nil
 	})
-}
-
-// RebootFor returns what the desktop's host must propose before c, if anything. A ledger of protocol version 3 reboots nothing by itself.
-func (s *State) RebootFor(c Mismatch) (_ Reboot, needed bool) {
-	d := s.Desktop(c.Name)
-	if s.Version >= Version4 || d.Presence != Resident || c.ID != d.Spec.ID || len(d.Moves) == 0 {
-		return Reboot{}, false
-	}
-	m := cmp.Or(d.Move(c.MoveID), &d.Moves[0]) // if it is no longer kept, it came before that
-	return Reboot{Name: c.Name, Epoch: d.Epoch, Cause: causeMismatch}, d.Started && !d.Stopped && m.Reason != ReasonMismatch && !d.RebootedSince(m.Ended)
 }
 
 // Is reports whether two are of the same move.

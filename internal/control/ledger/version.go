@@ -90,14 +90,18 @@ func (s *State) admits(version int) error {
 	if version <= s.Version {
 		return nil
 	}
-	var behind []cluster.Node
+	return fmt.Errorf("this %w: it is part of protocol version %d, and %s is in %d until these have started on that, or been declared lost: %v", ErrTooNew, version, s.Site, s.Version, s.behind(version))
+}
+
+// behind returns the nodes that keep the ledger from a version.
+func (s *State) behind(version int) (nodes []cluster.Node) {
 	for node, n := range s.Nodes {
 		if n.Health != Lost && n.Version < version {
-			behind = append(behind, node)
+			nodes = append(nodes, node)
 		}
 	}
-	slices.Sort(behind)
-	return fmt.Errorf("this %w: it is part of protocol version %d, and %s is in %d until these have started on that, or been declared lost: %v", ErrTooNew, version, s.Site, s.Version, behind)
+	slices.Sort(nodes)
+	return nodes
 }
 
 // followable says why this daemon cannot follow the ledger, if it cannot.

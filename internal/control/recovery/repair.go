@@ -165,7 +165,7 @@ func WithoutAnyDisk(state *ledger.State) string {
 // Unbelieved reports whether an inbound attempt's replicas can all answer, and two of them may have lost an OPEN (Q2).
 func Unbelieved(state *ledger.State, d *ledger.Desktop) bool {
 	a := d.Attempt
-	return state.Version >= ledger.Version5 && a.Inbound() && len(SilentAmong(state, a.Replicas)) == 0 && len(slices.DeleteFunc(slices.Clone(a.Replicas), state.Live)) >= 2
+	return a.Inbound() && len(SilentAmong(state, a.Replicas)) == 0 && len(slices.DeleteFunc(slices.Clone(a.Replicas), state.Live)) >= 2
 }
 
 // SilentAmong returns the members' nodes that are not up and may yet be, sorted.

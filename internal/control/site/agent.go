@@ -158,6 +158,9 @@ func (a *Agent) Start() {
 	a.vitals = startVitals(a)
 	a.member.Start()
 	a.siteLeases.Start()
+	if len(a.cfg.Adopted) > 0 { // it gets no lease from nodes that are too old to talk to
+		a.cfg.Loop.After(consensus.Lease, func() { a.refusesToStart() })
+	}
 }
 
 // Close closes the agent's files, once the loop has stopped. Desktops go on running while their leases last.
@@ -221,7 +224,7 @@ func (a *Agent) changed(names []string) {
 	case a.joined != 0 && joined != a.joined:
 		a.quit(errors.New("another daemon has joined the site under this node's name"))
 		return
-	case joined == 0 || a.standing.Retired():
+	case joined == 0 || a.standing.Retired() || a.ledger.Outdated():
 		return
 	case a.joined == 0:
 		a.joined = joined

@@ -289,9 +289,7 @@ func (v *arrival) report(frozeAt, resumed clock.Time) {
 		measure()
 		return
 	}
-	if d.agent.ledger.Version >= ledger.Version5 {
-		closing.Report = &ledger.Report{Source: report.Source, Destination: report.Destination}
-	}
+	closing.Report = &ledger.Report{Source: report.Source, Destination: report.Destination}
 	d.agent.Propose(closing, nil)
 	warmUp := measure
 	if v.image.Warmed != nil {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
-	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
 // A boot that keeps failing, for whatever reason, raises an alarm and goes to another node (D6).
@@ -59,7 +58,7 @@ func (d *desktop) failingBoots() string {
 // crashLoop returns the ledger.Holdup's Loop. Once it has begun, only a process that lasts ends it, at whichever node.
 func (d *desktop) crashLoop() string {
 	switch f := d.failures; {
-	case d.record.Stopped || d.agent.ledger.Version < ledger.Version5:
+	case d.record.Stopped:
 		return ""
 	case d.machine != nil && (f.began == 0 || d.agent.now().Sub(f.began) >= bootedAfter):
 		return ""
@@ -76,7 +75,7 @@ func (d *desktop) bootHangs() bool {
 
 func (d *desktop) givesUpBooting() bool {
 	state, self, tried := d.agent.ledger, d.agent.cfg.Self.Node, d.agent.now().Sub(d.failures.since)
-	if !d.bootsFail() || tried < bootsFor || state.Version < ledger.Version5 {
+	if !d.bootsFail() || tried < bootsFor {
 		return false
 	}
 	failed := []cluster.Node{self}

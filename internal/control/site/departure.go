@@ -119,7 +119,7 @@ func (p *Departure) propose() {
 // receive takes a message of the attempt. PREPARED from another site counts once this one's ledger has it (M3).
 func (p *Departure) receive(from cluster.Member, msg handoff.Message) {
 	a := p.d.agent
-	if prepared, _ := msg.(handoff.Prepared); !prepared.Records || from.Node.Site() == a.site() || a.ledger.Version < ledger.Version5 {
+	if prepared, _ := msg.(handoff.Prepared); !prepared.Records || from.Node.Site() == a.site() {
 		p.source.Receive(a.now(), from, msg)
 	} else if came := a.now(); !p.noting {
 		p.noting = true
@@ -182,7 +182,7 @@ func (p *Departure) syncDrain() {
 		p.drained = nil
 		r := d.held.Replica()
 		done(r.Tree(), nil)
-		if a := d.record.Attempt; a != nil && !a.Inbound() && d.agent.ledger.Version >= ledger.Version5 {
+		if a := d.record.Attempt; a != nil && !a.Inbound() {
 			c := d.record.Checkpoint(r.Tree().Root(), d.agent.cfg.Loop.Wall().Add(-d.agent.now().Sub(p.pausedAt)))
 			c.Disk.At = d.record.Reached(r.Held())
 			p.noteDisk(ledger.NotePause{Name: d.name, Epoch: p.epoch, Checkpoint: c})
@@ -244,8 +244,7 @@ func (d *desktop) syncDeparture() {
 		return
 	}
 	if a := rec.Attempt; p.source == nil && a != nil && a.From == d.agent.cfg.Self {
-		prepare := handoff.Prepare{ID: handoff.ID{Desktop: d.name, Epoch: a.Epoch}, DesktopID: rec.Spec.ID, Stopped: rec.Stopped, History: rec.History}
-		prepare.Pairs = d.agent.ledger.Guarded()
+		prepare := handoff.Prepare{ID: handoff.ID{Desktop: d.name, Epoch: a.Epoch}, DesktopID: rec.Spec.ID, Stopped: rec.Stopped, History: rec.History, Pairs: true}
 		p.epoch, p.source = a.Epoch, handoff.NewSource(d.agent.now(), sourcePort{p}, a.To, prepare)
 		if p.reason != "" {
 			p.source.Abandon(p.reason)

@@ -26,7 +26,7 @@ func (h *Handle) ReportUnable(ctx context.Context, guests map[string]string) err
 func (h *Handle) ReportUnstored(ctx context.Context, layers []page.Hash) error {
 	var news bool
 	h.Read(func(state *ledger.State) {
-		news = state.Version >= ledger.Version5 && !slices.Equal(layers, state.Nodes[h.Agent.cfg.Self.Node].Unstored)
+		news = !slices.Equal(layers, state.Nodes[h.Agent.cfg.Self.Node].Unstored)
 	})
 	if !news {
 		return nil

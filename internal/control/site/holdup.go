@@ -84,10 +84,9 @@ func (a *Agent) followHoldups() {
 	}
 }
 
-// guestTrouble is empty in a ledger that is too old to record it.
 func (d *desktop) guestTrouble() string {
 	switch {
-	case d.record.Stopped || d.agent.ledger.Version < ledger.Version4:
+	case d.record.Stopped:
 	case d.machine != nil:
 		return d.machine.Trouble()
 	case d.record.Started && d.agent.cfg.Stragglers.mayBe(d.name):

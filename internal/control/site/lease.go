@@ -15,7 +15,10 @@ func (a *Agent) leased(until clock.Time) {
 		return
 	}
 	a.lease, a.outvoted = until, a.member.Outvote(a.isNewcomer) || a.now() < a.unbackedUntil
-	if a.joined == 0 {
+	if a.refusesToStart() {
+		return
+	}
+	if a.joined == 0 && !a.awaitsUpgrade() {
 		a.inherits = a.cfg.Intact && a.ledger.Guarded()
 		a.ledger.Join(a.member.Unbacked(), slices.Collect(maps.Values(a.met))...)
 		return
@@ -34,8 +37,9 @@ func (a *Agent) leased(until clock.Time) {
 		d.enlisted = d.leasing()
 		return !d.enlisted
 	})
-	a.failureDetector.leased()
-	a.grantor.Follow()
+	if a.failureDetector.leased(); a.joined != 0 {
+		a.grantor.Follow()
+	}
 }
 
 func (a *Agent) quit(err error) {

@@ -77,7 +77,7 @@ func (w *failureDetector) leased() {
 
 func (w *failureDetector) beat() {
 	a := w.a
-	beat, up := Heartbeat{Joined: a.joined, Sick: a.sick(), Lapse: w.lapse()}, a.ledger.Live(a.cfg.Self)
+	beat, up := Heartbeat{Joined: a.ledger.Joined(), Sick: a.sick(), Lapse: w.lapse()}, a.ledger.Live(a.cfg.Self)
 	for _, node := range a.cfg.Roster.Nodes(a.site()) {
 		if node == a.member.Leader() || !up {
 			a.Send(node, beat)

@@ -30,7 +30,7 @@ type mismatches struct {
 	node       *port.Node
 	sites, own *outbox.Outbox
 
-	// unrecorded are those that this node has found, and its ledger lacks. One in protocol version 3 never takes them.
+	// unrecorded are those that this node has found, and its ledger has yet to record.
 	unrecorded []ledger.Mismatch
 }
 
@@ -70,16 +70,7 @@ func (m *mismatches) came(msg Mismatch) {
 			m.node.Send(msg.From, MismatchHeard{msg.Mismatch})
 		}
 	}
-	reboot, needed := state.RebootFor(msg.Mismatch)
 	switch rec := state.Desktop(msg.Name); {
-	case needed && rec.Host.Node == m.node.Self.Node:
-		port.ProposeOnce(m.node, reboot, func(err error) {
-			if err == nil {
-				port.ProposeOnce(m.node, msg.Mismatch, confirm)
-			}
-		})
-	case needed:
-		m.node.Send(rec.Host.Node, msg)
 	case rec.Presence == ledger.Resident:
 		port.ProposeOnce(m.node, msg.Mismatch, confirm)
 	case state.Exists(rec):

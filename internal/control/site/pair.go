@@ -31,7 +31,7 @@ func (s sourcePort) Withdraw(reason string) {
 // testify adds to a replica's vote what its disk shows of the new host, and to PREPARED what the ledger will keep.
 func (v *arrival) testify(msg any) any {
 	if prepared, ok := msg.(handoff.Prepared); ok {
-		prepared.Records = v.d.agent.ledger.Version >= ledger.Version5
+		prepared.Records = true
 		return prepared
 	}
 	vote, ok := msg.(handoff.Vote)

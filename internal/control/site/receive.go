@@ -60,7 +60,7 @@ func (a *Agent) Receive(from cluster.Member, msg any) {
 			a.member.Receive(from.Node, msg)
 		}
 	default:
-		if a.joined != 0 {
+		if _, beat := msg.(Heartbeat); a.joined != 0 || beat && a.awaitsUpgrade() {
 			a.dispatch(from, local, msg)
 		}
 	}

@@ -45,7 +45,7 @@ func (w *failureDetector) followRoster() {
 			propose(ledger.LoseNode{Node: node})
 		}
 	}
-	if sites := a.cfg.Roster.Sites(); slices.ContainsFunc(sites, func(site cluster.Site) bool {
+	if sites := a.cfg.Roster.Sites(); a.joined != 0 && slices.ContainsFunc(sites, func(site cluster.Site) bool {
 		_, known := slices.BinarySearch(a.ledger.Directory.Sites, site)
 		return !known && !a.ledger.LostSites[site]
 	}) {

@@ -112,7 +112,7 @@ func (e *task) tally() {
 func (e *task) believesNoes() bool {
 	a, state := e.record.Attempt, e.agent.ledger.State
 	listed := count(a.Replicas, func(m cluster.Member) bool { return m.Incarnation != 0 && slices.Contains(e.settlement.noes, m) })
-	if listed >= len(a.Replicas)-1 || e.record.Leave.Epoch == a.Epoch || state.Version < ledger.Version5 {
+	if listed >= len(a.Replicas)-1 || e.record.Leave.Epoch == a.Epoch {
 		return true
 	}
 	e.readReplicas()
@@ -150,7 +150,7 @@ func (a *Agent) judged(from cluster.Node, v handoff.Verdict) {
 	switch {
 	case !rec.LeavingFor(from.Site()) || rec.Attempt.Epoch != v.Epoch:
 		confirm(nil)
-	case !v.Unknown || a.ledger.Version < ledger.Version5:
+	case !v.Unknown:
 		port.ProposeOnce(a.node, ledger.Close{Name: v.Desktop, Epoch: v.Epoch, Moved: v.Moved, Highest: v.Highest}, confirm)
 	case unknown.IsNews(rec):
 		port.ProposeOnce(a.node, unknown, nil)

@@ -45,7 +45,7 @@ func (u *urgency) weigh(a *Agent, found ledger.Ailment) ledger.Ailment {
 	if found.Cause != u.cause {
 		found.Reading = "its desktops cannot use it"
 	}
-	return ledger.Ailment{Cause: u.cause, Reading: found.Reading, Lasting: true, Urgent: a.ledger.Version >= ledger.Version5}
+	return ledger.Ailment{Cause: u.cause, Reading: found.Reading, Lasting: true, Urgent: true}
 }
 
 // longestFailing returns how far any desktop here is on its way to being given up for this node's disk.
@@ -60,7 +60,7 @@ func (a *Agent) longestFailing() (longest time.Duration) {
 
 // failsAlone reports whether this node has desktops and a disk that gives errors, while its partners' disks work.
 func (a *Agent) failsAlone() bool {
-	return a.DiskError() != nil && a.ledger.Version >= ledger.Version5 && !a.vitals.monitor.DisksAreOut() && a.hostsAny()
+	return a.DiskError() != nil && !a.vitals.monitor.DisksAreOut() && a.hostsAny()
 }
 
 // spillsRunOut reports whether writes will soon wait for a disk that hangs, while the partners' disks work.

@@ -55,13 +55,14 @@ type Holder struct {
 	strangers map[cluster.Site][]cluster.Site // of each grantor; a site that has come to know another does not forget it
 	heeding   []cluster.Site                  // found since the last round, for the ledger
 	noting    bool
+	behind    map[cluster.Site]bool
 
 	informed clock.Time // what Informed has found since the last round, since it is asked for each of a user's packets
 }
 
 // NewHolder returns a holder that has no lease, and takes none for longer than length.
 func NewHolder(node *port.Node, p Port, length time.Duration) *Holder {
-	return &Holder{node: node, port: p, length: length, ends: map[cluster.Site]clock.Time{}, told: map[cluster.Site]clock.Time{}, renewed: map[cluster.Site]clock.Time{}, strangers: map[cluster.Site][]cluster.Site{}}
+	return &Holder{node: node, port: p, length: length, ends: map[cluster.Site]clock.Time{}, told: map[cluster.Site]clock.Time{}, renewed: map[cluster.Site]clock.Time{}, strangers: map[cluster.Site][]cluster.Site{}, behind: map[cluster.Site]bool{}}
 }
 
 // Start begins to ask. The daemon need not have joined its site, so it has the leases by the time that it adopts its desktops.
@@ -133,9 +134,10 @@ func (h *Holder) Receive(from cluster.Node, msg any) {
 	local := from.Site() == h.node.Site()
 	switch msg := msg.(type) {
 	case directory.NotLost:
-		if !local && msg.For == "" { // from a site that records no leases yet
-			h.take(msg.Nonce, from.Site(), h.length, 0, msg.Strangers, true)
-		} else if !local {
+		if slices.ContainsFunc(h.rounds, func(r round) bool { return r.nonce == msg.Nonce }) {
+			h.behind[from.Site()] = msg.For == ""
+		}
+		if !local && msg.For != "" {
 			h.take(msg.Nonce, from.Site(), msg.Lease, 0, msg.Strangers, !msg.Owes)
 			if len(msg.Ended) == 0 && h.unnoted(from.Site()) {
 				h.heeding = append(ledger.Except(h.heeding, from.Site()), from.Site())

@@ -54,19 +54,13 @@ func (d *Depot) AwaitSecond(ctx context.Context, h *site.Handle, record *ledger.
 }
 
 // SecondFor is Second for a desktop that is coming into the site. It asks the desktop's peers, and if they cannot, the site's other nodes.
-// Nodes of protocol version 4 cannot be asked.
 func (d *Depot) SecondFor(ctx context.Context, h *site.Handle, name string, layers []page.Hash) error {
 	var peers, spares []cluster.Node
-	var version int
 	h.Do(func() {
 		state := h.Agent.State()
 		peers, spares = state.Seconders(state.Desktop(name), d.self)
-		version = state.Version
 	})
-	switch {
-	case version < ledger.Version5:
-		return nil
-	case len(peers)+len(spares) == 0:
+	if len(peers)+len(spares) == 0 {
 		return ErrNoSecondYet
 	}
 	err := d.Second(ctx, layers, peers)

@@ -18,7 +18,7 @@ import (
 // A node that never starts on this release holds its site's ledger in a version that no running node speaks.
 func TestAnOldLedgerIsUpgradedOnceItsDeadNodeIsLost(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{"5ede9da", "cf2d4c0"} {
+	for _, release := range []string{"5ede9da", "cf2d4c0", "044f7a6"} {
 		t.Run(release, func(t *testing.T) {
 			const dead = "north/3"
 			w, boot := unarchive(t, filepath.Join(storedDir, release+".zip"), dead)
@@ -34,8 +34,11 @@ func TestAnOldLedgerIsUpgradedOnceItsDeadNodeIsLost(t *testing.T) {
 				require.Equal(c, []int{wan.Version, wan.Version}, []int{version(c, south), version(c, west)})
 				assert.Contains(c, w.on(desk).run("site", "recover", "north/1", "--retry-for", "0s").stdout, dead+" may return later")
 			})
-			w.on(desk).run("site", "recover", "north/1", "--yes", "--any-plan") // restores the quorum, though such a ledger frees no failover
-			require.Less(t, version(t, north), ledger.GuardedSince)
+			const says = "only replays and upgrades.*start this release on " + dead
+			require.Regexp(t, says, w.must("site", "recover", "north/1", "--yes", "--any-plan")) // which restores the quorum
+			require.Less(t, version(t, north), ledger.OldestServed)
+			w.alarm(north, says)
+			require.Regexp(t, says, w.on("north/1").run("desktop", "stop", "alice", "--retry-for", "0s").stderr)
 
 			w.must("site", "declare-lost", dead, "--yes", "--any-plan")
 			d := w.desktop("alice")

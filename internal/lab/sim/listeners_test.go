@@ -8,7 +8,6 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
-	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/logbook"
 	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
@@ -48,39 +47,6 @@ func TestSoundDisksThatWaitForListenersBootWithNoAlarm(t *testing.T) {
 				release(s, heal)
 				s.runsOn("a", restWithin)
 				require.Zero(s, s.d.record.Doubted)
-			})
-		})
-	}
-}
-
-func TestAPowerCutWaitsForNoListenerThatKeepsNoLogbook(t *testing.T) {
-	for name, upgraded := range map[string]int{"an old site": 0, "a partly upgraded site": 1} {
-		t.Run(name, func(t *testing.T) {
-			playOn(t, config{sites: []int{3, 3}, failoverAfter: time.Minute, version: ledger.Version4}, *plays, func(s stage) {
-				s.upgrades(s.site("a")...)
-				s.upgrades(s.site("b")[:upgraded]...)
-				lose[logbook.Recalled](s, func(p packet) bool { return s.node(p.from.Node).speaks != 0 })
-				s.keepsWriting(soon)
-				s.powerCut("a", func(*node) {})
-				s.failsOver("a")
-			})
-		})
-	}
-}
-
-// Nobody can tell what the node that is down speaks.
-func TestAPowerCutWaitsForNoNodeOfASiteThatKeepsNoLogbooks(t *testing.T) {
-	for name, upgraded := range map[string]int{"an old site": 0, "a partly upgraded site": 1} {
-		t.Run(name, func(t *testing.T) {
-			playOn(t, config{sites: []int{3, 3}, failoverAfter: time.Minute, version: ledger.Version4}, *plays, func(s stage) {
-				s.upgrades(s.site("a")...)
-				s.upgrades(s.site("b")[:upgraded]...)
-				lose[logbook.Recalled](s, func(p packet) bool { return s.node(p.from.Node).speaks != 0 })
-				s.stormy = true
-				s.node("b/3").crash()
-				s.keepsWriting(soon)
-				s.cycles(s.site("a")...)
-				s.failsOver("a")
 			})
 		})
 	}

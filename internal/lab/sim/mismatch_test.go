@@ -81,15 +81,6 @@ func TestAMismatchEndsWithItsDesktop(t *testing.T) {
 	})
 }
 
-func TestAMismatchRebootsADesktopAtASiteInVersion3(t *testing.T) {
-	playOn(t, config{sites: []int{3, 3, 3}, failoverAfter: shortFailover, version: ledger.GuardedSince}, *plays, func(s stage) {
-		found := s.missWrite()
-		require.Equal(s, ledger.GuardedSince, s.node("b/1").daemon.agent.State().Version)
-		require.Equal(s, 1, s.report(found, func() {}))
-		require.NotNil(s, s.record("b/1").Mismatched(time.Time{}))
-	})
-}
-
 func TestAMoveIsUnverifiedUntilItsSourceHasAMatchWhereverTheDesktopGoes(t *testing.T) {
 	play(t, func(s stage) {
 		d, audited := s.node("a/1").daemon, func() {}

@@ -81,21 +81,3 @@ func TestAnErasureReachesACopyAtASiteThatKnowsItsNamesNewDesktop(t *testing.T) {
 		s.until(claim, 4*soon, func() bool { return len(n.aside(s.d)) == 0 })
 	})
 }
-
-func TestAnOnlySiteWithANodeBehindRevivesNoToken(t *testing.T) {
-	for _, restored := range []bool{true, false} {
-		playOn(t, config{sites: []int{3}, failoverAfter: shortFailover, version: ledger.Version4}, 1, func(s stage) {
-			token := s.issueAtA()
-			s.run(time.Second)
-			backups, disk := s.backups(), s.d.disk.clone()
-			s.upgrades(s.site("a")[:2]...)
-			s.goesBack(func(n *node) {
-				if restored {
-					n.fs, s.d.disk = backups[n], disk
-				}
-			})
-			require.Equal(s, ledger.Version4, s.state("a").Version)
-			require.Equal(s, !restored, s.opens(token))
-		})
-	}
-}

@@ -79,7 +79,7 @@ func TestADesktopThatWasDeletedWhileItsSourceWasInDoubtIsRecoveredAsDeleted(t *t
 }
 
 func TestTheCheckpointOfAPauseHasNoHandoverThatCameAfterIt(t *testing.T) {
-	for _, version := range []int{ledger.Version4, ledger.Version5} {
+	for _, version := range []int{ledger.Version5, ledger.Version6} {
 		cfg := withStandbys
 		cfg.version = version
 		playOn(t, cfg, *plays, func(s stage) {
@@ -93,18 +93,4 @@ func TestTheCheckpointOfAPauseHasNoHandoverThatCameAfterIt(t *testing.T) {
 			s.dropsStandbys()
 		})
 	}
-}
-
-func TestAVersion4SourceKeepsACheckpointThoughItsHostHasAPowerCut(t *testing.T) {
-	cfg := withStandbys
-	cfg.version = ledger.Version4
-	showsOn(t, cfg, "source-crash-leaves-no-checkpoint", "site a has its checkpoint", func(s stage, cut bool) {
-		pause, verdicts := s.leavesInDoubt()
-		if cut {
-			s.node("a/1").crash().heal()
-		}
-		verdicts.stop()
-		s.keeps(pause, 2)
-		s.dropsStandbys()
-	})
 }

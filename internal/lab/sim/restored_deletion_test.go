@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
-	"github.com/driftdesk/driftdesk/internal/control/copies"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
@@ -46,24 +45,6 @@ func TestADeletionRunsOutAfterAPowerCut(t *testing.T) {
 	})
 }
 
-func TestADeletionSparesALaterCheckpointAtASiteThatCannotYetJudgeIt(t *testing.T) {
-	playOn(t, beforeTheUpgrade, *plays, func(s stage) {
-		s.upgrades(s.site("a")...)
-		s.upgrades(s.site("b")[1:]...)
-		s.checkpoints()
-		backups, disk := s.backups(), s.d.disk.clone()
-		s.keepsWriting(time.Second)
-		s.checkpoints()
-		s.reboots(func(n *node) { n.fs, s.d.disk = backups[n], disk })
-		require.NoError(s, s.wait(s.d.trash(week)))
-		s.run(soon)
-		s.upgrades(s.site("b")[0])
-		s.run(soon)
-		s.hasSetLaterAside(s.site("b")[1:]...)
-		s.d.remove()
-	})
-}
-
 // diskImages are backups whose files cannot be told from the originals.
 func (w *world) diskImages() map[*node]*memfs.FS {
 	images := map[*node]*memfs.FS{}
@@ -98,12 +79,9 @@ func TestADeletionFromBeforeTheUpgradeDoesNotRunOut(t *testing.T) {
 	for name, c := range map[string]struct {
 		sites  []int
 		backUp func(*world) map[*node]*memfs.FS
-		speaks int // at one node, after the restore
 	}{
-		"snapshots":                       {[]int{3, 3}, (*world).diskImages, 0},
-		"snapshots, with a node behind":   {[]int{3, 3}, (*world).diskImages, ledger.Version4},
-		"snapshots of an only site":       {[]int{3}, (*world).diskImages, 0},
-		"an only site with a node behind": {[]int{3}, (*world).backups, ledger.Version4},
+		"snapshots":                 {[]int{3, 3}, (*world).diskImages},
+		"snapshots of an only site": {[]int{3}, (*world).diskImages},
 	} {
 		t.Run(name, func(t *testing.T) {
 			playOn(t, config{sites: c.sites, failoverAfter: shortFailover, version: ledger.Version4}, 1, func(s stage) {
@@ -111,34 +89,14 @@ func TestADeletionFromBeforeTheUpgradeDoesNotRunOut(t *testing.T) {
 				s.run(time.Second)
 				backups := c.backUp(s.world)
 				require.NoError(s, s.wait(s.d.restore()))
-				s.upgrades(s.nodes...)
-				s.node("a/3").speaks = c.speaks
+				for _, n := range s.nodes {
+					s.stormy, n.speaks = true, 0
+				}
+				s.cycles(s.nodes...)
+				s.rest()
 				s.powerCut("a", func(n *node) { n.fs = backups[n] })
 				s.until("it is kept", time.Minute, func() bool { return s.record("a/1").Deletion.Reprieved() })
 			})
 		})
 	}
-}
-
-func TestADeletionSparesALaterCheckpointThatOneNodeOfAVersion3SiteLacks(t *testing.T) {
-	showsOn(t, beforeTheUpgrade, "v3-delete-erases-later-checkpoint", "no copy is left", func(s stage, trigger bool) {
-		s.upgrades(s.site("a")...)
-		s.upgrades(s.site("b")[1:]...)
-		s.checkpoints()
-		backups, disk, lacking := s.backups(), s.d.disk.clone(), s.node("b/3")
-		s.keepsWriting(time.Second)
-		s.checkpoints()
-		s.reboots(func(n *node) { n.fs, s.d.disk = backups[n], disk })
-		if trigger {
-			lacking.crashOnto(backups[lacking]).heal()
-		}
-		others := lose[copies.Purge](s, func(p packet) bool { return p.to != lacking })
-		require.NoError(s, s.wait(s.d.trash(week)))
-		s.run(soon)
-		others.stop()
-		s.upgrades(s.site("b")[0])
-		s.run(soon)
-		require.NotEmpty(s, s.node("b/2").aside(s.d), "no copy is left")
-		s.d.remove()
-	})
 }

@@ -22,7 +22,6 @@ type saga struct {
 	past    roots           // the checkpoints of the present disk's past
 	known   roots           // all that there have been
 	undone  map[*node]roots // those that a restore has left as the only copies of some writes
-	exposed roots           // those of them that the open bug v3-wrong-word-loses-checkpoint can replace
 	backups []siteBackup    // of the desktop's site, since it came there
 }
 
@@ -45,7 +44,7 @@ func TestRandomRestoresLoseNoLaterCheckpoint(t *testing.T) {
 }
 
 func newSaga(s stage) *saga {
-	g := &saga{stage: s, past: roots{}, known: roots{}, exposed: roots{}, undone: map[*node]roots{}}
+	g := &saga{stage: s, past: roots{}, known: roots{}, undone: map[*node]roots{}}
 	g.backUp()
 	return g
 }
@@ -93,13 +92,12 @@ func (g *saga) refresh() {
 func (g *saga) restore() {
 	b := pick(g.world, g.backups...)
 	g.past = maps.Clone(b.past)
-	epochs := map[page.Hash]cluster.Epoch{}
 	for _, n := range g.nodes {
 		if g.undone[n] == nil {
 			g.undone[n] = roots{}
 		}
 		if c, ok := g.checkpointIn(n, n.daemon.agent.Copies().Dir(g.d.name, g.d.id)); ok {
-			g.undone[n][c.Root], epochs[c.Root] = true, c.Epoch
+			g.undone[n][c.Root] = true
 		}
 		maps.DeleteFunc(g.undone[n], func(root page.Hash, _ bool) bool { return g.past[root] })
 	}
@@ -109,11 +107,6 @@ func (g *saga) restore() {
 		return
 	}
 	b.restoreUnseen() // so that it boots before the review has shown anything
-	for root, epoch := range epochs {
-		if epoch == g.d.record.Epoch && !g.past[root] && g.state(g.d.record.Site).Version < ledger.Version4 {
-			g.exposed[root] = true
-		}
-	}
 }
 
 // restart cuts the site's power, and may put one node back to any of its backups.
@@ -172,7 +165,7 @@ func (g *saga) judge() {
 			held[c.Root], g.past[c.Root], g.known[c.Root] = true, g.past[c.Root] || !g.known[c.Root], true
 		}
 		for root := range g.undone[n] {
-			require.True(g, held[root] || g.exposed[root], "%s has lost a checkpoint whose writes a restore had undone", n)
+			require.True(g, held[root], "%s has lost a checkpoint whose writes a restore had undone", n)
 		}
 	}
 }

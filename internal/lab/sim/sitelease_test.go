@@ -236,19 +236,6 @@ func TestASiteTakesNoDesktopThatItCouldNotRun(t *testing.T) {
 	})
 }
 
-func TestSitesOfTheLastReleasePauseNoDesktopOfAnUpgradedOne(t *testing.T) {
-	cfg := leasing(3)
-	cfg.version = ledger.Version4
-	playOn(t, cfg, *plays, func(s stage) {
-		s.tour("b")
-		s.upgrades(s.site("b")...)
-		s.run(2 * shortSiteLease)
-		s.keepsWriting(time.Second)
-		s.neverRebooted()
-		s.dropsStandbys()
-	})
-}
-
 func TestALeaseIsWaitedOutThoughTheSettingHasBeenShortenedSince(t *testing.T) {
 	playOn(t, leasing(4), *plays, func(s stage) {
 		d := newDisaster(s)

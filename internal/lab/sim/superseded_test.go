@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -9,14 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
-	"github.com/driftdesk/driftdesk/internal/base/page"
-	"github.com/driftdesk/driftdesk/internal/control/copies"
 	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
-	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
 // backsUp returns a function that restores the desktop's site to now.
@@ -246,47 +242,6 @@ func TestAnErasureThatOvertakesASweepDropsNoLaterCheckpoint(t *testing.T) {
 		deaf.stop()
 		s.rest()
 		s.hasSetLaterAside(s.site("b")...)
-		s.d.remove()
-	})
-}
-
-// The standby's site has yet to be upgraded, so its ledger cannot tell a node which has missed the next checkpoint.
-func TestABorrowedCheckpointReplacesNoLaterOne(t *testing.T) {
-	playOn(t, beforeTheUpgrade, *plays, func(s stage) {
-		s.upgrades(s.site("a")...)
-		restore := s.backsUp()
-		s.keepsWriting(time.Second)
-		s.checkpoints()
-		restore()
-		s.rest()
-		s.stormy, s.doubtful = true, true
-		keeper, late := s.node(s.record("b/1").Host.Node), s.node(s.record("b/1").Replicas[2].Node)
-		unheard, since := lose[copies.Checkpoint](s, to(string(late.name))), wall(s.now)
-		s.await(restWithin, func() error {
-			s.d.copyAhead("b")
-			if c, _ := keeper.daemon.agent.Copies().Checkpoint(s.d.name, s.d.id); c.At.Before(since) {
-				return errors.New("the keeper has no new checkpoint")
-			}
-			return nil
-		})
-		s.run(time.Second)
-		var zeros []store.Block // so that the node cannot make the checkpoint from its own replica
-		for n := range page.Count(s.d.spec().DiskBytes) {
-			zeros = append(zeros, store.Block{Number: page.Number(n), Hash: page.Zero})
-		}
-		keeper.daemon.post(func() { keeper.daemon.agent.Feed(s.d.name, s.record("b/1").Term, zeros, s.must) })
-		s.run(soon)
-		require.Empty(s, late.aside(s.d))
-
-		late.daemon.send(keeper.name, copies.AskKept{Desktop: s.d.name, ID: s.d.id})
-		borrow := copies.Borrow{Desktop: s.d.name, ID: s.d.id, Manifest: next[copies.Kept](s).Manifest, Lenders: []cluster.Node{keeper.name}}
-		for range 2 {
-			keeper.daemon.send(late.name, borrow)
-			s.run(time.Second)
-		}
-		unheard.stop()
-		s.hasSetLaterAside(s.site("b")...)
-		s.upgrades(s.nodes...)
 		s.d.remove()
 	})
 }

@@ -107,7 +107,7 @@ type (
 		Wait  string      // what would hold a move up
 	}
 
-	// Working says that an answer will take longer, as while a layer is fetched or cores are short. Before protocol version 4 it may come only before a welcome.
+	// Working says that an answer will take longer, as while a layer is fetched or cores are short.
 	Working struct{}
 
 	// Redirect ends the session.

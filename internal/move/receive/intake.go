@@ -219,9 +219,7 @@ func (in *intake) follow(ctx context.Context) error {
 			}
 		}
 	})
-	if in.conn.Version() >= ledger.Version4 {
-		defer reassure(ctx, in.effort.slow, in.write)()
-	}
+	defer reassure(ctx, in.effort.slow, in.write)()
 	for {
 		var err error
 		in.effort.rest()
@@ -303,6 +301,10 @@ func (in *intake) allowed(placed bool) (err error) {
 	in.Site.Do(func() {
 		state := in.Site.Agent.State()
 		d := state.Desktop(in.name)
+		if outdated := in.Site.Agent.ErrIfOutdated(in.from.Site()); outdated != nil {
+			err = protocol.Refuse("%v", outdated)
+			return
+		}
 		if in.local || d.Attempt != nil || d.Presence == ledger.Resident {
 			return
 		}

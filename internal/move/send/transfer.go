@@ -168,6 +168,10 @@ func (t *transfer) connect(ctx, turn context.Context, load bool) (exact bool, er
 // announce tells the ledger of a site before anything is sent there.
 func (t *transfer) announce(ctx context.Context) error {
 	cfg, name, site := t.sender.mover.cfg, t.sender.source.Record.Name, t.sender.to.site
+	var outdated error
+	if cfg.Site.Do(func() { outdated = cfg.Site.Agent.ErrIfOutdated(site) }); outdated != nil {
+		return protocol.Refuse("%v", outdated)
+	}
 	if site == cfg.Self.Site() || slices.Contains(cfg.Site.Record(name).Standbys, site) {
 		return nil
 	}

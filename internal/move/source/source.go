@@ -126,16 +126,15 @@ func (s *Source) Hurry(on bool) {
 // Hello returns the start of a session's first frame.
 func (s *Source) Hello(on cluster.Node, worth float64) protocol.Hello {
 	r := s.Record
-	var pairs bool
 	var standbys []cluster.Site
 	s.cfg.Site.Do(func() {
 		state := s.cfg.Site.Agent.State()
 		if now := state.Desktop(r.Name); now.Presence == ledger.Resident && now.Epoch == r.Epoch && !now.Held {
 			r = now // a sighting can rise within an epoch, and a site that has heard the new one refuses the old
 		}
-		pairs, standbys = state.Guarded(), state.Desktop(r.Name).Standbys
+		standbys = state.Desktop(r.Name).Standbys
 	})
-	return protocol.Hello{Pairs: pairs, Standbys: standbys, Sighting: r.Sighting(), Spec: r.Spec, Stopped: r.Stopped, On: on, Worth: worth, Size: s.overlay.Store().Bytes() + r.Spec.MemoryBytes/4}
+	return protocol.Hello{Pairs: true, Standbys: standbys, Sighting: r.Sighting(), Spec: r.Spec, Stopped: r.Stopped, On: on, Worth: worth, Size: s.overlay.Store().Bytes() + r.Spec.MemoryBytes/4}
 }
 
 // Scan returns the desktop's hashes, and notes which pages keep changing unless it is in a hurry.

@@ -42,7 +42,7 @@ type TokenID [digestSize + expirySize]byte
 // NewUserToken makes a token that opens nothing until its ID has been recorded.
 func NewUserToken(expires time.Time) (string, TokenID) { return NewKey().UserToken(expires) }
 
-// NewBearerToken is NewUserToken for a cluster that still has nodes of protocol version 4.
+// NewBearerToken makes a token as releases before protocol version 5 did, whose tokens still work. Only tests call it.
 func NewBearerToken(expires time.Time) (string, TokenID) {
 	secret := make([]byte, secretSize)
 	_, _ = rand.Read(secret) // never fails

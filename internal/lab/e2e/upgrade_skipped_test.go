@@ -1,0 +1,55 @@
+//go:build external
+
+package e2e
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// The last node of south is never upgraded, and holds its site's ledger in version 4.
+func TestARunningClusterIsNotUpgradedPastARelease(t *testing.T) {
+	older, last, built := releaseBinary(t, "testdata/release/044f7a6.tar.gz"), lastReleaseBinary(t), buildDriftdesk(t, repository)
+	w, install := onBinary(t, older)
+	bob, eve := w.idle("bob").open(baseImage(baseKey)), w.idle("eve")
+	move(eve, south)
+	bob.scribble()
+
+	host := bob.host()
+	install(built)
+	w.hit(w.StopDaemon, host)()
+	w.eventually(func(c *assert.CollectT) {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		require.ErrorContains(c, w.exits[host], "finish the upgrade to version 5 first")
+		delete(w.exits, host)
+	})
+
+	install(last)
+	w.hit(w.StopDaemon, host)()
+	for _, node := range slices.Concat(w.Nodes(north), w.Nodes(west), w.Nodes(south)[:2]) {
+		w.restart(node)
+	}
+	install(built)
+	for _, node := range w.Nodes(north) {
+		w.restart(node)
+	}
+	const cause = "the ledger of site south is older than protocol version 5"
+	w.alarm(north, cause)
+	shell := w.on(w.Nodes(west)[0]) // which can speak to every node
+	for name, to := range map[string]string{"bob": "south", "eve": "north"} {
+		o := shell.run("move", name, to)
+		require.NotZero(t, o.code)
+		require.Contains(t, o.stdout+o.stderr, cause)
+	}
+
+	install(last)
+	w.restart(w.Nodes(south)[2])
+	w.whole()
+	move(eve, north)
+	move(bob.desktop, south)
+	bob.open(bob.want).compare()
+}
