@@ -32,7 +32,9 @@ From those 40,054 logs, a greedy cover picked the fewest bytes that reach each c
 | cf2d4c0 | 10,295 | 66 | 3,563 | 55 |
 | bd0bd81 | 21,208 | 115 | 5,860 | 79 of 85 |
 
-They take 650 kB and 8 core-seconds. They do not reach every branch, so they catch a careless change and prove nothing.
+7abad894's 124 logs came from 2,380 of its simulated scripts, by a greedy cover of the ledger's blocks of code. They reach 65% of that package's statements, which include all that only reads.
+
+The first three take 650 kB and 8 core-seconds. They do not reach every branch, so they catch a careless change and prove nothing.
 
 ## Founding in the present version
 

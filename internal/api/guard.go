@@ -45,6 +45,9 @@ type right struct {
 	// anytime lets a node answer although its site has no quorum, or is still forming.
 	anytime bool
 
+	// outdated lets a node answer although its ledger waits to be upgraded.
+	outdated bool
+
 	// uploads means that the request is a stream, of any length.
 	uploads bool
 
@@ -95,6 +98,7 @@ var rights = map[string]right{
 	apiv1.DriftdeskServiceExportDiskProcedure:        {opens: true},
 	apiv1.DriftdeskServiceAssignDesktopProcedure:     {opens: true},
 	apiv1.DriftdeskServiceIssueTokenProcedure:        {opens: true},
+	apiv1.DriftdeskServiceDeclareLostProcedure:       {outdated: true},
 	apiv1.DriftdeskServiceRecoverSiteProcedure:       {anytime: true},
 	apiv1.DriftdeskServiceListMembersProcedure:       {role: pki.Viewer, anytime: true},
 	apiv1.DriftdeskServiceInviteNodeProcedure:        {anytime: true, opens: true},
@@ -137,7 +141,7 @@ func (s *server) guard(next http.Handler) http.Handler {
 		}
 		if err == nil && !rights[r.URL.Path].anytime {
 			if err = s.forming(s.self.Site()); err == nil {
-				if err = s.crowd.admit(r.Context(), s.current); err != nil {
+				if err = s.crowd.admit(r.Context(), func() error { return s.fitFor(rights[r.URL.Path]) }); err != nil {
 					w.Header().Set(client.TryAnotherHeader, "1")
 				}
 			}

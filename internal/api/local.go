@@ -42,6 +42,14 @@ func (s *server) readEvenIfOutdated(f func(*ledger.State)) error {
 	return s.read(f)
 }
 
+// fitFor says why this node cannot take a call that needs its ledger, if it cannot.
+func (s *server) fitFor(r right) error {
+	if r.outdated {
+		return s.readEvenIfOutdated(func(*ledger.State) {})
+	}
+	return s.current()
+}
+
 // readLatest is read for a list, which must have every change that a caller has been told of, through whichever node.
 func (s *server) readLatest(ctx context.Context, f func(*ledger.State)) error {
 	if s.Site.Refresh(ctx); ctx.Err() != nil {

@@ -12,6 +12,7 @@ import (
 
 // The last node of south is never upgraded, and holds its site's ledger in version 4.
 func TestARunningClusterIsNotUpgradedPastARelease(t *testing.T) {
+	t.Parallel()
 	older, last, built := releaseBinary(t, "testdata/release/044f7a6.tar.gz"), lastReleaseBinary(t), buildDriftdesk(t, repository)
 	w, install := onBinary(t, older)
 	bob, eve := w.idle("bob").open(baseImage(baseKey)), w.idle("eve")
