@@ -277,6 +277,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [busy-vm-stopped-by-move](bugs/busy-vm-stopped-by-move.md) | A move kept stopping a virtual machine whose disk was busy |
 | [call-signed-for-a-witness](bugs/call-signed-for-a-witness.md) | A call was signed for each node that its client only asked about another |
 | [cancelled-dials-cause-detour](bugs/cancelled-dials-cause-detour.md) | Cancelled dials sent a healthy path on a detour |
+| [cancelled-move-listed-superseded](bugs/cancelled-move-listed-superseded.md) | A cancelled move was listed as superseded |
 | [cancelled-move-pins-standby](bugs/cancelled-move-pins-standby.md) | The standby of a cancelled move does not give way to a full disk |
 | [cancelled-move-returns-after-rescue](bugs/cancelled-move-returns-after-rescue.md) | A move that had given way to a rescue could not be cancelled |
 | [cancelled-upload-outlives-desktop](bugs/cancelled-upload-outlives-desktop.md) | A cancelled upload went on for most of a minute |
@@ -331,6 +332,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [damaged-standby-folder-stays](bugs/damaged-standby-folder-stays.md) | A folder that nothing needed could stay on a node |
 | [datagram-replayed-after-restart](bugs/datagram-replayed-after-restart.md) | A recorded datagram is accepted once more after a restart |
 | [dead-client-blocks-console](bugs/dead-client-blocks-console.md) | A client that died in a paste blocked the console |
+| [dead-leader-understates-reboot](bugs/dead-leader-understates-reboot.md) | A dead leader's desktops had their stop listed too short |
 | [dead-site-holds-uplink](bugs/dead-site-holds-uplink.md) | Moves to a dead site took the uplink |
 | [dead-site-keeps-client](bugs/dead-site-keeps-client.md) | `connect` took ten seconds to leave a site that had died |
 | [dead-sockets-block-each-other](bugs/dead-sockets-block-each-other.md) | Commands that started together failed to replace their dead sockets |
@@ -608,6 +610,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [out-of-reach-lists-healthy](bugs/out-of-reach-lists-healthy.md) | A search listed desktops at a dead site that had left it |
 | [outage-makes-user-a-newcomer](bugs/outage-makes-user-a-newcomer.md) | A user whose site was down was taken for a newcomer |
 | [outage-revives-leavers-token](bugs/outage-revives-leavers-token.md) | A silent site let a leaver's token into a newcomer's desktop |
+| [outage-shown-as-queue](bugs/outage-shown-as-queue.md) | A move showed its destination's outage as a queue, and long after its end |
 | [outage-splits-tokenless-user](bugs/outage-splits-tokenless-user.md) | A user with no live token was taken for a newcomer while their site was down |
 | [outlived-ledger-disowns-desktops](bugs/outlived-ledger-disowns-desktops.md) | A forced ledger that later gave way had disowned live desktops |
 | [outward-answer-cut-by-reset](bugs/outward-answer-cut-by-reset.md) | A reset destroyed the answer that came before it |

@@ -190,7 +190,7 @@ func (s *server) ListDeleted(ctx context.Context, q *apiv1.ListDeletedRequest) (
 		return listAt(ctx, s, site, peer.ListDeleted, &apiv1.ListDeletedRequest{Site: string(site)})
 	}) {
 		all.Desktops, all.Waiting = append(all.Desktops, r.value.GetDesktops()...), append(all.Waiting, r.value.GetWaiting()...)
-		if r.err != nil {
+		if all.SetAside = append(all.SetAside, r.value.GetSetAside()...); r.err != nil {
 			all.UnreachableSites = append(all.UnreachableSites, string(sites[i]))
 		}
 	}
@@ -209,6 +209,7 @@ func (s *server) deleted(ctx context.Context) (*apiv1.ListDeletedResponse, error
 		answer.Desktops = append(answer.Desktops, s.describe(v))
 	}
 	return answer, s.read(func(state *ledger.State) {
+		answer.SetAside = describeAside(state)
 		for _, e := range state.ErasuresOf(func(ledger.Erasure) bool { return true }) {
 			answer.Waiting = append(answer.Waiting, describeErasure(state, e))
 		}

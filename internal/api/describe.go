@@ -124,7 +124,7 @@ func (v view) describeMove(m *ledger.Move, p send.Progress) *apiv1.Move {
 		v.describeTime(out, m, r.Time)
 		out.Round, out.Attempts, out.BytesSent = uint32(r.Rounds), uint32(r.Pauses), uint64(r.BytesSent)
 		out.Source, out.Destination = describeChecksums(r.Source), describeChecksums(r.Destination)
-		out.FullyHashed = m.Verified
+		out.FullyHashed, out.FiguresUnknown = m.Verified, m.FiguresUnknown()
 		out.SourceReplicas, out.DestinationReplicas = texts(r.FromReplicas), texts(r.ToReplicas)
 		out.Rounds, out.WholeBytes, out.LastDeltaBytes = describeRounds(r.Curve), uint64(r.Whole), uint64(r.LastDelta)
 		if r.Freeze > 0 {

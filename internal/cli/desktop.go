@@ -161,7 +161,7 @@ func printDesktop(w io.Writer, d *apiv1.Desktop) {
 	for _, m := range d.GetMoves() {
 		moves = append(moves, []string{
 			m.GetId(), show.Time(m.GetRequested()), describeAsker(m), m.GetFrom(), progress.Destination(m), show.State(m.GetState()),
-			show.Duration(m.GetFreeze()), show.Bytes(m.GetBytesSent()), cmp.Or(m.GetReason(), progress.Reboot(m)),
+			show.Duration(m.GetFreeze()), progress.Sent(m), cmp.Or(m.GetReason(), progress.Reboot(m)),
 		})
 	}
 	show.Section(w, moves)

@@ -99,7 +99,7 @@ func printRestored(w io.Writer, d *apiv1.Desktop) {
 func newDesktopDeletedCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "deleted",
-		Short: "List the desktops that can be restored, and the copies that wait to be erased",
+		Short: "List the desktops that can be restored, and the copies that wait to be erased or are set aside",
 		Example: `  driftdesk desktop deleted
   driftdesk desktop deleted --json | jq '.waiting'`,
 		Args: takes(),
@@ -127,4 +127,10 @@ func printDeleted(w io.Writer, list *apiv1.ListDeletedResponse) {
 		copies = append(copies, []string{e.GetDesktop(), places(e), show.Time(e.GetSince())})
 	}
 	show.Section(w, copies)
+
+	aside := [][]string{{"COPY OF", "SET ASIDE ON", "AS", "ID"}}
+	for _, c := range list.GetSetAside() {
+		aside = append(aside, []string{c.GetDesktop(), c.GetNode(), c.GetDoubt(), c.GetDesktopId()})
+	}
+	show.Section(w, aside)
 }

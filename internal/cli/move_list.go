@@ -71,7 +71,7 @@ func moveRows(moves []*apiv1.Move) [][]string {
 		state := cmp.Or(m.GetState(), apiv1.MoveState_MOVE_STATE_WAITING)
 		rows = append(rows, []string{
 			show.Time(m.GetRequested()), m.GetDesktop(), m.GetUser(), m.GetFrom(), progress.Destination(m), show.State(state), punctualityWords[m.GetPunctuality()],
-			show.Duration(m.GetTook()), show.Duration(m.GetFreeze()), show.Bytes(m.GetBytesSent()), strings.Join(story, "; "),
+			show.Duration(m.GetTook()), show.Duration(m.GetFreeze()), progress.Sent(m), strings.Join(story, "; "),
 		})
 	}
 	return rows

@@ -24,7 +24,7 @@ const lateShown = 20
 func newRushForecastCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "forecast",
-		Short: "Say whether the next day's moves will be on time",
+		Short: "Say whether the links can bring the next day's moves on time",
 		Long: `Play the next 24 hours on this machine, from each desktop's routine, its standbys and its measured churn.
 
 For each site it gives the expected share on time, the bytes that are due against what its link can carry,
@@ -73,6 +73,7 @@ func printRushForecast(w io.Writer, f *apiv1.ForecastRushResponse) {
 		rows[1][1] = fmt.Sprintf("%s: %d of %d should arrive within %s", percent(total.OnTimePercent), total.GetOnTime(), total.GetOnTime()+total.GetLate(), show.Duration(r.GetDueWithin()))
 		rows = append(rows, []string{"wait", spreadText(total.GetWait())})
 	}
+	rows = append(rows, []string{"covers", "links only: it cannot foresee the first day on which nodes are short of cores"})
 	var ends uint32
 	for _, s := range f.GetSites() {
 		ends += s.GetLateWithRoom()

@@ -11,7 +11,7 @@ Once the site is in version 3, a node that has the ID tells the ledger of any co
 
 **Cost.** Every node looks at its folder `aside` each second while any node of its site has a copy there.
 
-**Status** open, where cf2d4c0 has folded the name's reuse into a snapshot before any node of this release has seen it. Nothing then has the old ID: the record has the new one, and events have only names.
-That a name has a new desktop is no proof, since a restored registrar can grant a name twice. `status` names the folders, and an operator can remove them.
+**Status** reported, and not erased, where cf2d4c0 has folded the name's reuse into a snapshot before any node of this release has seen it. Nothing then has the old ID: the record has the new one, and events have only names.
+That a name has a new desktop is no proof, since a restored registrar can grant a name twice. `status` and `desktop deleted` name the copies, and an operator can remove them.
 
-**Test.** `internal/control/ledger/namesake_test.go`. `TestAnErasedCopyIsNoMereNamesakeIfOnlyVersion2SawItsNameUsedAgain` shows what is open.
+**Test.** `internal/control/ledger/namesake_test.go`.

@@ -14,4 +14,4 @@
 
 **Test.** `TestAnErasureReachesACopyThatIsSetAsideAtASiteWithNoStandby` and `TestAnErasureReachesACopyWhoseNameHasANewDesktop`.
 
-`TestAnErasureReachesACopyAtASiteThatKnowsItsNamesNewDesktop` shows the case that is left, and is expected to fail.
+So the copy is not erased, but reported: `desktop deleted` lists every copy that is set aside, and no longer says by its silence that none is left. `TestACopyThatAnErasureCannotReachIsListed` has that case.

@@ -2,7 +2,7 @@
 
 **Found by** the review of cf2d4c0.
 
-**Status** open in part. An overload that has already made moves late is now forecast. A first one is not.
+**Status** a stated limit. An overload that has already made moves late is now forecast. A first one is not, and every forecast says that it covers links only.
 
 **How it showed.** Two evenings were forecast at 98% and 100% on time, and came to 57% and 17%. Their mornings had already collapsed, at 38% and 12%, with room on the links.
 
@@ -14,4 +14,4 @@ A model of cores was not built. A move's cost in CPU depends on its encoding, it
 
 **Cost.** Each forecast also fetches a day's moves and traffic, as a report does. It stays gloomy for a day after nodes are added.
 
-**Test.** `TestARouteIsSlowIfManyMovesWereLateWithRoomOnItsLinks` and `TestMovesThatWereLateWithRoomOnTheirLinksAreExpectedToBeLateAgain`. For what is open, `TestAForecastForNodesThatOnlyJustCope`.
+**Test.** `TestARouteIsSlowIfManyMovesWereLateWithRoomOnItsLinks` and `TestMovesThatWereLateWithRoomOnTheirLinksAreExpectedToBeLateAgain`. For the limit, `TestAForecastSaysThatItCoversLinksOnly`.

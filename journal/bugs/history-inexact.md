@@ -2,8 +2,6 @@
 
 **Found by** a review of 044f7a6, from what the manual admitted.
 
-**Status** open only for a superseded move's figures.
-
 **How it showed.** After a crash, `events` could list an invitation twice. Three stalls of a second, a minute apart, were listed as one of two minutes if 63 others waited for the ledger.
 
 **Cause.** An event that needs no quorum waits in a file, which is removed after the ledger has it. The next daemon could not tell that it had. Stalls beyond the queue's limit were joined with the time between them.
@@ -12,6 +10,7 @@
 
 **Cost.** Up to 60 KB of a ledger. A site in protocol version 4 can still record an event twice.
 
-**What is left.** [A superseded move's figures](superseded-move-sent-nothing.md) are only in its sender's memory until a commit after its end. Keeping them durable would take a ledger entry for each round of every move, which was not tried.
+**The last of it.** [A superseded move's figures](superseded-move-sent-nothing.md) are only in its sender's memory until a commit after its end. Keeping them durable would take a ledger entry for each round of every move, which was not tried.
+So a move that lacks them says that they are unknown. From protocol version 6 the ledger also takes them while a later move's cutover is open.
 
-**Test.** `TestAStoredEventThatIsOfferedAgainIsRecordedOnce` on real nodes, and `TestStallsThatAreTooManyToWaitApartAreAddedUp`. For what is left, `TestASupersededMovesFiguresOutliveACutoverThatOvertakesThem`.
+**Test.** `TestAStoredEventThatIsOfferedAgainIsRecordedOnce` on real nodes, and `TestStallsThatAreTooManyToWaitApartAreAddedUp`. For the figures, `TestASupersededMovesFiguresOutliveACutoverThatOvertakesThem`.

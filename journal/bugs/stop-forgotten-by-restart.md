@@ -6,8 +6,8 @@
 
 **Cause.** The daemon keeps the end of a lapse in memory for a second, to join it with the waits of writes that went with it.
 
-**Status** open.
+**Fix.** A stop that has to wait in the daemon gets [a note](reboot-hides-stop-before-it.md) at once. The next daemon has that listed, unless the stop's own record has come.
 
-**Tried.** The host noted the stall in the ledger at once, which listed the note if the node began another daemon first. That passed the tester's script and the simulation's scripts. It adds a command and fields to the ledger, and was left out because no tester, real cluster's test or audit had run on it.
+**Cost.** One more entry after a node's lapse. A daemon that ends within that commit still forgets the stop, and so it does a desktop's second while the first waits for a slow ledger.
 
-**Test.** `TestAStopIsListedThoughItsDaemonEndsJustAfter`, which is expected to fail.
+**Test.** `TestAStopIsListedThoughItsDaemonEndsJustAfter`.

@@ -2663,7 +2663,7 @@ type Stall struct {
 	Length   *durationpb.Duration   `protobuf:"bytes,2,opt,name=length,proto3" json:"length,omitempty"`
 	Cause    string                 `protobuf:"bytes,3,opt,name=cause,proto3" json:"cause,omitempty"`
 	Rebooted bool                   `protobuf:"varint,4,opt,name=rebooted,proto3" json:"rebooted,omitempty"`
-	// Set if no node saw the stall begin, as in a power cut. It then lasted between length and this.
+	// Set if no node saw the stall begin, as in a power cut, or end. It then lasted between length and this.
 	LengthAtMost  *durationpb.Duration `protobuf:"bytes,5,opt,name=length_at_most,json=lengthAtMost,proto3" json:"length_at_most,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2791,9 +2791,11 @@ type Move struct {
 	// With CUTOVER: the source has not heard the outcome. The move may have arrived, and its destination may have said so.
 	InDoubt bool `protobuf:"varint,45,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	// The source's checksum stands for all of the memory, read with no trust in a tracker. The command line also sets it from GetFullHash.
-	FullyHashed   bool `protobuf:"varint,46,opt,name=fully_hashed,json=fullyHashed,proto3" json:"fully_hashed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FullyHashed bool `protobuf:"varint,46,opt,name=fully_hashed,json=fullyHashed,proto3" json:"fully_hashed,omitempty"`
+	// It was ended by something other than its sender, which has not given its figures. So round and bytes_sent are unknown, and not zero.
+	FiguresUnknown bool `protobuf:"varint,300,opt,name=figures_unknown,json=figuresUnknown,proto3" json:"figures_unknown,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Move) Reset() {
@@ -3067,6 +3069,13 @@ func (x *Move) GetInDoubt() bool {
 func (x *Move) GetFullyHashed() bool {
 	if x != nil {
 		return x.FullyHashed
+	}
+	return false
+}
+
+func (x *Move) GetFiguresUnknown() bool {
+	if x != nil {
+		return x.FiguresUnknown
 	}
 	return false
 }
@@ -9420,8 +9429,10 @@ type ListDeletedResponse struct {
 	Desktops         []*Desktop             `protobuf:"bytes,1,rep,name=desktops,proto3" json:"desktops,omitempty"`
 	Waiting          []*Erasure             `protobuf:"bytes,2,rep,name=waiting,proto3" json:"waiting,omitempty"`
 	UnreachableSites []string               `protobuf:"bytes,3,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// No erasure reaches some of these, such as one that a node cannot tell to be of an erased desktop.
+	SetAside      []*AsideCopy `protobuf:"bytes,300,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListDeletedResponse) Reset() {
@@ -9475,6 +9486,84 @@ func (x *ListDeletedResponse) GetUnreachableSites() []string {
 	return nil
 }
 
+func (x *ListDeletedResponse) GetSetAside() []*AsideCopy {
+	if x != nil {
+		return x.SetAside
+	}
+	return nil
+}
+
+// A copy of a desktop's disk that a node has set aside, and that stays until its desktop is erased or an operator removes it.
+type AsideCopy struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Desktop string                 `protobuf:"bytes,1,opt,name=desktop,proto3" json:"desktop,omitempty"`
+	Node    string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	// damaged, unlisted, stale, later or namesake.
+	Doubt string `protobuf:"bytes,3,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	// Tells desktops of one name apart. The copy's folder is named DESKTOP.ID@DOUBT, and some numbers.
+	DesktopId     string `protobuf:"bytes,4,opt,name=desktop_id,json=desktopId,proto3" json:"desktop_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AsideCopy) Reset() {
+	*x = AsideCopy{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AsideCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AsideCopy) ProtoMessage() {}
+
+func (x *AsideCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AsideCopy.ProtoReflect.Descriptor instead.
+func (*AsideCopy) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{119}
+}
+
+func (x *AsideCopy) GetDesktop() string {
+	if x != nil {
+		return x.Desktop
+	}
+	return ""
+}
+
+func (x *AsideCopy) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *AsideCopy) GetDoubt() string {
+	if x != nil {
+		return x.Doubt
+	}
+	return ""
+}
+
+func (x *AsideCopy) GetDesktopId() string {
+	if x != nil {
+		return x.DesktopId
+	}
+	return ""
+}
+
 type SetCommuteRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -9490,7 +9579,7 @@ type SetCommuteRequest struct {
 
 func (x *SetCommuteRequest) Reset() {
 	*x = SetCommuteRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9502,7 +9591,7 @@ func (x *SetCommuteRequest) String() string {
 func (*SetCommuteRequest) ProtoMessage() {}
 
 func (x *SetCommuteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9515,7 +9604,7 @@ func (x *SetCommuteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCommuteRequest.ProtoReflect.Descriptor instead.
 func (*SetCommuteRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{119}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{120}
 }
 
 func (x *SetCommuteRequest) GetName() string {
@@ -9568,7 +9657,7 @@ type SetCommuteResponse struct {
 
 func (x *SetCommuteResponse) Reset() {
 	*x = SetCommuteResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9580,7 +9669,7 @@ func (x *SetCommuteResponse) String() string {
 func (*SetCommuteResponse) ProtoMessage() {}
 
 func (x *SetCommuteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9593,7 +9682,7 @@ func (x *SetCommuteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCommuteResponse.ProtoReflect.Descriptor instead.
 func (*SetCommuteResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{120}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{121}
 }
 
 // What 'desktop ready' makes of ListDesktops and ListStandbys.
@@ -9609,7 +9698,7 @@ type Readiness struct {
 
 func (x *Readiness) Reset() {
 	*x = Readiness{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9621,7 +9710,7 @@ func (x *Readiness) String() string {
 func (*Readiness) ProtoMessage() {}
 
 func (x *Readiness) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9634,7 +9723,7 @@ func (x *Readiness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness.ProtoReflect.Descriptor instead.
 func (*Readiness) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{121}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{122}
 }
 
 func (x *Readiness) GetTrips() []*Readiness_Trip {
@@ -9667,7 +9756,7 @@ type SiteSilent struct {
 
 func (x *SiteSilent) Reset() {
 	*x = SiteSilent{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9679,7 +9768,7 @@ func (x *SiteSilent) String() string {
 func (*SiteSilent) ProtoMessage() {}
 
 func (x *SiteSilent) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9692,7 +9781,7 @@ func (x *SiteSilent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteSilent.ProtoReflect.Descriptor instead.
 func (*SiteSilent) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{122}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{123}
 }
 
 // A detail of the error with which a late order is refused.
@@ -9706,7 +9795,7 @@ type Overtaken struct {
 
 func (x *Overtaken) Reset() {
 	*x = Overtaken{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9718,7 +9807,7 @@ func (x *Overtaken) String() string {
 func (*Overtaken) ProtoMessage() {}
 
 func (x *Overtaken) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9731,7 +9820,7 @@ func (x *Overtaken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overtaken.ProtoReflect.Descriptor instead.
 func (*Overtaken) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{123}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{124}
 }
 
 func (x *Overtaken) GetRisks() []string {
@@ -9751,7 +9840,7 @@ type Challenge struct {
 
 func (x *Challenge) Reset() {
 	*x = Challenge{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9763,7 +9852,7 @@ func (x *Challenge) String() string {
 func (*Challenge) ProtoMessage() {}
 
 func (x *Challenge) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9776,7 +9865,7 @@ func (x *Challenge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Challenge.ProtoReflect.Descriptor instead.
 func (*Challenge) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{124}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{125}
 }
 
 func (x *Challenge) GetNonce() uint64 {
@@ -9803,7 +9892,7 @@ type GetRevisionRequest struct {
 
 func (x *GetRevisionRequest) Reset() {
 	*x = GetRevisionRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9815,7 +9904,7 @@ func (x *GetRevisionRequest) String() string {
 func (*GetRevisionRequest) ProtoMessage() {}
 
 func (x *GetRevisionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9828,7 +9917,7 @@ func (x *GetRevisionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRevisionRequest.ProtoReflect.Descriptor instead.
 func (*GetRevisionRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{125}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{126}
 }
 
 func (x *GetRevisionRequest) GetSubject() isGetRevisionRequest_Subject {
@@ -9947,7 +10036,7 @@ type GetRevisionResponse struct {
 
 func (x *GetRevisionResponse) Reset() {
 	*x = GetRevisionResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9959,7 +10048,7 @@ func (x *GetRevisionResponse) String() string {
 func (*GetRevisionResponse) ProtoMessage() {}
 
 func (x *GetRevisionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9972,7 +10061,7 @@ func (x *GetRevisionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRevisionResponse.ProtoReflect.Descriptor instead.
 func (*GetRevisionResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{126}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{127}
 }
 
 func (x *GetRevisionResponse) GetRevision() string {
@@ -9991,7 +10080,7 @@ type ExportDiskRequest struct {
 
 func (x *ExportDiskRequest) Reset() {
 	*x = ExportDiskRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10003,7 +10092,7 @@ func (x *ExportDiskRequest) String() string {
 func (*ExportDiskRequest) ProtoMessage() {}
 
 func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10016,7 +10105,7 @@ func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskRequest.ProtoReflect.Descriptor instead.
 func (*ExportDiskRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{127}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{128}
 }
 
 func (x *ExportDiskRequest) GetName() string {
@@ -10038,7 +10127,7 @@ type ExportDiskResponse struct {
 
 func (x *ExportDiskResponse) Reset() {
 	*x = ExportDiskResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10050,7 +10139,7 @@ func (x *ExportDiskResponse) String() string {
 func (*ExportDiskResponse) ProtoMessage() {}
 
 func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10063,7 +10152,7 @@ func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskResponse.ProtoReflect.Descriptor instead.
 func (*ExportDiskResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{128}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{129}
 }
 
 func (x *ExportDiskResponse) GetSizeBytes() uint64 {
@@ -10102,7 +10191,7 @@ type OpenDiskRequest struct {
 
 func (x *OpenDiskRequest) Reset() {
 	*x = OpenDiskRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10114,7 +10203,7 @@ func (x *OpenDiskRequest) String() string {
 func (*OpenDiskRequest) ProtoMessage() {}
 
 func (x *OpenDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10127,7 +10216,7 @@ func (x *OpenDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenDiskRequest.ProtoReflect.Descriptor instead.
 func (*OpenDiskRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{129}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{130}
 }
 
 func (x *OpenDiskRequest) GetName() string {
@@ -10169,7 +10258,7 @@ type OpenDiskResponse struct {
 
 func (x *OpenDiskResponse) Reset() {
 	*x = OpenDiskResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10181,7 +10270,7 @@ func (x *OpenDiskResponse) String() string {
 func (*OpenDiskResponse) ProtoMessage() {}
 
 func (x *OpenDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10194,7 +10283,7 @@ func (x *OpenDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenDiskResponse.ProtoReflect.Descriptor instead.
 func (*OpenDiskResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{130}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{131}
 }
 
 func (x *OpenDiskResponse) GetData() []byte {
@@ -10227,7 +10316,7 @@ type RequestMoveRequest struct {
 
 func (x *RequestMoveRequest) Reset() {
 	*x = RequestMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10239,7 +10328,7 @@ func (x *RequestMoveRequest) String() string {
 func (*RequestMoveRequest) ProtoMessage() {}
 
 func (x *RequestMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10252,7 +10341,7 @@ func (x *RequestMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestMoveRequest.ProtoReflect.Descriptor instead.
 func (*RequestMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{131}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{132}
 }
 
 func (x *RequestMoveRequest) GetId() string {
@@ -10299,7 +10388,7 @@ type RequestMoveResponse struct {
 
 func (x *RequestMoveResponse) Reset() {
 	*x = RequestMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10311,7 +10400,7 @@ func (x *RequestMoveResponse) String() string {
 func (*RequestMoveResponse) ProtoMessage() {}
 
 func (x *RequestMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10324,7 +10413,7 @@ func (x *RequestMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestMoveResponse.ProtoReflect.Descriptor instead.
 func (*RequestMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{132}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{133}
 }
 
 func (x *RequestMoveResponse) GetMove() *Move {
@@ -10345,7 +10434,7 @@ type WatchMoveRequest struct {
 
 func (x *WatchMoveRequest) Reset() {
 	*x = WatchMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10357,7 +10446,7 @@ func (x *WatchMoveRequest) String() string {
 func (*WatchMoveRequest) ProtoMessage() {}
 
 func (x *WatchMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10370,7 +10459,7 @@ func (x *WatchMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMoveRequest.ProtoReflect.Descriptor instead.
 func (*WatchMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{133}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{134}
 }
 
 func (x *WatchMoveRequest) GetName() string {
@@ -10396,7 +10485,7 @@ type WatchMoveResponse struct {
 
 func (x *WatchMoveResponse) Reset() {
 	*x = WatchMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10408,7 +10497,7 @@ func (x *WatchMoveResponse) String() string {
 func (*WatchMoveResponse) ProtoMessage() {}
 
 func (x *WatchMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10421,7 +10510,7 @@ func (x *WatchMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMoveResponse.ProtoReflect.Descriptor instead.
 func (*WatchMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{134}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{135}
 }
 
 func (x *WatchMoveResponse) GetMove() *Move {
@@ -10444,7 +10533,7 @@ type GetFullHashRequest struct {
 
 func (x *GetFullHashRequest) Reset() {
 	*x = GetFullHashRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10456,7 +10545,7 @@ func (x *GetFullHashRequest) String() string {
 func (*GetFullHashRequest) ProtoMessage() {}
 
 func (x *GetFullHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10469,7 +10558,7 @@ func (x *GetFullHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFullHashRequest.ProtoReflect.Descriptor instead.
 func (*GetFullHashRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{135}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{136}
 }
 
 func (x *GetFullHashRequest) GetName() string {
@@ -10505,7 +10594,7 @@ type GetFullHashResponse struct {
 
 func (x *GetFullHashResponse) Reset() {
 	*x = GetFullHashResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10517,7 +10606,7 @@ func (x *GetFullHashResponse) String() string {
 func (*GetFullHashResponse) ProtoMessage() {}
 
 func (x *GetFullHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10530,7 +10619,7 @@ func (x *GetFullHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFullHashResponse.ProtoReflect.Descriptor instead.
 func (*GetFullHashResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{136}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{137}
 }
 
 func (x *GetFullHashResponse) GetPending() bool {
@@ -10559,7 +10648,7 @@ type CancelMoveRequest struct {
 
 func (x *CancelMoveRequest) Reset() {
 	*x = CancelMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10571,7 +10660,7 @@ func (x *CancelMoveRequest) String() string {
 func (*CancelMoveRequest) ProtoMessage() {}
 
 func (x *CancelMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10584,7 +10673,7 @@ func (x *CancelMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMoveRequest.ProtoReflect.Descriptor instead.
 func (*CancelMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{137}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{138}
 }
 
 func (x *CancelMoveRequest) GetName() string {
@@ -10617,7 +10706,7 @@ type CancelMoveResponse struct {
 
 func (x *CancelMoveResponse) Reset() {
 	*x = CancelMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10629,7 +10718,7 @@ func (x *CancelMoveResponse) String() string {
 func (*CancelMoveResponse) ProtoMessage() {}
 
 func (x *CancelMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10642,7 +10731,7 @@ func (x *CancelMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMoveResponse.ProtoReflect.Descriptor instead.
 func (*CancelMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{138}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{139}
 }
 
 func (x *CancelMoveResponse) GetMove() *Move {
@@ -10666,7 +10755,7 @@ type PrepareMoveRequest struct {
 
 func (x *PrepareMoveRequest) Reset() {
 	*x = PrepareMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10678,7 +10767,7 @@ func (x *PrepareMoveRequest) String() string {
 func (*PrepareMoveRequest) ProtoMessage() {}
 
 func (x *PrepareMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10691,7 +10780,7 @@ func (x *PrepareMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareMoveRequest.ProtoReflect.Descriptor instead.
 func (*PrepareMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{139}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{140}
 }
 
 func (x *PrepareMoveRequest) GetName() string {
@@ -10730,7 +10819,7 @@ type PrepareMoveResponse struct {
 
 func (x *PrepareMoveResponse) Reset() {
 	*x = PrepareMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10742,7 +10831,7 @@ func (x *PrepareMoveResponse) String() string {
 func (*PrepareMoveResponse) ProtoMessage() {}
 
 func (x *PrepareMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10755,7 +10844,7 @@ func (x *PrepareMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareMoveResponse.ProtoReflect.Descriptor instead.
 func (*PrepareMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{140}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{141}
 }
 
 // A field that is not set stays as it is.
@@ -10773,7 +10862,7 @@ type SetUplinkRequest struct {
 
 func (x *SetUplinkRequest) Reset() {
 	*x = SetUplinkRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10785,7 +10874,7 @@ func (x *SetUplinkRequest) String() string {
 func (*SetUplinkRequest) ProtoMessage() {}
 
 func (x *SetUplinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10798,7 +10887,7 @@ func (x *SetUplinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUplinkRequest.ProtoReflect.Descriptor instead.
 func (*SetUplinkRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{141}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{142}
 }
 
 func (x *SetUplinkRequest) GetSite() string {
@@ -10839,7 +10928,7 @@ type SetUplinkResponse struct {
 
 func (x *SetUplinkResponse) Reset() {
 	*x = SetUplinkResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10851,7 +10940,7 @@ func (x *SetUplinkResponse) String() string {
 func (*SetUplinkResponse) ProtoMessage() {}
 
 func (x *SetUplinkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10864,7 +10953,7 @@ func (x *SetUplinkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUplinkResponse.ProtoReflect.Descriptor instead.
 func (*SetUplinkResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{142}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{143}
 }
 
 func (x *SetUplinkResponse) GetMbit() float64 {
@@ -10892,7 +10981,7 @@ type ForecastMoveRequest struct {
 
 func (x *ForecastMoveRequest) Reset() {
 	*x = ForecastMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10904,7 +10993,7 @@ func (x *ForecastMoveRequest) String() string {
 func (*ForecastMoveRequest) ProtoMessage() {}
 
 func (x *ForecastMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10917,7 +11006,7 @@ func (x *ForecastMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForecastMoveRequest.ProtoReflect.Descriptor instead.
 func (*ForecastMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{143}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{144}
 }
 
 func (x *ForecastMoveRequest) GetName() string {
@@ -10967,7 +11056,7 @@ type ForecastMoveResponse struct {
 
 func (x *ForecastMoveResponse) Reset() {
 	*x = ForecastMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10979,7 +11068,7 @@ func (x *ForecastMoveResponse) String() string {
 func (*ForecastMoveResponse) ProtoMessage() {}
 
 func (x *ForecastMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10992,7 +11081,7 @@ func (x *ForecastMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForecastMoveResponse.ProtoReflect.Descriptor instead.
 func (*ForecastMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{144}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{145}
 }
 
 func (x *ForecastMoveResponse) GetRefusal() string {
@@ -11130,7 +11219,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11142,7 +11231,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11155,7 +11244,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{145}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{146}
 }
 
 func (x *Drain) GetTarget() string {
@@ -11299,7 +11388,7 @@ type StartDrainRequest struct {
 
 func (x *StartDrainRequest) Reset() {
 	*x = StartDrainRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11311,7 +11400,7 @@ func (x *StartDrainRequest) String() string {
 func (*StartDrainRequest) ProtoMessage() {}
 
 func (x *StartDrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11324,7 +11413,7 @@ func (x *StartDrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDrainRequest.ProtoReflect.Descriptor instead.
 func (*StartDrainRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{146}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{147}
 }
 
 func (x *StartDrainRequest) GetTarget() string {
@@ -11364,7 +11453,7 @@ type StartDrainResponse struct {
 
 func (x *StartDrainResponse) Reset() {
 	*x = StartDrainResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11376,7 +11465,7 @@ func (x *StartDrainResponse) String() string {
 func (*StartDrainResponse) ProtoMessage() {}
 
 func (x *StartDrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11389,7 +11478,7 @@ func (x *StartDrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDrainResponse.ProtoReflect.Descriptor instead.
 func (*StartDrainResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{147}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{148}
 }
 
 func (x *StartDrainResponse) GetDrain() *Drain {
@@ -11410,7 +11499,7 @@ type EndDrainRequest struct {
 
 func (x *EndDrainRequest) Reset() {
 	*x = EndDrainRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11422,7 +11511,7 @@ func (x *EndDrainRequest) String() string {
 func (*EndDrainRequest) ProtoMessage() {}
 
 func (x *EndDrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11435,7 +11524,7 @@ func (x *EndDrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndDrainRequest.ProtoReflect.Descriptor instead.
 func (*EndDrainRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{148}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{149}
 }
 
 func (x *EndDrainRequest) GetTarget() string {
@@ -11460,7 +11549,7 @@ type EndDrainResponse struct {
 
 func (x *EndDrainResponse) Reset() {
 	*x = EndDrainResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11472,7 +11561,7 @@ func (x *EndDrainResponse) String() string {
 func (*EndDrainResponse) ProtoMessage() {}
 
 func (x *EndDrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11485,7 +11574,7 @@ func (x *EndDrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndDrainResponse.ProtoReflect.Descriptor instead.
 func (*EndDrainResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{149}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{150}
 }
 
 type ListDrainsRequest struct {
@@ -11500,7 +11589,7 @@ type ListDrainsRequest struct {
 
 func (x *ListDrainsRequest) Reset() {
 	*x = ListDrainsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11512,7 +11601,7 @@ func (x *ListDrainsRequest) String() string {
 func (*ListDrainsRequest) ProtoMessage() {}
 
 func (x *ListDrainsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11525,7 +11614,7 @@ func (x *ListDrainsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDrainsRequest.ProtoReflect.Descriptor instead.
 func (*ListDrainsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{150}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{151}
 }
 
 func (x *ListDrainsRequest) GetSite() string {
@@ -11558,7 +11647,7 @@ type ListDrainsResponse struct {
 
 func (x *ListDrainsResponse) Reset() {
 	*x = ListDrainsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11570,7 +11659,7 @@ func (x *ListDrainsResponse) String() string {
 func (*ListDrainsResponse) ProtoMessage() {}
 
 func (x *ListDrainsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11583,7 +11672,7 @@ func (x *ListDrainsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDrainsResponse.ProtoReflect.Descriptor instead.
 func (*ListDrainsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{151}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{152}
 }
 
 func (x *ListDrainsResponse) GetDrains() []*Drain {
@@ -11638,7 +11727,7 @@ type PauseMovesRequest struct {
 
 func (x *PauseMovesRequest) Reset() {
 	*x = PauseMovesRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11650,7 +11739,7 @@ func (x *PauseMovesRequest) String() string {
 func (*PauseMovesRequest) ProtoMessage() {}
 
 func (x *PauseMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11663,7 +11752,7 @@ func (x *PauseMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseMovesRequest.ProtoReflect.Descriptor instead.
 func (*PauseMovesRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{152}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{153}
 }
 
 func (x *PauseMovesRequest) GetSite() string {
@@ -11712,7 +11801,7 @@ type PauseMovesResponse struct {
 
 func (x *PauseMovesResponse) Reset() {
 	*x = PauseMovesResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11724,7 +11813,7 @@ func (x *PauseMovesResponse) String() string {
 func (*PauseMovesResponse) ProtoMessage() {}
 
 func (x *PauseMovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11737,7 +11826,7 @@ func (x *PauseMovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseMovesResponse.ProtoReflect.Descriptor instead.
 func (*PauseMovesResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{153}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{154}
 }
 
 func (x *PauseMovesResponse) GetSites() []string {
@@ -11770,7 +11859,7 @@ type RecordPauseRequest struct {
 
 func (x *RecordPauseRequest) Reset() {
 	*x = RecordPauseRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11782,7 +11871,7 @@ func (x *RecordPauseRequest) String() string {
 func (*RecordPauseRequest) ProtoMessage() {}
 
 func (x *RecordPauseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11795,7 +11884,7 @@ func (x *RecordPauseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordPauseRequest.ProtoReflect.Descriptor instead.
 func (*RecordPauseRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{154}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{155}
 }
 
 func (x *RecordPauseRequest) GetSite() string {
@@ -11848,7 +11937,7 @@ type RecordPauseResponse struct {
 
 func (x *RecordPauseResponse) Reset() {
 	*x = RecordPauseResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11860,7 +11949,7 @@ func (x *RecordPauseResponse) String() string {
 func (*RecordPauseResponse) ProtoMessage() {}
 
 func (x *RecordPauseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11873,7 +11962,7 @@ func (x *RecordPauseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordPauseResponse.ProtoReflect.Descriptor instead.
 func (*RecordPauseResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{155}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{156}
 }
 
 type AssignDesktopRequest struct {
@@ -11894,7 +11983,7 @@ type AssignDesktopRequest struct {
 
 func (x *AssignDesktopRequest) Reset() {
 	*x = AssignDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11906,7 +11995,7 @@ func (x *AssignDesktopRequest) String() string {
 func (*AssignDesktopRequest) ProtoMessage() {}
 
 func (x *AssignDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11919,7 +12008,7 @@ func (x *AssignDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignDesktopRequest.ProtoReflect.Descriptor instead.
 func (*AssignDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{156}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{157}
 }
 
 func (x *AssignDesktopRequest) GetName() string {
@@ -11973,7 +12062,7 @@ type AssignDesktopResponse struct {
 
 func (x *AssignDesktopResponse) Reset() {
 	*x = AssignDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11985,7 +12074,7 @@ func (x *AssignDesktopResponse) String() string {
 func (*AssignDesktopResponse) ProtoMessage() {}
 
 func (x *AssignDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11998,7 +12087,7 @@ func (x *AssignDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignDesktopResponse.ProtoReflect.Descriptor instead.
 func (*AssignDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{157}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{158}
 }
 
 func (x *AssignDesktopResponse) GetDesktop() *Desktop {
@@ -12021,7 +12110,7 @@ type PinDesktopRequest struct {
 
 func (x *PinDesktopRequest) Reset() {
 	*x = PinDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12033,7 +12122,7 @@ func (x *PinDesktopRequest) String() string {
 func (*PinDesktopRequest) ProtoMessage() {}
 
 func (x *PinDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12046,7 +12135,7 @@ func (x *PinDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinDesktopRequest.ProtoReflect.Descriptor instead.
 func (*PinDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{158}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{159}
 }
 
 func (x *PinDesktopRequest) GetName() string {
@@ -12086,7 +12175,7 @@ type PinDesktopResponse struct {
 
 func (x *PinDesktopResponse) Reset() {
 	*x = PinDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12098,7 +12187,7 @@ func (x *PinDesktopResponse) String() string {
 func (*PinDesktopResponse) ProtoMessage() {}
 
 func (x *PinDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12111,7 +12200,7 @@ func (x *PinDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinDesktopResponse.ProtoReflect.Descriptor instead.
 func (*PinDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{159}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{160}
 }
 
 func (x *PinDesktopResponse) GetDesktop() *Desktop {
@@ -12143,7 +12232,7 @@ type IssueTokenRequest struct {
 
 func (x *IssueTokenRequest) Reset() {
 	*x = IssueTokenRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12155,7 +12244,7 @@ func (x *IssueTokenRequest) String() string {
 func (*IssueTokenRequest) ProtoMessage() {}
 
 func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12168,7 +12257,7 @@ func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{160}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{161}
 }
 
 func (x *IssueTokenRequest) GetUser() string {
@@ -12242,7 +12331,7 @@ type IssueTokenResponse struct {
 
 func (x *IssueTokenResponse) Reset() {
 	*x = IssueTokenResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12254,7 +12343,7 @@ func (x *IssueTokenResponse) String() string {
 func (*IssueTokenResponse) ProtoMessage() {}
 
 func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12267,7 +12356,7 @@ func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenResponse.ProtoReflect.Descriptor instead.
 func (*IssueTokenResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{161}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{162}
 }
 
 func (x *IssueTokenResponse) GetToken() *Token {
@@ -12308,7 +12397,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12320,7 +12409,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12333,7 +12422,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{162}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{163}
 }
 
 func (x *ListTokensRequest) GetUser() string {
@@ -12353,7 +12442,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12365,7 +12454,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12378,7 +12467,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{163}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{164}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -12411,7 +12500,7 @@ type RevokeTokensRequest struct {
 
 func (x *RevokeTokensRequest) Reset() {
 	*x = RevokeTokensRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12423,7 +12512,7 @@ func (x *RevokeTokensRequest) String() string {
 func (*RevokeTokensRequest) ProtoMessage() {}
 
 func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12436,7 +12525,7 @@ func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokensRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{164}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{165}
 }
 
 func (x *RevokeTokensRequest) GetUser() string {
@@ -12487,7 +12576,7 @@ type RevokeTokensResponse struct {
 
 func (x *RevokeTokensResponse) Reset() {
 	*x = RevokeTokensResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12499,7 +12588,7 @@ func (x *RevokeTokensResponse) String() string {
 func (*RevokeTokensResponse) ProtoMessage() {}
 
 func (x *RevokeTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12512,7 +12601,7 @@ func (x *RevokeTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokensResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{165}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{166}
 }
 
 func (x *RevokeTokensResponse) GetTokens() []*Token {
@@ -12558,7 +12647,7 @@ type RecordRevocationRequest struct {
 
 func (x *RecordRevocationRequest) Reset() {
 	*x = RecordRevocationRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12570,7 +12659,7 @@ func (x *RecordRevocationRequest) String() string {
 func (*RecordRevocationRequest) ProtoMessage() {}
 
 func (x *RecordRevocationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12583,7 +12672,7 @@ func (x *RecordRevocationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRevocationRequest.ProtoReflect.Descriptor instead.
 func (*RecordRevocationRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{166}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{167}
 }
 
 func (x *RecordRevocationRequest) GetSite() string {
@@ -12665,7 +12754,7 @@ type RecordRevocationResponse struct {
 
 func (x *RecordRevocationResponse) Reset() {
 	*x = RecordRevocationResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12677,7 +12766,7 @@ func (x *RecordRevocationResponse) String() string {
 func (*RecordRevocationResponse) ProtoMessage() {}
 
 func (x *RecordRevocationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12690,7 +12779,7 @@ func (x *RecordRevocationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRevocationResponse.ProtoReflect.Descriptor instead.
 func (*RecordRevocationResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{167}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{168}
 }
 
 func (x *RecordRevocationResponse) GetDesktops() []*Desktop {
@@ -12730,7 +12819,7 @@ type ListGatewaysRequest struct {
 
 func (x *ListGatewaysRequest) Reset() {
 	*x = ListGatewaysRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12742,7 +12831,7 @@ func (x *ListGatewaysRequest) String() string {
 func (*ListGatewaysRequest) ProtoMessage() {}
 
 func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12755,7 +12844,7 @@ func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysRequest.ProtoReflect.Descriptor instead.
 func (*ListGatewaysRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{168}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{169}
 }
 
 func (x *ListGatewaysRequest) GetName() string {
@@ -12774,7 +12863,7 @@ type ListGatewaysResponse struct {
 
 func (x *ListGatewaysResponse) Reset() {
 	*x = ListGatewaysResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12786,7 +12875,7 @@ func (x *ListGatewaysResponse) String() string {
 func (*ListGatewaysResponse) ProtoMessage() {}
 
 func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12799,7 +12888,7 @@ func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysResponse.ProtoReflect.Descriptor instead.
 func (*ListGatewaysResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{169}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{170}
 }
 
 func (x *ListGatewaysResponse) GetGateways() []*Gateway {
@@ -12823,7 +12912,7 @@ type Gateway struct {
 
 func (x *Gateway) Reset() {
 	*x = Gateway{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12835,7 +12924,7 @@ func (x *Gateway) String() string {
 func (*Gateway) ProtoMessage() {}
 
 func (x *Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12848,7 +12937,7 @@ func (x *Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gateway.ProtoReflect.Descriptor instead.
 func (*Gateway) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{170}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{171}
 }
 
 func (x *Gateway) GetNode() string {
@@ -12894,7 +12983,7 @@ type DeclareLostRequest struct {
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12906,7 +12995,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12919,7 +13008,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{171}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{172}
 }
 
 func (x *DeclareLostRequest) GetTarget() string {
@@ -12987,7 +13076,7 @@ type DeclareLostResponse struct {
 
 func (x *DeclareLostResponse) Reset() {
 	*x = DeclareLostResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12999,7 +13088,7 @@ func (x *DeclareLostResponse) String() string {
 func (*DeclareLostResponse) ProtoMessage() {}
 
 func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13012,7 +13101,7 @@ func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostResponse.ProtoReflect.Descriptor instead.
 func (*DeclareLostResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{172}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{173}
 }
 
 func (x *DeclareLostResponse) GetConsequences() []string {
@@ -13076,7 +13165,7 @@ type LostDesktop struct {
 
 func (x *LostDesktop) Reset() {
 	*x = LostDesktop{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13088,7 +13177,7 @@ func (x *LostDesktop) String() string {
 func (*LostDesktop) ProtoMessage() {}
 
 func (x *LostDesktop) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13101,7 +13190,7 @@ func (x *LostDesktop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostDesktop.ProtoReflect.Descriptor instead.
 func (*LostDesktop) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{173}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{174}
 }
 
 func (x *LostDesktop) GetName() string {
@@ -13195,7 +13284,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[175]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13207,7 +13296,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[175]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13220,7 +13309,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{174}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{175}
 }
 
 func (x *Checkpoint) GetDesktop() string {
@@ -13288,7 +13377,7 @@ type ListCheckpointsRequest struct {
 
 func (x *ListCheckpointsRequest) Reset() {
 	*x = ListCheckpointsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[175]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[176]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13300,7 +13389,7 @@ func (x *ListCheckpointsRequest) String() string {
 func (*ListCheckpointsRequest) ProtoMessage() {}
 
 func (x *ListCheckpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[175]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[176]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13313,7 +13402,7 @@ func (x *ListCheckpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCheckpointsRequest.ProtoReflect.Descriptor instead.
 func (*ListCheckpointsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{175}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{176}
 }
 
 func (x *ListCheckpointsRequest) GetNames() []string {
@@ -13332,7 +13421,7 @@ type ListCheckpointsResponse struct {
 
 func (x *ListCheckpointsResponse) Reset() {
 	*x = ListCheckpointsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[176]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[177]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13344,7 +13433,7 @@ func (x *ListCheckpointsResponse) String() string {
 func (*ListCheckpointsResponse) ProtoMessage() {}
 
 func (x *ListCheckpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[176]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[177]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13357,7 +13446,7 @@ func (x *ListCheckpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCheckpointsResponse.ProtoReflect.Descriptor instead.
 func (*ListCheckpointsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{176}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{177}
 }
 
 func (x *ListCheckpointsResponse) GetCheckpoints() []*Checkpoint {
@@ -13377,7 +13466,7 @@ type ListLostDesktopsRequest struct {
 
 func (x *ListLostDesktopsRequest) Reset() {
 	*x = ListLostDesktopsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[177]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[178]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13389,7 +13478,7 @@ func (x *ListLostDesktopsRequest) String() string {
 func (*ListLostDesktopsRequest) ProtoMessage() {}
 
 func (x *ListLostDesktopsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[177]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[178]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13402,7 +13491,7 @@ func (x *ListLostDesktopsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLostDesktopsRequest.ProtoReflect.Descriptor instead.
 func (*ListLostDesktopsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{177}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{178}
 }
 
 func (x *ListLostDesktopsRequest) GetSite() string {
@@ -13425,7 +13514,7 @@ type ListLostDesktopsResponse struct {
 
 func (x *ListLostDesktopsResponse) Reset() {
 	*x = ListLostDesktopsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[178]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[179]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13437,7 +13526,7 @@ func (x *ListLostDesktopsResponse) String() string {
 func (*ListLostDesktopsResponse) ProtoMessage() {}
 
 func (x *ListLostDesktopsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[178]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[179]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13450,7 +13539,7 @@ func (x *ListLostDesktopsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLostDesktopsResponse.ProtoReflect.Descriptor instead.
 func (*ListLostDesktopsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{178}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{179}
 }
 
 func (x *ListLostDesktopsResponse) GetDesktops() []*LostDesktop {
@@ -13488,7 +13577,7 @@ type RecoverDesktopRequest struct {
 
 func (x *RecoverDesktopRequest) Reset() {
 	*x = RecoverDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[179]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[180]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13500,7 +13589,7 @@ func (x *RecoverDesktopRequest) String() string {
 func (*RecoverDesktopRequest) ProtoMessage() {}
 
 func (x *RecoverDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[179]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[180]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13513,7 +13602,7 @@ func (x *RecoverDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverDesktopRequest.ProtoReflect.Descriptor instead.
 func (*RecoverDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{179}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{180}
 }
 
 func (x *RecoverDesktopRequest) GetDesktop() *LostDesktop {
@@ -13547,7 +13636,7 @@ type RecoverDesktopResponse struct {
 
 func (x *RecoverDesktopResponse) Reset() {
 	*x = RecoverDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[180]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[181]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13559,7 +13648,7 @@ func (x *RecoverDesktopResponse) String() string {
 func (*RecoverDesktopResponse) ProtoMessage() {}
 
 func (x *RecoverDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[180]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[181]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13572,7 +13661,7 @@ func (x *RecoverDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverDesktopResponse.ProtoReflect.Descriptor instead.
 func (*RecoverDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{180}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{181}
 }
 
 func (x *RecoverDesktopResponse) GetDesktop() *Desktop {
@@ -13595,7 +13684,7 @@ type Recoveries struct {
 
 func (x *Recoveries) Reset() {
 	*x = Recoveries{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[181]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[182]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13607,7 +13696,7 @@ func (x *Recoveries) String() string {
 func (*Recoveries) ProtoMessage() {}
 
 func (x *Recoveries) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[181]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[182]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13620,7 +13709,7 @@ func (x *Recoveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recoveries.ProtoReflect.Descriptor instead.
 func (*Recoveries) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{181}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{182}
 }
 
 func (x *Recoveries) GetRecoveries() []*Recoveries_Recovery {
@@ -13654,7 +13743,7 @@ type RecordSightingsRequest struct {
 
 func (x *RecordSightingsRequest) Reset() {
 	*x = RecordSightingsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[182]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13666,7 +13755,7 @@ func (x *RecordSightingsRequest) String() string {
 func (*RecordSightingsRequest) ProtoMessage() {}
 
 func (x *RecordSightingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[182]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13679,7 +13768,7 @@ func (x *RecordSightingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordSightingsRequest.ProtoReflect.Descriptor instead.
 func (*RecordSightingsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{182}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{183}
 }
 
 func (x *RecordSightingsRequest) GetSite() string {
@@ -13704,7 +13793,7 @@ type RecordSightingsResponse struct {
 
 func (x *RecordSightingsResponse) Reset() {
 	*x = RecordSightingsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13716,7 +13805,7 @@ func (x *RecordSightingsResponse) String() string {
 func (*RecordSightingsResponse) ProtoMessage() {}
 
 func (x *RecordSightingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13729,7 +13818,7 @@ func (x *RecordSightingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordSightingsResponse.ProtoReflect.Descriptor instead.
 func (*RecordSightingsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{183}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{184}
 }
 
 // What one site knows of a name.
@@ -13749,7 +13838,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13761,7 +13850,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13774,7 +13863,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{184}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{185}
 }
 
 func (x *Sighting) GetDesktop() *LostDesktop {
@@ -13825,7 +13914,7 @@ type ListSightingsRequest struct {
 
 func (x *ListSightingsRequest) Reset() {
 	*x = ListSightingsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13837,7 +13926,7 @@ func (x *ListSightingsRequest) String() string {
 func (*ListSightingsRequest) ProtoMessage() {}
 
 func (x *ListSightingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13850,7 +13939,7 @@ func (x *ListSightingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSightingsRequest.ProtoReflect.Descriptor instead.
 func (*ListSightingsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{185}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{186}
 }
 
 func (x *ListSightingsRequest) GetSite() string {
@@ -13883,7 +13972,7 @@ type ListSightingsResponse struct {
 
 func (x *ListSightingsResponse) Reset() {
 	*x = ListSightingsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[187]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13895,7 +13984,7 @@ func (x *ListSightingsResponse) String() string {
 func (*ListSightingsResponse) ProtoMessage() {}
 
 func (x *ListSightingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[187]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13908,7 +13997,7 @@ func (x *ListSightingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSightingsResponse.ProtoReflect.Descriptor instead.
 func (*ListSightingsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{186}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{187}
 }
 
 func (x *ListSightingsResponse) GetSightings() []*Sighting {
@@ -13936,7 +14025,7 @@ type RecoverSiteRequest struct {
 
 func (x *RecoverSiteRequest) Reset() {
 	*x = RecoverSiteRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[187]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[188]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13948,7 +14037,7 @@ func (x *RecoverSiteRequest) String() string {
 func (*RecoverSiteRequest) ProtoMessage() {}
 
 func (x *RecoverSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[187]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[188]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13961,7 +14050,7 @@ func (x *RecoverSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverSiteRequest.ProtoReflect.Descriptor instead.
 func (*RecoverSiteRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{187}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{188}
 }
 
 func (x *RecoverSiteRequest) GetConfirm() bool {
@@ -14010,7 +14099,7 @@ type RecoverSiteResponse struct {
 
 func (x *RecoverSiteResponse) Reset() {
 	*x = RecoverSiteResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[188]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[189]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14022,7 +14111,7 @@ func (x *RecoverSiteResponse) String() string {
 func (*RecoverSiteResponse) ProtoMessage() {}
 
 func (x *RecoverSiteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[188]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[189]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14035,7 +14124,7 @@ func (x *RecoverSiteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverSiteResponse.ProtoReflect.Descriptor instead.
 func (*RecoverSiteResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{188}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{189}
 }
 
 func (x *RecoverSiteResponse) GetConsequences() []string {
@@ -14063,7 +14152,7 @@ type ListLayersResponse_Holding struct {
 
 func (x *ListLayersResponse_Holding) Reset() {
 	*x = ListLayersResponse_Holding{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14075,7 +14164,7 @@ func (x *ListLayersResponse_Holding) String() string {
 func (*ListLayersResponse_Holding) ProtoMessage() {}
 
 func (x *ListLayersResponse_Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14120,7 +14209,7 @@ type ListLayersResponse_Use struct {
 
 func (x *ListLayersResponse_Use) Reset() {
 	*x = ListLayersResponse_Use{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[194]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14132,7 +14221,7 @@ func (x *ListLayersResponse_Use) String() string {
 func (*ListLayersResponse_Use) ProtoMessage() {}
 
 func (x *ListLayersResponse_Use) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[194]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14199,7 +14288,7 @@ type ImportImageRequest_Header struct {
 
 func (x *ImportImageRequest_Header) Reset() {
 	*x = ImportImageRequest_Header{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[194]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[195]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14211,7 +14300,7 @@ func (x *ImportImageRequest_Header) String() string {
 func (*ImportImageRequest_Header) ProtoMessage() {}
 
 func (x *ImportImageRequest_Header) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[194]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[195]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14274,7 +14363,7 @@ type ImportImageRequest_Extent struct {
 
 func (x *ImportImageRequest_Extent) Reset() {
 	*x = ImportImageRequest_Extent{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[195]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[196]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14286,7 +14375,7 @@ func (x *ImportImageRequest_Extent) String() string {
 func (*ImportImageRequest_Extent) ProtoMessage() {}
 
 func (x *ImportImageRequest_Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[195]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[196]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14331,7 +14420,7 @@ type Readiness_Trip struct {
 
 func (x *Readiness_Trip) Reset() {
 	*x = Readiness_Trip{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[198]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[199]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14343,7 +14432,7 @@ func (x *Readiness_Trip) String() string {
 func (*Readiness_Trip) ProtoMessage() {}
 
 func (x *Readiness_Trip) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[198]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[199]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14356,7 +14445,7 @@ func (x *Readiness_Trip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness_Trip.ProtoReflect.Descriptor instead.
 func (*Readiness_Trip) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{121, 0}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{122, 0}
 }
 
 func (x *Readiness_Trip) GetDesktop() string {
@@ -14410,7 +14499,7 @@ type Readiness_Site struct {
 
 func (x *Readiness_Site) Reset() {
 	*x = Readiness_Site{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[199]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[200]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14422,7 +14511,7 @@ func (x *Readiness_Site) String() string {
 func (*Readiness_Site) ProtoMessage() {}
 
 func (x *Readiness_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[199]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[200]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14435,7 +14524,7 @@ func (x *Readiness_Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness_Site.ProtoReflect.Descriptor instead.
 func (*Readiness_Site) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{121, 1}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{122, 1}
 }
 
 func (x *Readiness_Site) GetName() string {
@@ -14483,7 +14572,7 @@ type Readiness_Reason struct {
 
 func (x *Readiness_Reason) Reset() {
 	*x = Readiness_Reason{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[200]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[201]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14495,7 +14584,7 @@ func (x *Readiness_Reason) String() string {
 func (*Readiness_Reason) ProtoMessage() {}
 
 func (x *Readiness_Reason) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[200]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[201]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14508,7 +14597,7 @@ func (x *Readiness_Reason) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness_Reason.ProtoReflect.Descriptor instead.
 func (*Readiness_Reason) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{121, 2}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{122, 2}
 }
 
 func (x *Readiness_Reason) GetReason() string {
@@ -14538,7 +14627,7 @@ type Recoveries_Recovery struct {
 
 func (x *Recoveries_Recovery) Reset() {
 	*x = Recoveries_Recovery{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[203]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[204]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14550,7 +14639,7 @@ func (x *Recoveries_Recovery) String() string {
 func (*Recoveries_Recovery) ProtoMessage() {}
 
 func (x *Recoveries_Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[203]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[204]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14563,7 +14652,7 @@ func (x *Recoveries_Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recoveries_Recovery.ProtoReflect.Descriptor instead.
 func (*Recoveries_Recovery) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{181, 0}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{182, 0}
 }
 
 func (x *Recoveries_Recovery) GetLost() *LostDesktop {
@@ -14796,8 +14885,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x06length\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06length\x12\x14\n" +
 	"\x05cause\x18\x03 \x01(\tR\x05cause\x12\x1a\n" +
 	"\brebooted\x18\x04 \x01(\bR\brebooted\x12?\n" +
-	"\x0elength_at_most\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\flengthAtMost\"\xe2\n" +
-	"\n" +
+	"\x0elength_at_most\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\flengthAtMost\"\x8c\v\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\adesktop\x18\x02 \x01(\tR\adesktop\x12\x12\n" +
@@ -14839,7 +14927,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"time_spent\x18* \x01(\v2\x17.driftdesk.v1.TimeSpentR\ttimeSpent\x12;\n" +
 	"\vpunctuality\x18+ \x01(\x0e2\x19.driftdesk.v1.PunctualityR\vpunctuality\x12\x19\n" +
 	"\bin_doubt\x18- \x01(\bR\ainDoubt\x12!\n" +
-	"\ffully_hashed\x18. \x01(\bR\vfullyHashed\"\xd8\x01\n" +
+	"\ffully_hashed\x18. \x01(\bR\vfullyHashed\x12(\n" +
+	"\x0ffigures_unknown\x18\xac\x02 \x01(\bR\x0efiguresUnknown\"\xd8\x01\n" +
 	"\tTimeSpent\x121\n" +
 	"\x06queued\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x06queued\x123\n" +
 	"\asending\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\asending\x12-\n" +
@@ -15374,11 +15463,18 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\awaiting\x18\x01 \x01(\v2\x15.driftdesk.v1.ErasureR\awaiting\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"(\n" +
 	"\x12ListDeletedRequest\x12\x12\n" +
-	"\x04site\x18\x01 \x01(\tR\x04site\"\xa6\x01\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\"\xdd\x01\n" +
 	"\x13ListDeletedResponse\x121\n" +
 	"\bdesktops\x18\x01 \x03(\v2\x15.driftdesk.v1.DesktopR\bdesktops\x12/\n" +
 	"\awaiting\x18\x02 \x03(\v2\x15.driftdesk.v1.ErasureR\awaiting\x12+\n" +
-	"\x11unreachable_sites\x18\x03 \x03(\tR\x10unreachableSites\"\xed\x01\n" +
+	"\x11unreachable_sites\x18\x03 \x03(\tR\x10unreachableSites\x125\n" +
+	"\tset_aside\x18\xac\x02 \x03(\v2\x17.driftdesk.v1.AsideCopyR\bsetAside\"n\n" +
+	"\tAsideCopy\x12\x18\n" +
+	"\adesktop\x18\x01 \x01(\tR\adesktop\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +
+	"\x05doubt\x18\x03 \x01(\tR\x05doubt\x12\x1d\n" +
+	"\n" +
+	"desktop_id\x18\x04 \x01(\tR\tdesktopId\"\xed\x01\n" +
 	"\x11SetCommuteRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\thome_site\x18\x02 \x01(\tR\bhomeSite\x12\x1b\n" +
@@ -15891,7 +15987,7 @@ func file_driftdesk_v1_driftdesk_proto_rawDescGZIP() []byte {
 }
 
 var file_driftdesk_v1_driftdesk_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_driftdesk_v1_driftdesk_proto_msgTypes = make([]protoimpl.MessageInfo, 204)
+var file_driftdesk_v1_driftdesk_proto_msgTypes = make([]protoimpl.MessageInfo, 205)
 var file_driftdesk_v1_driftdesk_proto_goTypes = []any{
 	(MemberState)(0),                   // 0: driftdesk.v1.MemberState
 	(DesktopState)(0),                  // 1: driftdesk.v1.DesktopState
@@ -16019,107 +16115,108 @@ var file_driftdesk_v1_driftdesk_proto_goTypes = []any{
 	(*EraseDesktopResponse)(nil),       // 123: driftdesk.v1.EraseDesktopResponse
 	(*ListDeletedRequest)(nil),         // 124: driftdesk.v1.ListDeletedRequest
 	(*ListDeletedResponse)(nil),        // 125: driftdesk.v1.ListDeletedResponse
-	(*SetCommuteRequest)(nil),          // 126: driftdesk.v1.SetCommuteRequest
-	(*SetCommuteResponse)(nil),         // 127: driftdesk.v1.SetCommuteResponse
-	(*Readiness)(nil),                  // 128: driftdesk.v1.Readiness
-	(*SiteSilent)(nil),                 // 129: driftdesk.v1.SiteSilent
-	(*Overtaken)(nil),                  // 130: driftdesk.v1.Overtaken
-	(*Challenge)(nil),                  // 131: driftdesk.v1.Challenge
-	(*GetRevisionRequest)(nil),         // 132: driftdesk.v1.GetRevisionRequest
-	(*GetRevisionResponse)(nil),        // 133: driftdesk.v1.GetRevisionResponse
-	(*ExportDiskRequest)(nil),          // 134: driftdesk.v1.ExportDiskRequest
-	(*ExportDiskResponse)(nil),         // 135: driftdesk.v1.ExportDiskResponse
-	(*OpenDiskRequest)(nil),            // 136: driftdesk.v1.OpenDiskRequest
-	(*OpenDiskResponse)(nil),           // 137: driftdesk.v1.OpenDiskResponse
-	(*RequestMoveRequest)(nil),         // 138: driftdesk.v1.RequestMoveRequest
-	(*RequestMoveResponse)(nil),        // 139: driftdesk.v1.RequestMoveResponse
-	(*WatchMoveRequest)(nil),           // 140: driftdesk.v1.WatchMoveRequest
-	(*WatchMoveResponse)(nil),          // 141: driftdesk.v1.WatchMoveResponse
-	(*GetFullHashRequest)(nil),         // 142: driftdesk.v1.GetFullHashRequest
-	(*GetFullHashResponse)(nil),        // 143: driftdesk.v1.GetFullHashResponse
-	(*CancelMoveRequest)(nil),          // 144: driftdesk.v1.CancelMoveRequest
-	(*CancelMoveResponse)(nil),         // 145: driftdesk.v1.CancelMoveResponse
-	(*PrepareMoveRequest)(nil),         // 146: driftdesk.v1.PrepareMoveRequest
-	(*PrepareMoveResponse)(nil),        // 147: driftdesk.v1.PrepareMoveResponse
-	(*SetUplinkRequest)(nil),           // 148: driftdesk.v1.SetUplinkRequest
-	(*SetUplinkResponse)(nil),          // 149: driftdesk.v1.SetUplinkResponse
-	(*ForecastMoveRequest)(nil),        // 150: driftdesk.v1.ForecastMoveRequest
-	(*ForecastMoveResponse)(nil),       // 151: driftdesk.v1.ForecastMoveResponse
-	(*Drain)(nil),                      // 152: driftdesk.v1.Drain
-	(*StartDrainRequest)(nil),          // 153: driftdesk.v1.StartDrainRequest
-	(*StartDrainResponse)(nil),         // 154: driftdesk.v1.StartDrainResponse
-	(*EndDrainRequest)(nil),            // 155: driftdesk.v1.EndDrainRequest
-	(*EndDrainResponse)(nil),           // 156: driftdesk.v1.EndDrainResponse
-	(*ListDrainsRequest)(nil),          // 157: driftdesk.v1.ListDrainsRequest
-	(*ListDrainsResponse)(nil),         // 158: driftdesk.v1.ListDrainsResponse
-	(*PauseMovesRequest)(nil),          // 159: driftdesk.v1.PauseMovesRequest
-	(*PauseMovesResponse)(nil),         // 160: driftdesk.v1.PauseMovesResponse
-	(*RecordPauseRequest)(nil),         // 161: driftdesk.v1.RecordPauseRequest
-	(*RecordPauseResponse)(nil),        // 162: driftdesk.v1.RecordPauseResponse
-	(*AssignDesktopRequest)(nil),       // 163: driftdesk.v1.AssignDesktopRequest
-	(*AssignDesktopResponse)(nil),      // 164: driftdesk.v1.AssignDesktopResponse
-	(*PinDesktopRequest)(nil),          // 165: driftdesk.v1.PinDesktopRequest
-	(*PinDesktopResponse)(nil),         // 166: driftdesk.v1.PinDesktopResponse
-	(*IssueTokenRequest)(nil),          // 167: driftdesk.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),         // 168: driftdesk.v1.IssueTokenResponse
-	(*ListTokensRequest)(nil),          // 169: driftdesk.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),         // 170: driftdesk.v1.ListTokensResponse
-	(*RevokeTokensRequest)(nil),        // 171: driftdesk.v1.RevokeTokensRequest
-	(*RevokeTokensResponse)(nil),       // 172: driftdesk.v1.RevokeTokensResponse
-	(*RecordRevocationRequest)(nil),    // 173: driftdesk.v1.RecordRevocationRequest
-	(*RecordRevocationResponse)(nil),   // 174: driftdesk.v1.RecordRevocationResponse
-	(*ListGatewaysRequest)(nil),        // 175: driftdesk.v1.ListGatewaysRequest
-	(*ListGatewaysResponse)(nil),       // 176: driftdesk.v1.ListGatewaysResponse
-	(*Gateway)(nil),                    // 177: driftdesk.v1.Gateway
-	(*DeclareLostRequest)(nil),         // 178: driftdesk.v1.DeclareLostRequest
-	(*DeclareLostResponse)(nil),        // 179: driftdesk.v1.DeclareLostResponse
-	(*LostDesktop)(nil),                // 180: driftdesk.v1.LostDesktop
-	(*Checkpoint)(nil),                 // 181: driftdesk.v1.Checkpoint
-	(*ListCheckpointsRequest)(nil),     // 182: driftdesk.v1.ListCheckpointsRequest
-	(*ListCheckpointsResponse)(nil),    // 183: driftdesk.v1.ListCheckpointsResponse
-	(*ListLostDesktopsRequest)(nil),    // 184: driftdesk.v1.ListLostDesktopsRequest
-	(*ListLostDesktopsResponse)(nil),   // 185: driftdesk.v1.ListLostDesktopsResponse
-	(*RecoverDesktopRequest)(nil),      // 186: driftdesk.v1.RecoverDesktopRequest
-	(*RecoverDesktopResponse)(nil),     // 187: driftdesk.v1.RecoverDesktopResponse
-	(*Recoveries)(nil),                 // 188: driftdesk.v1.Recoveries
-	(*RecordSightingsRequest)(nil),     // 189: driftdesk.v1.RecordSightingsRequest
-	(*RecordSightingsResponse)(nil),    // 190: driftdesk.v1.RecordSightingsResponse
-	(*Sighting)(nil),                   // 191: driftdesk.v1.Sighting
-	(*ListSightingsRequest)(nil),       // 192: driftdesk.v1.ListSightingsRequest
-	(*ListSightingsResponse)(nil),      // 193: driftdesk.v1.ListSightingsResponse
-	(*RecoverSiteRequest)(nil),         // 194: driftdesk.v1.RecoverSiteRequest
-	(*RecoverSiteResponse)(nil),        // 195: driftdesk.v1.RecoverSiteResponse
-	nil,                                // 196: driftdesk.v1.LinkLoad.FromSitesEntry
-	nil,                                // 197: driftdesk.v1.DesktopMeasures.LackingBytesEntry
-	nil,                                // 198: driftdesk.v1.ForecastRushRequest.LinkMbitEntry
-	(*ListLayersResponse_Holding)(nil), // 199: driftdesk.v1.ListLayersResponse.Holding
-	(*ListLayersResponse_Use)(nil),     // 200: driftdesk.v1.ListLayersResponse.Use
-	(*ImportImageRequest_Header)(nil),  // 201: driftdesk.v1.ImportImageRequest.Header
-	(*ImportImageRequest_Extent)(nil),  // 202: driftdesk.v1.ImportImageRequest.Extent
-	nil,                                // 203: driftdesk.v1.ListDesktopsResponse.UserSitesEntry
-	nil,                                // 204: driftdesk.v1.ListDesktopsResponse.UserSequelsEntry
-	(*Readiness_Trip)(nil),             // 205: driftdesk.v1.Readiness.Trip
-	(*Readiness_Site)(nil),             // 206: driftdesk.v1.Readiness.Site
-	(*Readiness_Reason)(nil),           // 207: driftdesk.v1.Readiness.Reason
-	nil,                                // 208: driftdesk.v1.IssueTokenResponse.RevisionsEntry
-	nil,                                // 209: driftdesk.v1.RecordRevocationRequest.EndorsementsEntry
-	(*Recoveries_Recovery)(nil),        // 210: driftdesk.v1.Recoveries.Recovery
-	(*timestamppb.Timestamp)(nil),      // 211: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),        // 212: google.protobuf.Duration
+	(*AsideCopy)(nil),                  // 126: driftdesk.v1.AsideCopy
+	(*SetCommuteRequest)(nil),          // 127: driftdesk.v1.SetCommuteRequest
+	(*SetCommuteResponse)(nil),         // 128: driftdesk.v1.SetCommuteResponse
+	(*Readiness)(nil),                  // 129: driftdesk.v1.Readiness
+	(*SiteSilent)(nil),                 // 130: driftdesk.v1.SiteSilent
+	(*Overtaken)(nil),                  // 131: driftdesk.v1.Overtaken
+	(*Challenge)(nil),                  // 132: driftdesk.v1.Challenge
+	(*GetRevisionRequest)(nil),         // 133: driftdesk.v1.GetRevisionRequest
+	(*GetRevisionResponse)(nil),        // 134: driftdesk.v1.GetRevisionResponse
+	(*ExportDiskRequest)(nil),          // 135: driftdesk.v1.ExportDiskRequest
+	(*ExportDiskResponse)(nil),         // 136: driftdesk.v1.ExportDiskResponse
+	(*OpenDiskRequest)(nil),            // 137: driftdesk.v1.OpenDiskRequest
+	(*OpenDiskResponse)(nil),           // 138: driftdesk.v1.OpenDiskResponse
+	(*RequestMoveRequest)(nil),         // 139: driftdesk.v1.RequestMoveRequest
+	(*RequestMoveResponse)(nil),        // 140: driftdesk.v1.RequestMoveResponse
+	(*WatchMoveRequest)(nil),           // 141: driftdesk.v1.WatchMoveRequest
+	(*WatchMoveResponse)(nil),          // 142: driftdesk.v1.WatchMoveResponse
+	(*GetFullHashRequest)(nil),         // 143: driftdesk.v1.GetFullHashRequest
+	(*GetFullHashResponse)(nil),        // 144: driftdesk.v1.GetFullHashResponse
+	(*CancelMoveRequest)(nil),          // 145: driftdesk.v1.CancelMoveRequest
+	(*CancelMoveResponse)(nil),         // 146: driftdesk.v1.CancelMoveResponse
+	(*PrepareMoveRequest)(nil),         // 147: driftdesk.v1.PrepareMoveRequest
+	(*PrepareMoveResponse)(nil),        // 148: driftdesk.v1.PrepareMoveResponse
+	(*SetUplinkRequest)(nil),           // 149: driftdesk.v1.SetUplinkRequest
+	(*SetUplinkResponse)(nil),          // 150: driftdesk.v1.SetUplinkResponse
+	(*ForecastMoveRequest)(nil),        // 151: driftdesk.v1.ForecastMoveRequest
+	(*ForecastMoveResponse)(nil),       // 152: driftdesk.v1.ForecastMoveResponse
+	(*Drain)(nil),                      // 153: driftdesk.v1.Drain
+	(*StartDrainRequest)(nil),          // 154: driftdesk.v1.StartDrainRequest
+	(*StartDrainResponse)(nil),         // 155: driftdesk.v1.StartDrainResponse
+	(*EndDrainRequest)(nil),            // 156: driftdesk.v1.EndDrainRequest
+	(*EndDrainResponse)(nil),           // 157: driftdesk.v1.EndDrainResponse
+	(*ListDrainsRequest)(nil),          // 158: driftdesk.v1.ListDrainsRequest
+	(*ListDrainsResponse)(nil),         // 159: driftdesk.v1.ListDrainsResponse
+	(*PauseMovesRequest)(nil),          // 160: driftdesk.v1.PauseMovesRequest
+	(*PauseMovesResponse)(nil),         // 161: driftdesk.v1.PauseMovesResponse
+	(*RecordPauseRequest)(nil),         // 162: driftdesk.v1.RecordPauseRequest
+	(*RecordPauseResponse)(nil),        // 163: driftdesk.v1.RecordPauseResponse
+	(*AssignDesktopRequest)(nil),       // 164: driftdesk.v1.AssignDesktopRequest
+	(*AssignDesktopResponse)(nil),      // 165: driftdesk.v1.AssignDesktopResponse
+	(*PinDesktopRequest)(nil),          // 166: driftdesk.v1.PinDesktopRequest
+	(*PinDesktopResponse)(nil),         // 167: driftdesk.v1.PinDesktopResponse
+	(*IssueTokenRequest)(nil),          // 168: driftdesk.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),         // 169: driftdesk.v1.IssueTokenResponse
+	(*ListTokensRequest)(nil),          // 170: driftdesk.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),         // 171: driftdesk.v1.ListTokensResponse
+	(*RevokeTokensRequest)(nil),        // 172: driftdesk.v1.RevokeTokensRequest
+	(*RevokeTokensResponse)(nil),       // 173: driftdesk.v1.RevokeTokensResponse
+	(*RecordRevocationRequest)(nil),    // 174: driftdesk.v1.RecordRevocationRequest
+	(*RecordRevocationResponse)(nil),   // 175: driftdesk.v1.RecordRevocationResponse
+	(*ListGatewaysRequest)(nil),        // 176: driftdesk.v1.ListGatewaysRequest
+	(*ListGatewaysResponse)(nil),       // 177: driftdesk.v1.ListGatewaysResponse
+	(*Gateway)(nil),                    // 178: driftdesk.v1.Gateway
+	(*DeclareLostRequest)(nil),         // 179: driftdesk.v1.DeclareLostRequest
+	(*DeclareLostResponse)(nil),        // 180: driftdesk.v1.DeclareLostResponse
+	(*LostDesktop)(nil),                // 181: driftdesk.v1.LostDesktop
+	(*Checkpoint)(nil),                 // 182: driftdesk.v1.Checkpoint
+	(*ListCheckpointsRequest)(nil),     // 183: driftdesk.v1.ListCheckpointsRequest
+	(*ListCheckpointsResponse)(nil),    // 184: driftdesk.v1.ListCheckpointsResponse
+	(*ListLostDesktopsRequest)(nil),    // 185: driftdesk.v1.ListLostDesktopsRequest
+	(*ListLostDesktopsResponse)(nil),   // 186: driftdesk.v1.ListLostDesktopsResponse
+	(*RecoverDesktopRequest)(nil),      // 187: driftdesk.v1.RecoverDesktopRequest
+	(*RecoverDesktopResponse)(nil),     // 188: driftdesk.v1.RecoverDesktopResponse
+	(*Recoveries)(nil),                 // 189: driftdesk.v1.Recoveries
+	(*RecordSightingsRequest)(nil),     // 190: driftdesk.v1.RecordSightingsRequest
+	(*RecordSightingsResponse)(nil),    // 191: driftdesk.v1.RecordSightingsResponse
+	(*Sighting)(nil),                   // 192: driftdesk.v1.Sighting
+	(*ListSightingsRequest)(nil),       // 193: driftdesk.v1.ListSightingsRequest
+	(*ListSightingsResponse)(nil),      // 194: driftdesk.v1.ListSightingsResponse
+	(*RecoverSiteRequest)(nil),         // 195: driftdesk.v1.RecoverSiteRequest
+	(*RecoverSiteResponse)(nil),        // 196: driftdesk.v1.RecoverSiteResponse
+	nil,                                // 197: driftdesk.v1.LinkLoad.FromSitesEntry
+	nil,                                // 198: driftdesk.v1.DesktopMeasures.LackingBytesEntry
+	nil,                                // 199: driftdesk.v1.ForecastRushRequest.LinkMbitEntry
+	(*ListLayersResponse_Holding)(nil), // 200: driftdesk.v1.ListLayersResponse.Holding
+	(*ListLayersResponse_Use)(nil),     // 201: driftdesk.v1.ListLayersResponse.Use
+	(*ImportImageRequest_Header)(nil),  // 202: driftdesk.v1.ImportImageRequest.Header
+	(*ImportImageRequest_Extent)(nil),  // 203: driftdesk.v1.ImportImageRequest.Extent
+	nil,                                // 204: driftdesk.v1.ListDesktopsResponse.UserSitesEntry
+	nil,                                // 205: driftdesk.v1.ListDesktopsResponse.UserSequelsEntry
+	(*Readiness_Trip)(nil),             // 206: driftdesk.v1.Readiness.Trip
+	(*Readiness_Site)(nil),             // 207: driftdesk.v1.Readiness.Site
+	(*Readiness_Reason)(nil),           // 208: driftdesk.v1.Readiness.Reason
+	nil,                                // 209: driftdesk.v1.IssueTokenResponse.RevisionsEntry
+	nil,                                // 210: driftdesk.v1.RecordRevocationRequest.EndorsementsEntry
+	(*Recoveries_Recovery)(nil),        // 211: driftdesk.v1.Recoveries.Recovery
+	(*timestamppb.Timestamp)(nil),      // 212: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),        // 213: google.protobuf.Duration
 }
 var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	8,   // 0: driftdesk.v1.Site.nodes:type_name -> driftdesk.v1.Node
 	40,  // 1: driftdesk.v1.Site.out:type_name -> driftdesk.v1.LinkLoad
 	40,  // 2: driftdesk.v1.Site.in:type_name -> driftdesk.v1.LinkLoad
 	0,   // 3: driftdesk.v1.Member.state:type_name -> driftdesk.v1.MemberState
-	211, // 4: driftdesk.v1.Member.joined:type_name -> google.protobuf.Timestamp
+	212, // 4: driftdesk.v1.Member.joined:type_name -> google.protobuf.Timestamp
 	9,   // 5: driftdesk.v1.ListMembersResponse.members:type_name -> driftdesk.v1.Member
-	212, // 6: driftdesk.v1.InviteNodeRequest.life:type_name -> google.protobuf.Duration
-	211, // 7: driftdesk.v1.InviteNodeResponse.expires:type_name -> google.protobuf.Timestamp
+	213, // 6: driftdesk.v1.InviteNodeRequest.life:type_name -> google.protobuf.Duration
+	212, // 7: driftdesk.v1.InviteNodeResponse.expires:type_name -> google.protobuf.Timestamp
 	2,   // 8: driftdesk.v1.Credential.state:type_name -> driftdesk.v1.TokenState
-	211, // 9: driftdesk.v1.Credential.issued:type_name -> google.protobuf.Timestamp
-	211, // 10: driftdesk.v1.Credential.expires:type_name -> google.protobuf.Timestamp
-	211, // 11: driftdesk.v1.IssueCredentialRequest.expires:type_name -> google.protobuf.Timestamp
+	212, // 9: driftdesk.v1.Credential.issued:type_name -> google.protobuf.Timestamp
+	212, // 10: driftdesk.v1.Credential.expires:type_name -> google.protobuf.Timestamp
+	212, // 11: driftdesk.v1.IssueCredentialRequest.expires:type_name -> google.protobuf.Timestamp
 	20,  // 12: driftdesk.v1.IssueCredentialResponse.credential:type_name -> driftdesk.v1.Credential
 	20,  // 13: driftdesk.v1.ListCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
 	20,  // 14: driftdesk.v1.RevokeCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
@@ -16128,109 +16225,109 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	34,  // 17: driftdesk.v1.Desktop.stalls:type_name -> driftdesk.v1.Stall
 	33,  // 18: driftdesk.v1.Desktop.tokens:type_name -> driftdesk.v1.Token
 	32,  // 19: driftdesk.v1.Desktop.pin:type_name -> driftdesk.v1.Pin
-	212, // 20: driftdesk.v1.Desktop.leaves_home:type_name -> google.protobuf.Duration
-	212, // 21: driftdesk.v1.Desktop.leaves_work:type_name -> google.protobuf.Duration
+	213, // 20: driftdesk.v1.Desktop.leaves_home:type_name -> google.protobuf.Duration
+	213, // 21: driftdesk.v1.Desktop.leaves_work:type_name -> google.protobuf.Duration
 	30,  // 22: driftdesk.v1.Desktop.deletion:type_name -> driftdesk.v1.Deletion
-	211, // 23: driftdesk.v1.Desktop.fails_over:type_name -> google.protobuf.Timestamp
+	212, // 23: driftdesk.v1.Desktop.fails_over:type_name -> google.protobuf.Timestamp
 	29,  // 24: driftdesk.v1.Desktop.held_flows:type_name -> driftdesk.v1.HeldFlow
-	211, // 25: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
-	211, // 26: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
-	211, // 27: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
-	211, // 28: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
+	212, // 25: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
+	212, // 26: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
+	212, // 27: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
+	212, // 28: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
 	2,   // 29: driftdesk.v1.Token.state:type_name -> driftdesk.v1.TokenState
-	211, // 30: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
-	211, // 31: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
-	211, // 32: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
-	212, // 33: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
-	212, // 34: driftdesk.v1.Stall.length_at_most:type_name -> google.protobuf.Duration
+	212, // 30: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
+	212, // 31: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
+	212, // 32: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
+	213, // 33: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
+	213, // 34: driftdesk.v1.Stall.length_at_most:type_name -> google.protobuf.Duration
 	3,   // 35: driftdesk.v1.Move.state:type_name -> driftdesk.v1.MoveState
-	211, // 36: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
-	211, // 37: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
-	212, // 38: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
-	212, // 39: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
+	212, // 36: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
+	212, // 37: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
+	213, // 38: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
+	213, // 39: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
 	75,  // 40: driftdesk.v1.Move.source:type_name -> driftdesk.v1.Checksums
 	75,  // 41: driftdesk.v1.Move.destination:type_name -> driftdesk.v1.Checksums
-	212, // 42: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
+	213, // 42: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
 	37,  // 43: driftdesk.v1.Move.rounds:type_name -> driftdesk.v1.Round
 	34,  // 44: driftdesk.v1.Move.reboot:type_name -> driftdesk.v1.Stall
-	212, // 45: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
+	213, // 45: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
 	36,  // 46: driftdesk.v1.Move.time_spent:type_name -> driftdesk.v1.TimeSpent
 	4,   // 47: driftdesk.v1.Move.punctuality:type_name -> driftdesk.v1.Punctuality
-	212, // 48: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
-	212, // 49: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
-	212, // 50: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
-	212, // 51: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
+	213, // 48: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
+	213, // 49: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
+	213, // 50: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
+	213, // 51: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
 	7,   // 52: driftdesk.v1.ObserveSiteResponse.site:type_name -> driftdesk.v1.Site
 	40,  // 53: driftdesk.v1.ObserveSiteResponse.out:type_name -> driftdesk.v1.LinkLoad
 	40,  // 54: driftdesk.v1.ObserveSiteResponse.in:type_name -> driftdesk.v1.LinkLoad
 	35,  // 55: driftdesk.v1.ObserveSiteResponse.moves:type_name -> driftdesk.v1.Move
-	196, // 56: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
+	197, // 56: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
 	39,  // 57: driftdesk.v1.WatchSitesResponse.observations:type_name -> driftdesk.v1.ObserveSiteResponse
 	5,   // 58: driftdesk.v1.SearchDesktopsRequest.filter:type_name -> driftdesk.v1.DesktopFilter
 	45,  // 59: driftdesk.v1.SearchDesktopsResponse.desktops:type_name -> driftdesk.v1.DesktopSummary
 	1,   // 60: driftdesk.v1.DesktopSummary.state:type_name -> driftdesk.v1.DesktopState
 	35,  // 61: driftdesk.v1.DesktopSummary.move:type_name -> driftdesk.v1.Move
 	30,  // 62: driftdesk.v1.DesktopSummary.deletion:type_name -> driftdesk.v1.Deletion
-	211, // 63: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
-	211, // 64: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
+	212, // 63: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
+	212, // 64: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
 	35,  // 65: driftdesk.v1.ListMovesResponse.moves:type_name -> driftdesk.v1.Move
 	48,  // 66: driftdesk.v1.ListMovesResponse.traffic:type_name -> driftdesk.v1.Traffic
-	211, // 67: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
-	212, // 68: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
+	212, // 67: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
+	213, // 68: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
 	49,  // 69: driftdesk.v1.Traffic.in:type_name -> driftdesk.v1.LinkUse
 	49,  // 70: driftdesk.v1.Traffic.out:type_name -> driftdesk.v1.LinkUse
-	212, // 71: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
-	211, // 72: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
-	211, // 73: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
-	211, // 74: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
-	211, // 75: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
-	212, // 76: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
+	213, // 71: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
+	212, // 72: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
+	212, // 73: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
+	212, // 74: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
+	212, // 75: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
+	213, // 76: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
 	52,  // 77: driftdesk.v1.ReportRushResponse.total:type_name -> driftdesk.v1.MoveFigures
 	54,  // 78: driftdesk.v1.ReportRushResponse.links:type_name -> driftdesk.v1.LinkReport
 	35,  // 79: driftdesk.v1.ReportRushResponse.slowest:type_name -> driftdesk.v1.Move
-	211, // 80: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
-	212, // 81: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
+	212, // 80: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
+	213, // 81: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
 	53,  // 82: driftdesk.v1.MoveFigures.wait:type_name -> driftdesk.v1.Spread
 	53,  // 83: driftdesk.v1.MoveFigures.freeze:type_name -> driftdesk.v1.Spread
 	36,  // 84: driftdesk.v1.MoveFigures.time_spent:type_name -> driftdesk.v1.TimeSpent
-	212, // 85: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
-	212, // 86: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
-	212, // 87: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
+	213, // 85: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
+	213, // 86: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
+	213, // 87: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
 	52,  // 88: driftdesk.v1.LinkReport.moves:type_name -> driftdesk.v1.MoveFigures
 	49,  // 89: driftdesk.v1.LinkReport.use:type_name -> driftdesk.v1.LinkUse
-	211, // 90: driftdesk.v1.MeasureRushResponse.time:type_name -> google.protobuf.Timestamp
-	212, // 91: driftdesk.v1.MeasureRushResponse.due_within:type_name -> google.protobuf.Duration
+	212, // 90: driftdesk.v1.MeasureRushResponse.time:type_name -> google.protobuf.Timestamp
+	213, // 91: driftdesk.v1.MeasureRushResponse.due_within:type_name -> google.protobuf.Duration
 	58,  // 92: driftdesk.v1.MeasureRushResponse.sites:type_name -> driftdesk.v1.SiteMeasures
 	59,  // 93: driftdesk.v1.MeasureRushResponse.desktops:type_name -> driftdesk.v1.DesktopMeasures
 	57,  // 94: driftdesk.v1.MeasureRushResponse.slow_routes:type_name -> driftdesk.v1.SlowRoute
-	212, // 95: driftdesk.v1.SlowRoute.wait:type_name -> google.protobuf.Duration
-	197, // 96: driftdesk.v1.DesktopMeasures.lacking_bytes:type_name -> driftdesk.v1.DesktopMeasures.LackingBytesEntry
-	212, // 97: driftdesk.v1.ForecastRushRequest.ahead:type_name -> google.protobuf.Duration
-	198, // 98: driftdesk.v1.ForecastRushRequest.link_mbit:type_name -> driftdesk.v1.ForecastRushRequest.LinkMbitEntry
+	213, // 95: driftdesk.v1.SlowRoute.wait:type_name -> google.protobuf.Duration
+	198, // 96: driftdesk.v1.DesktopMeasures.lacking_bytes:type_name -> driftdesk.v1.DesktopMeasures.LackingBytesEntry
+	213, // 97: driftdesk.v1.ForecastRushRequest.ahead:type_name -> google.protobuf.Duration
+	199, // 98: driftdesk.v1.ForecastRushRequest.link_mbit:type_name -> driftdesk.v1.ForecastRushRequest.LinkMbitEntry
 	51,  // 99: driftdesk.v1.ForecastRushResponse.expected:type_name -> driftdesk.v1.ReportRushResponse
 	62,  // 100: driftdesk.v1.ForecastRushResponse.sites:type_name -> driftdesk.v1.SiteForecast
 	35,  // 101: driftdesk.v1.ForecastRushResponse.late:type_name -> driftdesk.v1.Move
 	63,  // 102: driftdesk.v1.SiteForecast.in:type_name -> driftdesk.v1.LinkDemand
 	63,  // 103: driftdesk.v1.SiteForecast.out:type_name -> driftdesk.v1.LinkDemand
-	211, // 104: driftdesk.v1.LinkDemand.by:type_name -> google.protobuf.Timestamp
+	212, // 104: driftdesk.v1.LinkDemand.by:type_name -> google.protobuf.Timestamp
 	67,  // 105: driftdesk.v1.ListStandbysResponse.standbys:type_name -> driftdesk.v1.Standby
 	66,  // 106: driftdesk.v1.ListStandbysResponse.content:type_name -> driftdesk.v1.StandbyContent
-	211, // 107: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
-	211, // 108: driftdesk.v1.Standby.disk_as_of:type_name -> google.protobuf.Timestamp
+	212, // 107: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
+	212, // 108: driftdesk.v1.Standby.disk_as_of:type_name -> google.protobuf.Timestamp
 	70,  // 109: driftdesk.v1.GetImageSkewResponse.images:type_name -> driftdesk.v1.ImageSkew
 	71,  // 110: driftdesk.v1.ImageSkew.sites:type_name -> driftdesk.v1.SiteSkew
 	72,  // 111: driftdesk.v1.SiteSkew.lacks:type_name -> driftdesk.v1.Lack
-	199, // 112: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
-	200, // 113: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
-	211, // 114: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
-	212, // 115: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
-	212, // 116: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
-	211, // 117: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
-	211, // 118: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
+	200, // 112: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
+	201, // 113: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
+	212, // 114: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
+	213, // 115: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
+	213, // 116: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
+	212, // 117: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
+	212, // 118: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
 	76,  // 119: driftdesk.v1.ListEventsResponse.events:type_name -> driftdesk.v1.Event
 	7,   // 120: driftdesk.v1.StatusResponse.sites:type_name -> driftdesk.v1.Site
-	201, // 121: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
-	202, // 122: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
+	202, // 121: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
+	203, // 122: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
 	27,  // 123: driftdesk.v1.ImportImageResponse.image:type_name -> driftdesk.v1.Image
 	27,  // 124: driftdesk.v1.StackImageResponse.image:type_name -> driftdesk.v1.Image
 	27,  // 125: driftdesk.v1.PushImageResponse.images:type_name -> driftdesk.v1.Image
@@ -16246,213 +16343,214 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	28,  // 135: driftdesk.v1.CreateDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	28,  // 136: driftdesk.v1.ListDesktopsResponse.desktops:type_name -> driftdesk.v1.Desktop
 	33,  // 137: driftdesk.v1.ListDesktopsResponse.tokens:type_name -> driftdesk.v1.Token
-	203, // 138: driftdesk.v1.ListDesktopsResponse.user_sites:type_name -> driftdesk.v1.ListDesktopsResponse.UserSitesEntry
+	204, // 138: driftdesk.v1.ListDesktopsResponse.user_sites:type_name -> driftdesk.v1.ListDesktopsResponse.UserSitesEntry
 	28,  // 139: driftdesk.v1.ListDesktopsResponse.departed:type_name -> driftdesk.v1.Desktop
-	204, // 140: driftdesk.v1.ListDesktopsResponse.user_sequels:type_name -> driftdesk.v1.ListDesktopsResponse.UserSequelsEntry
+	205, // 140: driftdesk.v1.ListDesktopsResponse.user_sequels:type_name -> driftdesk.v1.ListDesktopsResponse.UserSequelsEntry
 	28,  // 141: driftdesk.v1.GetDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	28,  // 142: driftdesk.v1.StartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	212, // 143: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
+	213, // 143: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
 	28,  // 144: driftdesk.v1.StopDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	28,  // 145: driftdesk.v1.SetHardwareResponse.desktop:type_name -> driftdesk.v1.Desktop
-	212, // 146: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
+	213, // 146: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
 	30,  // 147: driftdesk.v1.DeleteDesktopResponse.deletion:type_name -> driftdesk.v1.Deletion
 	31,  // 148: driftdesk.v1.DeleteDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
 	28,  // 149: driftdesk.v1.RestoreDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	31,  // 150: driftdesk.v1.EraseDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
 	28,  // 151: driftdesk.v1.ListDeletedResponse.desktops:type_name -> driftdesk.v1.Desktop
 	31,  // 152: driftdesk.v1.ListDeletedResponse.waiting:type_name -> driftdesk.v1.Erasure
-	212, // 153: driftdesk.v1.SetCommuteRequest.leaves_home:type_name -> google.protobuf.Duration
-	212, // 154: driftdesk.v1.SetCommuteRequest.leaves_work:type_name -> google.protobuf.Duration
-	205, // 155: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
-	206, // 156: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
-	35,  // 157: driftdesk.v1.RequestMoveResponse.move:type_name -> driftdesk.v1.Move
-	35,  // 158: driftdesk.v1.WatchMoveResponse.move:type_name -> driftdesk.v1.Move
-	35,  // 159: driftdesk.v1.CancelMoveResponse.move:type_name -> driftdesk.v1.Move
-	212, // 160: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
-	212, // 161: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
-	212, // 162: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
-	211, // 163: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
-	152, // 164: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
-	152, // 165: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
-	211, // 166: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
-	28,  // 167: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	28,  // 168: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	33,  // 169: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
-	208, // 170: driftdesk.v1.IssueTokenResponse.revisions:type_name -> driftdesk.v1.IssueTokenResponse.RevisionsEntry
-	33,  // 171: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	33,  // 172: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	211, // 173: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
-	212, // 174: driftdesk.v1.RecordRevocationRequest.sweep_age:type_name -> google.protobuf.Duration
-	209, // 175: driftdesk.v1.RecordRevocationRequest.endorsements:type_name -> driftdesk.v1.RecordRevocationRequest.EndorsementsEntry
-	28,  // 176: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
-	212, // 177: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
-	33,  // 178: driftdesk.v1.RecordRevocationResponse.tokens:type_name -> driftdesk.v1.Token
-	177, // 179: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
-	180, // 180: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	181, // 181: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	211, // 182: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
-	181, // 183: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	180, // 184: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	180, // 185: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
-	28,  // 186: driftdesk.v1.RecoverDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	210, // 187: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
-	191, // 188: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
-	180, // 189: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
-	191, // 190: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
-	27,  // 191: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
-	67,  // 192: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
-	207, // 193: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
-	180, // 194: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
-	28,  // 195: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
-	79,  // 196: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
-	132, // 197: driftdesk.v1.DriftdeskService.GetRevision:input_type -> driftdesk.v1.GetRevisionRequest
-	77,  // 198: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
-	38,  // 199: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
-	41,  // 200: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
-	43,  // 201: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
-	46,  // 202: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
-	50,  // 203: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
-	55,  // 204: driftdesk.v1.DriftdeskService.MeasureRush:input_type -> driftdesk.v1.MeasureRushRequest
-	64,  // 205: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
-	68,  // 206: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
-	73,  // 207: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
-	81,  // 208: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
-	83,  // 209: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
-	85,  // 210: driftdesk.v1.DriftdeskService.InspectImage:input_type -> driftdesk.v1.InspectImageRequest
-	100, // 211: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
-	87,  // 212: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
-	89,  // 213: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
-	96,  // 214: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
-	91,  // 215: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
-	93,  // 216: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
-	98,  // 217: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
-	102, // 218: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
-	103, // 219: driftdesk.v1.DriftdeskService.HoldName:input_type -> driftdesk.v1.HoldNameRequest
-	106, // 220: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
-	108, // 221: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
-	110, // 222: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
-	112, // 223: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
-	114, // 224: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
-	116, // 225: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
-	118, // 226: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
-	120, // 227: driftdesk.v1.DriftdeskService.ChooseCopy:input_type -> driftdesk.v1.ChooseCopyRequest
-	122, // 228: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
-	124, // 229: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
-	126, // 230: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
-	134, // 231: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
-	136, // 232: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
-	138, // 233: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
-	140, // 234: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
-	142, // 235: driftdesk.v1.DriftdeskService.GetFullHash:input_type -> driftdesk.v1.GetFullHashRequest
-	144, // 236: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
-	146, // 237: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
-	148, // 238: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
-	150, // 239: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
-	153, // 240: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
-	155, // 241: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
-	157, // 242: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
-	159, // 243: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
-	161, // 244: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
-	163, // 245: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
-	165, // 246: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
-	167, // 247: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
-	169, // 248: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
-	171, // 249: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
-	173, // 250: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
-	175, // 251: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
-	10,  // 252: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
-	12,  // 253: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
-	14,  // 254: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
-	16,  // 255: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
-	18,  // 256: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
-	21,  // 257: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
-	23,  // 258: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
-	25,  // 259: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
-	178, // 260: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
-	192, // 261: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
-	182, // 262: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
-	189, // 263: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
-	184, // 264: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
-	186, // 265: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
-	194, // 266: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
-	60,  // 267: driftdesk.v1.ForecastService.ForecastRush:input_type -> driftdesk.v1.ForecastRushRequest
-	80,  // 268: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
-	133, // 269: driftdesk.v1.DriftdeskService.GetRevision:output_type -> driftdesk.v1.GetRevisionResponse
-	78,  // 270: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
-	39,  // 271: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
-	42,  // 272: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
-	44,  // 273: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
-	47,  // 274: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
-	51,  // 275: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
-	56,  // 276: driftdesk.v1.DriftdeskService.MeasureRush:output_type -> driftdesk.v1.MeasureRushResponse
-	65,  // 277: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
-	69,  // 278: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
-	74,  // 279: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
-	82,  // 280: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
-	84,  // 281: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
-	86,  // 282: driftdesk.v1.DriftdeskService.InspectImage:output_type -> driftdesk.v1.InspectImageResponse
-	101, // 283: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
-	88,  // 284: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
-	90,  // 285: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
-	97,  // 286: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
-	92,  // 287: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
-	94,  // 288: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
-	99,  // 289: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
-	105, // 290: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
-	104, // 291: driftdesk.v1.DriftdeskService.HoldName:output_type -> driftdesk.v1.HoldNameResponse
-	107, // 292: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
-	109, // 293: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
-	111, // 294: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
-	113, // 295: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
-	115, // 296: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
-	117, // 297: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
-	119, // 298: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
-	121, // 299: driftdesk.v1.DriftdeskService.ChooseCopy:output_type -> driftdesk.v1.ChooseCopyResponse
-	123, // 300: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
-	125, // 301: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
-	127, // 302: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
-	135, // 303: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
-	137, // 304: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
-	139, // 305: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
-	141, // 306: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
-	143, // 307: driftdesk.v1.DriftdeskService.GetFullHash:output_type -> driftdesk.v1.GetFullHashResponse
-	145, // 308: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
-	147, // 309: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
-	149, // 310: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
-	151, // 311: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
-	154, // 312: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
-	156, // 313: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
-	158, // 314: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
-	160, // 315: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
-	162, // 316: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
-	164, // 317: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
-	166, // 318: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
-	168, // 319: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
-	170, // 320: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
-	172, // 321: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
-	174, // 322: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
-	176, // 323: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
-	11,  // 324: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
-	13,  // 325: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
-	15,  // 326: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
-	17,  // 327: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
-	19,  // 328: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
-	22,  // 329: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
-	24,  // 330: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
-	26,  // 331: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
-	179, // 332: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
-	193, // 333: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
-	183, // 334: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
-	190, // 335: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
-	185, // 336: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
-	187, // 337: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
-	195, // 338: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
-	61,  // 339: driftdesk.v1.ForecastService.ForecastRush:output_type -> driftdesk.v1.ForecastRushResponse
-	268, // [268:340] is the sub-list for method output_type
-	196, // [196:268] is the sub-list for method input_type
-	196, // [196:196] is the sub-list for extension type_name
-	196, // [196:196] is the sub-list for extension extendee
-	0,   // [0:196] is the sub-list for field type_name
+	126, // 153: driftdesk.v1.ListDeletedResponse.set_aside:type_name -> driftdesk.v1.AsideCopy
+	213, // 154: driftdesk.v1.SetCommuteRequest.leaves_home:type_name -> google.protobuf.Duration
+	213, // 155: driftdesk.v1.SetCommuteRequest.leaves_work:type_name -> google.protobuf.Duration
+	206, // 156: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
+	207, // 157: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
+	35,  // 158: driftdesk.v1.RequestMoveResponse.move:type_name -> driftdesk.v1.Move
+	35,  // 159: driftdesk.v1.WatchMoveResponse.move:type_name -> driftdesk.v1.Move
+	35,  // 160: driftdesk.v1.CancelMoveResponse.move:type_name -> driftdesk.v1.Move
+	213, // 161: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
+	213, // 162: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
+	213, // 163: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
+	212, // 164: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
+	153, // 165: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
+	153, // 166: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
+	212, // 167: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
+	28,  // 168: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	28,  // 169: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	33,  // 170: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
+	209, // 171: driftdesk.v1.IssueTokenResponse.revisions:type_name -> driftdesk.v1.IssueTokenResponse.RevisionsEntry
+	33,  // 172: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
+	33,  // 173: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
+	212, // 174: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
+	213, // 175: driftdesk.v1.RecordRevocationRequest.sweep_age:type_name -> google.protobuf.Duration
+	210, // 176: driftdesk.v1.RecordRevocationRequest.endorsements:type_name -> driftdesk.v1.RecordRevocationRequest.EndorsementsEntry
+	28,  // 177: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
+	213, // 178: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
+	33,  // 179: driftdesk.v1.RecordRevocationResponse.tokens:type_name -> driftdesk.v1.Token
+	178, // 180: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
+	181, // 181: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	182, // 182: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	212, // 183: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
+	182, // 184: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	181, // 185: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	181, // 186: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
+	28,  // 187: driftdesk.v1.RecoverDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	211, // 188: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
+	192, // 189: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
+	181, // 190: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
+	192, // 191: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
+	27,  // 192: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
+	67,  // 193: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
+	208, // 194: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
+	181, // 195: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
+	28,  // 196: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
+	79,  // 197: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
+	133, // 198: driftdesk.v1.DriftdeskService.GetRevision:input_type -> driftdesk.v1.GetRevisionRequest
+	77,  // 199: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
+	38,  // 200: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
+	41,  // 201: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
+	43,  // 202: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
+	46,  // 203: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
+	50,  // 204: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
+	55,  // 205: driftdesk.v1.DriftdeskService.MeasureRush:input_type -> driftdesk.v1.MeasureRushRequest
+	64,  // 206: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
+	68,  // 207: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
+	73,  // 208: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
+	81,  // 209: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
+	83,  // 210: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
+	85,  // 211: driftdesk.v1.DriftdeskService.InspectImage:input_type -> driftdesk.v1.InspectImageRequest
+	100, // 212: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
+	87,  // 213: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
+	89,  // 214: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
+	96,  // 215: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
+	91,  // 216: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
+	93,  // 217: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
+	98,  // 218: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
+	102, // 219: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
+	103, // 220: driftdesk.v1.DriftdeskService.HoldName:input_type -> driftdesk.v1.HoldNameRequest
+	106, // 221: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
+	108, // 222: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
+	110, // 223: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
+	112, // 224: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
+	114, // 225: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
+	116, // 226: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
+	118, // 227: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
+	120, // 228: driftdesk.v1.DriftdeskService.ChooseCopy:input_type -> driftdesk.v1.ChooseCopyRequest
+	122, // 229: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
+	124, // 230: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
+	127, // 231: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
+	135, // 232: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
+	137, // 233: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
+	139, // 234: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
+	141, // 235: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
+	143, // 236: driftdesk.v1.DriftdeskService.GetFullHash:input_type -> driftdesk.v1.GetFullHashRequest
+	145, // 237: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
+	147, // 238: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
+	149, // 239: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
+	151, // 240: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
+	154, // 241: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
+	156, // 242: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
+	158, // 243: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
+	160, // 244: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
+	162, // 245: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
+	164, // 246: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
+	166, // 247: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
+	168, // 248: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
+	170, // 249: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
+	172, // 250: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
+	174, // 251: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
+	176, // 252: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
+	10,  // 253: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
+	12,  // 254: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
+	14,  // 255: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
+	16,  // 256: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
+	18,  // 257: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
+	21,  // 258: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
+	23,  // 259: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
+	25,  // 260: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
+	179, // 261: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
+	193, // 262: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
+	183, // 263: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
+	190, // 264: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
+	185, // 265: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
+	187, // 266: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
+	195, // 267: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
+	60,  // 268: driftdesk.v1.ForecastService.ForecastRush:input_type -> driftdesk.v1.ForecastRushRequest
+	80,  // 269: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
+	134, // 270: driftdesk.v1.DriftdeskService.GetRevision:output_type -> driftdesk.v1.GetRevisionResponse
+	78,  // 271: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
+	39,  // 272: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
+	42,  // 273: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
+	44,  // 274: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
+	47,  // 275: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
+	51,  // 276: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
+	56,  // 277: driftdesk.v1.DriftdeskService.MeasureRush:output_type -> driftdesk.v1.MeasureRushResponse
+	65,  // 278: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
+	69,  // 279: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
+	74,  // 280: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
+	82,  // 281: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
+	84,  // 282: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
+	86,  // 283: driftdesk.v1.DriftdeskService.InspectImage:output_type -> driftdesk.v1.InspectImageResponse
+	101, // 284: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
+	88,  // 285: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
+	90,  // 286: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
+	97,  // 287: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
+	92,  // 288: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
+	94,  // 289: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
+	99,  // 290: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
+	105, // 291: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
+	104, // 292: driftdesk.v1.DriftdeskService.HoldName:output_type -> driftdesk.v1.HoldNameResponse
+	107, // 293: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
+	109, // 294: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
+	111, // 295: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
+	113, // 296: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
+	115, // 297: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
+	117, // 298: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
+	119, // 299: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
+	121, // 300: driftdesk.v1.DriftdeskService.ChooseCopy:output_type -> driftdesk.v1.ChooseCopyResponse
+	123, // 301: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
+	125, // 302: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
+	128, // 303: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
+	136, // 304: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
+	138, // 305: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
+	140, // 306: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
+	142, // 307: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
+	144, // 308: driftdesk.v1.DriftdeskService.GetFullHash:output_type -> driftdesk.v1.GetFullHashResponse
+	146, // 309: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
+	148, // 310: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
+	150, // 311: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
+	152, // 312: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
+	155, // 313: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
+	157, // 314: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
+	159, // 315: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
+	161, // 316: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
+	163, // 317: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
+	165, // 318: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
+	167, // 319: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
+	169, // 320: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
+	171, // 321: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
+	173, // 322: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
+	175, // 323: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
+	177, // 324: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
+	11,  // 325: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
+	13,  // 326: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
+	15,  // 327: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
+	17,  // 328: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
+	19,  // 329: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
+	22,  // 330: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
+	24,  // 331: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
+	26,  // 332: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
+	180, // 333: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
+	194, // 334: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
+	184, // 335: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
+	191, // 336: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
+	186, // 337: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
+	188, // 338: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
+	196, // 339: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
+	61,  // 340: driftdesk.v1.ForecastService.ForecastRush:output_type -> driftdesk.v1.ForecastRushResponse
+	269, // [269:341] is the sub-list for method output_type
+	197, // [197:269] is the sub-list for method input_type
+	197, // [197:197] is the sub-list for extension type_name
+	197, // [197:197] is the sub-list for extension extendee
+	0,   // [0:197] is the sub-list for field type_name
 }
 
 func init() { file_driftdesk_v1_driftdesk_proto_init() }
@@ -16467,7 +16565,7 @@ func file_driftdesk_v1_driftdesk_proto_init() {
 		(*ImportImageRequest_Extent_)(nil),
 		(*ImportImageRequest_End)(nil),
 	}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[125].OneofWrappers = []any{
+	file_driftdesk_v1_driftdesk_proto_msgTypes[126].OneofWrappers = []any{
 		(*GetRevisionRequest_Site)(nil),
 		(*GetRevisionRequest_EverySite)(nil),
 		(*GetRevisionRequest_DesktopName)(nil),
@@ -16475,15 +16573,15 @@ func file_driftdesk_v1_driftdesk_proto_init() {
 		(*GetRevisionRequest_Roster)(nil),
 		(*GetRevisionRequest_Recovery)(nil),
 	}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[139].OneofWrappers = []any{}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[141].OneofWrappers = []any{}
+	file_driftdesk_v1_driftdesk_proto_msgTypes[140].OneofWrappers = []any{}
+	file_driftdesk_v1_driftdesk_proto_msgTypes[142].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftdesk_v1_driftdesk_proto_rawDesc), len(file_driftdesk_v1_driftdesk_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   204,
+			NumMessages:   205,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

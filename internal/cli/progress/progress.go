@@ -14,6 +14,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/base/show"
 )
 
@@ -117,7 +118,7 @@ func Arrival(w io.Writer, m *apiv1.Move) {
 	}
 	show.Table(w, append(rows, [][]string{
 		{"freeze", show.Duration(m.GetFreeze())},
-		{"sent", show.Bytes(m.GetBytesSent())},
+		{"sent", Sent(m)},
 		{"rounds", fmt.Sprint(m.GetRound())},
 		{"memory at source", source.GetMemory()},
 		{"memory at destination", destination.GetMemory()},
@@ -169,4 +170,9 @@ func verdict(m *apiv1.Move) string {
 		return "match at the cutover, but the source has not confirmed that by a full hash"
 	}
 	return "match"
+}
+
+// Sent returns what a move has sent, or says that nobody knows.
+func Sent(m *apiv1.Move) string {
+	return prose.Either(m.GetFiguresUnknown(), "unknown", show.Bytes(m.GetBytesSent()))
 }

@@ -127,7 +127,7 @@ type Stall struct {
 	Cause    string
 	Rebooted bool
 
-	// Slack is how much longer it may have been, if no node saw it begin.
+	// Slack is how much longer it may have been, if no node saw it begin, or end.
 	Slack time.Duration `cbor:",omitempty"`
 }
 

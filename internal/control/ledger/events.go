@@ -104,6 +104,9 @@ func (t *txn) chronicle(old, d *Desktop) {
 	case d.Move(was.ID).Outcome != Pending:
 		t.noteEnd(d, d.Move(was.ID), was.By)
 	}
+	if m := old.deferred(); m != nil && t.Version >= Version6 && d.Move(m.ID) != nil && d.Move(m.ID).Outcome == Cancelled {
+		t.noteEnd(d, d.Move(m.ID), m.By) // for the second time, since it had given way to a rescue
+	}
 	if latest != nil {
 		switch before := old.Move(latest.ID); {
 		case before == nil && latest.Outcome != Pending && latest.Ended.Equal(t.now):
@@ -119,6 +122,8 @@ func (t *txn) chronicle(old, d *Desktop) {
 		s, action := d.Stalls[n-1], ActionStalled
 		if s.Rebooted {
 			action = ActionRebooted
+		} else if s.Slack > 0 {
+			s.Cause += " (at least so long, since no node saw it end)"
 		}
 		t.note(Event{Action: action, Subject: d.Name, Detail: s.Cause, Length: s.Length})
 	}

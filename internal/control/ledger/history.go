@@ -101,6 +101,11 @@ func (m *Move) Unmeasured() bool {
 	return m.Outcome != Pending && m.Outcome != Arrived && !m.Report.measured()
 }
 
+// FiguresUnknown reports whether the move may have sent something that its Report lacks.
+func (m *Move) FiguresUnknown() bool {
+	return m.Unmeasured() && m.Outcome != Skipped && m.Report.Time == Timeline{}
+}
+
 // A Report holds a move's figures.
 type Report struct {
 	Rounds    int
@@ -306,6 +311,9 @@ type EndMove struct {
 }
 
 func (c EndMove) apply(t *txn) error {
+	if d := t.Desktop(c.Name); t.Version >= Version6 && d.Presence == Resident && d.Attempt != nil && c.Outcome != Cancelled && c.measures(d) { // a later move's cutover has begun
+		return t.edit(c.Name, func(d *Desktop) error { c.measure(t, d); return nil })
+	}
 	return t.editSettled(c.Name, func(d *Desktop) error {
 		if c.Outcome == Cancelled && c.ID != "" && t.Version >= Version5 {
 			c.ID = d.MeantBy(c.ID)
@@ -315,12 +323,22 @@ func (c EndMove) apply(t *txn) error {
 			d.end(t.now, c.Outcome, c.Reason)
 		} else if m := d.deferred(); m != nil && m.ID == c.ID && c.Outcome == Cancelled {
 			m.Outcome, m.Reason = c.Outcome, c.Reason
-		} else if m := d.Move(c.ID); m != nil && c.ID != "" && m.Unmeasured() && c.Report.measured() && t.Guarded() {
-			m.Report = c.Report
-			t.noteMove(d, ActionMeasured, m, m.By, "")
+		} else if c.measures(d) && t.Guarded() {
+			c.measure(t, d)
 		}
 		return nil
 	})
+}
+
+func (c EndMove) measures(d *Desktop) bool {
+	m := d.Move(c.ID)
+	return m != nil && c.ID != "" && m.Unmeasured() && c.Report.measured()
+}
+
+func (c EndMove) measure(t *txn, d *Desktop) {
+	m := d.Move(c.ID)
+	m.Report = c.Report
+	t.noteMove(d, ActionMeasured, m, m.By, "")
 }
 
 // RecordStall notes a stop that did not end in a reboot.
@@ -336,7 +354,11 @@ func (c RecordStall) apply(t *txn) error {
 		c.Ended = t.now
 	}
 	return t.edit(c.Name, func(d *Desktop) error {
-		t.stall(&d.History, t.joinWait(&d.History, Stall{Ended: c.Ended, Length: c.Length, Cause: c.Cause}))
+		s := Stall{Ended: c.Ended, Length: c.Length, Cause: c.Cause}
+		if s.covers(d.Standstill.Stall) {
+			d.Standstill = Standstill{}
+		}
+		t.stall(&d.History, t.joinWait(&d.History, s))
 		return nil
 	})
 }

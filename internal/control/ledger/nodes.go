@@ -145,7 +145,7 @@ type SetHealth struct {
 	Joined uint64 // the daemon that was judged
 	Health Health
 	Silent time.Duration
-	Unseen bool `cbor:",omitempty"` // the silence began while the site had no quorum
+	Unseen bool `cbor:",omitempty"` // the silence began while the site had no quorum, or another leader
 
 	// Term is the Raft term of the leader that judged. Its clock
 	// means nothing to a later one, since there may have been no quorum between them (X3).

@@ -67,16 +67,17 @@ type MoveRecord struct {
 
 // Moves yields the moves that have ended at the site, the latest first. Those are its arrivals, and its own moves that did not arrive.
 func (h Events) Moves(yield func(MoveRecord) bool) {
-	measured := map[[2]string]Event{}
+	measured, cancelled := map[[2]string]Event{}, map[[2]string]bool{}
 	for e := range h.Backward {
 		key := [2]string{e.Subject, e.Move}
 		if e.Action == ActionMeasured {
 			measured[key] = e
 		}
 		m, ended := e.Ending()
-		if !ended {
+		if !ended || m.Outcome == Superseded && cancelled[key] { // it had given way to a rescue
 			continue
 		}
+		cancelled[key] = m.Outcome == Cancelled
 		if later, ok := measured[key]; ok {
 			m.Report = later.report()
 			delete(measured, key)

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 func TestWhichMovesCountAsOnTime(t *testing.T) {
@@ -73,10 +71,10 @@ func TestASupersededMovesFiguresOutliveACutoverThatOvertakesThem(t *testing.T) {
 		figures := EndMove{Name: "ann", ID: "first", Outcome: Superseded, Report: Report{BytesSent: 7}}
 		if d := f.Desktop("ann"); overtaken {
 			require.NoError(t, f.as(d, Open{Name: "ann", Epoch: d.Epoch, MoveID: "second", To: "c/1"}))
-			openbug.Shows(t, "history-inexact", func(t openbug.T) { require.NoError(t, f.as(d, figures)) })
-		} else {
-			require.NoError(t, f.as(d, figures))
-			require.EqualValues(t, 7, f.Desktop("ann").Move("first").Report.BytesSent)
 		}
+		require.True(t, f.Desktop("ann").Move("first").FiguresUnknown())
+		require.NoError(t, f.as(f.Desktop("ann"), figures))
+		require.EqualValues(t, 7, f.Desktop("ann").Move("first").Report.BytesSent)
+		require.False(t, f.Desktop("ann").Move("first").FiguresUnknown())
 	}
 }

@@ -35,6 +35,22 @@ func TestWhatCancelsAPendingMoveCancelsADeferredOne(t *testing.T) {
 	}
 }
 
+func TestACancelledMoveThatHadGivenWayIsListedOnceAsCancelled(t *testing.T) {
+	for _, c := range []Command{EndMove{Name: "ann", ID: "trip", Outcome: Cancelled}, SetUser{Name: "ann"}} {
+		f := deferring(t)
+		f.Version = Version6
+		(&txn{State: f.State}).noteEnd(f.Desktop("ann"), f.Desktop("ann").Move("trip"), "")
+		f.do(c)
+		var outcomes []Outcome
+		for m := range f.Events.Moves {
+			if m.ID == "trip" {
+				outcomes = append(outcomes, m.Outcome)
+			}
+		}
+		require.Equal(t, []Outcome{Cancelled}, outcomes)
+	}
+}
+
 // The rescue may end between the look at the record and the entry.
 func TestACancellationFollowsItsMoveToItsNewID(t *testing.T) {
 	f := deferring(t)

@@ -46,7 +46,8 @@ type Run struct {
 	// Outage is the reboot under way, with its beginning in place of its end.
 	Outage Stall
 
-	Holdup Holdup `cbor:",omitzero"`
+	Holdup     Holdup     `cbor:",omitzero"`
+	Standstill Standstill `cbor:",omitzero"`
 }
 
 // Integrity is whether the disk has every acknowledged write, and an operator's leave to do without some.

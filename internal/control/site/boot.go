@@ -56,6 +56,7 @@ func (d *desktop) syncBoot() {
 		return
 	}
 	d.reportRot()
+	d.reportStandstill()
 	defer d.reportHoldup()
 	w := d.writer()
 	writable := w != nil && w.Term() == d.opened

@@ -70,7 +70,7 @@ func (d *desktop) waitsFor() string {
 func (a *Agent) followHoldups() {
 	var held []string
 	for name, d := range a.desktops {
-		if d.record.HostedBy(a.cfg.Self) && (d.waitsFor() != "" || d.heldSince != 0 || d.shunnedSince != 0 || d.record.HeldUp() != "" ||
+		if d.record.HostedBy(a.cfg.Self) && (d.waitsFor() != "" || d.heldSince != 0 || d.shunnedSince != 0 || d.unleased() || d.record.HeldUp() != "" ||
 			d.guestTrouble() != "" || d.troubledSince != 0 || d.record.GuestTrouble() != "" || d.record.CrashLoop() != "" || a.ledger.Draining(a.cfg.Self.Node)) {
 			held = append(held, name)
 		}

@@ -144,7 +144,7 @@ func (w *failureDetector) judge(node cluster.Node) {
 	p.judging = true
 	a.cfg.Log.Warn("a node's health has changed", "node", node, "health", health, "silent", silent)
 	away := w.away(node)
-	a.Propose(ledger.SetHealth{Node: node, Joined: p.joined, Health: health, Silent: max(silent, away), Unseen: away > 0, Term: w.term}, func(error) { p.judging = false })
+	a.Propose(ledger.SetHealth{Node: node, Joined: p.joined, Health: health, Silent: max(silent, away), Unseen: away > 0 || !p.answered, Term: w.term}, func(error) { p.judging = false })
 }
 
 func (w *failureDetector) lapse() time.Duration {

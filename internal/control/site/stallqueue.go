@@ -41,6 +41,7 @@ type stallQueue struct {
 	waiting   map[string][]ledger.RecordStall
 	recording int
 	held      bool
+	notes     standstills
 }
 
 func (q *stallQueue) add(s ledger.RecordStall) {
@@ -80,6 +81,9 @@ func (d *desktop) stalled(length time.Duration, cause string) {
 		d.agent.recordStalls(d.name)
 	}
 	d.agent.recordNextStalls()
+	if own := d.agent.stalls.waiting[d.name]; len(own) == 1 {
+		d.noteStandstill(ledger.Stall{Ended: own[0].Ended, Length: own[0].Length, Cause: own[0].Cause}, false)
+	}
 	if p := d.departure; p != nil && !p.frozen { // the attempt carries the history as it was, so the next one must
 		p.Abandon("the desktop has just stalled")
 	}
@@ -141,6 +145,9 @@ func (a *Agent) recordStalls(name string) {
 			q.recording--
 			a.recordNextStalls()
 		})
+	}
+	if len(q.waiting[name]) > 0 && q.notes.unsent[name].Length != 0 { // it would come after its own end
+		delete(q.notes.unsent, name)
 	}
 	delete(q.waiting, name)
 }

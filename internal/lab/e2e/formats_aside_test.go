@@ -65,6 +65,9 @@ func openAside(t *testing.T, file string) {
 		site()
 	}
 	w.alarm(west, setAsideAlarm)
+	w.eventually(func(c *assert.CollectT) {
+		assert.Regexp(c, `alice +west/\d +later`, w.on(desk).run("desktop", "deleted").stdout)
+	})
 	_, content := storedDisk()
 	w.desktop("alice").open(content).compare()
 

@@ -25,7 +25,6 @@ import (
 const backupDir = "testdata/backup"
 
 func TestEveryStoredFormatOfABackupStillOpens(t *testing.T) {
-	t.Parallel()
 	eachArchive(t, backupDir, recordBackups, openBackups)
 }
 

@@ -8,18 +8,19 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
 // The last node of south is never upgraded, and holds its site's ledger in version 4.
 func TestARunningClusterIsNotUpgradedPastARelease(t *testing.T) {
-	t.Parallel()
 	older, last, built := releaseBinary(t, "testdata/release/044f7a6.tar.gz"), lastReleaseBinary(t), buildDriftdesk(t, repository)
 	w, install := onBinary(t, older)
 	bob, eve := w.idle("bob").open(baseImage(baseKey)), w.idle("eve")
 	move(eve, south)
 	bob.scribble()
 
-	host := bob.host()
+	host := cluster.Node(bob.show().GetHost())
 	install(built)
 	w.hit(w.StopDaemon, host)()
 	w.eventually(func(c *assert.CollectT) {

@@ -204,11 +204,14 @@ func TestAClusterOfAReleaseBeforeTheLastIsUpgradedAllAtOnce(t *testing.T) {
 }
 
 func upgradeAllAtOnce(t *testing.T, release string) *world {
-	w, install := onOldBinary(t, releaseBinary(t, "testdata/release/"+release+".tar.gz"))
+	old := releaseBinary(t, "testdata/release/"+release+".tar.gz")
+	w, install := onOldBinary(t, old)
 	disk := w.idle("bob").open(baseImage(baseKey))
 	disk.scribble()
-	ada := filepath.Join(w.dir, earlierAdmin)
-	w.must("operator", "issue", "ada", "--role", "admin", "--out", ada)
+	issue := w.on(desk).command(w.soon(), "operator", "issue", "ada", "--role", "admin", "--out", filepath.Join(w.dir, earlierAdmin))
+	issue.Path = old // which alone can make such a credential
+	issued := finish(t, issue, w.on(desk).start)
+	require.Zero(t, issued.code, issued.stderr)
 	install()
 	w.hit(w.Kill, w.Nodes("")...)()
 	w.whole()

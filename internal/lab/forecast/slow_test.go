@@ -8,9 +8,6 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
-	"github.com/driftdesk/driftdesk/internal/base/wire"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
-	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
 func TestMovesThatWereLateWithRoomOnTheirLinksAreExpectedToBeLateAgain(t *testing.T) {
@@ -26,18 +23,4 @@ func TestMovesThatWereLateWithRoomOnTheirLinksAreExpectedToBeLateAgain(t *testin
 		require.LessOrEqual(t, s.GetNeededMbit(), s.GetMbit(), "no faster link would help")
 	}
 	require.Equal(t, map[string]uint32{"centre-0": 80, "suburb-0": 80, "suburb-1": 0}, withRoom)
-}
-
-func TestAForecastForNodesThatOnlyJustCope(t *testing.T) {
-	m := city(20, 2, 1, 1, 5e6)
-	for _, d := range m.GetDesktops() {
-		var routine policy.Routine
-		require.NoError(t, wire.Decode(d.GetRoutine(), &routine))
-		for i := range routine.Trips {
-			routine.Trips[i].Took = 14 * time.Minute // for what the link carries in under a second
-		}
-		d.Routine = wire.Append(nil, routine)
-	}
-	f := forecast(t, m, &apiv1.ForecastRushRequest{Commuters: 10})
-	openbug.Shows(t, "forecast-ignores-cores", func(t openbug.T) { require.Less(t, share(f), float64(Goal)) })
 }

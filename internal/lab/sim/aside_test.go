@@ -2,6 +2,7 @@ package sim
 
 import (
 	"path"
+	"slices"
 	"testing"
 	"time"
 
@@ -242,5 +243,23 @@ func TestAFileOfAnyNameInAsideIsReportedInText(t *testing.T) {
 		n.crashDaemon().heal()
 		s.rest()
 		require.Equal(s, []ledger.Aside{{Name: "m?ller", ID: "raw", Doubt: ledger.Unlisted}, {Name: "notes", Doubt: ledger.Unlisted}}, n.daemon.agent.Copies().Aside())
+	})
+}
+
+// Such a copy looks just like the disk of an erased desktop that a restore has let run again.
+func TestACopyThatAnErasureCannotReachIsListed(t *testing.T) {
+	eitherWay(t, withStandbys, func(s stage, known bool) {
+		bringBack := s.losesTrackOfACopy()
+		s.d.remove()
+		s.rest()
+		s.create(s.d.name, "a")
+		if s.rest(); known {
+			s.command("c", ledger.Learn{Sighting: s.record("a/1").Sighting()})
+		}
+		n := bringBack()
+		s.run(4 * soon)
+		require.Equal(s, known, len(n.aside(s.d)) > 0)
+		require.Equal(s, known, slices.Contains(s.state(n.site).KeepingAside(s.d.name, s.d.id), n.name))
+		require.NoError(s, n.fs.RemoveAll(path.Join(dataDir, "aside"))) // as the alarm says
 	})
 }

@@ -66,18 +66,3 @@ func TestASnapshotOfTheOnlySiteRevivesNoToken(t *testing.T) {
 		}
 	})
 }
-
-func TestAnErasureReachesACopyAtASiteThatKnowsItsNamesNewDesktop(t *testing.T) {
-	const claim = "the copy is erased"
-	showsOn(t, withStandbys, "erasure-misses-set-aside", claim, func(s stage, known bool) {
-		bringBack := s.losesTrackOfACopy()
-		s.d.remove()
-		s.rest()
-		s.create(s.d.name, "a")
-		if s.rest(); known {
-			s.command("c", ledger.Learn{Sighting: s.record("a/1").Sighting()})
-		}
-		n := bringBack()
-		s.until(claim, 4*soon, func() bool { return len(n.aside(s.d)) == 0 })
-	})
-}

@@ -237,11 +237,10 @@ func (m *migration) observe() error {
 
 func (m *migration) outlook(path policy.Path) policy.Outlook {
 	t := m.transfer
-	queued := t.flow.Queued()
 	o := policy.Outlook{
 		At: t.plan.made, Pages: t.plan.lacking, Bytes: t.plan.bytes() + t.plan.later, Path: path, Link: t.flow.Status(), Busy: m.busy,
 		Loaded: m.awaited() == nil,
-		Early:  !t.loading, Scan: m.scan, Queued: queued.Near + queued.Far,
+		Early:  !t.loading, Scan: m.scan, Queued: t.flow.Queued().Total(),
 	}
 	o.Echo, o.Answered = t.session.Echo()
 	return o

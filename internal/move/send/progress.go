@@ -64,7 +64,6 @@ type tracker struct {
 	mu        sync.Mutex
 	progress  Progress
 	requested time.Time
-	paused    bool // the reason is that the receiver's site is
 	stuck     bool // a transfer has broken off, and none has had a session since
 
 	flow   *uplink.Flow  // of the move's transfer, if one is under way
@@ -76,7 +75,7 @@ type tracker struct {
 func (t *tracker) reset(g goal) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.progress, t.requested, t.paused, t.flow = Progress{MoveID: g.move, Time: ledger.Timeline{HeldBy: g.held}}, g.since, false, nil
+	t.progress, t.requested, t.flow = Progress{MoveID: g.move, Time: ledger.Timeline{HeldBy: g.held}}, g.since, nil
 	t.queued, t.stuck = uplink.Queued{}, false
 }
 
@@ -98,13 +97,20 @@ func (t *tracker) follow(flow *uplink.Flow) {
 	}
 }
 
-// timeline counts a move as held whenever it has no transfer.
+// askedWithin is how long a move may take to ask for its turn, as a part of sending.
+const askedWithin = time.Second
+
+// timeline counts a move as held whenever it has no transfer, or no answer from a scheduler.
 func (t *tracker) timeline() (ledger.Timeline, uplink.Queued) {
 	line, queued := t.progress.Time, t.queued
 	if t.flow != nil {
 		now := t.flow.Queued()
 		near, far := now.Near-t.before.Near, now.Far-t.before.Far
-		queued.Near, queued.Far, line.Sending = queued.Near+near, queued.Far+far, line.Sending+max(time.Since(t.began)-near-far, 0)
+		unanswered := now.Unanswered - t.before.Unanswered
+		if !t.stuck && unanswered < askedWithin {
+			unanswered = 0
+		}
+		queued.Near, queued.Far, line.Sending = queued.Near+near, queued.Far+far, line.Sending+max(time.Since(t.began)-near-far-unanswered, 0)
 	}
 	if line.Queued = queued.Near + queued.Far; queued.Far > queued.Near {
 		line.QueuedAt = t.to
@@ -118,18 +124,14 @@ func (t *tracker) timeline() (ledger.Timeline, uplink.Queued) {
 func (t *tracker) hold(reason string) { t.update(func(p *Progress) { p.Time.HeldBy = reason }) }
 
 // broke notes why a transfer has ended early.
-func (t *tracker) broke(reason string, paused bool) {
-	t.update(func(p *Progress) {
-		p.Stage, p.Reason, p.Time.HeldBy, t.paused, t.stuck = Waiting, reason, reason, paused, true
-	})
+func (t *tracker) broke(reason string) {
+	t.update(func(p *Progress) { p.Stage, p.Reason, p.Time.HeldBy, t.stuck = Waiting, reason, reason, true })
 }
 
 // copying notes that the move has a session.
 func (t *tracker) copying(destination []cluster.Node, whole int64) {
 	t.update(func(p *Progress) {
-		if p.Stage, p.Destination, p.Whole, t.stuck = Copying, destination, whole, false; t.paused {
-			p.Reason, t.paused = "", false
-		}
+		p.Stage, p.Reason, p.Destination, p.Whole, t.stuck = Copying, "", destination, whole, false
 	})
 }
 

@@ -176,7 +176,7 @@ func (s *sender) failed(g goal, err error) time.Duration {
 	if failure == policy.Broken {
 		s.log.Info("a transfer broke off, and will be tried again", "error", err)
 	}
-	s.tracker.broke(err.Error(), failure == policy.Held)
+	s.tracker.broke(err.Error())
 	return wait
 }
 

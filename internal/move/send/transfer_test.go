@@ -70,12 +70,13 @@ func TestAMoveThatWaitsForItsReceiverForecastsNoArrival(t *testing.T) {
 	_, err := tr.flow.Await(t.Context())
 	require.NoError(t, err)
 	tracker := &tr.sender.tracker
-	tracker.broke("b/1 cannot write to its disk", false)
+	tracker.broke("b/1 cannot write to its disk")
 	tracker.follow(tr.flow)
 	require.Zero(t, tracker.describe("").Arrival)
 	require.True(t, tracker.describe("").Stuck)
 	tracker.copying(nil, 1)
 	require.False(t, tracker.describe("").Stuck)
+	require.Empty(t, tracker.describe("").Reason)
 }
 
 // Rounds that gain nothing count towards a refusal unless the move is waiting for a load.
@@ -86,4 +87,16 @@ func TestThePolicyHearsThatNoLoadHasBeenAskedFor(t *testing.T) {
 	require.True(t, m.outlook(policy.Path{}).Early)
 	tr.loading = true
 	require.False(t, m.outlook(policy.Path{}).Early)
+}
+
+func TestAWaitForASilentSchedulerIsNoWaitForTheLink(t *testing.T) {
+	link := uplink.New(uplink.Config{Self: "a/1", Send: func(cluster.Node, []byte) {}, Site: func() (cluster.Node, policy.Uplink) { return "a/2", policy.Uplink{} }})
+	flow := link.Open("b/1")
+	defer flow.Close()
+	var tracker tracker
+	tracker.reset(goal{since: time.Now()})
+	tracker.broke("no answer from b/1")
+	tracker.follow(flow)
+	require.Eventually(t, func() bool { return tracker.describe("").Time.Held > 20*time.Millisecond }, 10*time.Second, time.Millisecond)
+	require.Zero(t, tracker.describe("").Time.Queued)
 }

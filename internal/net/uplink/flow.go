@@ -107,7 +107,9 @@ func (f *Flow) granted(from cluster.Node, g policy.Grant) {
 func (f *Flow) count(now clock.Time) {
 	switch status := f.claim.Status(now); {
 	case f.local || status.Rate > 0:
-	case status.Far || !status.Known:
+	case !status.Known:
+		f.queued.Unanswered += now.Sub(f.counted)
+	case status.Far:
 		f.queued.Far += now.Sub(f.counted)
 	default:
 		f.queued.Near += now.Sub(f.counted)
@@ -115,8 +117,11 @@ func (f *Flow) count(now clock.Time) {
 	f.counted = now
 }
 
-// Queued is the time for which a flow has had no grant from its own site's scheduler, and from the other's.
-type Queued struct{ Near, Far time.Duration }
+// Queued is the time for which a flow has had no grant from its own site's scheduler, and from the other's, and for which one of them has not answered.
+type Queued struct{ Near, Far, Unanswered time.Duration }
+
+// Total returns the three together.
+func (q Queued) Total() time.Duration { return q.Near + q.Far + q.Unanswered }
 
 // Queued returns that time so far.
 func (f *Flow) Queued() Queued {

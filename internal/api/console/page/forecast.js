@@ -73,7 +73,7 @@ export function forecast(params) {
   return [
     whatIf(params),
     staleness(answer),
-    h('div.tools', {}, h('span.muted', { id: 'age' }, `Played ${ago(answer.heard ?? 0)}.`), button('Play again', () => { replays++; redraw() }, { id: 'replay', class: 'quiet' })),
+    h('div.tools', {}, h('span.muted', { id: 'age' }, `Played ${ago(answer.heard ?? 0)}.`), h('span.muted', {}, 'Links only: it cannot foresee a first lack of cores.'), button('Play again', () => { replays++; redraw() }, { id: 'replay', class: 'quiet' })),
     f.closedSites && notice('bad', `Closed: ${f.closedSites.join(', ')}. No move arrives while a site is drained or its moves are paused, and this forecast supposes that it is open again.`),
     r.unreachableSites && notice('warn', `No answer from ${r.unreachableSites.join(', ')}. Trips from and to there are left out.`),
     r.lostSites && notice('warn', `Declared lost: ${r.lostSites.join(', ')}. Trips from and to there are left out.`),

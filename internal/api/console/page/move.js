@@ -78,13 +78,13 @@ export function moveCard(m, warning = null, outline = false) {
   m.reboot && notice('warn', `The desktop rebooted during this move, and lost its memory: ${m.reboot.cause}`),
   figures([
     [live ? 'Forecast freeze' : 'Freeze', h('span', { id: 'freeze' }, freeze ? span(seconds(freeze)) : '–'), m.attempts && plural(m.attempts, 'pause')],
-    ['Sent', bytes(m.bytesSent), m.round ? `in ${plural(m.round, 'round')}` : ''],
+    ['Sent', m.figuresUnknown ? 'unknown' : bytes(m.bytesSent), m.round ? `in ${plural(m.round, 'round')}` : ''],
     live ? ['Left', m.round ? bytes(m.bytesLeft) : '–', m.dirtyBytesPerSecond && `+${bytes(m.dirtyBytesPerSecond)}/s`]
       : ['Saved', h('span', { id: 'saved' }, arrived && m.wholeBytes ? savedPart(m) : '–'), arrived && m.wholeBytes && bytes(saved(m))],
     [live ? 'So far' : 'Took', span(took), live && m.forecastArrival ? `${span(seconds(m.forecastArrival))} to go` : m.byUser ? 'for its user' : `for ${m.by ?? 'an operator'}`],
   ]),
   m.timeSpent && timeSpent(m.timeSpent),
   m.rounds ? plot(m, live) : empty(
-    !m.round && !m.bytesSent ? (live ? 'No round has begun.' : 'It sent no rounds.')
+    !m.round && !m.bytesSent ? (live ? 'No round has begun.' : m.figuresUnknown ? 'Its host did not say what it sent.' : 'It sent no rounds.')
       : outline ? 'Asking its host for the rounds…' : 'Only a desktop’s four latest moves keep their rounds.'))
 }

@@ -25,7 +25,7 @@ interface Round { number: number, began: Duration, bytesLeft?: Uint64 }
 interface Move {
   id: string, desktop: string, from: string, to: string, toNode?: string, state?: string, reason?: string, byUser?: boolean
   requested: Timestamp, ended?: Timestamp, round?: number, rounds?: Round[], attempts?: number, movesAhead?: number
-  bytesLeft?: Uint64, bytesSent?: Uint64, wholeBytes?: Uint64, lastDeltaBytes?: Uint64, dirtyBytesPerSecond?: Uint64
+  figuresUnknown?: boolean, bytesLeft?: Uint64, bytesSent?: Uint64, wholeBytes?: Uint64, lastDeltaBytes?: Uint64, dirtyBytesPerSecond?: Uint64
   freeze?: Duration, forecastFreeze?: Duration, forecastArrival?: Duration
   by?: string, user?: string, took?: Duration, timeSpent?: TimeSpent, punctuality?: string, reboot?: { cause: string }
   /** The page's own mark, for one whose site no longer answers. */

@@ -52,7 +52,7 @@ function linkCard(links, chosen, params) {
 /** @param {Move} m */
 const moveRow = m => row({ 'data-key': `${m.desktop} ${m.id} ${m.requested}`, class: 'pick' },
   h('a.name', { href: href('desktop', { name: m.desktop, move: m.id }) }, m.user ?? m.desktop), m.desktop, route(m), clock(m.requested),
-  [badge(word(m.state)), lateBadge(m)], span(seconds(m.took)), bytes(m.bytesSent),
+  [badge(word(m.state)), lateBadge(m)], span(seconds(m.took)), m.figuresUnknown ? 'unknown' : bytes(m.bytesSent),
   h('span.gist', {}, m.timeSpent && timeMeter(m.timeSpent), muted(m.ended && m.reason || m.timeSpent && chiefPart(m.timeSpent) || m.reason)))
 
 /** @param {RushReport} r @param {Record<string, string>} params */
