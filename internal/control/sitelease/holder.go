@@ -85,7 +85,7 @@ func (h *Holder) ask() {
 		if site == h.node.Site() || h.node.State().LostSites[site] {
 			continue
 		}
-		if others++; !h.fresh(h.told[site], part) || h.unnoted(site) {
+		if others++; !h.fresh(h.told[site], part) || h.unnoted(site) || h.behind[site] {
 			h.node.SendSite(site, h.turn, directory.AmILost{Nonce: r.nonce, For: self})
 		}
 		lacking = lacking || !h.fresh(h.told[site], othersPart)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -102,19 +103,31 @@ func TestADaemonRefusesAnOldLedgerBesideRunningDesktops(t *testing.T) {
 // A site of the last release answers so while its ledger is in the version before.
 func TestASiteThatRecordsNoLeasesIsSentNothingUntilItDoes(t *testing.T) {
 	play(t, func(s stage) {
-		asker := s.node("a/1")
-		old := lose[directory.AmILost](s, to("b"), func(p packet) bool {
-			if q, _ := p.msg.(directory.AmILost); q.For == asker.name {
-				p.to.daemon.send(asker.name, directory.NotLost{Nonce: q.Nonce})
-			}
-			return true
-		})
+		knowing := func() int {
+			return len(slices.DeleteFunc(s.site("a"), func(n *node) bool { return !n.serving() || n.daemon.agent.ErrIfOutdated("b") == nil }))
+		}
+		answersAsOld := func(only *node) *watch {
+			return lose[directory.AmILost](s, to("b"), func(p packet) bool {
+				q, _ := p.msg.(directory.AmILost)
+				if q.For.Site() != "a" || p.from.Node.Site() != "a" || only != nil && q.For != only.name {
+					return false
+				}
+				p.to.daemon.send(q.For, directory.NotLost{Nonce: q.Nonce})
+				return true
+			})
+		}
 		s.stormy = true
+		old := answersAsOld(nil)
 		s.cycles(s.site("a")...)
-		s.until("it knows", restWithin, func() bool { return asker.serving() && asker.daemon.agent.ErrIfOutdated("b") != nil })
-		require.ErrorContains(s, asker.daemon.agent.ErrIfOutdated("b"), "the ledger of site b is older")
-		require.NoError(s, asker.daemon.agent.ErrIfOutdated("c"))
+		s.until("all know", restWithin, func() bool { return knowing() == 3 })
+		late := others(s.site("a"), s.leader("a"))[0]
+		require.ErrorContains(s, late.daemon.agent.ErrIfOutdated("b"), "the ledger of site b is older")
+		require.NoError(s, late.daemon.agent.ErrIfOutdated("c"))
+
 		old.stop()
-		s.until("it has heard of the upgrade", soon, func() bool { return asker.daemon.agent.ErrIfOutdated("b") == nil })
+		old = answersAsOld(late) // which then gets the lease from its neighbours
+		s.run(2 * soon)
+		old.stop()
+		s.until("all have heard of the upgrade", soon, func() bool { return knowing() == 0 })
 	})
 }
