@@ -21,9 +21,11 @@ type Standstill struct {
 // datedWithin is how far apart two datings of one moment may be.
 const datedWithin = 500 * time.Millisecond
 
+func (s Stall) began() time.Time { return s.Ended.Add(-s.Length) }
+
 // covers reports whether the other stall is a part of this one.
 func (s Stall) covers(other Stall) bool {
-	return s.Ended.Add(-s.Length-s.Slack).Sub(other.Ended.Add(-other.Length)) <= datedWithin && other.Ended.Sub(s.Ended) <= datedWithin
+	return s.began().Add(-s.Slack).Sub(other.began()) <= datedWithin && other.Ended.Sub(s.Ended) <= datedWithin
 }
 
 // NoteStandstills is a host's word on its desktops' stops so far. A zero one only has the last listed. Each is taken or refused by itself.
@@ -37,10 +39,13 @@ func (c NoteStandstills) apply(t *txn) (err error) {
 			if !d.HostedBy(t.by) {
 				return ErrStale
 			}
-			if !c.Of[name].covers(d.Standstill.Stall) {
+			s, last := c.Of[name], d.Standstill
+			if s.Epoch != last.Epoch || s.began().After(last.Ended) {
 				t.listStandstill(d)
+			} else if last.began().Before(s.began().Add(-datedWithin)) { // one stop, seen by a write and by the lease
+				s.Length, s.Cause = s.Ended.Sub(last.began()), last.Cause
 			}
-			d.Standstill = c.Of[name]
+			d.Standstill = s
 			return nil
 		}))
 	}

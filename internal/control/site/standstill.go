@@ -39,7 +39,7 @@ func (d *desktop) reportStandstill() {
 	case !a.Current() || len(a.stalls.waiting[d.name]) > 0:
 	case length >= heldAfter && (inherited || a.cfg.Loop.Wall().Sub(noted.Ended) >= max(heldAfter, noted.Length/notedPart)):
 		d.noteStandstill(ledger.Stall{Ended: a.cfg.Loop.Wall(), Length: length, Cause: cause}, true)
-	case inherited:
+	case inherited && (noted.Epoch != d.record.Epoch || !d.unleased()): // or its next lease records the whole
 		a.queueStandstill(d.name, ledger.Standstill{})
 	}
 }
