@@ -18,14 +18,14 @@ Each of 324 tests of real clusters ran in a process of its own, seven at once on
 | The other eleven packages with external tests | 66 | 0.7 |
 
 Only six clusters live for over 90 s, so a short list gives nearly all the gain of running the longest first.
-Eleven tests were not parallel themselves, though their subtests were. Go ran those one after another, before any other test, with a few clusters each: over 440 s of clusters. Nine lines of `t.Parallel` end that.
+Eleven tests were not parallel themselves, though their subtests were. Go ran those one after another, before any other test, with a few clusters each: over 430 s of clusters. Nine lines of `t.Parallel` end that.
 
 ## The choices
 
 | Question | Chosen | Turned down |
 |---|---|---|
 | Who holds the queue? | `tools/ci`, and `takeTurn` asks it over a socket. So the audit, the packages and the clusters share one | A queue in the tests' process, which the audit and the packages cannot join. Lock files, which give no order |
-| A process for each test? | One for all the clusters, as in every run that has passed | It would contain a panic, but one test has 72 clusters and needs the socket all the same |
+| A process for each test? | One for all the clusters, as in every run that has passed | It would contain a panic, but one test has 60 clusters and needs the socket all the same |
 | Where are a test's cores stated? | In one table, `tools/ci/needs.go`. A test fails if it names a test that is gone | An argument of `takeTurn`, which most tests reach through two or three helpers |
 | Is each test pinned to its cores? | No. Its cores are only counted | Daemons size their pools by the cores that they see, and a cluster's start takes several for a moment |
 | Does apt run beside the compiler? | No | It gains 24 s, and apt replaces libc's headers under cgo |

@@ -28,8 +28,8 @@ var needs = map[string]turn.Need{
 	"TestAGuestsOwnServicesLastThroughTwentyMoves":   {Cores: 6, Length: 3 * time.Minute},
 
 	// These faults leave a freeze little slack.
-	"TestAFaultAtEveryStepOfACutover":                             {Cores: 3, Length: 35 * time.Second},
-	"TestSilentDropsAndOneWayCutsAtEachStage":                     {Cores: 3, Length: 60 * time.Second},
+	"TestAFaultAtEveryStepOfACutover":                             {Cores: 3, Length: 45 * time.Second},
+	"TestSilentDropsAndOneWayCutsAtEachStage":                     {Cores: 3, Length: 45 * time.Second},
 	"TestTheFreezeHoldsWithTheSlowestSyncsAndPathThatArePromised": {Cores: 4},
 	"TestTheFreezeHoldsThroughAFaultWithTheSlowestSyncsAndPath":   {Cores: 4},
 
@@ -48,7 +48,7 @@ var needs = map[string]turn.Need{
 }
 
 // clustersOf has the tests that start many clusters.
-var clustersOf = map[string]int{"TestAFaultAtEveryStepOfACutover": 72, "TestSilentDropsAndOneWayCutsAtEachStage": 4}
+var clustersOf = map[string]int{"TestAFaultAtEveryStepOfACutover": 60, "TestSilentDropsAndOneWayCutsAtEachStage": 4}
 
 func needOf(name string, usual turn.Need) turn.Need {
 	own, listed := needs[name]

@@ -102,7 +102,7 @@ func (r *runner) runJob(ctx context.Context, j job) (passed bool) {
 	if len(failures) > 0 {
 		verdict = "FAILED"
 	}
-	r.printf("== %s: %s in %.0f s (at %d s)\n", j.name, verdict, time.Since(t.began).Seconds(), r.clock())
+	r.printf("== %s: %s in %.0f s and %.0f core-seconds (at %d s)\n", j.name, verdict, time.Since(t.began).Seconds(), t.cost.Seconds(), r.clock())
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.failures = append(r.failures, failures...)
@@ -140,7 +140,11 @@ func (r *runner) execute(ctx context.Context, j job, t *transcript) error {
 		})
 		cmd.Env = append(cmd.Environ(), turn.SocketVariable+"="+listener.Addr().String())
 	}
-	return stream(cmd, t.hear)
+	err := stream(cmd, t.hear)
+	if ended := cmd.ProcessState; ended != nil {
+		t.cost = ended.UserTime() + ended.SystemTime()
+	}
+	return err
 }
 
 // stream runs a command, and passes on each line of its output and errors.

@@ -22,6 +22,7 @@ type transcript struct {
 	job
 	printf func(format string, args ...any)
 	began  time.Time
+	cost   time.Duration // of processor time, once it has ended
 
 	text     strings.Builder             // what belongs to no test
 	logs     map[string]*strings.Builder // of the tests and packages that have not ended, as PACKAGE.TEST and PACKAGE.
