@@ -66,6 +66,7 @@ func (s *server) countAt(ctx context.Context, site cluster.Site, q *apiv1.GetRev
 	failed := read(func(state *ledger.State) {
 		if r.counts[key], err = count(state); q.GetSite() != "" {
 			r.at = state.AfterPauses(r.at)
+			r.addPauses(state.KnownPauses())
 		}
 	})
 	return r.answer(), cmp.Or(failed, err)

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -65,10 +67,34 @@ func (s *server) RecordPause(ctx context.Context, q *apiv1.RecordPauseRequest) (
 	if q.GetSeen() == "" { // it comes from the release before, and is judged by its time
 		q.Seen = revision{at: order.Pause.Issued}.String()
 	}
+	seen, err := parseRevision(q.GetSeen())
+	if err != nil {
+		return nil, err
+	}
+	order.Pause = order.Pause.Knowing(seen.pauses())
 	order.Sites = slices.DeleteFunc(s.sites(), func(site cluster.Site) bool { return !slices.Contains(q.GetForSites(), string(site)) })
 	order.Pause.Warrant = callerOf(ctx).warrant(q)
 	if callerOf(ctx).signed != nil && slices.ContainsFunc(order.Sites, func(site cluster.Site) bool { return !order.Pause.Warranted(site, s.Roster, time.Now()) }) {
 		return nil, invalid("the order's signature is for another site or an earlier date: if your clock is behind, pass on the revision that GetRevision gives")
 	}
 	return &apiv1.RecordPauseResponse{}, s.set(ctx, q, order, enumerate(order.Sites))
+}
+
+// pauseKey begins the keys of a revision that stand for pauses and resumes. No site's name has a colon.
+const pauseKey = "pause:"
+
+// addPauses records the dates of orders that have been seen.
+func (r revision) addPauses(dates []int64) {
+	for _, date := range dates {
+		r.counts[pauseKey+strconv.FormatInt(date, 36)] = uint64(date)
+	}
+}
+
+func (r revision) pauses() (dates []int64) {
+	for key, date := range r.counts {
+		if strings.HasPrefix(key, pauseKey) {
+			dates = append(dates, int64(date))
+		}
+	}
+	return dates
 }

@@ -93,7 +93,7 @@ func seenDesktop(q client.Order) (id string, _ *ledger.Seen, _ error) {
 		return "", nil, errNoRevision(q.GetSeen())
 	}
 	id = slices.Collect(maps.Keys(r.counts))[0]
-	return id, r.seen(id), nil
+	return id, r.seen(id).Undated(), nil
 }
 
 // bind binds an order whose sender has not, to its subject as that is when the call comes.

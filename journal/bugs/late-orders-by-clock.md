@@ -6,10 +6,18 @@
 
 **Cause.** Nothing but their dates ordered them.
 
-**Fix.** A change of host raises the revision. So two moves that saw the same one were dated by one node, and of any others the one that saw more is the later. A pause or a resume is dated after each that the answering sites know of, and is not passed on if one refuses it as late.
+**First fix.** A change of host raises the revision, so that two moves that saw the same one were dated by one node. That left a host whose own clock was set back, and two pauses of which no one site saw both.
 
-**Rejected.** Refusing the second to arrive was built first. Requests wait out a cutover together, so a user's newest would often have lost.
+**Fix.** No date ranks a desktop's orders. Of two that saw the same revision, the second to arrive ends as superseded. The API leaves the date out, so this holds during an upgrade too.
+A pause or a resume lists the orders that the answering sites knew of. A resume ends only a pause on its list, and a pause takes effect unless it is on the resume's.
 
-**What is left.** Dates still rank two moves if the host's own clock was set back between them, or if other nodes answered while it was down. Clocks still rank two pauses of which no one site saw both, since nothing else links them.
+| Option | Why not |
+|---|---|
+| Rank moves by the host's monotonic clock | It needs a second kind of stamp in revisions, which nodes of version 5 refuse, and still a rule for a daemon's restart |
+| Have the loser of two moves look again and repeat | A sender that does not wait for its first request would see that undo its second |
+| A pause always beats a resume that is passed on | A site that was cut off between an ordinary pause and its resume would stay paused |
 
-**Test.** `TestNoTwoHostsClocksRankMovesThatCross` and `TestAResumeOutranksAPauseFromAClockThatWasAheadAtASilentSite`. `TestAClockThatIsSetBackRanksNoMovesThatCross` shows what is left, and is expected to fail.
+**Cost.** Of two requests that wait out one cutover together, the newer may lose. Its sender is told, and `connect` asks again. A site that was paused by itself and is then cut off needs a second resume.
+Dates are left in one place: a pause that is a day older than the resume in force is dropped, or a stolen node could replay any that was ever signed.
+
+**Tests.** `TestAClockThatIsSetBackRanksNoMovesThatCross`, `TestOfRequestsThatCrossTheFirstToArriveStands` and `TestAPauseBeatsAResumeThatHadNotSeenItWhateverTheClocksSay`.

@@ -33,6 +33,14 @@ type Seen struct {
 	At       time.Time `cbor:",omitzero"` // by the clock of the node that answered
 }
 
+// Undated is what counts for a desktop: of two orders that saw the same revision, the second to arrive is refused. It may be nil.
+func (s *Seen) Undated() *Seen {
+	if s == nil {
+		return nil
+	}
+	return &Seen{Revision: s.Revision}
+}
+
 // An aspect is a part of a desktop that orders change. The numbers are part of the ledger's format.
 type aspect uint8
 
@@ -140,7 +148,7 @@ func (h *History) Discontinued(since *Seen) bool {
 func (o Order) overtaker(d *Desktop) aspect {
 	_, dependsOn := aspects(o.Command)
 	for _, a := range dependsOn {
-		// Before protocol version 5, the clocks rank requests for moves that cross.
+		// Dates, where a stored entry has them, rank requests for moves that cross.
 		if o.yields(d.Marks[a], a == aspectMove) {
 			return a
 		}
@@ -169,6 +177,8 @@ func (o Order) apply(t *txn) error {
 	d := t.Desktop(o.Event.Subject)
 	if t.Version < revisionsSince || d.Presence != Resident || d.Attempt != nil { // a desktop that may be elsewhere refuses the command itself
 		o.Seen = nil
+	} else if t.Version >= Version6 {
+		o.Seen = o.Seen.Undated()
 	}
 	if err := o.Overtaken(d); err != nil {
 		if request, ok := o.Command.(RequestMove); ok && o.DesktopID == d.Spec.ID && o.overtaker(d) == aspectMove {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/wire"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // upgraded returns the fixture as it is once all its nodes run this release.
@@ -136,7 +135,7 @@ func TestNoTwoHostsClocksRankMovesThatCross(t *testing.T) {
 	}
 }
 
-func TestOfRequestsThatCrossTheOneWhoseSenderLookedLastStands(t *testing.T) {
+func TestOfRequestsThatCrossTheFirstToArriveStands(t *testing.T) {
 	f := newFixture(t, 3).upgraded()
 	f.create("ann")
 	var requests []Order
@@ -148,8 +147,8 @@ func TestOfRequestsThatCrossTheOneWhoseSenderLookedLastStands(t *testing.T) {
 	}
 	d := f.Desktop("ann")
 	require.Len(t, d.Moves, 3)
-	require.Equal(t, "2", d.Pending().ID)
-	require.Equal(t, []Outcome{Superseded, Superseded}, []Outcome{d.Move("0").Outcome, d.Move("1").Outcome})
+	require.Equal(t, "1", d.Pending().ID)
+	require.Equal(t, []Outcome{Superseded, Superseded}, []Outcome{d.Move("0").Outcome, d.Move("2").Outcome})
 }
 
 func TestEveryMoveThatIsTakenIsKeptForAMinute(t *testing.T) {
@@ -222,6 +221,5 @@ func TestAClockThatIsSetBackRanksNoMovesThatCross(t *testing.T) {
 		return f.Desktop("ann").Pending().ID
 	}
 	require.Equal(t, "later", pending(0))
-	got := pending(time.Minute)
-	openbug.Shows(t, "late-orders-by-clock", func(t openbug.T) { require.Equal(t, "later", got) })
+	require.Equal(t, "later", pending(time.Minute))
 }

@@ -51,8 +51,12 @@ func (s *State) Overtaken(o Order) error {
 	if !ok {
 		m = s.Marks[forgotten]
 	}
-	// If either sender could not reach the site, only the clocks can say which came first.
-	if o.yields(m, m.Unseen || o.Seen.Revision == 0) {
+	unranked := m.Unseen || o.Seen.Revision == 0 // since one of the senders could not reach the site
+	late := o.yields(m, unranked)
+	if c, ok := o.Command.(SetPause); ok && unranked && m.Revision > o.Seen.Revision && c.Pause.opposes(s.Pause) {
+		late = !c.Pause.Outranks(s.Pause)
+	}
+	if late {
 		return m.refusal(string(setting) + " at site " + string(s.Site))
 	}
 	return nil

@@ -99,7 +99,7 @@ func (s *orderRunner) paused(from cluster.Node, msg Paused) {
 	if !s.agent.Current() {
 		return
 	}
-	if !msg.Pause.Issued.After(s.agent.ledger.Pause.Issued) || !msg.Pause.Warranted(s.agent.site(), s.agent.cfg.Roster, s.agent.cfg.Loop.Wall()) {
+	if !msg.Pause.Outranks(s.agent.ledger.Pause) || !msg.Pause.Warranted(s.agent.site(), s.agent.cfg.Roster, s.agent.cfg.Loop.Wall()) {
 		s.agent.Send(from, PausedHeard{msg.Pause.Issued})
 		return
 	}
