@@ -41,8 +41,12 @@ func (s *server) DeleteDesktop(ctx context.Context, q *apiv1.DeleteDesktopReques
 			erased, err := s.erase(ctx, q, d, ledger.Delete{Name: d.Name, Epoch: d.Epoch})
 			return &apiv1.DeleteDesktopResponse{Waiting: erased.GetWaiting(), UnreachableSites: erased.GetUnreachableSites()}, err
 		default:
-			trash.Epoch = d.Epoch
-			err = s.change(ctx, q, trash)
+			if trash.Epoch = d.Epoch; d.Deletion == nil {
+				err = s.errIfUnrecordable(ctx, q, d)
+			}
+			if err == nil {
+				err = s.change(ctx, q, trash)
+			}
 		}
 		if err != nil {
 			return nil, err
@@ -132,8 +136,13 @@ func (s *server) latestRecord(ctx context.Context, name string) (*ledger.Desktop
 
 // erase applies a command that ends a desktop, and returns the copies that are still left after a while.
 // The site goes on telling a registrar that is cut off, and the name is taken until then.
-func (s *server) erase(ctx context.Context, q client.DesktopOrder, d *ledger.Desktop, c ledger.Command) (*apiv1.EraseDesktopResponse, error) {
+func (s *server) erase(ctx context.Context, q removal, d *ledger.Desktop, c ledger.Command) (*apiv1.EraseDesktopResponse, error) {
 	name, id := d.Name, d.Spec.ID
+	if _, onlyIfDeleted := c.(ledger.Erase); d.Deletion != nil || !onlyIfDeleted { // or the ledger has a better reason to refuse
+		if err := s.errIfUnrecordable(ctx, q, d); err != nil {
+			return nil, err
+		}
+	}
 	if err := s.change(ctx, q, c); err != nil {
 		return nil, err
 	}

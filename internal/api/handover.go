@@ -7,33 +7,70 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
-// A change of user that only this site knows of would be lost with it, and a recovery would give the desktop to its former user (R7).
+// A change of user or a deletion that only this site knows of would be lost with it, and a recovery would undo it (R7).
+// So it is refused, before it is made, unless a site that would be told of it answers.
 
-// errIfNoneWouldHear refuses one, before it is made, unless a site that would be told of it answers.
 func (s *server) errIfNoneWouldHear(ctx context.Context, c ledger.SetUser) error {
-	var sites []cluster.Site
+	d := s.Site.Record(c.Name)
+	if d.User == c.User {
+		return nil
+	} else if why := s.whyNoneWouldHear(ctx, d); why != "" {
+		return errorf(connect.CodeFailedPrecondition, "desktop %s keeps its user, since %s, and the loss of this site would undo a change that no other has recorded; "+
+			"to shut the user out meanwhile, see 'driftdesk token revoke'", c.Name, why)
+	}
+	return nil
+}
+
+// A removal is an order to delete or erase a desktop.
+type removal interface {
+	client.DesktopOrder
+	GetHereOnly() bool
+}
+
+func (s *server) errIfUnrecordable(ctx context.Context, q removal, d *ledger.Desktop) error {
+	var recalled bool // no other site has a copy left
 	s.Site.Do(func() {
-		if state := s.Site.Agent.State(); state.Desktop(c.Name).User != c.User {
-			sites = state.HandoverSites(state.Desktop(c.Name))
-		}
+		e, _ := s.Site.Agent.State().Erasure(d.Name, d.Spec.ID)
+		recalled = d.Deletion != nil && len(e.Sites) == 0
 	})
+	if q.GetHereOnly() || recalled {
+		return nil
+	} else if why := s.whyNoneWouldHear(ctx, d); why != "" {
+		return errorf(connect.CodeFailedPrecondition, "desktop %s is left as it is, since %s: if this site were lost before another had recorded the order, "+
+			"'desktop recover' would bring the desktop back; to go ahead all the same, add --here-only", d.Name, why)
+	}
+	return nil
+}
+
+// whyNoneWouldHear is empty if one would, or none need.
+func (s *server) whyNoneWouldHear(ctx context.Context, d *ledger.Desktop) string {
+	var sites []cluster.Site
+	var alone bool
+	s.Site.Do(func() {
+		sites, alone = s.Site.Agent.State().HandoverSites(d), s.Site.Agent.Directory().ReviewAwaitsNode()
+	})
+	if len(sites) == 0 || s.staleTwin(ctx, d) {
+		return ""
+	} else if alone {
+		return "its site tells no other until it has a second node"
+	}
 	ctx, answered := context.WithCancel(ctx)
 	defer answered()
-	if len(sites) == 0 || slices.ContainsFunc(gather(ctx, sites, answerWithin, func(ctx context.Context, site cluster.Site) (bool, error) {
-		_, err := s.ListSightings(ctx, &apiv1.ListSightingsRequest{Site: string(site), Names: []string{c.Name}})
+	if slices.ContainsFunc(gather(ctx, sites, answerWithin, func(ctx context.Context, site cluster.Site) (bool, error) {
+		_, err := s.ListSightings(ctx, &apiv1.ListSightingsRequest{Site: string(site), Names: []string{d.Name}})
 		if err == nil {
 			answered()
 		}
 		return err == nil, err
 	}), func(r result[bool]) bool { return r.value }) {
-		return nil
+		return ""
 	}
-	return errorf(connect.CodeFailedPrecondition, "desktop %s keeps its user, since %s did not answer, and the loss of this site would undo a change that no other has recorded; "+
-		"to shut the user out meanwhile, see 'driftdesk token revoke'", c.Name, enumerate(sites))
+	return enumerate(sites) + " did not answer"
 }
 
 // awaitHandover returns once another site has recorded a desktop's latest change of user, if any must.

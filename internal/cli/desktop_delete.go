@@ -25,15 +25,16 @@ func newDesktopDeleteCommand() *cobra.Command {
 
 Its disk and its name are kept for a time, in which 'desktop restore' brings it back. After that every copy is erased.
 
-If it has standbys and no other site confirms, the command ends with code 4. Its site goes on telling the others.`,
+A desktop that has standbys is refused while no other site can record the order.`,
 		Example: `  driftdesk desktop delete alice
   driftdesk desktop delete alice --keep 30d`,
 		Args: takes("NAME"),
 	}
 	var keep config.Retention
+	hereOnly := hereOnlyFlag(cmd)
 	cmd.Flags().TextVar(&keep, "keep", keep, "for what `TIME` from now it can be restored; 0 erases it at once (default the nodes' keep_deleted, a week unless set)")
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
-		q := &apiv1.DeleteDesktopRequest{Name: args[0]}
+		q := &apiv1.DeleteDesktopRequest{Name: args[0], HereOnly: *hereOnly}
 		if cmd.Flags().Changed("keep") {
 			q.Keep = durationpb.New(time.Duration(keep))
 		}
@@ -57,18 +58,23 @@ func newDesktopEraseCommand() *cobra.Command {
 		Long: `Erase every copy of a deleted desktop now, and free its name. This cannot be undone.
 
 A node that is out of reach erases its copy when it returns. 'desktop deleted' lists it until then.
-If it has standbys and no other site confirms, the command ends with code 4.`,
+A desktop that still has standbys is refused while no other site can record the order.`,
 		Example: "  driftdesk desktop erase alice",
 		Args:    takes("NAME"),
 	}
+	hereOnly := hereOnlyFlag(cmd)
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
-		answer, err := api.EraseDesktop(cmd.Context(), &apiv1.EraseDesktopRequest{Name: args[0]})
+		answer, err := api.EraseDesktop(cmd.Context(), &apiv1.EraseDesktopRequest{Name: args[0], HereOnly: *hereOnly})
 		if err != nil {
 			return err
 		}
 		printErased(cmd.OutOrStdout(), args[0], answer.GetWaiting())
 		return unconfirmed(answer.GetUnreachableSites())
 	})
+}
+
+func hereOnlyFlag(cmd *cobra.Command) *bool {
+	return cmd.Flags().Bool("here-only", false, "go ahead although no other site can record it, so that the loss of its site would undo it; the exit code is then 4")
 }
 
 // unconfirmed is the error of a deletion that only the desktop's own site has.

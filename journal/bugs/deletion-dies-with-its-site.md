@@ -19,4 +19,4 @@ It also failed the deletion of stale twins at a site that was recovered to one n
 
 **Cost.** A `delete` of a desktop that has standbys takes a round trip longer, and at a site that is cut off, 3 s and code 4. An order that never left its site is still lost with it, and only its operator knows.
 
-**Test.** `TestADeletionThatNoOtherSiteHasConfirmedSaysSo`, `TestAnyOtherSitesWordLetsADeletionOutliveItsSite` and `TestARegistrarsGrantBringsTheNewsOfADeletion`.
+**Test.** `TestADeletionThatWouldNotOutliveItsSiteIsRefusedOrSaysSo`, `TestAnyOtherSitesWordLetsADeletionOutliveItsSite` and `TestARegistrarsGrantBringsTheNewsOfADeletion`.

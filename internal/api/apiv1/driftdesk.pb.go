@@ -8941,8 +8941,10 @@ type DeleteDesktopRequest struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// How long from now it can be restored, also if it is deleted already. Zero erases it at once.
 	// Unset means the keep_deleted of its host, and leaves a deleted desktop as it is.
-	Keep          *durationpb.Duration `protobuf:"bytes,2,opt,name=keep,proto3" json:"keep,omitempty"`
-	Seen          string               `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	Keep *durationpb.Duration `protobuf:"bytes,2,opt,name=keep,proto3" json:"keep,omitempty"`
+	Seen string               `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	// Goes ahead although another site has a standby and none can record the order. The loss of this site would then undo it.
+	HereOnly      bool `protobuf:"varint,340,opt,name=here_only,json=hereOnly,proto3" json:"here_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8996,6 +8998,13 @@ func (x *DeleteDesktopRequest) GetSeen() string {
 		return x.Seen
 	}
 	return ""
+}
+
+func (x *DeleteDesktopRequest) GetHereOnly() bool {
+	if x != nil {
+		return x.HereOnly
+	}
+	return false
 }
 
 type DeleteDesktopResponse struct {
@@ -9274,9 +9283,11 @@ func (x *ChooseCopyResponse) GetRecover() bool {
 }
 
 type EraseDesktopRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Seen          string                 `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Seen  string                 `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	// As in DeleteDesktopRequest.
+	HereOnly      bool `protobuf:"varint,340,opt,name=here_only,json=hereOnly,proto3" json:"here_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -9323,6 +9334,13 @@ func (x *EraseDesktopRequest) GetSeen() string {
 		return x.Seen
 	}
 	return ""
+}
+
+func (x *EraseDesktopRequest) GetHereOnly() bool {
+	if x != nil {
+		return x.HereOnly
+	}
+	return false
 }
 
 type EraseDesktopResponse struct {
@@ -15435,11 +15453,12 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"disk_bytes\x18\x04 \x01(\x04R\tdiskBytes\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"F\n" +
 	"\x13SetHardwareResponse\x12/\n" +
-	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"m\n" +
+	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"\x8b\x01\n" +
 	"\x14DeleteDesktopRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x04keep\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04keep\x12\x12\n" +
-	"\x04seen\x18\x0f \x01(\tR\x04seen\"\xa9\x01\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\x12\x1c\n" +
+	"\there_only\x18\xd4\x02 \x01(\bR\bhereOnly\"\xa9\x01\n" +
 	"\x15DeleteDesktopResponse\x122\n" +
 	"\bdeletion\x18\x01 \x01(\v2\x16.driftdesk.v1.DeletionR\bdeletion\x12/\n" +
 	"\awaiting\x18\x02 \x01(\v2\x15.driftdesk.v1.ErasureR\awaiting\x12+\n" +
@@ -15455,10 +15474,11 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04site\x18\x02 \x01(\tR\x04site\"H\n" +
 	"\x12ChooseCopyResponse\x12\x18\n" +
 	"\awaiting\x18\x01 \x01(\tR\awaiting\x12\x18\n" +
-	"\arecover\x18\x02 \x01(\bR\arecover\"=\n" +
+	"\arecover\x18\x02 \x01(\bR\arecover\"[\n" +
 	"\x13EraseDesktopRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04seen\x18\x0f \x01(\tR\x04seen\"t\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\x12\x1c\n" +
+	"\there_only\x18\xd4\x02 \x01(\bR\bhereOnly\"t\n" +
 	"\x14EraseDesktopResponse\x12/\n" +
 	"\awaiting\x18\x01 \x01(\v2\x15.driftdesk.v1.ErasureR\awaiting\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"(\n" +

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestADeletionThatNoOtherSiteHasConfirmedSaysSo(t *testing.T) {
+func TestADeletionThatWouldNotOutliveItsSiteIsRefusedOrSaysSo(t *testing.T) {
 	w := onLoopback(t)
 	alice := w.idle("alice").open(baseImage(baseKey))
 	w.idle("bob")
@@ -20,8 +20,13 @@ func TestADeletionThatNoOtherSiteHasConfirmedSaysSo(t *testing.T) {
 	revive := w.hit(w.KillDaemon, slices.Concat(w.Nodes(south), w.Nodes(west))...)
 	here := w.on("north/1")
 	here.must("desktop", "delete", "bob") // which has no standby
-	for _, command := range []string{"delete", "delete", "erase"} {
-		require.Contains(t, here.fails(unreachable, "desktop", command, "alice"), "'desktop recover' can bring it back")
+	require.Contains(t, here.fails(refused, "desktop", "delete", "alice", "--keep", "0"), "add --here-only")
+	require.Contains(t, here.must("desktop", "list", "--site", "north"), "alice")
+	for i, command := range []string{"delete", "delete", "erase"} {
+		if i != 1 { // a repeat changes nothing
+			require.Contains(t, here.fails(refused, "desktop", command, "alice"), "add --here-only")
+		}
+		require.Contains(t, here.fails(unreachable, "desktop", command, "alice", "--here-only"), "'desktop recover' can bring it back")
 	}
 	const alarm = "no other site has confirmed the deletion of these.*: alice\n"
 	require.Regexp(t, alarm, here.run("status", "--site", "north").stdout)
