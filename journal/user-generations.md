@@ -24,7 +24,19 @@ Data from before has generation 0 for all users of a name. Only their desktops' 
 
 ## What it cannot know
 
-An order that no other site has heard of counts only once its site answers. The same goes for a desktop whose site, registrars and standbys are all silent. Refusing would stop operators just when they need to lend desktops.
+Whether a desktop at a silent or lost site still keeps the name. The first answer was to take it that it did, since refusing would stop operators just when they need to lend desktops. That guess needed a second to undo it after a cut, a third for a guess that rested on a lost site, and a fourth for a lost desktop whose replacement had gone. Each left a hole: [one](bugs/split-delete-keeps-leavers-token.md), [two](bugs/guess-outlives-lost-site.md), [three](bugs/lost-desktop-keeps-leavers-name.md).
+
+Now the order is refused, and the operator adds `--same-user` or `--new-user`. That costs one flag during an outage.
+
+| `--new-user` as | Why, or why not |
+|---|---|
+| A new generation and nothing else | The desktop behind the cut may be alive. All that keep a name count as one person's, so the two would share tokens once it was back |
+| A field of the order, for which the node removes the last user | Other sites take a revocation only with the operator's own signature of it |
+| **A removal, which the command gives first** | It is what the operator has said, and every site already knows how to hear of one late |
+
+A desktop whose site, registrars and standbys are all silent is unknown, so its user is taken for a newcomer, who gets no token.
+
+Guesses that version 5 has left are never confirmed. The code that confirmed them was the cause of one of the holes, and a denial costs only a command.
 
 After `desktop assign --same-user` has undone a wrong guess, the user's deleted desktops are restored as nobody's, with a notice.
 

@@ -82,7 +82,6 @@ func (s *server) listOnce(ctx context.Context, sites []cluster.Site, q *apiv1.Li
 func tracesIn(state *ledger.State, user string) *apiv1.ListDesktopsResponse {
 	return &apiv1.ListDesktopsResponse{
 		UserSites: state.KeptElsewhere(user), UserGeneration: state.Generations[user], UserSequels: state.Sequels[user],
-		UserOutlivedSites: texts(state.Outlived[user]), UserStandbySites: texts(state.Recoverable(user)),
 	}
 }
 
@@ -91,8 +90,6 @@ func addTraces(all, answer *apiv1.ListDesktopsResponse) {
 		all.UserSites, all.UserSequels = map[string]uint64{}, map[uint64]uint64{}
 	}
 	maps.Copy(all.UserSequels, answer.GetUserSequels())
-	all.UserOutlivedSites = append(all.UserOutlivedSites, answer.GetUserOutlivedSites()...)
-	all.UserStandbySites = append(all.UserStandbySites, answer.GetUserStandbySites()...)
 	for site, generation := range answer.GetUserSites() {
 		all.UserSites[site] = max(all.GetUserSites()[site], generation)
 	}

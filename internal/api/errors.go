@@ -51,6 +51,7 @@ var codes = []struct {
 	{ledger.ErrPinned, connect.CodeFailedPrecondition},
 	{ledger.ErrOperatorMove, connect.CodeFailedPrecondition},
 	{ledger.ErrOtherUser, connect.CodeFailedPrecondition},
+	{errWhichUser, connect.CodeFailedPrecondition},
 	{ledger.ErrOccupied, connect.CodeFailedPrecondition},
 	{ledger.ErrTooManyMoves, connect.CodeResourceExhausted},
 	{ledger.ErrTooManyTokens, connect.CodeResourceExhausted},

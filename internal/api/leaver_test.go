@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
@@ -33,6 +32,8 @@ func (s *story) heal() {
 
 func TestADeletionBehindACutLeavesANewcomerNoEarlierToken(t *testing.T) {
 	s, _ := leaverBehindACut(t)
+	s.remove("b")
+	s.deliver()
 	for i, name := range []string{"first", "second", "third"} {
 		s.create(name, townSites[1+i/2])
 		s.assign(name, false)
@@ -53,6 +54,8 @@ func TestADeletionBehindACutLeavesANewcomerNoEarlierToken(t *testing.T) {
 
 func TestANewcomerKeepsATokenFromDuringTheCut(t *testing.T) {
 	s, leavers := leaverBehindACut(t)
+	s.remove("b")
+	s.deliver()
 	s.create("new", "b")
 	s.assign("new", false)
 	s.issue()
@@ -66,29 +69,27 @@ func TestANewcomerKeepsATokenFromDuringTheCut(t *testing.T) {
 }
 
 func TestTheSameUserOutlastsADeletionBehindACut(t *testing.T) {
-	for _, saidAtOnce := range []bool{true, false} {
-		s, tokens := leaverBehindACut(t)
-		s.create("new", "b")
-		s.assign("new", saidAtOnce)
-		if s.heal(); !saidAtOnce {
-			s.assign("new", true)
-		}
-		require.Equal(t, tokens, s.record("new").Unrevoked())
-	}
+	s, tokens := leaverBehindACut(t)
+	s.create("new", "b")
+	s.assign("new", true)
+	s.heal()
+	require.Equal(t, tokens, s.record("new").Unrevoked())
 }
 
-func TestAGuessThatALostSiteCannotAnswerStands(t *testing.T) {
+// No site is asked to vouch for the operator's word, so none can deny it: not one that is lost, nor one that the desktop has left.
+func TestTheSameUserKeepsTheirTokensWhateverBecomesOfTheSilentSites(t *testing.T) {
 	s := newStory(t, 0)
 	s.create("lost", "a")
 	s.assign("lost", false)
 	s.issue()
 	s.deliver()
 	s.silent = "a"
-	require.True(t, s.opensANewDesktop("lent", "b"))
+	require.True(t, s.opensANewDesktop("lent", "b", true))
 	s.losesA()
 	s.heal()
 	s.silent = "b"
-	require.True(t, s.opensANewDesktop("next", "c"))
+	require.True(t, s.opensANewDesktop("next", "c", true))
+	require.Nil(t, s.record("next").Presumed)
 	s.heal()
 	require.NotEmpty(t, s.record("next").Unrevoked())
 }
@@ -96,7 +97,25 @@ func TestAGuessThatALostSiteCannotAnswerStands(t *testing.T) {
 func TestALeaversTokenOpensNothingWhileTheCutLasts(t *testing.T) {
 	s, _ := leaverBehindACut(t)
 	s.create("new", "b")
+	require.True(t, s.asks("new"))
+	s.remove("b")
 	s.assign("new", false)
 	s.deliver()
-	openbug.Shows(t, "split-delete-keeps-leavers-token", func(t openbug.T) { require.Empty(t, s.record("new").Unrevoked()) })
+	require.Empty(t, s.record("new").Unrevoked())
+}
+
+func TestANewcomerSharesNothingWithAUserWhoseDesktopWasOnlyOutOfSight(t *testing.T) {
+	s := newStory(t, 0)
+	s.create("old", "a")
+	s.assign("old", false)
+	s.issue()
+	s.deliver()
+	s.silent = "a"
+	s.remove("b")
+	s.deliver()
+	require.False(t, s.opensANewDesktop("new", "b", false))
+	s.issue()
+	s.heal()
+	require.Empty(t, s.record("old").Unrevoked())
+	require.Len(t, s.record("new").Unrevoked(), 1)
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // losesADesktop gives the user a token and a desktop at a, which is then lost.
@@ -33,55 +32,42 @@ func (s *story) losesA() {
 	s.lost = []string{"a"}
 }
 
-func (s *story) opensANewDesktop(name string, at cluster.Site) bool {
+func (s *story) opensANewDesktop(name string, at cluster.Site, same bool) bool {
 	s.create(name, at)
-	s.assign(name, false)
+	s.assign(name, same)
 	s.deliver()
 	return len(s.record(name).Unrevoked()) > 0
 }
 
-func TestALostDesktopKeepsNoNameOnceItsReplacementHasGone(t *testing.T) {
+func TestALostDesktopLeavesItsNameInDoubtWheneverNoOtherKeepsIt(t *testing.T) {
 	for name, end := range map[string]ledger.Command{
 		"deleted":    ledger.Trash{Name: "second", For: time.Hour},
 		"erased":     ledger.Delete{Name: "second"},
 		"taken away": ledger.SetUser{Name: "second"},
 	} {
 		for _, silent := range []cluster.Site{"", "b"} {
-			s := losesADesktop(t)
-			require.True(t, s.opensANewDesktop("second", "b"))
-			s.do("b", end)
-			s.deliver()
-			s.silent = silent
-			require.False(t, s.opensANewDesktop("newcomers", "c"), "%s, with %q silent", name, silent)
+			for _, standbys := range [][]cluster.Site{nil, {"d"}} {
+				s := losesADesktop(t, standbys...)
+				require.True(t, s.opensANewDesktop("second", "b", true))
+				s.create("next", "c")
+				require.False(t, s.asks("next"))
+				s.do("b", end)
+				s.deliver()
+				s.silent = silent
+				require.True(t, s.asks("next"), "%s, with %q silent", name, silent)
+				s.assign("next", true)
+				require.NotEmpty(t, s.record("next").Unrevoked())
+			}
 		}
 	}
 }
 
-func TestALostDesktopWithAStandbyKeepsItsNameBeyondALoan(t *testing.T) {
-	s := losesADesktop(t, "d")
-	require.True(t, s.opensANewDesktop("lent", "b"))
-	s.do("b", ledger.Trash{Name: "lent", For: time.Hour})
-	s.deliver()
-	require.True(t, s.opensANewDesktop("next", "c"))
-}
-
-func TestAStandbyThatNeverHeardOfItsUserKeepsTheirNameToo(t *testing.T) {
-	s := newStory(t, 0)
-	s.create("lost", "a")
-	s.assign("lost", false)
-	s.issue()
-	s.deliver()
-	standby := ledger.Except(townSites[1:], s.ledgers["a"].Registrars("lost")...)[0]
-	s.do("a", ledger.Spread{Name: "lost", Site: standby})
-	s.do(standby, ledger.Keep{Sighting: s.record("lost").Sighting(), Spec: s.record("lost").Spec})
-	s.losesA()
-	require.True(t, s.opensANewDesktop("lent", "b"))
-	s.do("b", ledger.Trash{Name: "lent", For: time.Hour})
-	s.deliver()
-	require.True(t, s.opensANewDesktop("next", "c"))
-}
-
 func TestALostDesktopThatIsNeverReplacedLeavesANewcomerNoToken(t *testing.T) {
-	opens := losesADesktop(t).opensANewDesktop("newcomers", "c")
-	openbug.Shows(t, "lost-desktop-keeps-leavers-name", func(t openbug.T) { require.False(t, opens) })
+	s := losesADesktop(t)
+	s.create("newcomers", "c")
+	require.True(t, s.asks("newcomers"))
+	s.remove("c")
+	s.assign("newcomers", false)
+	s.deliver()
+	require.Empty(t, s.record("newcomers").Unrevoked())
 }

@@ -2,7 +2,9 @@ package api
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -15,6 +17,9 @@ import (
 // One rule says who is meant by a user's name. A desktop keeps the name for its user from the order that gives it to them until it is
 // deleted or taken away, or they are removed. While any desktop does, the name means that user. Otherwise it means a newcomer,
 // whose generation is above all that the name has had, unless the operator asks for its last user.
+// If the only such desktop is out of sight, it may have been deleted, or its user have left. Then the operator must say who is meant.
+
+var errWhichUser = errors.New("nothing shows who has that name now: add --same-user if it is that person, or --new-user if they have left")
 
 // namesakes is what the sites know of all the users who have had one name.
 type namesakes struct {
@@ -22,11 +27,9 @@ type namesakes struct {
 	desktops []*apiv1.Desktop // in use
 	recorded []*apiv1.Token
 	silent   []string
-	unseen   bool   // a desktop at a site that is silent or lost keeps the name
-	latest   uint64 // of all generations
-	next     uint64 // a newcomer's
-
-	presumed []string // the silent sites that make it unseen
+	unseen   []string // the sites, silent or lost, at which a desktop was last heard to keep the name
+	latest   uint64   // of all generations
+	next     uint64   // a newcomer's
 
 	sequels map[uint64]uint64 // as in ledger.State
 }
@@ -42,13 +45,9 @@ func (s *server) namesakes(ctx context.Context, user string, silent ...string) n
 func namesakesIn(found *apiv1.ListDesktopsResponse, user string, lost []string, now time.Time) namesakes {
 	n := namesakes{user: user, desktops: found.GetDesktops(), recorded: found.GetTokens(), silent: found.GetUnreachableSites(), latest: found.GetUserGeneration(), sequels: found.GetUserSequels()}
 	absent := slices.Concat(n.silent, lost)
-	for site, generation := range found.GetUserSites() {
-		if slices.Contains(found.GetUserOutlivedSites(), site) && !slices.Contains(found.GetUserStandbySites(), site) {
-			continue
-		}
-		n.unseen = n.unseen || generation >= n.latest && slices.Contains(absent, site)
-		if generation >= n.latest && slices.Contains(n.silent, site) {
-			n.presumed = append(n.presumed, site)
+	for _, site := range slices.Sorted(maps.Keys(found.GetUserSites())) {
+		if found.GetUserSites()[site] >= n.latest && slices.Contains(absent, site) {
+			n.unseen = append(n.unseen, site)
 		}
 	}
 	person := n.latest/ledger.PerPerson + 1
@@ -64,7 +63,7 @@ func (n namesakes) keepers() []*apiv1.Desktop {
 	return slices.DeleteFunc(slices.Clone(n.desktops), (*apiv1.Desktop).GetUserLapsed)
 }
 
-func (n namesakes) kept() bool { return n.unseen || len(n.keepers()) > 0 }
+func (n namesakes) kept() bool { return len(n.unseen) > 0 || len(n.keepers()) > 0 }
 
 // last returns the generation of the name's last user.
 func (n namesakes) last() uint64 {
@@ -102,12 +101,12 @@ func (n namesakes) assign(d *ledger.Desktop, same bool) (ledger.SetUser, error) 
 	last := n.last()
 	c := ledger.SetUser{Name: d.Name, Generation: last, Earlier: last}
 	theirs := n.is(d.Tenant(), last) || n.is(d.Predecessor, last)
-	if !same && d.User == n.user && d.Presumed != nil {
-		c.Presumed = d.Presumed
-	} else if !same && !theirs && len(n.presumed) > 0 {
-		c.Presumed = &ledger.Presumption{Sites: n.withKeepers(n.presumed), Successor: n.next}
+	if !same && d.User == n.user {
+		c.Presumed = d.Presumed // from protocol version 5
 	}
 	switch {
+	case !same && !theirs && len(n.unseen) > 0 && len(n.keepers()) == 0:
+		return c, fmt.Errorf("user %s was last heard to have a desktop at %s, which is silent or lost, so %w", n.user, enumerate(n.unseen), errWhichUser)
 	case !n.kept() && !same && !theirs:
 		c.Generation = n.next
 	case d.User == n.user && d.Generation == last && !d.Lapsed:
@@ -128,7 +127,7 @@ func (n namesakes) assign(d *ledger.Desktop, same bool) (ledger.SetUser, error) 
 // ownRecords returns the generation, if its recorded tokens are known to be its user's.
 // All users from before protocol version 5 have generation 0, so only their desktops' lists tell their tokens apart.
 func (n namesakes) ownRecords(generation uint64) []uint64 {
-	if generation == 0 && !n.unseen && n.kept() {
+	if generation == 0 && len(n.unseen) == 0 && n.kept() {
 		return nil
 	}
 	return []uint64{generation}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -87,7 +88,7 @@ func (w *town) deliver() {
 					w.do(to, ledger.Learn{Sighting: d.Sighting()})
 				}
 				if slices.Contains(l.ToAsk(d), to) {
-					w.do(from, ledger.Inherit{Name: name, User: sam, Epoch: d.Epoch, From: to, Tokens: w.ledgers[to].TokensOf(sam, w.now), Unkept: !w.ledgers[to].Keeps(sam, d.Generation)})
+					w.do(from, ledger.Inherit{Name: name, User: sam, Epoch: d.Epoch, From: to, Tokens: w.ledgers[to].TokensOf(sam, w.now), Unkept: true})
 				}
 			}
 		}
@@ -158,6 +159,33 @@ func (s *story) assign(name string, same bool) {
 	s.do(s.homes[name], c)
 }
 
+// asks reports whether the operator is asked who is meant.
+func (s *story) asks(name string) bool {
+	_, err := s.namesakes().assign(s.record(name), false)
+	return errors.Is(err, errWhichUser)
+}
+
+// give is assign by an operator who answers that question either way.
+func (s *story) give(name string, same bool) {
+	if !same && s.asks(name) {
+		require.NotEmpty(s.t, s.silent)
+		if same = s.rng.IntN(2) == 0; !same {
+			s.remove(s.homes[name])
+			s.deliver()
+		}
+	}
+	s.assign(name, same)
+}
+
+// remove is 'user remove' as far as --new-user does it.
+func (s *story) remove(at cluster.Site) {
+	s.person++
+	for _, d := range s.desks {
+		d.kept = false
+	}
+	s.do(at, ledger.Revoke{Revocations: []ledger.Revocation{{User: sam, Before: s.now, Successor: s.namesakes().next}}, Tell: townSites})
+}
+
 func (s *story) issue() {
 	_, id := pki.NewBearerToken(s.now.Add(24 * time.Hour))
 	theirs := s.namesakes().theirs()
@@ -189,15 +217,11 @@ func (s *story) step() string {
 		return "issue"
 	case site == s.silent || d != nil && s.homes[name] == s.silent:
 	case dice == 7:
-		s.person++
-		for _, d := range s.desks {
-			d.kept = false
-		}
-		s.do(site, ledger.Revoke{Revocations: []ledger.Revocation{{User: sam, Before: s.now, Successor: s.namesakes().next}}, Tell: townSites})
+		s.remove(site)
 		return "remove"
 	case d == nil:
 		s.create(name, site)
-		s.assign(name, same)
+		s.give(name, same)
 		return fmt.Sprint("create ", name, " at ", site, " same ", same)
 	case d.deleted:
 		s.do(s.homes[name], ledger.Undelete{Name: name})
@@ -219,7 +243,7 @@ func (s *story) step() string {
 		return "take " + name
 	default:
 		same = same && !d.kept // which would make two people one
-		s.assign(name, same)
+		s.give(name, same)
 		return fmt.Sprint("assign ", name, " same ", same)
 	}
 	return s.step()

@@ -80,7 +80,7 @@ func (s *server) RevokeTokens(ctx context.Context, q *apiv1.RevokeTokensRequest)
 			began = given
 		} else if q.GetLeft() {
 			user := s.namesakes(ctx, q.GetUser(), unreachable...)
-			if known = known || user.unseen || user.latest > 0; known || len(user.silent) > 0 {
+			if known = known || len(user.unseen) > 0 || user.latest > 0; known || len(user.silent) > 0 {
 				record.Successor = user.next
 			}
 		}

@@ -31,7 +31,7 @@ so the command may be run again. 'desktop ready' shows how far the copying has c
 	}
 	image := cmd.Flags().String("image", "", "the `IMAGE` for rows that name none")
 	dryRun := cmd.Flags().Bool("dry-run", false, "check the file and say what would be done")
-	readWish, ignore, same := guestFlags(cmd), ignoreFlag(cmd), sameUserFlag(cmd)
+	readWish, ignore, who := guestFlags(cmd), ignoreFlag(cmd), namesakeFlags(cmd)
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
 		path := args[0]
 		wish, err := readWish()
@@ -77,9 +77,15 @@ so the command may be run again. 'desktop ready' shows how far the copying has c
 				}
 			}
 		}()
+		settle := who.settlers(cmd.Context(), api, found.desktops, steps)
 		for i, s := range steps {
 			notify := func(notice string) { notices[i] = notice }
-			jobs[i] = rowJob{s.Row, s.Name, s.effect(), func() error { return s.apply(cmd.Context(), api, *same, notify) }}
+			jobs[i] = rowJob{s.Row, s.Name, s.effect(), func() error {
+				if err := settle(s); err != nil {
+					return err
+				}
+				return s.apply(cmd.Context(), api, who.same, notify)
+			}}
 		}
 		return runRows(cmd, jobs, created, updated, unchanged)
 	})

@@ -28,7 +28,7 @@ a partition table or a file system only with --guest standin.`,
 		Args: takes("NAME"),
 	}
 	image, site, output := requiredFlag(cmd, "image", "the `IMAGE` that its disk starts as"), siteChoice(cmd), jsonFlag(cmd)
-	user, same, readGuest := ownerFlag(cmd), sameUserFlag(cmd), oneGuestFlags(cmd)
+	user, who, readGuest := ownerFlag(cmd), namesakeFlags(cmd), oneGuestFlags(cmd)
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
 		wish, err := readGuest()
 		if err != nil {
@@ -39,8 +39,11 @@ a partition table or a file system only with --guest standin.`,
 			return err
 		}
 		guest := wish.choose()
+		if err := who.settle(cmd.Context(), api, *user); err != nil {
+			return err
+		}
 		answer, err := api.CreateDesktop(cmd.Context(), &apiv1.CreateDesktopRequest{
-			RequestId: client.NewID(), Name: args[0], Site: site, Image: *image, User: *user, SameUser: *same,
+			RequestId: client.NewID(), Name: args[0], Site: site, Image: *image, User: *user, SameUser: who.same,
 			Guest: guest.kind, MemoryBytes: guest.memory, GuestArgs: guest.args,
 		})
 		if err != nil {

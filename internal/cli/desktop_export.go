@@ -77,7 +77,7 @@ A disk that a PC boots gets a virtual machine. Any other gets a stand-in, which 
 		Args:    takes("NAME", "FILE"),
 	}
 	parent, open := cmd.Flags().String("on", "", "the `IMAGE` that the disk began as"), diskFileFlag(cmd)
-	site, user, same, readGuest, output := siteChoice(cmd), ownerFlag(cmd), sameUserFlag(cmd), oneGuestFlags(cmd), jsonFlag(cmd)
+	site, user, who, readGuest, output := siteChoice(cmd), ownerFlag(cmd), namesakeFlags(cmd), oneGuestFlags(cmd), jsonFlag(cmd)
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) (err error) {
 		ctx, id := cmd.Context(), client.NewID()
 		wish, err := readGuest()
@@ -97,12 +97,15 @@ A disk that a PC boots gets a virtual machine. Any other gets a stand-in, which 
 			return err
 		}
 		q := &apiv1.CreateDesktopRequest{
-			RequestId: id, Name: args[0], User: *user, SameUser: *same, Image: "import-" + id, PrivateImage: true,
+			RequestId: id, Name: args[0], User: *user, SameUser: who.same, Image: "import-" + id, PrivateImage: true,
 			Guest: guest.kind, MemoryBytes: guest.memory, GuestArgs: guest.args,
 		}
 		if taken, err := api.GetDesktop(ctx, &apiv1.GetDesktopRequest{Name: q.GetName(), WithDeleted: true}); connect.CodeOf(err) != connect.CodeNotFound {
 			return cmp.Or(err, exitf(exitRefused, "desktop %s %s, or choose another name", q.GetName(),
 				either(taken.GetDesktop().GetDeletion() == nil, "already exists: delete and erase it first", "is deleted, and keeps its name: erase it first")))
+		}
+		if err := who.settle(ctx, api, *user); err != nil {
+			return err
 		}
 		if api, _, err = api.At(ctx, *site); err != nil {
 			return err

@@ -13,12 +13,16 @@ import (
 
 func newDesktopAssignCommand() *cobra.Command {
 	var user *string
-	var same, keepMemory *bool
+	var keepMemory *bool
+	var who *namesake
 	cmd := desktopCommand("assign", "Give a desktop to a user, and shut out the one before", printUser,
 		func(ctx context.Context, api *client.Client, name string) (desktopAnswer, error) {
-			answer, err := api.AssignDesktop(ctx, &apiv1.AssignDesktopRequest{Name: name, User: *user, Nobody: *user == "", SameUser: *same, KeepMemory: *keepMemory})
+			if err := who.settle(ctx, api, *user); err != nil {
+				return nil, err
+			}
+			answer, err := api.AssignDesktop(ctx, &apiv1.AssignDesktopRequest{Name: name, User: *user, Nobody: *user == "", SameUser: who.same, KeepMemory: *keepMemory})
 			for _, token := range answer.GetDesktop().GetTokens() {
-				if *same && err == nil { // their other desktops may have been a newcomer's too
+				if who.same && err == nil { // their other desktops may have been a newcomer's too
 					_, err = api.ExtendTokens(ctx, *user, token.GetId())
 				}
 			}
@@ -26,12 +30,8 @@ func newDesktopAssignCommand() *cobra.Command {
 		})
 	cmd.Example += " --user alice"
 	user = requiredFlag(cmd, "user", "the `USER` whose tokens open it, or \"\" for nobody")
-	same, keepMemory = sameUserFlag(cmd), cmd.Flags().Bool("keep-memory", false, "hand a running desktop over with its last user's session")
+	who, keepMemory = namesakeFlags(cmd), cmd.Flags().Bool("keep-memory", false, "hand a running desktop over with its last user's session")
 	return cmd
-}
-
-func sameUserFlag(cmd *cobra.Command) *bool {
-	return cmd.Flags().Bool("same-user", false, "a user who has no desktop is the last one of that name, and keeps their tokens")
 }
 
 func printUser(w io.Writer, d *apiv1.Desktop) {

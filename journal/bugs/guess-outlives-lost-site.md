@@ -6,11 +6,8 @@
 
 **Cause.** A lost site never answers, so the lent desktop stayed a guess, and a guess confirms no other.
 
-**Fix.** A guess that a lost site would have had to deny stands.
+**First fix.** A guess that a lost site would have had to deny stood. A site still denied a desktop that had moved away during the cut, once 64 others had left after it. Vouching for every desktop that was last heard of elsewhere was no fix, since that record may be the very one on which the guess rests.
 
-**Cost.** If that site had deleted the user's last desktop, nobody learns of it.
+**Fix.** [Nothing is guessed](../user-generations.md#what-it-cannot-know), so no site is asked to confirm anything. The function that did is gone, with its test.
 
-**What is left.** A site also denies a desktop that has moved away during the cut, once 64 others have left after it. Its user then needs a new token. `TestASiteVouchesForAUsersDesktopHoweverManyHaveLeftSince` shows the denial, and is expected to fail.
-Vouching for every desktop that was last heard of elsewhere is no fix: that record may be the very one on which the guess rests, and a leaver's token would then go on working.
-
-**Test.** `TestAGuessThatALostSiteCannotAnswerStands`.
+**Test.** `TestTheSameUserKeepsTheirTokensWhateverBecomesOfTheSilentSites`.

@@ -6,11 +6,10 @@
 
 **Cause.** Since [outage-makes-user-a-newcomer](outage-makes-user-a-newcomer.md), a desktop at a lost site keeps its user's name. One with no standby can be neither recovered nor discarded, so nothing ended that.
 
-**Fix.** It counts as deleted with the next of the user's desktops that is deleted or taken away. That desktop's site, registrars and standbys record which sites had been lost by then (`Outlived`). One that has a standby keeps the name until it is discarded.
-At first [not every standby did](loan-takes-recoverable-desktop-from-user.md).
+**First fix.** It counted as deleted with the next of the user's desktops that was deleted or taken away, [unless it had a standby](loan-takes-recoverable-desktop-from-user.md). If it was never replaced, the next desktop for that name was still taken for its replacement.
 
-**Cost.** A record for each such user, once a site has been lost. If the only standby's site is silent, a user who has given a loan back is taken for a newcomer.
+**Fix.** A replacement and a newcomer's desktop are the same commands, so the order is [refused until the operator says which](../user-generations.md#what-it-cannot-know).
 
-**Still open.** If the lost desktop is never replaced, the next desktop for that name is taken for its replacement, unless `user remove` came first. The two cases are the same commands, so a fix must make operators give `--same-user` for every replacement.
+**Cost.** A flag for each replacement, until that user is removed.
 
-**Tests.** `TestALostDesktopKeepsNoNameOnceItsReplacementHasGone`, `TestALostDesktopWithAStandbyKeepsItsNameBeyondALoan` and, for what is open, `TestALostDesktopThatIsNeverReplacedLeavesANewcomerNoToken`.
+**Tests.** `TestALostDesktopLeavesItsNameInDoubtWheneverNoOtherKeepsIt` and `TestALostDesktopThatIsNeverReplacedLeavesANewcomerNoToken`.

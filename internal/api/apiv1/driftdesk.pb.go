@@ -8395,13 +8395,9 @@ type ListDesktopsResponse struct {
 	// The name, user and epoch of those that have lately left a site, and where each went. Nodes tell each other.
 	Departed []*Desktop `protobuf:"bytes,6,rep,name=departed,proto3" json:"departed,omitempty"`
 	// The persons of that name who have turned out to be an earlier one. A person is a generation divided by 1000.
-	UserSequels map[uint64]uint64 `protobuf:"bytes,7,rep,name=user_sequels,json=userSequels,proto3" json:"user_sequels,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// With user and with_tokens: the sites that were lost before one of the user's desktops was deleted or taken away.
-	UserOutlivedSites []string `protobuf:"bytes,8,rep,name=user_outlived_sites,json=userOutlivedSites,proto3" json:"user_outlived_sites,omitempty"`
-	// With user and with_tokens: those of user_sites from which a standby can bring such a desktop back.
-	UserStandbySites []string `protobuf:"bytes,9,rep,name=user_standby_sites,json=userStandbySites,proto3" json:"user_standby_sites,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	UserSequels   map[uint64]uint64 `protobuf:"bytes,7,rep,name=user_sequels,json=userSequels,proto3" json:"user_sequels,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListDesktopsResponse) Reset() {
@@ -8479,20 +8475,6 @@ func (x *ListDesktopsResponse) GetDeparted() []*Desktop {
 func (x *ListDesktopsResponse) GetUserSequels() map[uint64]uint64 {
 	if x != nil {
 		return x.UserSequels
-	}
-	return nil
-}
-
-func (x *ListDesktopsResponse) GetUserOutlivedSites() []string {
-	if x != nil {
-		return x.UserOutlivedSites
-	}
-	return nil
-}
-
-func (x *ListDesktopsResponse) GetUserStandbySites() []string {
-	if x != nil {
-		return x.UserStandbySites
 	}
 	return nil
 }
@@ -15409,7 +15391,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04name\x18\f \x01(\tR\x04name\x12\x19\n" +
 	"\bany_case\x18\r \x01(\bR\aanyCase\x12\x1f\n" +
 	"\vwith_tokens\x18\x0e \x01(\bR\n" +
-	"withTokens\"\x85\x05\n" +
+	"withTokens\"\xb3\x04\n" +
 	"\x14ListDesktopsResponse\x121\n" +
 	"\bdesktops\x18\x01 \x03(\v2\x15.driftdesk.v1.DesktopR\bdesktops\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x12+\n" +
@@ -15418,15 +15400,14 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"user_sites\x18\x04 \x03(\v21.driftdesk.v1.ListDesktopsResponse.UserSitesEntryR\tuserSites\x12'\n" +
 	"\x0fuser_generation\x18\x05 \x01(\x04R\x0euserGeneration\x121\n" +
 	"\bdeparted\x18\x06 \x03(\v2\x15.driftdesk.v1.DesktopR\bdeparted\x12V\n" +
-	"\fuser_sequels\x18\a \x03(\v23.driftdesk.v1.ListDesktopsResponse.UserSequelsEntryR\vuserSequels\x12.\n" +
-	"\x13user_outlived_sites\x18\b \x03(\tR\x11userOutlivedSites\x12,\n" +
-	"\x12user_standby_sites\x18\t \x03(\tR\x10userStandbySites\x1a<\n" +
+	"\fuser_sequels\x18\a \x03(\v23.driftdesk.v1.ListDesktopsResponse.UserSequelsEntryR\vuserSequels\x1a<\n" +
 	"\x0eUserSitesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a>\n" +
 	"\x10UserSequelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"J\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\"J\n" +
 	"\x11GetDesktopRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fwith_deleted\x18\x02 \x01(\bR\vwithDeleted\"a\n" +

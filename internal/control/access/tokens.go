@@ -26,7 +26,7 @@ type (
 	TokenList struct {
 		AskTokens
 		Tokens []ledger.Token
-		Unkept bool `cbor:",omitempty"` // as in ledger.Inherit
+		Unkept bool `cbor:",omitempty"` // as in ledger.Inherit; always set, so that no guess outlasts an upgrade
 	}
 )
 
@@ -80,7 +80,7 @@ func (g *Guard) askForTokens(name string) (letters []outbox.Letter) {
 
 func (g *Guard) askedForTokens(from cluster.Node, q AskTokens) {
 	if state := g.node.State(); g.node.Current() {
-		g.node.Send(from, TokenList{q, state.TokensOf(q.User, g.node.Loop.Wall()), !state.Keeps(q.User, q.Generation)})
+		g.node.Send(from, TokenList{q, state.TokensOf(q.User, g.node.Loop.Wall()), true})
 	}
 }
 

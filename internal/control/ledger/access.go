@@ -205,7 +205,7 @@ type Inherit struct {
 	From       cluster.Site
 	Tokens     []Token
 
-	// Unkept means that the site has no desktop that Keeps the name.
+	// Unkept means that the site does not confirm a Presumption.
 	Unkept bool `cbor:",omitempty"`
 }
 

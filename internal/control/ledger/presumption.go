@@ -10,28 +10,11 @@ import (
 
 // A Presumption is the guess that a desktop at a silent site still keeps a user's name. That may have been deleted behind the cut,
 // so that the name means a newcomer. No clock can say which order came first, so the guess is undone unless a site confirms it.
-// It is replaced, never changed.
+// Only nodes of protocol version 5 make or confirm one, and this file is what their entries replay through. It is replaced, never changed.
 type Presumption struct {
 	Sites     []cluster.Site // at which the name was thought to be kept, and which have yet to deny that
 	Successor uint64         // the generation that a newcomer would have had
 	Issued    []pki.TokenID  `cbor:",omitempty"` // for the desktop since, and so its user's in either case
-}
-
-// Keeps reports whether a desktop that is here, or has just left, keeps a name for its user of that generation by more than a Presumption that may yet be denied.
-func (s *State) Keeps(user string, generation uint64) bool {
-	theirs := func(g uint64) bool { return g/PerPerson <= generation/PerPerson }
-	left := slices.ContainsFunc(s.Leavers, func(l Leaver) bool {
-		d := s.Desktop(l.Name)
-		return l.User == user && s.keptElsewhere(d, user) && theirs(d.HandedOver.Handover.Generation)
-	})
-	return left || len(s.matching(func(d *Desktop) bool {
-		return d.InUse() && d.User == user && !d.Lapsed && s.stands(d.Presumed) && theirs(d.Generation)
-	})) > 0
-}
-
-// stands reports whether there is no guess, or one that a lost site would have had to deny.
-func (s *State) stands(p *Presumption) bool {
-	return p == nil || slices.ContainsFunc(p.Sites, func(site cluster.Site) bool { return s.LostSites[site] })
 }
 
 // awaits returns the sites that have yet to answer. The presumption may be nil.

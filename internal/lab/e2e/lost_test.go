@@ -215,7 +215,8 @@ func TestAssigningADesktopWhileTheSiteWithItsUsersTokenIsSilent(t *testing.T) {
 	w.must("desktop", "assign", "first", "--user", "ann")
 	user, _ := w.issue("ann", desk)
 	back := w.hit(w.KillDaemon, w.Nodes(south)...)
-	w.on("north/1").must("desktop", "assign", "second", "--user", "ann")
+	require.Contains(t, w.on("north/1").fails(refused, "desktop", "assign", "second", "--user", "ann"), "add --same-user")
+	w.on("north/1").must("desktop", "assign", "second", "--user", "ann", "--same-user")
 	back()
 	w.whole()
 	require.Eventually(t, func() bool { return user.run("desktop", "show", "second").code == 0 }, time.Minute, 50*time.Millisecond,

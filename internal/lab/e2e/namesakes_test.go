@@ -33,6 +33,23 @@ func TestARecoveredDesktopIsNotGivenToItsUsersNamesake(t *testing.T) {
 	require.Contains(t, w.must("token", "issue", "sam", "--out", w.dir+"/sam.toml"), "opens next until")
 }
 
+func TestANewUserBehindACutSharesNothingWithTheLastOfTheirName(t *testing.T) {
+	w := onLoopback(t)
+	w.give("sam", "old", south)
+	leaver, _ := w.issue("sam", desk)
+	here, create := w.on("north/1"), []string{"desktop", "create", "next", "--user", "sam", "--site", "north", "--image", "base", "--workload", "off", "--memory", "1MiB"}
+	require.Contains(t, here.fails(refused, append(create, "--new-user")...), "has desktop old")
+	w.idle("next")
+	revive, assign := w.hit(w.KillDaemon, w.Nodes(south)...), []string{"desktop", "assign", "next", "--user", "sam"}
+	require.Contains(t, here.fails(refused, assign...), "--new-user")
+	here.must(append(assign, "--new-user")...)
+	revive()
+	w.whole()
+	require.Eventually(t, func() bool { return leaver.run("desktop", "show", "old").code == refused }, time.Minute, 100*time.Millisecond)
+	leaver.fails(refused, "desktop", "show", "next")
+	require.Contains(t, w.must("token", "issue", "sam", "--out", w.dir+"/sam.toml"), "opens next until")
+}
+
 func TestATokenOpensADesktopWhoseSiteWasSilentAtItsIssue(t *testing.T) {
 	w := onLoopback(t)
 	w.give("ann", "office", north)
