@@ -1,7 +1,6 @@
 package api
 
 import (
-	"context"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -12,18 +11,15 @@ import (
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
-// endorse returns the caller's signature of a token, or nothing while some ledger may be too old to keep it.
-func (s *server) endorse(ctx context.Context, q *apiv1.IssueTokenRequest, id pki.TokenID) cluster.Endorsement {
-	c := callerOf(ctx)
+// endorse returns the caller's signature of a token, or the one that it came with.
+func endorse(c caller, q *apiv1.IssueTokenRequest, id pki.TokenID) cluster.Endorsement {
 	switch key, notKey := pki.ParseKey(c.token); {
-	case c.signed != nil:
+	case c.signed != nil || q.GetHandedOn():
 		return q.GetEndorsement()
 	case notKey == nil:
 		return key.Endorse(q.GetUser(), id)
-	case id.IsKey() || s.Members.View().TakesKeys:
-		return cluster.Endorse(c.Key(), q.GetUser(), id)
 	}
-	return nil
+	return cluster.Endorse(c.Key(), q.GetUser(), id)
 }
 
 // warrant returns the caller's for the order of which a request is a part, or nil if their credential cannot sign.
@@ -36,14 +32,17 @@ func (c caller) warrant(part proto.Message) *cluster.Warrant {
 	return nil
 }
 
-// dropInvented takes out of the sites' answers the tokens that no admin has issued to the user.
-func dropInvented(roster *cluster.Roster, user string, found *apiv1.ListDesktopsResponse) {
+// dropInvented takes out of the sites' answers the tokens that no admin is known to have issued to the user, and reports whether any was live.
+func dropInvented(roster *cluster.Roster, user string, found *apiv1.ListDesktopsResponse) (live bool) {
 	invented := func(t *apiv1.Token) bool {
 		id, err := pki.ParseTokenID(t.GetId())
-		return err != nil || !roster.Genuine(t.GetEndorsement(), user, id)
+		drop := err != nil || !roster.Genuine(t.GetEndorsement(), user, id)
+		live = live || drop && t.GetState() == apiv1.TokenState_TOKEN_STATE_LIVE
+		return drop
 	}
 	found.Tokens = slices.DeleteFunc(found.Tokens, invented)
 	for _, d := range found.GetDesktops() {
 		d.Tokens = slices.DeleteFunc(d.Tokens, invented)
 	}
+	return live
 }

@@ -23,7 +23,7 @@ func TestADesktopIsGivenNoTokenThatANodeHasInvented(t *testing.T) {
 	listed := func() []*apiv1.Token {
 		return []*apiv1.Token{
 			{Id: id.String(), Endorsement: admin.Endorse("ann", id)},
-			{Id: old.String()},
+			{Id: old.String()}, // which an earlier release may have issued
 			{Id: other.String()},
 			{Id: other.String(), Endorsement: admin.Endorse("ann", id)},
 			{Id: other.String(), Endorsement: admin.Endorse("bob", other)},
@@ -33,6 +33,6 @@ func TestADesktopIsGivenNoTokenThatANodeHasInvented(t *testing.T) {
 	found := &apiv1.ListDesktopsResponse{Tokens: listed(), Desktops: []*apiv1.Desktop{{Tokens: listed()}}}
 	dropInvented(&roster, "ann", found)
 	for _, kept := range [][]*apiv1.Token{found.GetTokens(), found.GetDesktops()[0].GetTokens()} {
-		require.Equal(t, []string{id.String(), old.String()}, convert(kept, (*apiv1.Token).GetId))
+		require.Equal(t, []string{id.String()}, convert(kept, (*apiv1.Token).GetId))
 	}
 }

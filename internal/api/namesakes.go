@@ -31,6 +31,8 @@ type namesakes struct {
 	latest   uint64   // of all generations
 	next     uint64   // a newcomer's
 
+	unsigned bool // a live token has been left out for want of an endorsement
+
 	sequels map[uint64]uint64 // as in ledger.State
 }
 
@@ -38,8 +40,10 @@ type namesakes struct {
 func (s *server) namesakes(ctx context.Context, user string, silent ...string) namesakes {
 	found := s.listUser(ctx, without(s.sites(), silent), user)
 	found.UnreachableSites = append(found.UnreachableSites, silent...)
-	dropInvented(s.Roster, user, found)
-	return namesakesIn(found, user, texts(s.lostSites()), time.Now())
+	unsigned := dropInvented(s.Roster, user, found)
+	n := namesakesIn(found, user, texts(s.lostSites()), time.Now())
+	n.unsigned = unsigned
+	return n
 }
 
 func namesakesIn(found *apiv1.ListDesktopsResponse, user string, lost []string, now time.Time) namesakes {

@@ -31,8 +31,10 @@ func (s *server) IssueToken(ctx context.Context, q *apiv1.IssueTokenRequest) (*a
 		return nil, invalid("a token may last %d days at most", pki.MaxUserTokenLife/(24*time.Hour))
 	case len(q.GetEndorsement()) > cluster.EndorsementSize:
 		return nil, invalid("an endorsement is %d bytes long", cluster.EndorsementSize)
+	case q.GetHandedOn() && !s.Roster.Genuine(q.GetEndorsement(), q.GetUser(), id):
+		return nil, errorf(connect.CodeFailedPrecondition, "token %s has no admin's signature, so it opens no further desktop: issue a new one", id)
 	case q.GetName() != "":
-		q.Endorsement = s.endorse(ctx, q, id)
+		q.Endorsement = endorse(callerOf(ctx), q, id)
 		return atDesktop(ctx, s, peer.IssueToken, q, func() (*apiv1.IssueTokenResponse, error) { return s.addToken(ctx, q, id) })
 	}
 	found := s.namesakes(ctx, q.GetUser())
@@ -59,7 +61,7 @@ func (s *server) IssueToken(ctx context.Context, q *apiv1.IssueTokenRequest) (*a
 		if names = append(names, d.GetName()); q.GetPlan() {
 			continue
 		}
-		if answer, err = s.IssueToken(ctx, &apiv1.IssueTokenRequest{User: q.GetUser(), TokenId: q.GetTokenId(), Name: d.GetName(), TellAll: len(unreachable) > 0, Seen: d.GetRevision(), Endorsement: q.GetEndorsement()}); err != nil {
+		if answer, err = s.IssueToken(ctx, &apiv1.IssueTokenRequest{User: q.GetUser(), TokenId: q.GetTokenId(), Name: d.GetName(), TellAll: len(unreachable) > 0, Seen: d.GetRevision(), Endorsement: q.GetEndorsement(), HandedOn: q.GetHandedOn()}); err != nil {
 			return nil, err
 		}
 	}

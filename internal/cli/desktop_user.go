@@ -23,7 +23,7 @@ func newDesktopAssignCommand() *cobra.Command {
 			answer, err := api.AssignDesktop(ctx, &apiv1.AssignDesktopRequest{Name: name, User: *user, Nobody: *user == "", SameUser: who.same, KeepMemory: *keepMemory})
 			for _, token := range answer.GetDesktop().GetTokens() {
 				if who.same && err == nil { // their other desktops may have been a newcomer's too
-					_, err = api.ExtendTokens(ctx, *user, token.GetId())
+					err = api.HandOnToken(ctx, *user, token.GetId())
 				}
 			}
 			return answer, err

@@ -12225,7 +12225,9 @@ type IssueTokenRequest struct {
 	// Only with a name.
 	Seen string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	// This must be set to leave name empty.
-	All           bool `protobuf:"varint,14,opt,name=all,proto3" json:"all,omitempty"`
+	All bool `protobuf:"varint,14,opt,name=all,proto3" json:"all,omitempty"`
+	// The caller has not made the token, but has it from a desktop's list. So it needs the endorsement that it has there.
+	HandedOn      bool `protobuf:"varint,340,opt,name=handed_on,json=handedOn,proto3" json:"handed_on,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -12312,6 +12314,13 @@ func (x *IssueTokenRequest) GetSeen() string {
 func (x *IssueTokenRequest) GetAll() bool {
 	if x != nil {
 		return x.All
+	}
+	return false
+}
+
+func (x *IssueTokenRequest) GetHandedOn() bool {
+	if x != nil {
+		return x.HandedOn
 	}
 	return false
 }
@@ -15678,7 +15687,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"E\n" +
 	"\x12PinDesktopResponse\x12/\n" +
-	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"\xcd\x01\n" +
+	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"\xeb\x01\n" +
 	"\x11IssueTokenRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x19\n" +
 	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12\x12\n" +
@@ -15687,7 +15696,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\vendorsement\x18\f \x01(\fR\vendorsement\x12\x19\n" +
 	"\btell_all\x18\b \x01(\bR\atellAll\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\x12\x10\n" +
-	"\x03all\x18\x0e \x01(\bR\x03all\"\x97\x02\n" +
+	"\x03all\x18\x0e \x01(\bR\x03all\x12\x1c\n" +
+	"\thanded_on\x18\xd4\x02 \x01(\bR\bhandedOn\"\x97\x02\n" +
 	"\x12IssueTokenResponse\x12)\n" +
 	"\x05token\x18\x01 \x01(\v2\x13.driftdesk.v1.TokenR\x05token\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12+\n" +

@@ -192,7 +192,7 @@ func (c *Client) DeclareLost(ctx context.Context, q *apiv1.DeclareLostRequest) (
 // IssueToken adds the admin's signature of the token.
 func (c *Client) IssueToken(ctx context.Context, q *apiv1.IssueTokenRequest) (*apiv1.IssueTokenResponse, error) {
 	id, malformed := pki.ParseTokenID(q.GetTokenId())
-	if key, err := pki.ParseKey(c.route.token); err == nil && malformed == nil {
+	if key, err := pki.ParseKey(c.route.token); err == nil && malformed == nil && !q.GetHandedOn() {
 		q = proto.CloneOf(q)
 		q.Endorsement = key.Endorse(q.GetUser(), id)
 	}

@@ -63,25 +63,39 @@ func (c *Client) CheckNewToken(ctx context.Context, user string, life time.Durat
 
 // ExtendTokens has new tokens open the desktops that their users were given as they were issued, and names those. An empty user means any.
 func (c *Client) ExtendTokens(ctx context.Context, user string, ids ...string) (opened []string, _ error) {
+	return c.extend(ctx, user, ids, false)
+}
+
+// HandOnToken is ExtendTokens for one that the caller has only from a desktop's list. That is a node's word, so the caller does not sign it.
+func (c *Client) HandOnToken(ctx context.Context, user, id string) error {
+	_, err := c.extend(ctx, user, []string{id}, true)
+	return err
+}
+
+func (c *Client) extend(ctx context.Context, user string, ids []string, handedOn bool) (opened []string, _ error) {
 	list, err := c.ListDesktops(ctx, &apiv1.ListDesktopsRequest{User: user})
 	if err != nil {
 		return nil, err
 	}
 	slices.Sort(ids)
-	keepers, issued := slices.DeleteFunc(list.GetDesktops(), (*apiv1.Desktop).GetUserLapsed), map[string]string{}
+	keepers, issued := slices.DeleteFunc(list.GetDesktops(), (*apiv1.Desktop).GetUserLapsed), map[string]*apiv1.Token{}
 	for _, d := range keepers { // a token that none of them lists may be a leaver's by now
 		for _, t := range d.GetTokens() {
 			if _, isNew := slices.BinarySearch(ids, t.GetId()); isNew && t.GetState() == apiv1.TokenState_TOKEN_STATE_LIVE {
-				issued[d.GetUser()] = t.GetId()
+				issued[d.GetUser()] = t
 			}
 		}
 	}
 	for _, d := range keepers {
-		id := issued[d.GetUser()]
+		id := issued[d.GetUser()].GetId()
 		if id == "" || slices.ContainsFunc(d.GetTokens(), func(t *apiv1.Token) bool { return t.GetId() == id }) {
 			continue
 		}
-		if _, err := c.IssueToken(ctx, &apiv1.IssueTokenRequest{User: d.GetUser(), TokenId: id, Name: d.GetName(), Seen: d.GetRevision()}); err == nil {
+		q := &apiv1.IssueTokenRequest{User: d.GetUser(), TokenId: id, Name: d.GetName(), Seen: d.GetRevision(), HandedOn: handedOn}
+		if handedOn {
+			q.Endorsement = issued[d.GetUser()].GetEndorsement()
+		}
+		if _, err := c.IssueToken(ctx, q); err == nil {
 			opened = append(opened, d.GetName())
 		} else if !Refused(err) { // as it is if a later order has dealt with the desktop
 			return opened, err

@@ -42,8 +42,14 @@ func (r *Roster) endorses(e Endorsement, user string, token Token) bool {
 	})
 }
 
-// Genuine reports whether an admin has endorsed the token, or an earlier release may have issued it.
+// Genuine reports whether a token may be handed on to another desktop of the user's. That takes an admin's endorsement, once any can sign.
+// One that an earlier release issued has none, and nothing tells it from a node's invention.
 func (r *Roster) Genuine(e Endorsement, user string, token Token) bool {
+	return len(r.now.Load().admins.Keys) == 0 || r.endorses(e, user, token)
+}
+
+// MayBeTheirs is Genuine for a revocation, which must also reach the tokens that an earlier release may have issued.
+func (r *Roster) MayBeTheirs(e Endorsement, user string, token Token) bool {
 	after := r.now.Load().admins.EndorsedAfter
 	return after.IsZero() || !token.Expires().After(after) || r.endorses(e, user, token)
 }

@@ -45,7 +45,7 @@ func (s *State) Believes(r Revocation, roster *cluster.Roster, now time.Time) bo
 			return err == nil && r == Revocation{Token: id, Grounds: r.Grounds}
 		case r.User != "" && r.User != user, r.Sweep.ID != 0 && r.Sweep.User != user, r.Successor != 0 && !terms.Left:
 			return false
-		case r.Token == pki.TokenID{} || roster.Genuine(g.Endorsement, user, r.Token):
+		case r.Token == pki.TokenID{} || roster.MayBeTheirs(g.Endorsement, user, r.Token):
 			return true
 		}
 		_, theirs := s.Suspects(Sweep{User: user})[r.Token]

@@ -5,10 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftdesk/driftdesk/internal/base/cluster"
-	"github.com/driftdesk/driftdesk/internal/control/access"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
 // afterAnUpgrade is withWarrants. If the upgrade is recent, tokens that nobody signed may still be live.
@@ -21,24 +18,6 @@ func (s stage) afterAnUpgrade(recent bool) signingOffice {
 		s.roster.Set(m)
 	}
 	return office
-}
-
-func TestANodeInventsNoTokenInTheYearAfterAnUpgrade(t *testing.T) {
-	const claim = "the invented token opens the desktop"
-	showsOn(t, fourSites, "node-invents-token", claim, func(s stage, recent bool) {
-		s.afterAnUpgrade(recent)
-		_, invented := pki.NewBearerToken(wall(s.now).Add(week))
-		lose[access.AskTokens](s)
-		s.command("a", ledger.SetUser{Name: s.d.name, User: "ann", Unasked: []cluster.Site{"c"}})
-		s.run(soon)
-		d, question := s.node("a/1").daemon, access.AskTokens{Name: s.d.name, User: "ann", Epoch: s.record("a/1").Epoch}
-		d.post(func() {
-			d.agent.Access().Receive("c/1", access.TokenList{AskTokens: question, Tokens: []ledger.Token{{ID: invented}}})
-		})
-		if s.run(soon); s.record("a/1").Standing(invented) == ledger.Welcome {
-			s.failf(claim)
-		}
-	})
 }
 
 func TestOneNodesWordRevokesNothingInTheYearAfterAnUpgrade(t *testing.T) {

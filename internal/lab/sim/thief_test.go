@@ -36,6 +36,22 @@ func TestASiteThatAnswersLateCannotInventAToken(t *testing.T) {
 	})
 }
 
+func TestANodeInventsNoTokenInTheYearAfterAnUpgrade(t *testing.T) {
+	playOnce(t, func(s stage) {
+		s.afterAnUpgrade(true)
+		_, invented := pki.NewBearerToken(wall(s.now).Add(week))
+		lose[access.AskTokens](s)
+		s.command("a", ledger.SetUser{Name: s.d.name, User: "ann", Unasked: []cluster.Site{"c"}})
+		s.run(soon)
+		d, question := s.node("a/1").daemon, access.AskTokens{Name: s.d.name, User: "ann", Epoch: s.record("a/1").Epoch}
+		d.post(func() {
+			d.agent.Access().Receive("c/1", access.TokenList{AskTokens: question, Tokens: []ledger.Token{{ID: invented}}})
+		})
+		s.until("the answer is taken", soon, func() bool { return len(s.record("a/1").Unasked) == 0 })
+		require.Equal(s, ledger.Stranger, s.record("a/1").Standing(invented))
+	})
+}
+
 // A signingOffice is a cluster in which every operator can sign.
 type signingOffice struct {
 	stage
