@@ -60,11 +60,6 @@ func (s *server) resolve(ctx context.Context, name string) (image ledger.Image, 
 	return image, errorf(connect.CodeNotFound, "no image is named %s at site %s", name, asked)
 }
 
-// errPrivate refuses to share a user's disk, since no erasure would reach the copies.
-func errPrivate(image string) error {
-	return errorf(connect.CodeFailedPrecondition, "%s is a user's disk, which only the desktop that it was imported for may use: to share a disk, run 'driftdesk image import'", image)
-}
-
 // StackImage leaves the site's layers as they are, good or bad, unless this node cannot learn the image's size from its own.
 func (s *server) StackImage(ctx context.Context, q *apiv1.StackImageRequest) (*apiv1.StackImageResponse, error) {
 	layers, err := parseLayers(q.GetLayers())
@@ -78,8 +73,13 @@ func (s *server) StackImage(ctx context.Context, q *apiv1.StackImageRequest) (*a
 	if site != s.self.Site() {
 		return atSite(ctx, s, site, noHedge, peer.StackImage, q)
 	}
-	defer s.Depot.Hold(layers...)()
 	fetch := callerOf(ctx).fetch
+	if !fetch {
+		if err := s.errIfPrivate(ctx, q.GetLayers()); err != nil {
+			return nil, err
+		}
+	}
+	defer s.Depot.Hold(layers...)()
 	stack, err := s.Depot.Open(layers)
 	if err != nil || fetch {
 		s.Depot.Readmit(layers...)

@@ -119,6 +119,8 @@ func (s *server) FindImage(ctx context.Context, q *apiv1.FindImageRequest) (*api
 	answer := new(apiv1.FindImageResponse)
 	if err := s.catchUp(ctx); err != nil {
 		return nil, err
+	} else if len(q.GetLayers()) > 0 {
+		return s.privacyOf(q.GetLayers())
 	}
 	failed := s.read(func(state *ledger.State) {
 		image, ok := state.Images[q.GetName()]
@@ -147,7 +149,7 @@ func (s *server) recordImages(ctx context.Context, images []*apiv1.Image, how *a
 	}
 	record := func(ctx context.Context, site cluster.Site) ([]*apiv1.Image, error) {
 		image := images[slices.Index(sites, site)]
-		if _, err := s.RecordImage(ctx, &apiv1.RecordImageRequest{Image: image, Remove: how.GetRemove(), Erase: how.GetErase(), Seen: how.GetSeen()}); err != nil {
+		if _, err := s.recordImage(ctx, &apiv1.RecordImageRequest{Image: image, Remove: how.GetRemove(), Erase: how.GetErase(), Seen: how.GetSeen()}); err != nil {
 			return nil, err
 		}
 		return []*apiv1.Image{image}, nil
@@ -156,6 +158,15 @@ func (s *server) recordImages(ctx context.Context, images []*apiv1.Image, how *a
 }
 
 func (s *server) RecordImage(ctx context.Context, q *apiv1.RecordImageRequest) (*apiv1.RecordImageResponse, error) {
+	if len(callerOf(ctx).via) == 0 && !q.GetRemove() { // and so no part of a push, which has looked at the image
+		if err := s.errIfPrivate(ctx, q.GetImage().GetLayers()); err != nil {
+			return nil, err
+		}
+	}
+	return s.recordImage(ctx, q)
+}
+
+func (s *server) recordImage(ctx context.Context, q *apiv1.RecordImageRequest) (*apiv1.RecordImageResponse, error) {
 	name, size := q.GetImage().GetName(), q.GetImage().GetSizeBytes()
 	site, err := s.chooseSite(q.GetImage().GetSite())
 	switch err = cmp.Or(checkName("image", name), err); {

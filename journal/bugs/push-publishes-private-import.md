@@ -8,6 +8,8 @@
 
 **Fix.** The description has it. `image push`, `--on`, and `desktop create` without `private_image` refuse such a name, and `image skew` holds it against its own site only.
 
-**Cost.** None. An admin who gives `image stack` the layer's hash still makes an image of it, as of any layer.
+An admin who gave `image stack` the layer's hash, which `desktop show` prints, could still make an image of it, at any site. That call and `RecordImage` now ask every site whether it knows a layer as a user's disk, and refuse it unless some site also has it in an image for all.
 
-**Test.** `TestAUsersDiskThatStillHasItsNameIsNeitherMissedElsewhereNorPushed`. The refusals of `desktop create` and `--on` were seen on a real cluster, and have no test.
+**Cost.** A round trip to every site for each `image stack`, and 4 s while one is silent.
+
+**Tests.** `TestAUsersDiskThatStillHasItsNameIsNeitherMissedElsewhereNorPushed` and `TestAUsersDiskIsNotPublishedByItsHash`. The refusals of `desktop create` and `--on` were seen on a real cluster, and have no test.

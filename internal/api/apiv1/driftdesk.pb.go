@@ -7406,8 +7406,10 @@ type FindImageRequest struct {
 	Site  string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
 	// A revision. If set, the call fails if the name has been given other layers since.
 	UnchangedSince string `protobuf:"bytes,3,opt,name=unchanged_since,json=unchangedSince,proto3" json:"unchanged_since,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In place of a name: the layers that private_layers and public_layers are to be chosen from.
+	Layers        []string `protobuf:"bytes,340,rep,name=layers,proto3" json:"layers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FindImageRequest) Reset() {
@@ -7461,12 +7463,22 @@ func (x *FindImageRequest) GetUnchangedSince() string {
 	return ""
 }
 
+func (x *FindImageRequest) GetLayers() []string {
+	if x != nil {
+		return x.Layers
+	}
+	return nil
+}
+
 type FindImageResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset if the site has no image of that name.
 	Image *Image `protobuf:"bytes,1,opt,name=image,proto3" json:"image,omitempty"`
 	// Set instead if the name has been removed since unchanged_since.
-	Removed       *Image `protobuf:"bytes,2,opt,name=removed,proto3" json:"removed,omitempty"`
+	Removed *Image `protobuf:"bytes,2,opt,name=removed,proto3" json:"removed,omitempty"`
+	// Those that the site knows as one user's disk, and as part of an image for all.
+	PrivateLayers []string `protobuf:"bytes,340,rep,name=private_layers,json=privateLayers,proto3" json:"private_layers,omitempty"`
+	PublicLayers  []string `protobuf:"bytes,341,rep,name=public_layers,json=publicLayers,proto3" json:"public_layers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7511,6 +7523,20 @@ func (x *FindImageResponse) GetImage() *Image {
 func (x *FindImageResponse) GetRemoved() *Image {
 	if x != nil {
 		return x.Removed
+	}
+	return nil
+}
+
+func (x *FindImageResponse) GetPrivateLayers() []string {
+	if x != nil {
+		return x.PrivateLayers
+	}
+	return nil
+}
+
+func (x *FindImageResponse) GetPublicLayers() []string {
+	if x != nil {
+		return x.PublicLayers
 	}
 	return nil
 }
@@ -15329,14 +15355,17 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x03all\x18\x0e \x01(\bR\x03all\"o\n" +
 	"\x13RemoveImageResponse\x12+\n" +
 	"\x06images\x18\x01 \x03(\v2\x13.driftdesk.v1.ImageR\x06images\x12+\n" +
-	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"c\n" +
+	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"|\n" +
 	"\x10FindImageRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12'\n" +
-	"\x0funchanged_since\x18\x03 \x01(\tR\x0eunchangedSince\"m\n" +
+	"\x0funchanged_since\x18\x03 \x01(\tR\x0eunchangedSince\x12\x17\n" +
+	"\x06layers\x18\xd4\x02 \x03(\tR\x06layers\"\xbb\x01\n" +
 	"\x11FindImageResponse\x12)\n" +
 	"\x05image\x18\x01 \x01(\v2\x13.driftdesk.v1.ImageR\x05image\x12-\n" +
-	"\aremoved\x18\x02 \x01(\v2\x13.driftdesk.v1.ImageR\aremoved\"\x81\x01\n" +
+	"\aremoved\x18\x02 \x01(\v2\x13.driftdesk.v1.ImageR\aremoved\x12&\n" +
+	"\x0eprivate_layers\x18\xd4\x02 \x03(\tR\rprivateLayers\x12$\n" +
+	"\rpublic_layers\x18\xd5\x02 \x03(\tR\fpublicLayers\"\x81\x01\n" +
 	"\x12RecordImageRequest\x12)\n" +
 	"\x05image\x18\x01 \x01(\v2\x13.driftdesk.v1.ImageR\x05image\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\bR\x06remove\x12\x14\n" +

@@ -1,0 +1,51 @@
+package api
+
+import (
+	"context"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+// errPrivate refuses to share a user's disk, since no erasure would reach the copies.
+func errPrivate(what string) error {
+	return errorf(connect.CodeFailedPrecondition, "%s is a user's disk, which only the desktop that it was imported for may use: to share a disk, run 'driftdesk image import'", what)
+}
+
+// errIfPrivate refuses a caller who names a user's disk by its hash. It asks every site, since a node fetches a layer from any that answers.
+func (s *server) errIfPrivate(ctx context.Context, layers []string) error {
+	var private, public []string
+	for _, r := range gather(ctx, s.sites(), answerWithin, func(ctx context.Context, site cluster.Site) (*apiv1.FindImageResponse, error) {
+		return s.FindImage(ctx, &apiv1.FindImageRequest{Site: string(site), Layers: layers})
+	}) {
+		private, public = append(private, r.value.GetPrivateLayers()...), append(public, r.value.GetPublicLayers()...)
+	}
+	for _, layer := range private {
+		if !slices.Contains(public, layer) {
+			return errPrivate("layer " + layer)
+		}
+	}
+	return nil
+}
+
+// privacyOf is this site's part of errIfPrivate.
+func (s *server) privacyOf(asked []string) (*apiv1.FindImageResponse, error) {
+	layers, err := parseLayers(asked)
+	if err != nil {
+		return nil, err
+	}
+	answer := new(apiv1.FindImageResponse)
+	return answer, s.read(func(state *ledger.State) {
+		for i, layer := range layers {
+			if private, public := state.Privacy(layer); public {
+				answer.PublicLayers = append(answer.PublicLayers, asked[i])
+			} else if private {
+				answer.PrivateLayers = append(answer.PrivateLayers, asked[i])
+			}
+		}
+	})
+}
