@@ -56,6 +56,7 @@ func (s *server) export(ctx context.Context, name string, out *download) error {
 		return passing(err)
 	}
 	s.Log.Info("an operator is exporting a disk", "operator", callerOf(ctx).Name, "desktop", name)
+	s.note(ctx, "disk.export", name, "")
 	if err := out.Send(&apiv1.ExportDiskResponse{SizeBytes: uint64(device.Size())}); err != nil {
 		return err
 	}

@@ -55,8 +55,7 @@ type Config struct {
 	// Dial connects to another node's API.
 	Dial client.Dialer
 
-	// Notes is a folder for the events that the ledger has yet to record.
-	Notes string
+	Notes Notes
 
 	// RunDir is as in RosterCheck.
 	RunDir string
@@ -124,7 +123,7 @@ type server struct {
 func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	s := &server{Config: cfg, self: cfg.Identity.Node(), crowd: newCrowd(), peers: client.NewTransport(cfg.Identity.Trust(), cfg.Dial).As(cfg.Identity), freshness: pki.NewFreshness()}
 	defer s.peers.Close()
-	s.recordNotes()
+	s.Notes.resume()
 	var chores sync.WaitGroup
 	defer chores.Wait()
 	serving, stop := context.WithCancel(ctx)

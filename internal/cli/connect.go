@@ -35,8 +35,8 @@ func newConnectCommand() *cobra.Command {
 		Long: `Serve one of a desktop's services, or a TCP port of a virtual machine, on this machine to any TCP client,
 and print the address. Runs until Ctrl-C.
 
-Connections go through the nearest site, and the desktop is asked to move there. They last through
-moves, and through changes of this machine's network. What happens is told on standard error.
+Connections go through the nearest site, and a user's desktop is asked to move there. They last
+through moves, and through changes of this machine's network. What happens is told on standard error.
 
 The address is open only to you, and not to other users of this machine.`,
 		Example: `  driftdesk connect carol --client carol.toml --listen 127.0.0.1:2222 --port 22
@@ -48,7 +48,7 @@ The address is open only to you, and not to other users of this machine.`,
 	service := cmd.Flags().String("service", "web", "the `SERVICE` on the desktop: "+services)
 	port := cmd.Flags().Uint16("port", 0, "a TCP `PORT` in a qemu guest, in place of a service")
 	cmd.MarkFlagsMutuallyExclusive("port", "service")
-	following := cmd.Flags().Bool("follow", true, "ask for the desktop to move to the nearest site")
+	cmd.Flags().Bool("follow", true, "ask for the desktop to move to the nearest site; with an operator's client file, only if this is given")
 	interval := cmd.Flags().Duration("interval", follow.DefaultInterval, "the pace of measuring and deciding")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if *interval < leastInterval {
@@ -67,7 +67,7 @@ The address is open only to you, and not to other users of this machine.`,
 		}
 		defer listener.Close()
 		teller := &follow.Teller{W: cmd.ErrOrStderr()}
-		session, err := follow.Open(cmd.Context(), follow.Config{Desktop: args[0], Settings: settings, Interval: *interval, Stay: !*following, Notify: teller.Tell})
+		session, err := follow.Open(cmd.Context(), follow.Config{Desktop: args[0], Settings: settings, Interval: *interval, Stay: !follows(cmd, settings.Token), Notify: teller.Tell})
 		if err != nil {
 			return tokenTrouble(err)
 		}
@@ -86,6 +86,12 @@ The address is open only to you, and not to other users of this machine.`,
 		return err
 	}
 	return cmd
+}
+
+// follows is false for an operator unless they ask, since the desktop is somebody else's.
+func follows(cmd *cobra.Command, token string) bool {
+	flag := cmd.Flag("follow")
+	return flag.Value.String() == "true" && (flag.Changed || pki.IsUserToken(token))
 }
 
 func tryService(ctx context.Context, session *follow.Session, service, advice string) error {

@@ -3,7 +3,9 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
+	"path/filepath"
 
 	"github.com/driftdesk/driftdesk/internal/api"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -18,11 +20,20 @@ func (n *node) newGateway(socket *net.UDPConn) *gateway.Gateway {
 	return gateway.New(gateway.Config{
 		Identity: n.identity, Socket: socket, Send: n.mail.relay, Uplink: n.mail.link.Admit, Check: n.checkToken, Log: n.log,
 		Identify: func(token string) (pki.TokenID, error) { return api.Identify(n.identity.Trust(), token) },
-		Admit:    n.admit, Roster: n.book.View,
+		Admit:    n.admit, Roster: n.book.View, Visited: n.noteVisit,
 		Find: func(ctx context.Context, desktop string) (cluster.Node, error) {
 			return loop.Await(ctx, n.site.Real.At(loop.Low), func(done func(cluster.Node, error)) { n.site.Agent.Directory().Find(desktop, done) })
 		},
 	})
+}
+
+func (n *node) notes() api.Notes {
+	return api.Notes{Dir: filepath.Join(n.cfg.DataDir, "events"), Site: n.site.At(loop.Low), Log: n.log}
+}
+
+func (n *node) noteVisit(desktop string, id pki.TokenID, through cluster.Node) {
+	by := ledger.Actor{Name: n.book.View().Credentials[id.Credential()].Operator}
+	n.notes().Add(ledger.Event{By: by, Action: "session.open", Subject: desktop, Detail: fmt.Sprintf("through %s, with credential %v", through, id)})
 }
 
 func (n *node) admit(ctx context.Context, id pki.TokenID, desktop string) (cluster.Node, error) {

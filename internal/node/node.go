@@ -240,7 +240,7 @@ func (n *node) run(ctx context.Context) error {
 	g.Go(func() error { return n.serveOutward(ctx, outward) })
 	g.Go(func() error {
 		return api.Serve(ctx, clients, api.Config{
-			Notes: filepath.Join(n.cfg.DataDir, "events"), RunDir: n.cfg.RunDir,
+			Notes: n.notes(), RunDir: n.cfg.RunDir,
 			Site: n.site.At(loop.Low), Roster: n.roster, Members: n.mail.members, Identity: n.identity, Depot: n.depot, Guests: n.drivers, Log: n.log,
 			Progress: n.mover.Progress, FullHash: n.mover.FullHash, DryRun: dryrun.Forecaster{Config: transfers, Streams: streams, Read: n.mover.Read, FlowTo: n.mover.FlowTo}.Run, AttachDisk: disks.Attach, Uplink: n.mail.link.Settings,
 			Maintainer: n.maintainer, Monitor: monitor, DueWithin: n.cfg.DueWithin(), Scale: transfers.Scale, KeepDeleted: time.Duration(n.cfg.KeepDeleted),

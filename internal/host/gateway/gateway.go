@@ -65,6 +65,9 @@ type Config struct {
 	// and returns ErrUnsure if the node may have missed a revocation. The asker is the channel or session that has the token.
 	Check func(desktop string, token pki.TokenID, asker uint64) error
 
+	// Visited records that an operator has begun to use one of this node's desktops. It does not wait.
+	Visited func(desktop string, credential pki.TokenID, gateway cluster.Node)
+
 	// Find returns the node that runs a desktop.
 	Find func(ctx context.Context, desktop string) (cluster.Node, error)
 }
@@ -77,6 +80,7 @@ type Gateway struct {
 	host   host
 	budget budget
 	grants grants
+	visits visits
 
 	mu        sync.Mutex // guards channels, and the fields of each that say so
 	channels  map[access.ID]*clientChannel
@@ -126,6 +130,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 			g.host.forget()
 			g.budget.sweep(time.Now())
 			g.grants.sweep(time.Now())
+			g.visits.sweep(time.Now())
 			g.sweep()
 			g.dismiss()
 		case <-ctx.Done():

@@ -130,6 +130,7 @@ func (g *Gateway) deliver(m relay) {
 			g.send(m.gateway, relay{kind: unvouched, channel: m.channel, desktop: m.desktop, body: access.Challenging(g.grants.freshness.Challenge(time.Now()))})
 			return
 		}
+		g.noteVisit(m)
 		if b, due := h.note(m); due {
 			label = b.Packet()
 		}

@@ -74,7 +74,8 @@ func newRig(t *testing.T, more ...cluster.Node) *rig {
 				r.searches.Add(1)
 				return r.found.Load().(cluster.Node), nil
 			},
-			Roster: r.roster.Load,
+			Roster:  r.roster.Load,
+			Visited: func(string, pki.TokenID, cluster.Node) {},
 			Identify: func(token string) (id pki.TokenID, err error) {
 				if pki.IsUserToken(token) {
 					return pki.IdentifyUserToken(token)
