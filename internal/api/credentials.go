@@ -70,6 +70,8 @@ func (s *server) RevokeCredentials(ctx context.Context, q *apiv1.RevokeCredentia
 	given, err := givenAt(q)
 	if err = cmp.Or(checkName("operator", q.GetOperator()), err); err != nil {
 		return nil, err
+	} else if q.GetHereOnly() {
+		return s.bar(ctx, q)
 	}
 	ctx = context.WithoutCancel(ctx) // the caller's own credential may end long before all sites have heard
 	return atSigner(ctx, s, "", peer.RevokeCredentials, q, func(signer roster.Signer) (*apiv1.RevokeCredentialsResponse, error) {
@@ -88,10 +90,11 @@ func (s *server) describeCredentials(all ...roster.Credential) (described []*api
 	slices.SortFunc(all, func(a, b roster.Credential) int {
 		return cmp.Or(cmp.Compare(a.Operator, b.Operator), a.At.Compare(b.At))
 	})
-	revoked := s.Members.View().Revoked
+	revoked, barred := s.Members.View().Revoked, s.barred()
 	for _, c := range all {
+		_, here := barred[c.ID]
 		described = append(described, &apiv1.Credential{
-			Id: string(c.ID), Operator: c.Operator, Role: string(c.Role), State: tokenState(revoked[c.ID], c.Expires),
+			Id: string(c.ID), Operator: c.Operator, Role: string(c.Role), State: tokenState(revoked[c.ID] || here, c.Expires),
 			Issued: timestamppb.New(c.At), IssuedBy: c.By, Expires: timestamppb.New(c.Expires), Signs: c.Signs,
 		})
 	}
@@ -113,13 +116,12 @@ func (s *server) untilEnded(ctx context.Context, c caller, body io.Closer) (_ co
 	ctx, cancel := context.WithCancelCause(ctx)
 	var watcher sync.WaitGroup
 	watcher.Go(func() {
-		for ctx.Err() == nil {
-			stale := s.Members.View().Stale
-			if err := cmp.Or(s.unexpired(c), s.unrevoked(c)); err != nil && pause(ctx, moment, nil) == nil {
+		for stale := s.Members.View().Stale; pause(ctx, barredWithin, stale) == nil; {
+			stale = s.Members.View().Stale
+			if err := cmp.Or(s.unexpired(c), s.unrevoked(c), s.unbarred(c)); err != nil && pause(ctx, moment, nil) == nil {
 				cancel(err)
 				body.Close()
 			}
-			_ = pause(ctx, min(c.Expires.Sub(s.Site.Agent.Date()), time.Minute), stale) // the date may be set meanwhile
 		}
 	})
 	return ctx, func() {

@@ -152,6 +152,9 @@ func (s *server) guard(next http.Handler) http.Handler {
 			}
 			err = cmp.Or(s.unrevoked(c), err)
 		}
+		if err == nil && r.URL.Path != MetricsPath { // which must not wait for the site's loop
+			err = s.unbarred(c)
+		}
 		if err != nil {
 			_ = refusals.Write(w, r, err)
 			return

@@ -44,7 +44,7 @@ func (n Notes) Add(e ledger.Event) <-chan struct{} {
 	go func() {
 		defer close(stored)
 		if err := errors.Join(vfs.OS.MkdirAll(n.Dir), vfs.WriteFile(vfs.OS, path, wire.Append(nil, e))); err != nil {
-			n.Log.Warn("cannot store an event, so it is lost if this daemon ends before its site has it", "action", action, "error", err)
+			n.Log.Warn("cannot store an event, so it is lost if this daemon ends before its site has it", "action", e.Action, "error", err)
 		}
 		n.record(path, e)
 	}()

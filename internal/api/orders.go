@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"reflect"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/driftdesk/driftdesk/internal/base/prose"
@@ -64,6 +66,8 @@ func describeOrder(c ledger.Command) ledger.Event {
 		return event("token.issue", fmt.Sprintf("%v, for %s", c.ID, c.User))
 	case ledger.Revoke:
 		return event("token.revoke", "")
+	case ledger.BarCredentials:
+		return event("operator.revoke", "at this site only: "+enumerate(slices.Sorted(maps.Keys(c.Credentials))))
 	case ledger.StartDrain:
 		if len(c.To) > 0 {
 			return event("drain.start", "to "+strings.Join(texts(c.To), ", "))

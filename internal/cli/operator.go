@@ -2,9 +2,11 @@ package cli
 
 import (
 	"cmp"
+	"fmt"
 	"io"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
@@ -90,18 +92,27 @@ If a site has not heard within 4 s, the command ends with code 4. They work ther
 		Args: takes("NAME"),
 	}
 	id, output := cmd.Flags().String("id", "", "only the credential with this `ID` (default all the operator's)"), jsonFlag(cmd)
+	site := cmd.Flags().String("site", "", "only at this `SITE`, which then needs no signer, as when it is cut off")
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
 		if *id == "" && cmd.Flags().Changed("id") {
 			return exitf(exitUsage, "--id is empty")
 		}
-		answer, err := api.RevokeCredentials(cmd.Context(), &apiv1.RevokeCredentialsRequest{Operator: args[0], Id: *id, All: *id == ""})
-		if err != nil {
+		if *site != "" {
+			var err error
+			if api, _, err = api.At(cmd.Context(), *site); err != nil {
+				return err
+			}
+		}
+		answer, err := api.RevokeCredentials(cmd.Context(), &apiv1.RevokeCredentialsRequest{Operator: args[0], Id: *id, All: *id == "", HereOnly: *site != ""})
+		if *site == "" && connect.CodeOf(err) == connect.CodeUnavailable {
+			return fmt.Errorf("%w; a site that is cut off can refuse the credential by itself, if you add --site", err)
+		} else if err != nil {
 			return err
 		}
 		return cmp.Or(output(answer, func(w io.Writer) {
 			for _, c := range answer.GetCredentials() {
-				show.Line(w, "credential %s of %s is revoked", c.GetId(), c.GetOperator())
+				show.Line(w, "credential %s of %s is revoked%s", c.GetId(), c.GetOperator(), either(*site == "", "", " at "+*site+", and at no other site"))
 			}
-		}), unheard("revocation", answer.GetUnreachableSites()))
+		}), unheardRevocation("signed", answer.GetUnreachableSites(), "operator revoke "+args[0]+either(*id == "", "", " --id "+*id)+" --site SITE"))
 	})
 }

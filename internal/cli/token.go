@@ -114,11 +114,17 @@ code 4, but need not be repeated. 'driftdesk status' shows an alarm until all si
 				show.Line(w, "%s has no tokens", args[0])
 			}
 		})
-		if missed := incomplete(answer.GetUnreachableSites()); missed != nil {
-			return fmt.Errorf("the revocation is recorded, but there was %w: it takes effect there once any other site gets through", missed)
-		}
-		return err
+		return cmp.Or(unheardRevocation("recorded", answer.GetUnreachableSites(), "token revoke "+args[0]+either(*id == "", "", " --id "+*id)), err)
 	})
+}
+
+// unheardRevocation names the sites at which what has been revoked still works, and the command that ends it there.
+func unheardRevocation(state string, sites []string, command string) error {
+	if missed := incomplete(sites); missed != nil {
+		return fmt.Errorf("the revocation is %s, but there was %w: it has no effect there until the news gets through, "+
+			"or an admin on that site's own network runs 'driftdesk %s'", state, missed, command)
+	}
+	return nil
 }
 
 func printRevoked(w io.Writer, tokens []*apiv1.Token) {

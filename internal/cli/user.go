@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -48,12 +49,11 @@ If a site does not answer, the command ends with code 4. The tokens end there as
 				printUser(out, answer.GetDesktop())
 			}
 		}
-		if failure != nil {
-			return failure
-		}
 		silent := slices.Concat(revoked.GetUnreachableSites(), list.GetUnreachableSites())
-		if missed := incomplete(slices.Compact(slices.Sorted(slices.Values(silent)))); missed != nil {
-			return fmt.Errorf("there was %w: the tokens end there once any other site gets through, and you must then repeat the command for its desktops", missed)
+		if missed := unheardRevocation("recorded", slices.Compact(slices.Sorted(slices.Values(silent))), "user remove "+user); missed != nil {
+			return errors.Join(failure, fmt.Errorf("%w; once every site answers, repeat the command for its desktops", missed))
+		} else if failure != nil {
+			return failure
 		}
 		if !revoked.GetRemoved() {
 			if err := errIfAnyIsLost(ctx, api, user); err != nil {

@@ -57,6 +57,11 @@ func (n *node) checkToken(desktop string, id pki.TokenID, asker uint64) (err err
 	}
 	if id.IsOperator() {
 		err = n.book.View().CheckAdmin(id)
+		n.site.At(loop.High).Do(func() {
+			if n.site.Agent.State().Bars(id.Credential()) {
+				err = pki.ErrRevoked
+			}
+		})
 	} else {
 		n.site.At(loop.High).Do(func() { // all the node's datagrams may be waiting for this
 			if err = gateway.ErrUnsure; n.site.Agent.Current() {

@@ -1714,7 +1714,9 @@ type RevokeCredentialsRequest struct {
 	Id   string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	Seen string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	// This must be set to leave id empty.
-	All           bool `protobuf:"varint,14,opt,name=all,proto3" json:"all,omitempty"`
+	All bool `protobuf:"varint,14,opt,name=all,proto3" json:"all,omitempty"`
+	// Only the site of the node that takes the call refuses them. That needs no signer, and no revision.
+	HereOnly      bool `protobuf:"varint,340,opt,name=here_only,json=hereOnly,proto3" json:"here_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1773,6 +1775,13 @@ func (x *RevokeCredentialsRequest) GetSeen() string {
 func (x *RevokeCredentialsRequest) GetAll() bool {
 	if x != nil {
 		return x.All
+	}
+	return false
+}
+
+func (x *RevokeCredentialsRequest) GetHereOnly() bool {
+	if x != nil {
+		return x.HereOnly
 	}
 	return false
 }
@@ -14821,12 +14830,13 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\taddresses\x18\x03 \x03(\tR\taddresses\"\x18\n" +
 	"\x16ListCredentialsRequest\"U\n" +
 	"\x17ListCredentialsResponse\x12:\n" +
-	"\vcredentials\x18\x01 \x03(\v2\x18.driftdesk.v1.CredentialR\vcredentials\"l\n" +
+	"\vcredentials\x18\x01 \x03(\v2\x18.driftdesk.v1.CredentialR\vcredentials\"\x8a\x01\n" +
 	"\x18RevokeCredentialsRequest\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\x12\x10\n" +
-	"\x03all\x18\x0e \x01(\bR\x03all\"\x84\x01\n" +
+	"\x03all\x18\x0e \x01(\bR\x03all\x12\x1c\n" +
+	"\there_only\x18\xd4\x02 \x01(\bR\bhereOnly\"\x84\x01\n" +
 	"\x19RevokeCredentialsResponse\x12:\n" +
 	"\vcredentials\x18\x01 \x03(\v2\x18.driftdesk.v1.CredentialR\vcredentials\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"\x98\x01\n" +

@@ -52,7 +52,12 @@ func Subject(order Order) *apiv1.GetRevisionRequest {
 			return nil
 		}
 		q.Subject = &apiv1.GetRevisionRequest_User{User: order.GetUser()}
-	case *apiv1.ReaddressNodeRequest, *apiv1.RevokeCredentialsRequest, *apiv1.IssueCredentialRequest:
+	case *apiv1.RevokeCredentialsRequest:
+		if order.GetHereOnly() {
+			return nil
+		}
+		q.Subject = &apiv1.GetRevisionRequest_Roster{Roster: true}
+	case *apiv1.ReaddressNodeRequest, *apiv1.IssueCredentialRequest:
 		q.Subject = &apiv1.GetRevisionRequest_Roster{Roster: true}
 	case *apiv1.RecoverSiteRequest:
 		if !order.GetConfirm() {

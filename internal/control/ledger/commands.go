@@ -23,7 +23,7 @@ var commands = wire.NewUnion(map[byte]any{
 	160: SetAside{}, 161: EraseAside{}, 162: Outdated{}, 163: Vouch{}, 164: Disown{}, 167: NoteTwin{}, 168: SettleTwin{},
 	140: Witness{}, 141: Witnessed{}, 142: Corroborate{}, 143: Dismiss{}, 144: Checkpointed{}, 145: Enlist{},
 	170: Trace{}, 171: Outrank{}, 172: Pursue{}, 173: Seek{},
-	180: OweMismatch{}, 181: MismatchDelivered{}, 182: LearnUsers{}, 183: UsersDelivered{}, 184: RetellUsers{},
+	180: OweMismatch{}, 181: MismatchDelivered{}, 182: LearnUsers{}, 183: UsersDelivered{}, 184: RetellUsers{}, 185: BarCredentials{},
 	195: SetDetours{},
 	200: EndSiteLease{}, 201: BoundSiteLeases{}, 202: WaiveSiteLease{}, 203: GiveUpCutover{}, 204: NoteHeeding{}, 205: SwitchedOff{},
 })

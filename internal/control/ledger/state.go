@@ -60,6 +60,8 @@ type State struct {
 	OwedUsers map[cluster.Site]map[string]uint64 `cbor:",omitempty"` // the entry since which each record is owed to each registrar
 	Reissued  map[pki.TokenID]uint64             `cbor:",omitempty"` // the entry that issued each token, if that was during a review
 
+	Barred Barred `cbor:",omitempty"`
+
 	Leavers []Leaver `cbor:",omitempty"` // the latest, oldest first
 
 	Generations map[string]uint64 `cbor:",omitempty"` // the latest that the site has heard of, for each user's name

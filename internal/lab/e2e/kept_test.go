@@ -36,5 +36,6 @@ func TestADeleteAtALoneNodeSaysThatNoOtherSiteHasHeard(t *testing.T) {
 	w.eventually(func(c *assert.CollectT) {
 		assert.Contains(c, w.on(nodes[0]).run("site", "recover", string(nodes[0]), "--yes", "--any-plan").stdout, string(nodes[1]))
 	})
-	require.Contains(t, w.on(nodes[0]).fails(unreachable, "desktop", "delete", "alice"), "the order stands")
+	require.Contains(t, w.on(nodes[0]).fails(refused, "desktop", "delete", "alice"), "add --here-only")
+	require.Contains(t, w.on(nodes[0]).fails(unreachable, "desktop", "delete", "alice", "--here-only"), "the order stands")
 }

@@ -1,0 +1,61 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
+	"github.com/driftdesk/driftdesk/internal/net/roster"
+)
+
+// barredWithin is how soon a stream ends once its credential is barred.
+const barredWithin = 500 * time.Millisecond
+
+// bar is RevokeCredentials for this site alone.
+func (s *server) bar(ctx context.Context, q *apiv1.RevokeCredentialsRequest) (*apiv1.RevokeCredentialsResponse, error) {
+	var ended []roster.Credential
+	bar := ledger.BarCredentials{Credentials: ledger.Barred{}}
+	for id, c := range s.Members.View().Credentials {
+		if c.Operator == q.GetOperator() && (q.GetId() == "" || q.GetId() == string(id)) {
+			ended, bar.Credentials[id] = append(ended, c), c.Expires
+		}
+	}
+	if len(ended) == 0 {
+		return nil, fmt.Errorf("such a credential of operator %s %w", q.GetOperator(), roster.ErrUnknown)
+	}
+	if err := s.applyNow(ctx, bar, q.GetOperator()); err != nil {
+		return nil, err
+	}
+	return &apiv1.RevokeCredentialsResponse{Credentials: s.describeCredentials(ended...)}, nil
+}
+
+func (s *server) barred() (barred ledger.Barred) {
+	s.Site.Do(func() { barred = s.Site.Agent.State().Barred })
+	return barred
+}
+
+// unbarred refuses an operator whose credential this site has barred.
+func (s *server) unbarred(c caller) error {
+	if c.Role == "" {
+		return nil
+	} else if _, barred := s.barred()[c.id.Credential()]; barred {
+		return errorf(connect.CodeUnauthenticated, "%w at site %s: it is credential %s of operator %s", pki.ErrRevoked, s.self.Site(), c.id.Credential(), c.Name)
+	}
+	return nil
+}
+
+// barAlarms names the live credentials that only this site refuses. Viewers read alarms, so it names no operator.
+func barAlarms(state *ledger.State, view *roster.View, now time.Time) []string {
+	ids := slices.DeleteFunc(slices.Sorted(maps.Keys(state.Barred)), func(id pki.CredentialID) bool { return view.Revoked[id] || state.Barred[id].Before(now) })
+	if len(ids) == 0 {
+		return nil
+	}
+	return []string{"these operators' credentials are revoked only at this site, so run 'driftdesk operator revoke' once a signer can be reached: " + enumerate(ids)}
+}
