@@ -147,6 +147,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [restored-access](restored-access.md) | Who may get in while a site cannot tell a restore from a power cut |
 | [user-records](user-records.md) | A record of each user |
 | [user-generations](user-generations.md) | Telling a leaver from a newcomer of the same name |
+| [revoking-behind-a-cut](revoking-behind-a-cut.md) | How a site that is cut off refuses a credential without a signer |
 | [signed-calls](signed-calls.md) | Keeping tokens from nodes |
 | [guest-flows](guest-flows.md) | A guest's outward connections through a move |
 
@@ -244,6 +245,8 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [accept-error-ends-daemon](bugs/accept-error-ends-daemon.md) | One failure to accept ended `disk serve`, a daemon or a guest |
 | [added-site-hides-lost-majority](bugs/added-site-hides-lost-majority.md) | A site that was added during a cut hid that the lost sites keep each other running |
 | [added-site-keeps-lost-one-running](bugs/added-site-keeps-lost-one-running.md) | A site that is added during a cut keeps a lost one running |
+| [admin-connect-leaves-no-event](bugs/admin-connect-leaves-no-event.md) | An admin could use or copy anybody's desktop, and no event said so |
+| [admin-connect-takes-desktop](bugs/admin-connect-takes-desktop.md) | An admin's `connect` pulled a desktop away from its user |
 | [ailing-replica-left-out](bugs/ailing-replica-left-out.md) | A move went onto two replicas, though the third needed only a moment |
 | [alarm-advises-useless-recover](bugs/alarm-advises-useless-recover.md) | An alarm advised a recovery that could not help |
 | [alarm-claims-a-reboot](bugs/alarm-claims-a-reboot.md) | An alarm said that a desktop with wrong memory had been rebooted, when it had not |
