@@ -30,15 +30,16 @@ func TestAnEarlierReleasesAdminSignsOnceItsKeyIsListed(t *testing.T) {
 	require.True(t, c.At.Equal(s.book.View().Credentials[c.ID].At), "or a revocation of all until some time would miss it")
 }
 
-func TestTokensNeedNoEndorsementForAYearAfterAnUpgrade(t *testing.T) {
+func TestATokenWithNoEndorsementIsRevokedForAYearAfterAnUpgradeAndNeverHandedOn(t *testing.T) {
 	r := newRig(t, "a/1")
 	s, ana := r.signer("a/1"), r.admin
 	_, last := pki.NewBearerToken(time.Now().Add(pki.MaxUserTokenLife))
 	_, later := pki.NewBearerToken(time.Now().AddDate(1, 1, 0))
-	require.True(t, s.book.Roster().Genuine(nil, "ann", later))
+	require.True(t, s.book.Roster().MayBeTheirs(nil, "ann", later))
 	ana.Holder = pki.NewKey().Public()
 	_, _, err := s.Issue(ana, "admin", time.Now())
 	require.NoError(t, err)
-	require.True(t, s.book.Roster().Genuine(nil, "ann", last))
-	require.False(t, s.book.Roster().Genuine(nil, "ann", later))
+	require.True(t, s.book.Roster().MayBeTheirs(nil, "ann", last))
+	require.False(t, s.book.Roster().MayBeTheirs(nil, "ann", later))
+	require.False(t, s.book.Roster().Genuine(nil, "ann", last))
 }
