@@ -18,6 +18,6 @@ A pause or a resume lists the orders that the answering sites knew of. A resume 
 | A pause always beats a resume that is passed on | A site that was cut off between an ordinary pause and its resume would stay paused |
 
 **Cost.** Of two requests that wait out one cutover together, the newer may lose. Its sender is told, and `connect` asks again. A site that was paused by itself and is then cut off needs a second resume.
-Dates are left in one place: a pause that is a day older than the resume in force is dropped, or a stolen node could replay any that was ever signed.
+Dates are left in two places. A pause that comes straight from its command, and is dated before the resume, is refused, since its giver hears that and can repeat it. And a pause that is a day older than the resume in force is dropped, or a stolen node could replay any that was ever signed.
 
 **Tests.** `TestAClockThatIsSetBackRanksNoMovesThatCross`, `TestOfRequestsThatCrossTheFirstToArriveStands` and `TestAPauseBeatsAResumeThatHadNotSeenItWhateverTheClocksSay`.

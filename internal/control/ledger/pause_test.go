@@ -30,3 +30,11 @@ func TestAPauseBeatsAResumeThatHadNotSeenItWhateverTheClocksSay(t *testing.T) {
 func TestAnOldPauseIsNotObeyedAgain(t *testing.T) {
 	require.False(t, Pause{On: true, Issued: noon}.Knowing(nil).Outranks(Pause{Issued: noon.Add(stalePause)}.Knowing(nil)))
 }
+
+func TestAHeldPauseThatHadNotReachedTheSiteIsRefusedToItsGiver(t *testing.T) {
+	f := newFixture(t, 3).upgraded()
+	resume, held := pauseAt(6, false), pauseAt(5, true)
+	resume.Pause, held.Pause = resume.Pause.Knowing(nil), held.Pause.Knowing(nil)
+	require.NoError(t, f.give(f.lookAtSite(resume, 6)))
+	require.ErrorIs(t, f.give(Order{Command: held, Event: held.Pause.Event(), Seen: &Seen{At: held.Pause.Issued}}), ErrOvertaken)
+}

@@ -54,7 +54,7 @@ func (s *State) Overtaken(o Order) error {
 	unranked := m.Unseen || o.Seen.Revision == 0 // since one of the senders could not reach the site
 	late := o.yields(m, unranked)
 	if c, ok := o.Command.(SetPause); ok && unranked && m.Revision > o.Seen.Revision && c.Pause.opposes(s.Pause) {
-		late = !c.Pause.Outranks(s.Pause)
+		late = !c.Pause.Outranks(s.Pause) || c.Direct && late // whose giver hears the refusal, and can repeat it
 	}
 	if late {
 		return m.refusal(string(setting) + " at site " + string(s.Site))
