@@ -79,11 +79,12 @@ func (s *server) assignCreated(ctx context.Context, q *apiv1.AssignDesktopReques
 	if err != nil || c.User == "" {
 		return "", err
 	}
-	if len(c.Tokens) == 0 && len(found.liveTokens(c.Earlier)) > 0 {
+	switch {
+	case len(c.Tokens) == 0 && len(found.liveTokens(c.Earlier)) > 0:
 		notice = fmt.Sprintf("user %s has been without a desktop, so is taken to be new, and that name's tokens do not open this one: see 'driftdesk token issue', or 'driftdesk desktop assign --same-user'", c.User)
-	} else if found.unsigned {
+	case found.unsigned:
 		notice = fmt.Sprintf("user %s has a token that no admin has signed, as none from before protocol version 5 is, and it does not open this desktop: see 'driftdesk token issue'", c.User)
-	} else if len(c.Tokens) == 0 && q.GetSameUser() && len(found.silent) == 0 {
+	case len(c.Tokens) == 0 && q.GetSameUser() && len(found.silent) == 0:
 		notice = fmt.Sprintf("the last user named %s has no token, so none opens this desktop: see 'driftdesk token issue'", c.User)
 	}
 	return notice, s.changeUnlessOvertaken(ctx, q, c)

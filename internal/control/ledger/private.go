@@ -25,7 +25,7 @@ func (s *State) Privacy(layer page.Hash) (private, public bool) {
 		weigh(d.Spec.Layers, d.Spec.Private)
 	}
 	for _, claim := range s.Claims {
-		weigh(claim.Spec.Layers, claim.Spec.Private)
+		weigh(claim.Layers, claim.Private)
 	}
 	uploaded := slices.ContainsFunc(s.Uploads, func(u Upload) bool { return u.Layer == layer })
 	return private || uploaded || slices.Contains(s.ErasedLayers, layer), public || slices.Contains(s.ReplacedLayers, layer)
