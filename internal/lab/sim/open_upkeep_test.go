@@ -8,12 +8,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
-// showsWhenTriggered plays a script that must pass without its bug's trigger, and that breaks only the claim with it.
-func showsWhenTriggered(t *testing.T, bug, claim string, script func(s stage, trigger bool)) {
-	t.Helper()
-	showsOn(t, config{sites: []int{3, 3}, failoverAfter: shortFailover, keepStandbys: true}, bug, claim, script)
-}
-
+// showsOn plays a script that must pass without its bug's trigger, and that breaks only the claim with it.
 func showsOn(t *testing.T, cfg config, bug, claim string, script func(s stage, trigger bool)) {
 	t.Helper()
 	require.NoError(t, staged(cfg, func(s stage) { script(s, false) })(0, nil))
