@@ -293,6 +293,7 @@ const (
 	shunAfter, mostFruitless  = 5, 20            // transfers that sent, and left the receiver lacking as much
 	fruitlessFor              = time.Minute      // the least that those must span
 	giveUpAfter               = 10 * time.Minute // for which a move may go on failing with nothing sent
+	cutOffAfter               = 2 * time.Minute  // without a word from any other site, which is many times a sound node's longest silence
 	declinedFor               = 10 * time.Minute // before a site that has refused a standby is asked again
 	heldFor                   = 15 * time.Second // and one whose operator holds transfers up
 )

@@ -152,3 +152,18 @@ func TestRetriesSlowDownUntilSomethingIsSent(t *testing.T) {
 	_, giveUp = r.Move(late.Add(Scale(1).Clock(Day)), Held, 1)
 	require.False(t, giveUp, "an operator may hold a move for any time")
 }
+
+func TestAMoveOutlastsACutOfItsSiteButNotOfItsDestination(t *testing.T) {
+	const week = 7 * 24 * time.Hour
+	var r Retries
+	fails := func(at, silence time.Duration) bool {
+		r.Unheard(morning.Add(at), silence)
+		_, giveUp := r.Move(morning.Add(at), Broken, 0)
+		return giveUp
+	}
+	for at := time.Duration(0); at <= week; at += time.Minute {
+		require.False(t, fails(at, at), at)
+	}
+	require.False(t, fails(week+giveUpAfter, time.Second))
+	require.True(t, fails(week+giveUpAfter+time.Second, time.Second))
+}

@@ -60,6 +60,13 @@ func (r *Retries) Queued(d time.Duration) {
 	}
 }
 
+// Unheard says how long the source has heard from no other site. A move waits for as long as it has no WAN, and then has all its time again.
+func (r *Retries) Unheard(now time.Time, silence time.Duration) {
+	if silence > cutOffAfter {
+		r.since, r.fruitless, r.barren = now, 0, time.Time{}
+	}
+}
+
 // Move returns when to try a move again that has sent so many bytes in all, or that it should be given up.
 func (r *Retries) Move(now time.Time, failure Failure, sent int64) (wait time.Duration, giveUp bool) {
 	if r.note(now, failure, sent); failure == Held {

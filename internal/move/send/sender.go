@@ -161,6 +161,9 @@ func (s *sender) failed(g goal, err error) time.Duration {
 		}
 		return s.retries.Refresh(time.Now(), failure, sent)
 	}
+	if cfg := s.mover.cfg; s.to.site != cfg.Self.Site() {
+		s.retries.Unheard(time.Now(), cfg.Transport.WANSilence())
+	}
 	wait, giveUp := s.retries.Move(time.Now(), failure, sent)
 	stuck := !r.Copying && s.detour.Due(time.Now(), sent)
 	if giveUp || g.roams && stuck { // if the ledger is busy, the move is tried again and ends later

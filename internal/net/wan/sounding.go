@@ -19,6 +19,9 @@ func (t *Transport) noteWAN(p *peer) {
 	}
 }
 
+// WANSilence returns how long ago this node last heard from any other site.
+func (t *Transport) WANSilence() time.Duration { return t.now().Sub(clock.Time(t.wanNoted.Load())) }
+
 // SoundWAN knocks at some node of another site, unless one has been heard or knocked at within quietWAN.
 // So even a node that has nothing to send finds that it has lost its WAN.
 func (t *Transport) SoundWAN() {

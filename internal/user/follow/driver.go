@@ -48,7 +48,7 @@ func (h *driver) run(ctx context.Context) {
 	defer h.tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	h.notify(Event{Kind: Located, Site: h.place.Site})
+	h.located()
 	h.enter(h.gateway.Gateway().Site())
 	rerouted := h.tellRoute()
 	heard := pki.IsUserToken(h.cfg.Settings.Token) // which needs no proof of the first boot
@@ -101,8 +101,13 @@ func (h *driver) locate(place gateway.Place) {
 	}
 	if place.Site != was.Site {
 		h.policy.DesktopAt(place.Site)
-		h.notify(Event{Kind: Located, Site: place.Site})
+		h.located()
 	}
+}
+
+func (h *driver) located() {
+	h.cfg.keepAddresses(h.gateway.Addresses(h.place.Site))
+	h.notify(Event{Kind: Located, Site: h.place.Site})
 }
 
 func (h *driver) tick(ctx context.Context) {

@@ -76,6 +76,7 @@ func Open(ctx context.Context, cfg Config) (_ *Session, err error) {
 	if cfg.Interval = cmp.Or(cfg.Interval, DefaultInterval); cfg.Dial == nil {
 		cfg.Dial = cfg.Settings.Dial
 	}
+	cfg.Settings.API = cfg.addresses()
 	s := &Session{cfg: cfg, api: client.New(cfg.Settings, client.WithDialer(cfg.Dial))}
 	defer func() {
 		if err != nil {

@@ -30,6 +30,14 @@ const (
 // Sites returns every site, sorted.
 func (c *Client) Sites() []cluster.Site { return slices.Sorted(maps.Keys(*c.gateways.Load())) }
 
+// Addresses returns those of a site's gateways.
+func (c *Client) Addresses(site cluster.Site) (addresses []string) {
+	for _, g := range (*c.gateways.Load())[site] {
+		addresses = append(addresses, g.GetAddress())
+	}
+	return addresses
+}
+
 // Probe measures one round trip to any of a site's gateways. It fails if none answers within a few seconds.
 func (c *Client) Probe(ctx context.Context, site cluster.Site) (time.Duration, error) {
 	gateways, err := c.lineUp(site, "", "")
