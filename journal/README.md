@@ -109,6 +109,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [layer-copies](layer-copies.md) | Who knows where the layers are |
 | [witnesses](witnesses.md) | Whom a restarted site must ask |
 | [site-lease](site-lease.md) | Stopping a site that is declared lost, and the lease's length |
+| [week-long-lease](week-long-lease.md) | Working on for seven days with no WAN, and recovery under that lease |
 | [logbooks](logbooks.md) | Telling disks that went back from a power cut |
 
 ## Storage
@@ -490,6 +491,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [keep-6m-is-minutes](bugs/keep-6m-is-minutes.md) | `--keep 6m` erased a disk after six minutes |
 | [keep-mine-drops-last-copy](bugs/keep-mine-drops-last-copy.md) | Keep mine and a reload dropped the last copy |
 | [keeper-out-of-reach](bugs/keeper-out-of-reach.md) | A move failed with a false cause if only its standby's keeper was out of reach |
+| [kept-out-user-told-unreachable](bugs/kept-out-user-told-unreachable.md) | A user who was kept out was told that the cluster could not be reached |
 | [killed-host-reboot-too-short](bugs/killed-host-reboot-too-short.md) | An outage of 15 s was recorded as a reboot of 41 ms |
 | [kv-multi-runs-at-once](bugs/kv-multi-runs-at-once.md) | A write in a discarded transaction took effect |
 | [kvm-unguarded](bugs/kvm-unguarded.md) | Nothing stopped a move between accelerators |

@@ -21,6 +21,8 @@ In a cluster of two, each site pauses its desktops that have standbys while the 
 
 ## Its length
 
+The default has since become [a week](week-long-lease.md). This is how a minute was chosen.
+
 A leader renews a lease when a twelfth has gone, and a neighbour takes 5% off. The wait counts from the last grant. After an election it counts from that, or from the declaration if that came first.
 
 | Length | A cut that pauses nothing | Recovery, after the last contact | |

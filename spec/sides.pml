@@ -3,7 +3,7 @@
  *
  * Up to six sites are added in turn, each on either side. Side 0 runs a desktop whose standby is on side 1.
  * Each side may declare the other's sites lost. Sites may be switched off, and the other side is told so at once.
- * On each side one stays on that the other knows of, and a recovered desktop may have moved there.
+ * On each side one stays on, and a recovered desktop may have moved there. Side 0 need not know of side 1's.
  *
  * Flags
  *   PAIR   1 lets both sites of a cluster of two declare the other lost
@@ -54,6 +54,9 @@ end:
   do
   SIDE(0, 1)
   SIDE(1, 0)
+  /* R12: all that side 0 knows of are off. It stays paused until an operator says that no other is on, which would be false */
+  STEP(off[1] + 1 == met[1] && size[1] > known[1], off[1]++)
+  STEP(BREAK == 10 && off[1] == known[1], lost[1] = known[1]; fenced[1] = known[1])
   /* R3 */
   STEP(fenced[0] == known[0], recovered = 1)
   od

@@ -1,12 +1,14 @@
 /*
  * The lease between sites (R10 and R11 of docs/ownership.md). sitelease_test.go lists the searches.
  *
- * Site 0 runs a desktop, is never switched off, and never hears that it is lost. Site 1 has the standby. There are four sites,
+ * Site 0 runs a desktop, and need never hear that it is lost. Site 1 has the standby. There are four sites,
  * and any message may be lost or late. Site 0 is declared lost, and site 3 may be too, which then goes on granting leases. sides.pml has further losses.
  * Site 2 may be restored from before the loss. No witnesses or operator vouch for it then. It may also be switched off.
- * Site 1 grants shorter leases than the others.
+ * Site 1 grants and waits out shorter leases than the others, as one that has yet to be upgraded does.
+ * An operator may switch site 0 off and say so, which ends every wait. It may be switched on again.
  *
  * Flags
+ *   LIE    1 lets the operator say so while site 0 is on. 2 does too, and claims only that it stops at the first contact (R4)
  *   BREAK  removes one rule; sitelease_test.go names each
  *
  * Abstractions
@@ -15,6 +17,10 @@
  */
 #ifndef BREAK
 #define BREAK 0
+#endif
+
+#ifndef LIE
+#define LIE 0
 #endif
 
 #define LEASE 2
@@ -29,23 +35,26 @@ bit lost[4];                 /* site 1 has lost these too */
 bit unheard[4];              /* a restored ledger: most sites have yet to answer its review */
 bit off;                     /* an operator has switched site 2 off, and said so */
 byte word;                   /* site 1: what is left of one of its leases since then */
+bit said;                    /* an operator has said that site 0 is off */
+bit heard;                   /* site 0 has heard of its loss */
 bit recovered;
 
 #define HOLDS(i)    (held[i] > 0)
 #define ENOUGH      (BREAK == 1 -> 1 : 2)
-#define RUNS        (HOLDS(1) || HOLDS(2) + HOLDS(3) >= ENOUGH || BREAK == 2)
-#define SYNCED(i)   (ended[i] || lost[i] || BREAK == 3)
+#define RUNS        ((HOLDS(1) || HOLDS(2) + HOLDS(3) >= ENOUGH || BREAK == 2) && (!heard || BREAK == 14))
+#define SYNCED(i)   (ended[i] || lost[i] || BREAK == 3 || BREAK == 12 && knows[i] && wait[i] < LEASE)
 #define CLAIM(c, p) assert(c && (p))
-#define STEP(guard, action) :: d_step { (guard) -> action; CLAIM(1, !(recovered && RUNS)) }
+#define STEP(guard, action) :: d_step { (guard) -> action; CLAIM(1, LIE == 2 || !(recovered && RUNS)); CLAIM(2, !(heard && RUNS)) }
 #define TICK(t)     t = (t > 0 -> t - 1 : 0)
 
 #define SITE(i) \
   /* R11 */ STEP((!knows[i] || BREAK == 4) && !unheard[i] && !(i == 2 && off), answer[i] = 1; wait[i] = LENGTH(i)) \
-  /* R10 */ STEP(answer[i], answer[i] = 0; held[i] = (BREAK == 5 -> LENGTH(i) : (asked > 0 -> asked + LENGTH(i) - LEASE : 0))) \
+  /* R10 */ STEP(answer[i], answer[i] = 0; held[i] = (BREAK == 5 -> LENGTH(i) : (asked > 0 -> asked + (BREAK == 11 -> LEASE : LENGTH(i)) - LEASE : 0))) \
   /* an election */ \
             STEP(true, wait[i] = (BREAK == 6 -> 0 : LENGTH(i))) \
   /* X5 */  STEP(!knows[i], knows[i] = 1) \
-  /* R11 */ STEP(knows[i] && (wait[i] == 0 || BREAK == 7), ended[i] = 1)
+  /* R11 */ STEP(knows[i] && (wait[i] == 0 || said || BREAK == 7), ended[i] = 1) \
+  /* R4 */  STEP(knows[i], heard = 1)
 
 active proctype world() {
 end:
@@ -54,6 +63,9 @@ end:
   STEP(true, asked = LEASE; answer[1] = 0; answer[2] = 0; answer[3] = 0)
   /* the whole of site 0 starts again */
   STEP(true, asked = 0; held[1] = (BREAK == 8 -> LEASE : 0); held[2] = 0; held[3] = 0)
+  /* R12: it is off until every site has the loss. Its leases are in memory */
+  STEP(!LIE && knows[1] && knows[2] && knows[3], said = 1; asked = 0; held[1] = (BREAK == 13 -> held[1] : 0); held[2] = 0; held[3] = 0)
+  STEP(LIE, said = 1)
   SITE(1)
   SITE(2)
   SITE(3)

@@ -23,9 +23,18 @@ func TestEachRuleOfTheLeaseBetweenSitesIsNeeded(t *testing.T) {
 		"a site that starts again has a lease",
 		"a restored site grants leases at once",
 		"a lost site that is switched off counts only for a lease",
+		"a site takes a lease for its own length, whatever was granted",
+		"a site waits out the others' leases by its own length",
+		"a lease outlasts a site's being switched off",
 	} {
 		t.Run(fmt.Sprint(i+1, " ", name), counterexample{name, fmt.Sprintf("BREAK=%d", i+1), "1"}.in(siteLease))
 	}
+}
+
+func TestAFalseWordRunsADesktopTwiceUntilTheFirstContact(t *testing.T) {
+	t.Run("twice", counterexample{"a site that is on is said to be off", "LIE=1", "1"}.in(siteLease))
+	t.Run("until then", func(t *testing.T) { holds(t, siteLease, "LIE=2") })
+	t.Run("by R4", counterexample{"a site runs on though it has heard of its loss", "LIE=2 BREAK=14", "2"}.in(siteLease))
 }
 
 const sides = "sides.pml"
@@ -43,6 +52,7 @@ func TestEachRuleForTheSidesOfACutIsNeeded(t *testing.T) {
 		"most sites are counted without those that are off",
 		"lost sites are outnumbered without those that are off",
 		"a standby's site that is off has passed nothing on",
+		"a site goes on once all that it knows of are off",
 	} {
 		t.Run(fmt.Sprint(i+1, " ", name), counterexample{name, fmt.Sprintf("BREAK=%d", i+1), "1"}.in(sides))
 	}

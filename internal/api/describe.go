@@ -82,7 +82,7 @@ func (v view) describe(p send.Progress) *apiv1.Desktop {
 		d.FailsOver = timestamppb.New(v.failover)
 	}
 	if d.GuestArgsDigest = guest.ArgsDigest(v.Spec.Args); v.Spec.Guest == qemu.Command {
-		d.Cpus = uint32(qemu.CPUs(v.Spec.Args))
+		d.Cpus, d.NoOutward = uint32(qemu.CPUs(v.Spec.Args)), qemu.NoOutward(v.Spec.Args)
 	}
 	if pin := v.Pin; pin != nil {
 		d.Pin = &apiv1.Pin{Operator: pin.By, Reason: pin.Reason, Since: timestamppb.New(pin.Since)}

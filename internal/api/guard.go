@@ -65,6 +65,7 @@ var rights = map[string]right{
 	apiv1.DriftdeskServiceListDesktopsProcedure:     {role: pki.Viewer},
 	apiv1.DriftdeskServiceListDeletedProcedure:      {role: pki.Viewer},
 	apiv1.DriftdeskServiceListLostDesktopsProcedure: {role: pki.Viewer},
+	apiv1.DriftdeskServicePlanCopyProcedure:         {role: pki.Viewer},
 	apiv1.DriftdeskServiceListSightingsProcedure:    {role: pki.Viewer},
 	apiv1.DriftdeskServiceListCheckpointsProcedure:  {role: pki.Viewer},
 	apiv1.DriftdeskServiceListDrainsProcedure:       {role: pki.Viewer},
@@ -95,6 +96,7 @@ var rights = map[string]right{
 
 	apiv1.DriftdeskServiceImportImageProcedure:       {uploads: true},
 	apiv1.DriftdeskServiceOpenDiskProcedure:          {uploads: true, opens: true},
+	apiv1.DriftdeskServiceCopyCheckpointProcedure:    {opens: true},
 	apiv1.DriftdeskServiceExportDiskProcedure:        {opens: true},
 	apiv1.DriftdeskServiceAssignDesktopProcedure:     {opens: true},
 	apiv1.DriftdeskServiceIssueTokenProcedure:        {opens: true},

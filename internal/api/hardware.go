@@ -44,12 +44,17 @@ func (s *server) hardware(d *ledger.Desktop, q *apiv1.SetHardwareRequest) (set l
 	if d.Spec.Guest == qemu.Command {
 		set.MemoryBytes = qemu.RoundMemory(set.MemoryBytes)
 	}
-	if q.GetCpus() != 0 {
+	if q.GetCpus() != 0 || q.Outward != nil {
 		settings, err := qemu.ParseSettings(set.Args)
 		if err != nil || d.Spec.Guest != qemu.Command {
-			return set, invalid("desktop %s is a %s guest, and only a qemu guest has a number of CPUs", d.Name, d.Spec.Guest)
+			return set, invalid("desktop %s is a %s guest, and only a qemu guest has a number of CPUs or an outward network", d.Name, d.Spec.Guest)
 		}
-		settings.CPUs = int(q.GetCpus())
+		if settings.CPUs = cmp.Or(int(q.GetCpus()), settings.CPUs); q.Outward != nil {
+			settings.NoOutward = !q.GetOutward()
+		}
+		if err := s.errIfCannotIsolate(); err != nil && settings.NoOutward {
+			return set, err
+		}
 		set.Args = settings.Args()
 	}
 	driver, ok := s.Guests[d.Spec.Guest]

@@ -50,7 +50,12 @@ func (s *server) ImportImage(ctx context.Context, stream *upload) (*apiv1.Import
 	defer s.uploading(name)()
 	disk := s.newErrands()
 	defer disk.end()
-	layers, err := s.store(ctx, disk, stream, stack)
+	parent := func() ([]page.Hash, error) { return s.parent(ctx, header.GetParent(), stack.Size) }
+	layers, err := s.store(ctx, disk, name, stack, parent, func(write func(int64, []byte) error) error {
+		return receive(stream, uint64(stack.Size), func(offset int64, data []byte) error {
+			return disk.do(func() error { return write(offset, data) })
+		})
+	})
 	if stack.Layers = layers; err != nil {
 		return nil, err
 	}
@@ -61,12 +66,13 @@ func (s *server) ImportImage(ctx context.Context, stream *upload) (*apiv1.Import
 	return &apiv1.ImportImageResponse{Image: describeImage(name, s.self.Site(), stack)}, err
 }
 
-// store makes a layer of an upload whose header has just been read, and returns its image's layers. They are held until the errands end.
-func (s *server) store(ctx context.Context, disk *errands, stream *upload, stack ledger.Image) ([]page.Hash, error) {
-	header := stream.Msg().GetHeader()
+// store makes a layer of what fill writes, on the layers that beneath returns, and returns the image's layers. They are held until the errands end.
+func (s *server) store(ctx context.Context, disk *errands, name string, stack ledger.Image,
+	beneath func() ([]page.Hash, error), fill func(write func(offset int64, data []byte) error) error,
+) ([]page.Hash, error) {
 	var importer *image.Importer
 	if err := disk.do(func() error {
-		parent, err := s.parent(ctx, header.GetParent(), stack.Size)
+		parent, err := beneath()
 		if err != nil {
 			return err
 		}
@@ -78,9 +84,7 @@ func (s *server) store(ctx context.Context, disk *errands, stream *upload, stack
 	}); err != nil {
 		return nil, err
 	}
-	if err := receive(stream, uint64(stack.Size), func(offset int64, data []byte) error {
-		return disk.do(func() error { return importer.Write(offset, data) })
-	}); err != nil {
+	if err := fill(importer.Write); err != nil {
 		return nil, err
 	}
 	var layers []page.Hash
@@ -89,7 +93,7 @@ func (s *server) store(ctx context.Context, disk *errands, stream *upload, stack
 			if disk.finally(s.Depot.Hold(layer)); !stack.Private {
 				return nil
 			}
-			return passing(s.Site.Apply(ctx, ledger.BeginUpload{Name: header.GetName(), Layer: layer}))
+			return passing(s.Site.Apply(ctx, ledger.BeginUpload{Name: name, Layer: layer}))
 		})
 		return err
 	}); err != nil {

@@ -74,7 +74,7 @@ func (s *server) DeclareLost(ctx context.Context, q *apiv1.DeclareLostRequest) (
 		answer.Consequences = append(answer.Consequences, fmt.Sprintf("the list of its desktops lacks what only %s knows", enumerate(known.Unreachable)))
 	}
 	if q.GetConfirm() {
-		s.fence(ctx, site, answer)
+		s.fence(ctx, answer)
 	}
 	return answer, nil
 }
@@ -112,9 +112,13 @@ func (s *server) loseNode(ctx context.Context, node cluster.Node, confirm bool, 
 }
 
 // loseSite asks every other site. One that refuses makes the call fail, and one that is silent is listed.
-func (s *server) loseSite(ctx context.Context, lost cluster.Site, q *apiv1.DeclareLostRequest) (*apiv1.DeclareLostResponse, error) {
-	var answer *apiv1.DeclareLostResponse
-	s.Site.Do(func() { answer = declared(recovery.PlanSiteLoss(s.Site.Agent.State(), lost, q.GetSwitchedOff())) })
+func (s *server) loseSite(ctx context.Context, lost cluster.Site, q *apiv1.DeclareLostRequest) (_ *apiv1.DeclareLostResponse, err error) {
+	var p recovery.Plan
+	s.Site.Do(func() { p, err = recovery.PlanSiteLoss(s.Site.Agent.State(), lost, q.GetSwitchedOff()) })
+	if err != nil && q.GetConfirm() {
+		return nil, coded(err)
+	}
+	answer := declared(p)
 	others := slices.DeleteFunc(s.sites(), func(site cluster.Site) bool { return site == lost && site != s.self.Site() })
 	for i, r := range gather(ctx, others, 3*answerWithin, func(ctx context.Context, site cluster.Site) (*apiv1.DeclareLostResponse, error) {
 		if site == s.self.Site() {
@@ -162,7 +166,7 @@ func (s *server) loseSiteHere(ctx context.Context, lost cluster.Site, q *apiv1.D
 		err = s.applyNow(ctx, ledger.LoseSilentSite{Site: lost, Look: look, Proof: proof}, string(lost))
 	}
 	if err == nil && confirm && q.GetSwitchedOff() {
-		err = s.noteSwitchedOff(ctx, lost)
+		err = s.applyNow(ctx, ledger.SwitchedOff{Site: lost}, string(lost))
 	}
 	if err == nil && confirm {
 		err = s.giveUpCutovers(ctx, lost, p.Risks, q.GetAcceptedRisks())

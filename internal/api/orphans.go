@@ -37,6 +37,7 @@ func (s *server) ListLostDesktops(ctx context.Context, q *apiv1.ListLostDesktops
 	}
 	lost := s.lostSites()
 	answer := &apiv1.ListLostDesktopsResponse{LostSites: texts(lost)}
+	s.Site.Do(func() { answer.Refusal = s.fenceRefusal() })
 	if site := cluster.Site(q.GetSite()); slices.Contains(lost, site) {
 		lost = []cluster.Site{site}
 	} else if site != "" {
@@ -44,7 +45,7 @@ func (s *server) ListLostDesktops(ctx context.Context, q *apiv1.ListLostDesktops
 		if err == nil && slices.Contains(lost, ledger.Nowhere) {
 			err = errorf(connect.CodeFailedPrecondition, "site %s has not been declared lost; for the desktops that a ledger has forgotten, leave --site out", site)
 		}
-		return nil, cmp.Or(err, errorf(connect.CodeFailedPrecondition, "site %s has not been declared lost: see 'driftdesk site declare-lost %[1]s'", site))
+		return nil, cmp.Or(err, errorf(connect.CodeFailedPrecondition, "site %s has not been declared lost: %s", site, recovery.Ways(string(site), recovery.DeclareAndWait)))
 	}
 	if len(lost) > 0 {
 		known := s.sightingsAt(ctx, lost, nil)
@@ -89,6 +90,9 @@ func (s *server) RecoverDesktop(ctx context.Context, q *apiv1.RecoverDesktopRequ
 	if err := cmp.Or(checkName("desktop", d.GetName()), err); err != nil {
 		return nil, err
 	}
+	if err := cmp.Or(s.catchUp(ctx), s.errIfLostMayRun(ctx, recoveryWaits)); err != nil {
+		return nil, coded(err)
+	}
 	switch {
 	case q.GetDiscard() && len(d.GetStandbySites()) == 0:
 		return nil, errorf(connect.CodeFailedPrecondition, "desktop %s has no standby, and its name is free already", d.GetName())
@@ -119,7 +123,7 @@ func (s *server) recoverFromAny(ctx context.Context, q *apiv1.RecoverDesktopRequ
 		}
 		if node := cluster.Node(c.GetNode()); node == s.self {
 			answer, err = s.recoverHere(ctx, d, c, onlySound)
-		} else if err = s.fenceFor(ctx, node.Site()); err == nil {
+		} else {
 			one := proto.CloneOf(q)
 			one.Desktop.Checkpoints, one.OnlySound = []*apiv1.Checkpoint{c}, onlySound
 			answer, err = atNode(ctx, s, node, peer.RecoverDesktop, one)
@@ -207,10 +211,6 @@ func (s *server) decide(ctx context.Context, lost *apiv1.LostDesktop, discard bo
 		if err != nil {
 			return nil, err
 		}
-	}
-	s.outwaitLease(ctx, s.leaseLeft())
-	if err := s.errIfUnfenced(); err != nil && s.Site.Record(name).Recovery != nil {
-		return nil, errorf(connect.CodeFailedPrecondition, "the order for desktop %s is recorded, but %v", name, err)
 	}
 	began := time.Now()
 	err := s.until(ctx, name, func() (bool, error) {

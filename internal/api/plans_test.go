@@ -42,7 +42,8 @@ func TestAnOrderWithNoPlanGivesUpOnlyWhatItNames(t *testing.T) {
 		require.NoError(t, errIfUnaccepted(new(recovery.Plan), unread, nil))
 		require.Equal(t, planWithout("a/3").Risks.List(), client.PlanShown(errIfUnaccepted(planWithout("a/3"), unread, nil)))
 
-		p := recovery.PlanSiteLoss(ledger.NewState("a"), "b", false)
+		p, err := recovery.PlanSiteLoss(ledger.NewState("a"), "b", false)
+		require.NoError(t, err)
 		require.NoError(t, errIfUnaccepted(&p, unread, recovery.LossOf("")))
 		p.GiveUp([]recovery.Lost{{}})
 		require.ErrorContains(t, errIfUnaccepted(&p, unread, recovery.LossOf("")), "no plan that was read")

@@ -17,9 +17,6 @@ func reviewAlarms(state *ledger.State, dir *directory.Directory) (alarms []strin
 	if err, names := dir.ErrIfUnwitnessed(), state.Withheld(); err != nil && len(names) > 0 {
 		alarm("%v; until then, or until you run 'driftdesk site recover %s', no other site hears of the move, creation or erasure of %s", err, state.Site, enumerate(names))
 	}
-	if err := state.ErrIfUnfenced(); err != nil {
-		alarm("%v", err)
-	}
 	restarted, wait := "the whole site has restarted", "do not boot"
 	if state.Directory.Review.Partial {
 		restarted, wait = "most of the site's voters have restarted together", "stand still, or do not boot,"

@@ -37,9 +37,9 @@ func TestEveryProcedureForEveryRole(t *testing.T) {
 	// These hold whatever the rules are changed to.
 	for role, names := range map[pki.Role]string{
 		pki.Viewer: `GetDesktop GetImageSkew ListDeleted ListDesktops ListDrains ListEvents ListImages ListLayers ListMembers ListStandbys ListTokens
-			ListCheckpoints ListLostDesktops ListSightings ListMoves MeasureRush ObserveSite ReportRush SearchDesktops Status WatchMove WatchSites`,
+			ListCheckpoints ListLostDesktops PlanCopy ListSightings ListMoves MeasureRush ObserveSite ReportRush SearchDesktops Status WatchMove WatchSites`,
 		pki.Helpdesk: "CancelMove ForecastMove GetRevision PinDesktop PrepareMove RecordRevocation RequestMove RevokeTokens StartDesktop StopDesktop",
-		pki.Admin: `AssignDesktop ChooseCopy CreateDesktop DeclareLost DeleteDesktop EndDrain EraseDesktop ExpelNode ExportDisk ImportImage InviteNode IssueCredential IssueToken
+		pki.Admin: `AssignDesktop ChooseCopy CopyCheckpoint CreateDesktop DeclareLost DeleteDesktop EndDrain EraseDesktop ExpelNode ExportDisk ImportImage InviteNode IssueCredential IssueToken
 			ListCredentials ListGateways RecordSightings RecoverDesktop OpenDisk PauseMoves ReaddressNode RecordPause RecoverSite RestoreDesktop RevokeCredentials SetCommute SetUplink StackImage StartDrain`,
 	} {
 		for name := range strings.FieldsSeq(names) {

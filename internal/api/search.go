@@ -117,7 +117,12 @@ func (s *server) searchHere(ctx context.Context, q *apiv1.SearchDesktopsRequest)
 	}
 	var records []record
 	stuck := s.ledgerStuck(ctx)
-	if err := s.readLatest(ctx, func(state *ledger.State) { records = candidates(state, q) }); err != nil {
+	if err := s.readLatest(ctx, func(state *ledger.State) {
+		records = candidates(state, q)
+		for i, r := range records {
+			records[i].keptOut = q.GetFilter() == apiv1.DesktopFilter_DESKTOP_FILTER_TROUBLED && s.Site.Agent.ShutsOut(r.Desktop)
+		}
+	}); err != nil {
 		return nil, err
 	}
 	page, matches, more := search(records, q)
@@ -150,6 +155,7 @@ func (s *server) searchHere(ctx context.Context, q *apiv1.SearchDesktopsRequest)
 type record struct {
 	*ledger.Desktop
 	degraded bool
+	keptOut  bool
 }
 
 // candidates is the part of a search that holds up the site's loop.
@@ -160,7 +166,7 @@ func candidates(state *ledger.State, q *apiv1.SearchDesktopsRequest) []record {
 		case q.GetSite() != "" && q.GetSite() != string(d.Site):
 		case d.Presence == ledger.Resident && q.GetFilter() == apiv1.DesktopFilter_DESKTOP_FILTER_UNREACHABLE && !outOfReach(state, d):
 		case d.Presence == ledger.Resident:
-			records = append(records, record{d, q.GetFilter() == apiv1.DesktopFilter_DESKTOP_FILTER_TROUBLED && (state.LacksCurrentCopy(d) || outOfReach(state, d))})
+			records = append(records, record{Desktop: d, degraded: q.GetFilter() == apiv1.DesktopFilter_DESKTOP_FILTER_TROUBLED && (state.LacksCurrentCopy(d) || outOfReach(state, d))})
 		case heardDeleted(d):
 		case d.Presence == ledger.Away && slices.Contains(q.GetSilentSites(), string(d.Site)),
 			state.Orphaned(d) && q.GetFilter() != apiv1.DesktopFilter_DESKTOP_FILTER_UNREACHABLE:
@@ -210,7 +216,7 @@ func (r record) passes(filter apiv1.DesktopFilter) bool {
 		return rebootedLately(r.Desktop)
 	case apiv1.DesktopFilter_DESKTOP_FILTER_TROUBLED:
 		m := r.Move("")
-		return !resident || r.degraded || r.Recovering() || r.HeldUp() != "" || r.GuestTrouble() != "" || m != nil && (m.Outcome == ledger.Refused || m.Outcome == ledger.Failed)
+		return !resident || r.degraded || r.keptOut || r.Recovering() || r.HeldUp() != "" || r.GuestTrouble() != "" || m != nil && (m.Outcome == ledger.Refused || m.Outcome == ledger.Failed)
 	default:
 		return true
 	}

@@ -33,7 +33,7 @@ var parts = map[string][]string{
 	apiv1.DriftdeskServiceRecordRevocationProcedure: {apiv1.DriftdeskServiceRevokeTokensProcedure},
 	apiv1.DriftdeskServiceRecordSightingsProcedure:  {apiv1.DriftdeskServiceDeclareLostProcedure},
 	apiv1.DriftdeskServiceRecoverDesktopProcedure:   {apiv1.DriftdeskServiceRecoverDesktopProcedure},
-	apiv1.DriftdeskServiceStackImageProcedure:       {apiv1.DriftdeskServiceImportImageProcedure, apiv1.DriftdeskServiceStackImageProcedure},
+	apiv1.DriftdeskServiceStackImageProcedure:       {apiv1.DriftdeskServiceImportImageProcedure, apiv1.DriftdeskServiceStackImageProcedure, apiv1.DriftdeskServiceCopyCheckpointProcedure},
 	apiv1.DriftdeskServiceVerifyLayersProcedure:     {apiv1.DriftdeskServiceVerifyImageProcedure},
 }
 

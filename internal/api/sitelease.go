@@ -2,93 +2,77 @@ package api
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
-	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/port"
 	"github.com/driftdesk/driftdesk/internal/control/recovery"
 )
 
-// leaseWithin is how long a declaration of a loss waits for the site's lease. The ledgers hold recoveries back for any that is left.
-const leaseWithin = 20 * time.Second
+const (
+	// A call waits for a lost site's lease only if that has so little left. A declaration waits for less.
+	recoveryWaits = 70 * time.Second
+	leaseWithin   = 20 * time.Second
+)
 
-// leaseLeft returns the longest that recoveries may yet wait for a lost site's lease, if every other site answers (R11).
-func (s *server) leaseLeft() (longest time.Duration) {
-	s.Site.Do(func() {
-		if state := s.Site.Agent.State(); state.LostMayRun() && !state.SiteLeases.Unfenced {
-			longest = state.SiteLeases.Longest * 11 / 10
+// errIfLostMayRun waits for the lost sites to be fenced, if that can take no longer than patience. Otherwise it says what the operator can do (R12).
+func (s *server) errIfLostMayRun(ctx context.Context, patience time.Duration) (err error) {
+	for deadline := time.Now().Add(settleWithin); ; {
+		var left time.Duration
+		var hopeless bool
+		s.Site.Do(func() {
+			state := s.Site.Agent.State()
+			left, hopeless = s.Site.Agent.LeaseLeft(), state.SiteLeases.Unfenced
+			err = recovery.ErrIfLostMayRun(state, left)
+		})
+		if left > 0 {
+			deadline = time.Now().Add(settleWithin) // for the other sites' answers
 		}
-	})
-	return longest
-}
-
-// outwaitLease waits for the lost sites' leases to run out, but no longer than patience.
-func (s *server) outwaitLease(ctx context.Context, patience time.Duration) {
-	for began := time.Now(); s.leaseLeft() > 0 && time.Since(began) < patience; {
-		if pause(ctx, port.Repeat, nil) != nil {
-			return
+		if err == nil || hopeless || left > patience || time.Now().After(deadline) {
+			return err
+		}
+		if err := pause(ctx, port.Repeat, nil); err != nil {
+			return err
 		}
 	}
 }
 
-// fence follows the declaration of a site's loss. It waits for the site's lease, and says so if that has yet to run out.
-func (s *server) fence(ctx context.Context, lost cluster.Site, answer *apiv1.DeclareLostResponse) {
+// fence follows the declaration of a site's loss, and says what recoveries still wait for.
+func (s *server) fence(ctx context.Context, answer *apiv1.DeclareLostResponse) {
+	var err error
 	if len(answer.GetUnreachableSites()) == 0 {
-		s.outwaitLease(ctx, leaseWithin)
+		err = s.errIfLostMayRun(ctx, leaseWithin)
 	}
-	if err := s.errIfUnfenced(); err != nil {
+	if err != nil {
 		answer.Consequences = append(answer.Consequences, err.Error())
-	} else if left := s.leaseLeft(); left > 0 {
-		var heedless []cluster.Site
-		s.Site.Do(func() { heedless = s.Site.Agent.State().Heedless(s.Site.Agent.State().Directory.Sites...) })
-		answer.Consequences = append(answer.Consequences, describeFence(lost, left, heedless))
 	}
+	s.Site.Do(func() { answer.Consequences = append(answer.Consequences, recovery.Unheard(s.Site.Agent.State())...) })
 }
 
-// describeFence says how long recoveries wait. A survivor that records no leases is waited out only after this site's own lease has run out.
-func describeFence(lost cluster.Site, lease time.Duration, heedless []cluster.Site) string {
-	if len(heedless) > 0 {
-		return fmt.Sprintf("upgraded sites recover no desktop of %s until its leases have run out, which takes up to %v, since %s may run an earlier release", lost, 2*lease, prose.Enumerate(heedless))
+// fenceRefusal says why a recovery would be refused at once, if it would. It is called on the loop.
+func (s *server) fenceRefusal() string {
+	state, left := s.Site.Agent.State(), s.Site.Agent.LeaseLeft()
+	if left <= recoveryWaits && !state.SiteLeases.Unfenced {
+		return ""
 	}
-	return fmt.Sprintf("no desktop of %s runs elsewhere until its lease has run out, which takes up to %v from when it last reached any site", lost, lease)
+	return recovery.ErrIfLostMayRun(state, left).Error()
 }
 
-// fenceFor returns once a recovery may be passed on to a site.
-func (s *server) fenceFor(ctx context.Context, site cluster.Site) error {
-	held := func() (held bool) {
-		s.Site.Do(func() { held = s.Site.Agent.State().FencesFor(site) })
-		return held
+// leaseAlarms says what the leases between sites hold up, or will. It is called on the loop.
+func (s *server) leaseAlarms() []string {
+	agent, state := s.Site.Agent, s.Site.Agent.State()
+	alarms := recovery.Unheard(state)
+	if refusal := s.fenceRefusal(); refusal != "" {
+		alarms = append(alarms, refusal)
 	}
-	if held() {
-		s.outwaitLease(ctx, s.leaseLeft())
+	if silent, left := agent.LeaseWanes(); len(silent) > 0 {
+		alarms = append(alarms, fmt.Sprintf("this site's lease is not being renewed by %s; it works on for %s, and then keeps its users out and pauses the desktops that have standbys there",
+			enumerate(silent), prose.Length(left)))
 	}
-	if !held() {
-		return nil
-	}
-	if err := s.errIfUnfenced(); err != nil {
-		return connect.NewError(connect.CodeFailedPrecondition, err)
-	}
-	return passing(fmt.Errorf("nothing is recovered at %s until every site has heard of the loss, and waited out its lease: see 'driftdesk status'", site))
-}
-
-func (s *server) errIfUnfenced() (err error) {
-	s.Site.Do(func() { err = s.Site.Agent.State().ErrIfUnfenced() })
-	return err
-}
-
-// noteSwitchedOff records an operator's word on a lost site. A ledger of an earlier version takes every lost site to be off.
-func (s *server) noteSwitchedOff(ctx context.Context, lost cluster.Site) error {
-	if err := s.applyNow(ctx, ledger.SwitchedOff{Site: lost}, string(lost)); !errors.Is(err, ledger.ErrTooNew) {
-		return err
-	}
-	return nil
+	return alarms
 }
 
 // waive lets the site go on without its lease, if a plan that says so has been accepted.

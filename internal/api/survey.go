@@ -87,6 +87,7 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 		}
 	}
 	status.Alarms = append(status.Alarms, owedAlarms(state)...)
+	status.Alarms = append(status.Alarms, s.leaseAlarms()...)
 	status.Alarms = append(status.Alarms, reviewAlarms(state, agent.Directory())...)
 	status.Alarms = append(status.Alarms, barAlarms(state, s.Members.View(), time.Now())...)
 	surveyOrders(state, status)

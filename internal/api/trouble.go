@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
@@ -16,7 +17,7 @@ func failsOver(state *ledger.State, d *ledger.Desktop, after time.Duration) time
 	return time.Time{}
 }
 
-// trouble says why a desktop does not run, unless that is for the moment of a cutover. Its host's fault comes first, since that makes the host's last word old.
+// trouble says why a desktop does not run, or cannot be used, unless that is for the moment of a cutover. Its host's fault comes first, since that makes the host's last word old.
 func (v view) trouble() string {
 	switch state := v.state(); {
 	case v.unproven != nil:
@@ -29,6 +30,8 @@ func (v view) trouble() string {
 		return "its site has not heard how its cutover to " + string(v.Attempt.To) + " has ended"
 	case state == apiv1.DesktopState_DESKTOP_STATE_UNKNOWN:
 		return "its site's ledger records nothing just now, so only its host knows whether it runs"
+	case state == apiv1.DesktopState_DESKTOP_STATE_RUNNING && v.keptOut:
+		return "its site " + directory.ErrKeptOut.Error()
 	case state != apiv1.DesktopState_DESKTOP_STATE_HELD:
 		return ""
 	case !v.hostLive && v.hosting.Epoch == 0:

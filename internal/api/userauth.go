@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -109,6 +111,8 @@ func (s *server) admitUser(ctx context.Context, name string) error {
 		}
 		found, err := loop.Await(ctx, s.Site.Real, func(done func(directory.Located, error)) { s.Site.Agent.Directory().Vouch(name, id, done) })
 		switch {
+		case errors.Is(err, directory.ErrKeptOut):
+			return cmp.Or(prove(ctx, id), error(detailed(connect.CodeUnavailable, err, new(apiv1.KeptOut))))
 		case errors.Is(err, directory.ErrUnreachable), errors.Is(err, ledger.ErrLost): // its user waits for it to be recovered
 			return tryAnother(connect.NewError(connect.CodeUnavailable, fmt.Errorf("the sites that could know of desktop %s cannot be reached", name)))
 		case err != nil && !errors.Is(err, directory.ErrNotFound):

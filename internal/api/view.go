@@ -29,10 +29,11 @@ type view struct {
 	unproven error // see ledger.State.ErrIfMayBeStale
 	stuck    bool  // the ledger may lack its host's latest word
 	lost     []cluster.Site
+	keptOut  bool // see site.Agent.ShutsOut
 }
 
 func (s *server) viewOf(state *ledger.State, d *ledger.Desktop) view {
-	return view{d, state.Live(d.Host), failsOver(state, d, s.Site.Agent.FailoverAfter()), s.Site.Agent.InDoubt(d.Name, verdictWithin), s.Site.Agent.Hosting(d.Name), s.DueWithin, s.Scale, state.ErrIfMayBeStale(d), false, state.Lost()}
+	return view{d, state.Live(d.Host), failsOver(state, d, s.Site.Agent.FailoverAfter()), s.Site.Agent.InDoubt(d.Name, verdictWithin), s.Site.Agent.Hosting(d.Name), s.DueWithin, s.Scale, state.ErrIfMayBeStale(d), false, state.Lost(), s.Site.Agent.ShutsOut(d)}
 }
 
 // HeldUp falls back on the host's own word, since the ledger may be waiting for the same disks as the desktop.

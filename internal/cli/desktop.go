@@ -149,6 +149,7 @@ func printDesktop(w io.Writer, d *apiv1.Desktop) {
 		{"epoch", fmt.Sprint(d.GetEpoch())},
 		{"guest", d.GetGuest()},
 		{"cpus", either(d.GetCpus() == 0, "", fmt.Sprint(d.GetCpus()))},
+		{"outward", either(d.GetNoOutward(), "off, until 'desktop set --outward'", "")},
 		{"memory", show.Bytes(d.GetMemoryBytes())},
 		{"disk", show.Bytes(d.GetDiskBytes())},
 		{"overlay", show.Bytes(d.GetOverlayBytes())},

@@ -100,9 +100,8 @@ A disk that a PC boots gets a virtual machine. Any other gets a stand-in, which 
 			RequestId: id, Name: args[0], User: *user, SameUser: who.same, Image: "import-" + id, PrivateImage: true,
 			Guest: guest.kind, MemoryBytes: guest.memory, GuestArgs: guest.args,
 		}
-		if taken, err := api.GetDesktop(ctx, &apiv1.GetDesktopRequest{Name: q.GetName(), WithDeleted: true}); connect.CodeOf(err) != connect.CodeNotFound {
-			return cmp.Or(err, exitf(exitRefused, "desktop %s %s, or choose another name", q.GetName(),
-				either(taken.GetDesktop().GetDeletion() == nil, "already exists: delete and erase it first", "is deleted, and keeps its name: erase it first")))
+		if err := errIfNameTaken(ctx, api, q.GetName()); err != nil {
+			return err
 		}
 		if err := who.settle(ctx, api, *user); err != nil {
 			return err
@@ -115,19 +114,33 @@ A disk that a PC boots gets a virtual machine. Any other gets a stand-in, which 
 			return err
 		}
 		q.Site = imported.GetSite()
-		answer, err := api.CreateDesktop(ctx, q)
-
-		// With a name, the user's data would be kept after the desktop's deletion, and others could boot from it.
-		remove := &apiv1.RemoveImageRequest{Name: q.GetImage(), Site: q.GetSite(), Erase: client.Refused(err)} // after any other failure, the desktop may yet be made
-		if _, failure := api.RemoveImage(context.WithoutCancel(ctx), remove); failure != nil {
-			err = errors.Join(err, fmt.Errorf("image %s is left over, and needs 'image rm': %w", q.GetImage(), failure))
-		}
+		answer, err := createOnPrivateImage(ctx, api, q)
 		if err != nil {
 			return err
 		}
 		printNotice(cmd, answer)
 		return output(answer.GetDesktop(), func(w io.Writer) { printState(w, answer.GetDesktop()) })
 	})
+}
+
+// errIfNameTaken spares the making of an image whose desktop would be refused.
+func errIfNameTaken(ctx context.Context, api *client.Client, name string) error {
+	taken, err := api.GetDesktop(ctx, &apiv1.GetDesktopRequest{Name: name, WithDeleted: true})
+	if connect.CodeOf(err) == connect.CodeNotFound {
+		return nil
+	}
+	return cmp.Or(err, exitf(exitRefused, "desktop %s %s, or choose another name", name,
+		either(taken.GetDesktop().GetDeletion() == nil, "already exists: delete and erase it first", "is deleted, and keeps its name: erase it first")))
+}
+
+// createOnPrivateImage then removes the image's name, with which the user's data would be kept after the desktop's deletion, and others could boot from it.
+func createOnPrivateImage(ctx context.Context, api *client.Client, q *apiv1.CreateDesktopRequest) (*apiv1.CreateDesktopResponse, error) {
+	answer, err := api.CreateDesktop(ctx, q)
+	remove := &apiv1.RemoveImageRequest{Name: q.GetImage(), Site: q.GetSite(), Erase: client.Refused(err)} // after any other failure, the desktop may yet be made
+	if _, failure := api.RemoveImage(context.WithoutCancel(ctx), remove); failure != nil {
+		err = errors.Join(err, fmt.Errorf("image %s is left over, and needs 'image rm': %w", q.GetImage(), failure))
+	}
+	return answer, err
 }
 
 // guestOfFile chooses before anything is sent. A stand-in is idle unless it is given a workload, since any disk that is imported holds somebody's data.

@@ -17,6 +17,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/show"
+	"github.com/driftdesk/driftdesk/internal/control/recovery"
 )
 
 // recoverAtOnce bounds the desktops that are being rolled back and booted.
@@ -30,23 +31,41 @@ func newDesktopRecoverCommand() *cobra.Command {
 
 A desktop loses its memory, and all that it wrote after the checkpoint. Its disk is as a power cut would have left it then.
 Without --yes, the command only says how far each would go back. Without names, it takes them all.
-With --yes, it changes nothing if a desktop would lose more than you last read on this machine.`,
+With --yes, it changes nothing if a desktop would lose more than you last read on this machine.
+
+A silent site may still run its desktops. So it must have been declared lost with --switched-off, or its lease must have run out.
+--as needs neither. It boots a copy under a new name, and leaves the original as it is. The copy has no user, so no token opens it,
+and a virtual machine has no outward network until 'desktop set --outward'.`,
 		Example: `  driftdesk desktop recover --site harbor
   driftdesk desktop recover --site harbor --yes
+  driftdesk desktop recover alice --as alice-copy --yes
   driftdesk desktop recover alice --discard --yes`,
 	}
 	site := cmd.Flags().String("site", "", "only the desktops that were lost with this `SITE`")
 	from := cmd.Flags().String("from", "", "use only the checkpoints at this `SITE` or node, even if others are later")
 	discard := cmd.Flags().Bool("discard", false, "erase the named desktops' standbys instead, and free their names")
+	as := cmd.Flags().String("as", "", "boot a copy of the one named desktop under this `NAME`, even if its site is only silent")
 	cmd.MarkFlagsMutuallyExclusive("from", "discard")
+	cmd.MarkFlagsMutuallyExclusive("as", "discard")
+	cmd.MarkFlagsMutuallyExclusive("as", "site")
 	given, output := consentFlags(cmd), jsonFlag(cmd)
+	cmd.MarkFlagsMutuallyExclusive("as", "plan")
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, names []string) error {
+		if cmd.Flags().Changed("as") {
+			return recoverAs(cmd.Context(), api, names, *as, *from, *given.yes, output)
+		}
 		if *discard && len(names) == 0 {
 			return exitf(exitUsage, "--discard needs the names of the desktops")
 		}
 		list, err := api.ListLostDesktops(cmd.Context(), &apiv1.ListLostDesktopsRequest{Site: *site})
 		if err != nil {
 			return err
+		}
+		refusal := list.GetRefusal()
+		if refusal != "" && *given.yes {
+			return exitf(exitRefused, "%s", refusal)
+		} else if refusal != "" {
+			show.Line(cmd.ErrOrStderr(), "driftdesk: for now, %s", refusal)
 		}
 		lost, err := chooseLost(list, names, *from)
 		if err != nil {
@@ -61,7 +80,7 @@ With --yes, it changes nothing if a desktop would lose more than you last read o
 			read.keep(lost)
 			return cmp.Or(output(result, func(w io.Writer) { printRecoveryPlan(w, lost, *discard) }), silent)
 		} else if silent != nil {
-			return fmt.Errorf("nothing has changed, since later copies may be missing: %w", silent)
+			return fmt.Errorf("nothing has changed, since later copies may be missing (to boot a copy meanwhile, see --as): %w", silent)
 		}
 		if err := given.errIfOtherPlan(result.GetPlan()); err != nil {
 			return err
@@ -82,7 +101,7 @@ With --yes, it changes nothing if a desktop would lose more than you last read o
 // chooseLost returns the named desktops, or all, with only the checkpoints that are at the given site or node.
 func chooseLost(list *apiv1.ListLostDesktopsResponse, names []string, from string) ([]*apiv1.LostDesktop, error) {
 	if len(list.GetLostSites()) == 0 {
-		return nil, exitf(exitRefused, "no site has been declared lost: see 'driftdesk site declare-lost', or for a desktop that has lost all its replicas 'driftdesk site recover'")
+		return nil, exitf(exitRefused, "no site has been declared lost; if one is silent, %s; for a desktop that has lost all its replicas, see 'driftdesk site recover'", recovery.Ways("SITE", recovery.DeclareAndWait))
 	}
 	lost := slices.DeleteFunc(list.GetDesktops(), func(d *apiv1.LostDesktop) bool { return len(names) > 0 && !slices.Contains(names, d.GetName()) })
 	for _, name := range names {
@@ -90,6 +109,11 @@ func chooseLost(list *apiv1.ListLostDesktopsResponse, names []string, from strin
 			return nil, cmp.Or(incomplete(list.GetUnreachableSites()), exitf(exitRefused, "no lost desktop is named %q: 'driftdesk desktop recover' lists them", name))
 		}
 	}
+	return lost, keepFrom(lost, from)
+}
+
+// keepFrom drops the checkpoints that are not at the given site or node, if there is one.
+func keepFrom(lost []*apiv1.LostDesktop, from string) error {
 	kept := func(d *apiv1.LostDesktop) bool { return bestCheckpoint(d) != nil }
 	recoverable := slices.ContainsFunc(lost, kept)
 	for _, d := range lost {
@@ -98,9 +122,9 @@ func chooseLost(list *apiv1.ListLostDesktopsResponse, names []string, from strin
 		})
 	}
 	if recoverable && !slices.ContainsFunc(lost, kept) {
-		return nil, exitf(exitRefused, "%q has no checkpoint of these desktops, and others do: leave --from out to see which", from)
+		return exitf(exitRefused, "%q has no checkpoint of these desktops, and others do: leave --from out to see which", from)
 	}
-	return lost, nil
+	return nil
 }
 
 func recoverAll(ctx context.Context, api *client.Client, all []*apiv1.Recoveries_Recovery, discard bool) (failed int) {

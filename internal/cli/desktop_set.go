@@ -17,6 +17,7 @@ func newDesktopSetCommand() *cobra.Command {
 	var cmd *cobra.Command
 	var memory, disk string
 	var cpus uint32
+	var outward bool
 	size := func(flag, text string) (uint64, error) {
 		if !cmd.Flags().Changed(flag) {
 			return 0, nil
@@ -27,11 +28,14 @@ func newDesktopSetCommand() *cobra.Command {
 		}
 		return uint64(size), nil
 	}
-	cmd = desktopCommand("set", "Change a stopped desktop's memory or CPUs, or grow its disk", printHardware,
+	cmd = desktopCommand("set", "Change a stopped desktop's memory, CPUs or outward network, or grow its disk", printHardware,
 		func(ctx context.Context, api *client.Client, name string) (_ desktopAnswer, err error) {
 			request := &apiv1.SetHardwareRequest{Name: name, Cpus: cpus}
 			if cpus == 0 && cmd.Flags().Changed("cpus") {
 				return nil, exitf(exitUsage, "--cpus must be 1 or more")
+			}
+			if cmd.Flags().Changed("outward") {
+				request.Outward = &outward
 			}
 			if request.MemoryBytes, err = size("memory", memory); err != nil {
 				return nil, err
@@ -41,18 +45,20 @@ func newDesktopSetCommand() *cobra.Command {
 			}
 			return api.SetHardware(ctx, request)
 		})
-	cmd.Long = `Change a stopped desktop's memory or CPUs, or grow its disk. It keeps its data, its user, its tokens and its commute.
+	cmd.Long = `Change a stopped desktop's memory, CPUs or outward network, or grow its disk. It keeps its data, its user, its tokens and its commute.
 
 A disk never shrinks. The new space reads as zeros, and cloud-init grows the root file system into it at the next boot.`
 	cmd.Example = "  driftdesk desktop set alice --memory 4GiB --cpus 4 --disk 60GiB"
 	cmd.Flags().StringVar(&memory, "memory", "", "the new `SIZE` of its memory")
 	cmd.Flags().StringVar(&disk, "disk", "", "the new `SIZE` of its disk")
 	cmd.Flags().Uint32Var(&cpus, "cpus", 0, "a qemu guest's new `NUMBER` of processors")
-	cmd.MarkFlagsOneRequired("memory", "disk", "cpus")
+	cmd.Flags().BoolVar(&outward, "outward", false, "let a qemu guest connect outwards, or with --outward=false stop that")
+	cmd.MarkFlagsOneRequired("memory", "disk", "cpus", "outward")
 	return cmd
 }
 
 func printHardware(w io.Writer, d *apiv1.Desktop) {
 	cpus := either(d.GetCpus() == 0, "", fmt.Sprintf(", %d CPUs", d.GetCpus()))
-	show.Line(w, "%s has %s of memory%s and a disk of %s", d.GetName(), show.Bytes(d.GetMemoryBytes()), cpus, show.Bytes(d.GetDiskBytes()))
+	show.Line(w, "%s has %s of memory%s and a disk of %s%s", d.GetName(), show.Bytes(d.GetMemoryBytes()), cpus, show.Bytes(d.GetDiskBytes()),
+		either(d.GetNoOutward(), ", and no outward network", ""))
 }

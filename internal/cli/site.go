@@ -93,15 +93,16 @@ This cannot be undone, and can lose desktops. Without --yes, it only says what w
 For a site, it lists every desktop that another site knows to be there.
 A site that does not answer hears of it from the others, and desktops in doubt stay paused until then.
 
-A site that is only cut off pauses its desktops before they are recovered. That is not certain if half of
-the sites or more are lost at once, or one runs an earlier release. Recoveries then wait for --switched-off.`,
+A silent site may only be cut off, and then works on until its lease ends, which is seven days by default.
+Its desktops can be recovered once that has passed, or at once with --switched-off. If half of the sites
+or more are lost, each needs --switched-off. To leave a site as it is, see 'driftdesk desktop recover --as'.`,
 		Example: `  driftdesk site declare-lost harbor/n3
-  driftdesk site declare-lost harbor
-  driftdesk site declare-lost harbor --yes`,
+  driftdesk site declare-lost harbor --switched-off
+  driftdesk site declare-lost harbor --switched-off --yes`,
 		Args: takes("SITE or NODE"),
 	}
 	given, output := consentFlags(cmd), jsonFlag(cmd)
-	off := cmd.Flags().Bool("switched-off", false, "give your word that the site is off, and stays so; if it is not, its desktops may run twice")
+	off := cmd.Flags().Bool("switched-off", false, "give your word that all of the site's machines are off; if one is not, its desktops may run twice")
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
 		answer, plan, err := heldToPlan(cmd, api, "site declare-lost "+args[0], given, func(confirm bool, accepted []string) (*apiv1.DeclareLostResponse, error) {
 			return api.DeclareLost(cmd.Context(), &apiv1.DeclareLostRequest{Target: args[0], Confirm: confirm, AcceptedRisks: accepted, AnyPlan: given.anyPlan, SwitchedOff: *off})

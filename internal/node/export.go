@@ -15,6 +15,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/control/copies"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/host/disk"
 	"github.com/driftdesk/driftdesk/internal/storage/image"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
@@ -76,17 +77,7 @@ func (e Export) To(ctx context.Context, f *os.File) (got Exported, err error) {
 		return got, fmt.Errorf("the disk has writes beyond %s, so it had been grown: give its size with --size", show.Bytes(uint64(size)))
 	}
 	block := make([]byte, page.Size)
-	next := func(n page.Number) page.Number { // past what neither holds
-		first := page.Number(page.Count(size))
-		if held, ok := overlay.Next(n); ok {
-			first = held
-		}
-		if held, ok := base.Next(n); ok {
-			first = min(first, held)
-		}
-		return first
-	}
-	for n := next(0); n.Offset() < size && err == nil; n = next(n + 1) {
+	for n := range disk.Held(base, overlay.Store, size) {
 		var hashes []page.Hash
 		hashes, err = overlay.Read(n, block)
 		_, rotten := errors.AsType[*store.RotError](err)
@@ -103,9 +94,11 @@ func (e Export) To(ctx context.Context, f *os.File) (got Exported, err error) {
 		if err == nil && !page.IsZero(block) {
 			_, err = f.WriteAt(block, n.Offset())
 		}
-		err = errors.Join(err, ctx.Err())
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return got, err
+		}
 	}
-	return got, errors.Join(err, f.Truncate(size))
+	return got, f.Truncate(size)
 }
 
 // openBase returns the blocks beneath the overlay. With a label they are always those of its layers, which go by their hashes.

@@ -14,6 +14,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/guest/process"
+	"github.com/driftdesk/driftdesk/internal/guest/qemu"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu/holder"
 	"github.com/driftdesk/driftdesk/internal/host/outbound"
 	"github.com/driftdesk/driftdesk/internal/net/resolve"
@@ -43,7 +44,7 @@ func (n *node) serveOutward(ctx context.Context, listener net.Listener) error {
 	var listed time.Time
 	return outbound.Serve(ctx, listener, outbound.Config{
 		Allow: n.cfg.GuestAllow, NameServers: n.cfg.GuestDNS, Log: n.log, Dial: outbound.Dialer.DialContext,
-		Uplink: n.mail.link.AdmitOutside, Exchange: n.mail.exchange,
+		Uplink: n.mail.link.AdmitOutside, Exchange: n.mail.exchange, NoOutward: qemu.NoOutward,
 		Confirm: func(ctx context.Context) bool {
 			confirmed, _ := loop.Await(ctx, n.site.Real, func(done func(bool, error)) { // an error confirms nothing
 				n.site.Agent.Confirm(func(confirmed bool) { done(confirmed, nil) })

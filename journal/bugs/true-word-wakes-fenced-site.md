@@ -15,4 +15,4 @@ The simulation showed two more forms: tokens worked again at a, and a desktop re
 
 **What is left.** [A site that was added behind the cut](unknown-site-outlives-those-that-are-off.md).
 
-**Tests.** `TestATrueWordWakesNoSiteThatHasBeenFenced` and `TestSitesThatAreAddedDuringACutOutnumberNoneThatIsOff`. `TestTheLossOfAStandbysSiteThatIsOffPausesNothingWhileTheRestAnswer` bounds the cost.
+**Tests.** `TestATrueWordWakesNoSiteThatHasBeenFenced` and `TestSitesThatAreAddedDuringACutOutnumberNoneThatIsOff`. `TestSitesThatAreOffBeforeTheirLeasesEndPauseNothing` bounds the cost.

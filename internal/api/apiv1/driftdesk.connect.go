@@ -243,6 +243,12 @@ const (
 	// DriftdeskServiceRecoverDesktopProcedure is the fully-qualified name of the DriftdeskService's
 	// RecoverDesktop RPC.
 	DriftdeskServiceRecoverDesktopProcedure = "/driftdesk.v1.DriftdeskService/RecoverDesktop"
+	// DriftdeskServicePlanCopyProcedure is the fully-qualified name of the DriftdeskService's PlanCopy
+	// RPC.
+	DriftdeskServicePlanCopyProcedure = "/driftdesk.v1.DriftdeskService/PlanCopy"
+	// DriftdeskServiceCopyCheckpointProcedure is the fully-qualified name of the DriftdeskService's
+	// CopyCheckpoint RPC.
+	DriftdeskServiceCopyCheckpointProcedure = "/driftdesk.v1.DriftdeskService/CopyCheckpoint"
 	// DriftdeskServiceRecoverSiteProcedure is the fully-qualified name of the DriftdeskService's
 	// RecoverSite RPC.
 	DriftdeskServiceRecoverSiteProcedure = "/driftdesk.v1.DriftdeskService/RecoverSite"
@@ -392,6 +398,10 @@ type DriftdeskServiceClient interface {
 	ListLostDesktops(context.Context, *ListLostDesktopsRequest) (*ListLostDesktopsResponse, error)
 	// Boots a lost desktop from a checkpoint, in a new epoch. Its memory is lost, and so is all that it wrote after the checkpoint.
 	RecoverDesktop(context.Context, *RecoverDesktopRequest) (*RecoverDesktopResponse, error)
+	// Finds the checkpoints from which a desktop of a silent or lost site could be copied, and refuses a copy that could not be made now.
+	PlanCopy(context.Context, *PlanCopyRequest) (*PlanCopyResponse, error)
+	// Makes a private image of a checkpoint, which stays as it is. The caller creates the copy on that image, and then removes the image's name.
+	CopyCheckpoint(context.Context, *CopyCheckpointRequest) (*CopyCheckpointResponse, error)
 	// Lets this node's site go on without the nodes that it is waiting for.
 	RecoverSite(context.Context, *RecoverSiteRequest) (*RecoverSiteResponse, error)
 }
@@ -827,6 +837,18 @@ func NewDriftdeskServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(driftdeskServiceMethods.ByName("RecoverDesktop")),
 			connect.WithClientOptions(opts...),
 		),
+		planCopy: connect.NewClient[PlanCopyRequest, PlanCopyResponse](
+			httpClient,
+			baseURL+DriftdeskServicePlanCopyProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("PlanCopy")),
+			connect.WithClientOptions(opts...),
+		),
+		copyCheckpoint: connect.NewClient[CopyCheckpointRequest, CopyCheckpointResponse](
+			httpClient,
+			baseURL+DriftdeskServiceCopyCheckpointProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("CopyCheckpoint")),
+			connect.WithClientOptions(opts...),
+		),
 		recoverSite: connect.NewClient[RecoverSiteRequest, RecoverSiteResponse](
 			httpClient,
 			baseURL+DriftdeskServiceRecoverSiteProcedure,
@@ -908,6 +930,8 @@ type driftdeskServiceClient struct {
 	recordSightings   *connect.Client[RecordSightingsRequest, RecordSightingsResponse]
 	listLostDesktops  *connect.Client[ListLostDesktopsRequest, ListLostDesktopsResponse]
 	recoverDesktop    *connect.Client[RecoverDesktopRequest, RecoverDesktopResponse]
+	planCopy          *connect.Client[PlanCopyRequest, PlanCopyResponse]
+	copyCheckpoint    *connect.Client[CopyCheckpointRequest, CopyCheckpointResponse]
 	recoverSite       *connect.Client[RecoverSiteRequest, RecoverSiteResponse]
 }
 
@@ -1517,6 +1541,24 @@ func (c *driftdeskServiceClient) RecoverDesktop(ctx context.Context, req *Recove
 	return nil, err
 }
 
+// PlanCopy calls driftdesk.v1.DriftdeskService.PlanCopy.
+func (c *driftdeskServiceClient) PlanCopy(ctx context.Context, req *PlanCopyRequest) (*PlanCopyResponse, error) {
+	response, err := c.planCopy.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CopyCheckpoint calls driftdesk.v1.DriftdeskService.CopyCheckpoint.
+func (c *driftdeskServiceClient) CopyCheckpoint(ctx context.Context, req *CopyCheckpointRequest) (*CopyCheckpointResponse, error) {
+	response, err := c.copyCheckpoint.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // RecoverSite calls driftdesk.v1.DriftdeskService.RecoverSite.
 func (c *driftdeskServiceClient) RecoverSite(ctx context.Context, req *RecoverSiteRequest) (*RecoverSiteResponse, error) {
 	response, err := c.recoverSite.CallUnary(ctx, connect.NewRequest(req))
@@ -1667,6 +1709,10 @@ type DriftdeskServiceHandler interface {
 	ListLostDesktops(context.Context, *ListLostDesktopsRequest) (*ListLostDesktopsResponse, error)
 	// Boots a lost desktop from a checkpoint, in a new epoch. Its memory is lost, and so is all that it wrote after the checkpoint.
 	RecoverDesktop(context.Context, *RecoverDesktopRequest) (*RecoverDesktopResponse, error)
+	// Finds the checkpoints from which a desktop of a silent or lost site could be copied, and refuses a copy that could not be made now.
+	PlanCopy(context.Context, *PlanCopyRequest) (*PlanCopyResponse, error)
+	// Makes a private image of a checkpoint, which stays as it is. The caller creates the copy on that image, and then removes the image's name.
+	CopyCheckpoint(context.Context, *CopyCheckpointRequest) (*CopyCheckpointResponse, error)
 	// Lets this node's site go on without the nodes that it is waiting for.
 	RecoverSite(context.Context, *RecoverSiteRequest) (*RecoverSiteResponse, error)
 }
@@ -2098,6 +2144,18 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 		connect.WithSchema(driftdeskServiceMethods.ByName("RecoverDesktop")),
 		connect.WithHandlerOptions(opts...),
 	)
+	driftdeskServicePlanCopyHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServicePlanCopyProcedure,
+		svc.PlanCopy,
+		connect.WithSchema(driftdeskServiceMethods.ByName("PlanCopy")),
+		connect.WithHandlerOptions(opts...),
+	)
+	driftdeskServiceCopyCheckpointHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServiceCopyCheckpointProcedure,
+		svc.CopyCheckpoint,
+		connect.WithSchema(driftdeskServiceMethods.ByName("CopyCheckpoint")),
+		connect.WithHandlerOptions(opts...),
+	)
 	driftdeskServiceRecoverSiteHandler := connect.NewUnaryHandlerSimple(
 		DriftdeskServiceRecoverSiteProcedure,
 		svc.RecoverSite,
@@ -2246,6 +2304,10 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 			driftdeskServiceListLostDesktopsHandler.ServeHTTP(w, r)
 		case DriftdeskServiceRecoverDesktopProcedure:
 			driftdeskServiceRecoverDesktopHandler.ServeHTTP(w, r)
+		case DriftdeskServicePlanCopyProcedure:
+			driftdeskServicePlanCopyHandler.ServeHTTP(w, r)
+		case DriftdeskServiceCopyCheckpointProcedure:
+			driftdeskServiceCopyCheckpointHandler.ServeHTTP(w, r)
 		case DriftdeskServiceRecoverSiteProcedure:
 			driftdeskServiceRecoverSiteHandler.ServeHTTP(w, r)
 		default:
@@ -2535,6 +2597,14 @@ func (UnimplementedDriftdeskServiceHandler) ListLostDesktops(context.Context, *L
 
 func (UnimplementedDriftdeskServiceHandler) RecoverDesktop(context.Context, *RecoverDesktopRequest) (*RecoverDesktopResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.RecoverDesktop is not implemented"))
+}
+
+func (UnimplementedDriftdeskServiceHandler) PlanCopy(context.Context, *PlanCopyRequest) (*PlanCopyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.PlanCopy is not implemented"))
+}
+
+func (UnimplementedDriftdeskServiceHandler) CopyCheckpoint(context.Context, *CopyCheckpointRequest) (*CopyCheckpointResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.CopyCheckpoint is not implemented"))
 }
 
 func (UnimplementedDriftdeskServiceHandler) RecoverSite(context.Context, *RecoverSiteRequest) (*RecoverSiteResponse, error) {

@@ -179,7 +179,7 @@ func (c *Client) repeat(ctx context.Context, attempt func(progressed func()) err
 			failingSince = time.Now()
 		}
 		failing := time.Since(failingSince)
-		if failing >= c.patience {
+		if failing >= c.patience || KeptOut(err) && ctx.Value(onlyAsking{}) != nil {
 			return err
 		}
 		if _, silent := detail[*apiv1.SiteSilent](err); silent && c.onSilence != nil && !c.onSilence(err) {

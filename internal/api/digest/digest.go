@@ -65,6 +65,8 @@ func About(request proto.Message) string {
 		return q.GetHeader().GetName()
 	case *apiv1.PushImageRequest, *apiv1.RemoveImageRequest, *apiv1.StackImageRequest:
 		return q.(interface{ GetName() string }).GetName()
+	case *apiv1.CopyCheckpointRequest:
+		return q.GetImage()
 	case *apiv1.RecoverDesktopRequest:
 		return fmt.Sprint(q.GetDesktop().GetName(), " ", q.GetDesktop().GetId(), " ", q.GetDiscard())
 	case *apiv1.RevokeTokensRequest, *apiv1.RecordRevocationRequest:

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 )
 
 const maxNamed = 8 // in one sentence
@@ -47,4 +48,16 @@ func (f Findings) Sentences() []string {
 		all = append(all, statement+": "+Enumerate(f[statement]))
 	}
 	return all
+}
+
+// Length gives a time to the hour if it is over a day, and otherwise to the minute or the second. It rounds down.
+func Length(d time.Duration) string {
+	const day = 24 * time.Hour
+	switch {
+	case d >= day:
+		return fmt.Sprintf("%dd%dh", d/day, d%day/time.Hour)
+	case d >= time.Hour:
+		return fmt.Sprintf("%dh%dm", d/time.Hour, d%time.Hour/time.Minute)
+	}
+	return d.Truncate(time.Second).String()
 }

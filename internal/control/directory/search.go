@@ -25,6 +25,7 @@ const (
 var (
 	ErrNotFound    = errors.New("does not exist")
 	ErrUnreachable = errors.New("cannot be reached")
+	ErrKeptOut     = errors.New("lets no user in until it has heard from the other sites, unless an admin there runs 'driftdesk site recover'")
 )
 
 // A search's messages. Any node answers for its site.
@@ -61,6 +62,9 @@ type (
 		Node     cluster.Node    `cbor:",omitempty"`
 		Standing ledger.Standing `cbor:",omitempty"`
 		Hostless bool            `cbor:",omitempty"` // no node that is up has begun its epoch, so its disk may be lost
+
+		// KeptOut means that the desktop lists the token, and that its site cannot tell whether others have ended it (R13, N7).
+		KeptOut bool `cbor:",omitempty"`
 
 		// Held means that its site may have been restored, so that it may have setbacks which it does not know of yet (N5).
 		Held        bool               `cbor:",omitempty"`
@@ -112,7 +116,8 @@ func (d *Directory) locate(q Locate) Located {
 		l.Sighting = twin
 		return l
 	}
-	if rec.Undecided(q.Token) || d.node.State().Suspends(rec, q.Token) || d.port.ShutsOut(rec, q.Token) { // so the search goes on, until a verdict or other sites' word has come
+	l.KeptOut = d.node.State().Suspends(rec, q.Token) || d.port.ShutsOut(rec, q.Token)
+	if rec.Undecided(q.Token) || l.KeptOut { // so the search goes on, until a verdict or other sites' word has come
 		return l
 	}
 	l.Standing, l.Hostless = rec.Standing(q.Token), !d.node.State().Live(rec.Host) || rec.Revoked || !rec.Started
@@ -191,6 +196,9 @@ func (s *search) repeat() {
 	switch s.turn++; {
 	case s.directory.searches[s.query.Search] != s:
 		return
+	case s.turn > giveUpAfter && s.latest.KeptOut:
+		s.end(Located{}, fmt.Errorf("desktop %s %w, since its site, %s, %w", s.query.Name, ErrUnreachable, s.latest.Site, ErrKeptOut))
+		return
 	case s.turn > giveUpAfter && s.latest.Exists:
 		s.end(Located{}, fmt.Errorf("desktop %s was last seen at site %s, which %w", s.query.Name, s.latest.Site, ErrUnreachable))
 		return
@@ -221,7 +229,7 @@ func (s *search) answered(l Located) {
 		s.end(Located{}, fmt.Errorf("desktop %s %w unless it is recovered, since its site %s was %w: see 'driftdesk desktop recover'", s.query.Name, ErrNotFound, l.Site, ledger.ErrLost))
 	case l.Final:
 		s.end(Located{}, fmt.Errorf("desktop %s %w", s.query.Name, ErrNotFound))
-	case l.Epoch > 0:
+	case l.Epoch > s.latest.Epoch || l.Epoch > 0 && !s.latest.KeptOut:
 		s.latest = l
 	}
 }

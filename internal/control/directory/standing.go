@@ -71,6 +71,9 @@ type (
 
 		// Presumed are the losses that the site which asks has only taken over, as a new one does. For those, what the other presumes will do.
 		Presumed []cluster.Site `cbor:",omitempty"`
+
+		// Off, in a request for a lease, are the lost sites that may be on. The grant says which of them an operator has said to be off.
+		Off []cluster.Site `cbor:",omitempty"`
 	}
 
 	// NotLost answers.

@@ -26,4 +26,5 @@ var commands = wire.NewUnion(map[byte]any{
 	180: OweMismatch{}, 181: MismatchDelivered{}, 182: LearnUsers{}, 183: UsersDelivered{}, 184: RetellUsers{}, 185: BarCredentials{},
 	195: SetDetours{},
 	200: EndSiteLease{}, 201: BoundSiteLeases{}, 202: WaiveSiteLease{}, 203: GiveUpCutover{}, 204: NoteHeeding{}, 205: SwitchedOff{},
+	234: CountLease{}, 235: NoteLessee{},
 })

@@ -1,11 +1,11 @@
 package ledger
 
 import (
-	"fmt"
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
-	"github.com/driftdesk/driftdesk/internal/base/prose"
 )
 
 // A lost site may only be cut off. It is fenced once it is sure to run no desktop that others could boot (R11, R12).
@@ -19,6 +19,9 @@ func (t *txn) awaitLease(lost cluster.Site) {
 	l.Running, l.Unfenced = append(slices.Clip(l.Running), lost), false
 	if !t.Directory.Founded {
 		l.Presumed = append(slices.Clip(l.Presumed), lost)
+	}
+	if t.ListsLessees() && !slices.Contains(l.Lessees, lost) {
+		l.Left = with(maps.Clone(l.Left), lost, 0)
 	}
 	if t.Directory.Review.Discredited() { // the restore may have undone sites that keep it running
 		l.Heeding = Except(l.Heeding, lost)
@@ -44,18 +47,6 @@ func (s *State) Contenders() []cluster.Site { return Except(s.SiteLeases.Running
 // Heedless returns those of the sites that have not shown that they wait for a fence. They may run an earlier release.
 func (s *State) Heedless(sites ...cluster.Site) []cluster.Site {
 	return Except(Except(sites, s.Site), s.SiteLeases.Heeding...)
-}
-
-// FencesFor reports whether this site must hold back a recovery at another, which might boot the desktop at once.
-func (s *State) FencesFor(site cluster.Site) bool { return s.LostMayRun() && len(s.Heedless(site)) > 0 }
-
-// ErrIfUnfenced says why no wait will fence the lost sites, if none will.
-func (s *State) ErrIfUnfenced() error {
-	if !s.SiteLeases.Unfenced {
-		return nil
-	}
-	return fmt.Errorf("no lost desktop is recovered or resumed, since it may still run at %s: no lease stops lost sites that are as many as the others that they know of, or that run an earlier release; "+
-		"switch each off, and then run 'driftdesk site declare-lost SITE --switched-off'", prose.Enumerate(s.Contenders()))
 }
 
 // NoteHeeding adds to SiteLeases.Heeding.
@@ -87,15 +78,40 @@ func (c SwitchedOff) apply(t *txn) error {
 	return nil
 }
 
+// CountLease lowers what is Left of a lost site's lease.
+type CountLease struct {
+	Site cluster.Site
+	Left time.Duration
+}
+
+func (CountLease) needs() int { return Version6 }
+
+func (c CountLease) apply(t *txn) error {
+	l := &t.SiteLeases
+	if left, counted := l.Left[c.Site]; !slices.Contains(l.Running, c.Site) || counted && left <= c.Left {
+		return ErrStale
+	}
+	l.Left = with(maps.Clone(l.Left), c.Site, c.Left)
+	return nil
+}
+
 // EndSiteLease is the leader's word that every lease has run out which a site that is left has granted to a lost one, or to those lost before it.
 type EndSiteLease struct {
 	Site cluster.Site
 
 	// Unfenced, unless it is zero, is how many Contenders there were, and means that they may run all the same.
 	Unfenced int `cbor:",omitempty"`
+
+	// Lapsed means that enough of their leases to this site have run out for them to have fenced it first.
+	Lapsed bool `cbor:",omitempty"`
 }
 
-func (EndSiteLease) needs() int { return Version5 }
+func (c EndSiteLease) needs() int {
+	if c.Lapsed {
+		return Version6
+	}
+	return Version5
+}
 
 func (c EndSiteLease) apply(t *txn) error {
 	l := &t.SiteLeases
@@ -103,7 +119,10 @@ func (c EndSiteLease) apply(t *txn) error {
 		return ErrStale
 	}
 	if l.Unfenced = c.Unfenced != 0; !l.Unfenced {
-		l.Running = nil
+		if c.Lapsed && !l.Waived {
+			l.Unheard = slices.Concat(l.Unheard, l.Running)
+		}
+		l.Running, l.Left = nil, nil
 	}
 	return nil
 }

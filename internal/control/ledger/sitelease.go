@@ -27,6 +27,17 @@ type SiteLeases struct {
 
 	// Waived is an operator's word that this site has not been declared lost. It lasts until the site has heard from the others.
 	Waived bool `cbor:",omitempty"`
+
+	// Left bounds, for some of Running, how long this site's own leases could still run when that was recorded. So the wait outlasts its daemons.
+	Left map[cluster.Site]time.Duration `cbor:",omitempty"`
+
+	// Lessees are the sites that have had a lease from this one while it ListsLessees. Listed means that it granted none before Version6.
+	Lessees []cluster.Site `cbor:",omitempty"`
+	Listed  bool           `cbor:",omitempty"`
+
+	// Unheard are lost sites that are off, and that may have fenced this one first, and passed its desktops to a site that it does not know.
+	// No majority stands in for their leases until an operator waives them.
+	Unheard []cluster.Site `cbor:",omitempty"`
 }
 
 // Rivals returns those of a desktop's standbys whose sites could boot it, or have, if they declared this one lost. With none it needs no site lease.
@@ -39,7 +50,7 @@ func (s *State) Rivals(standbys []cluster.Site) []cluster.Site {
 		unfenced = nil
 	}
 	return slices.DeleteFunc(slices.Clone(standbys), func(site cluster.Site) bool {
-		return site == s.Site || s.LostSites[site] && !slices.Contains(unfenced, site)
+		return site == s.Site || s.LostSites[site] && !slices.Contains(unfenced, site) && !slices.Contains(s.SiteLeases.Unheard, site)
 	})
 }
 
@@ -96,7 +107,27 @@ func (c BoundSiteLeases) apply(t *txn) error {
 	if err := t.errIfLate(c.Look); err != nil {
 		return err
 	}
-	t.SiteLeases.Longest = c.Longest
+	l := &t.SiteLeases
+	l.Longest, l.Listed = c.Longest, l.Listed || l.Longest == 0 && t.Version >= Version6
+	return nil
+}
+
+// ListsLessees reports whether the site is new, and knows all that have had its lease. It need not wait out any other that it learns to be lost.
+func (s *State) ListsLessees() bool {
+	l := s.SiteLeases
+	return s.Version >= Version6 && (l.Listed || l.Longest == 0) && !s.Directory.Founded && s.Directory.Review.Round == 0 && !s.Directory.Review.Old
+}
+
+// NoteLessee adds to Lessees.
+type NoteLessee struct{ Site cluster.Site }
+
+func (NoteLessee) needs() int { return Version6 }
+
+func (c NoteLessee) apply(t *txn) error {
+	if slices.Contains(t.SiteLeases.Lessees, c.Site) {
+		return ErrStale
+	}
+	t.SiteLeases.Lessees = append(slices.Clip(t.SiteLeases.Lessees), c.Site)
 	return nil
 }
 
@@ -109,6 +140,6 @@ func (c WaiveSiteLease) apply(t *txn) error {
 	if c.End && !t.SiteLeases.Waived {
 		return ErrStale
 	}
-	t.SiteLeases.Waived = !c.End
+	t.SiteLeases.Waived, t.SiteLeases.Unheard = !c.End, nil
 	return nil
 }

@@ -104,26 +104,27 @@ func LoseNode(state *ledger.State, node cluster.Node, look ledger.Look) (ledger.
 }
 
 // PlanSiteLoss says what it does in any cluster to declare a site lost, and perhaps off. Each of the others adds its PlanStranded.
-func PlanSiteLoss(state *ledger.State, lost cluster.Site, off bool) Plan {
-	p := newPlan()
+// Without that word it refuses a loss that no wait would fence, since the sites that are left would pause when their own leases ended (R12).
+func PlanSiteLoss(state *ledger.State, lost cluster.Site, off bool) (p Plan, refusal error) {
+	p = newPlan()
 	p.Risks.Add(riskSite)
 	p.Say("no other site hears from %s again", lost)
-	on, left := append(ledger.Except(state.SiteLeases.Running, lost), lost), ledger.Except(state.Directory.Sites, lost)
-	switch {
-	case off || slices.Contains(state.SiteLeases.Off, lost) || state.Version < ledger.Version5:
-		p.Say("%s must be switched off, and stay so, or its desktops may run twice", lost)
-	case len(state.Heedless(left...)) > 0:
-		p.Say("%s must be switched off, and stay so, or its desktops may run twice, since %s may run an earlier release; say that it is with --switched-off", lost, prose.Enumerate(state.Heedless(left...)))
-	case len(on) > 1 && len(on) >= len(left):
-		p.Say("%s could keep each other running, so nothing is recovered until you have switched them off, and said so with --switched-off", prose.Enumerate(on))
+	unfenced, left := append(ledger.Except(state.SiteLeases.Running, lost), lost), ledger.Except(state.Directory.Sites, lost)
+	switch waits := "none of its desktops boots elsewhere until its lease has run out, or you say with --switched-off that it is off"; {
+	case off || slices.Contains(state.SiteLeases.Off, lost):
+		p.Say("%s must be switched off, and so must any site that was added while it was cut off, or its desktops may run twice", lost)
+	case len(unfenced) > 1 && len(unfenced) >= len(left) && !state.LostSites[lost]:
+		refusal = refuse("%s are at least half of the sites, so they may be running on without the rest, and no wait would change that: switch them off, "+
+			"and declare each lost with --switched-off; or leave them as they are, and boot copies with 'driftdesk desktop recover NAME --as NEW'", prose.Enumerate(unfenced))
+		p.Say("it is refused as it stands, since %v", refusal)
 	case len(left) == 1:
-		p.Say("if it is only cut off, none of its desktops boots here until it has paused them, unless somebody there declares %s lost", state.Site)
+		p.Say("%s; do not declare %s lost there, or both may run them", waits, state.Site)
 	default:
-		p.Say("if it is only cut off, none of its desktops boots elsewhere until it has paused them")
+		p.Say("%s", waits)
 	}
 	p.Say("every desktop at %s loses its memory; 'driftdesk desktop recover' can then boot those that have a checkpoint, as their disks were at that time", lost)
 	p.Say("a desktop that has a standby keeps its name until it is recovered or discarded, and any other is lost for good")
-	return p
+	return p, refusal
 }
 
 // GiveUp adds a lost site's desktops to its plan.

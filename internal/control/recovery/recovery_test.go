@@ -89,29 +89,12 @@ func TestThePlanOfASecondLossSaysThatTheLostSitesMustBeOff(t *testing.T) {
 	state := ledger.NewState("c")
 	state.Version, state.Directory.Sites = ledger.Version5, []cluster.Site{"b", "c", "d"}
 	state.SiteLeases.Heeding = []cluster.Site{"b", "d"}
-	said := func(off bool) string { return strings.Join(PlanSiteLoss(state, "b", off).Consequences, "\n") }
-	require.NotContains(t, said(false), "switched")
+	_, err := PlanSiteLoss(state, "b", false)
+	require.NoError(t, err)
 	state.LostSites["a"], state.SiteLeases.Running = true, []cluster.Site{"a"}
-	require.Contains(t, said(false), "keep each other running, so nothing is recovered until you have switched them off")
-	require.Contains(t, said(true), "b must be switched off")
-}
-
-func TestThePlanPromisesNoFenceThatASurvivorMayIgnore(t *testing.T) {
-	state := ledger.NewState("a")
-	state.Version, state.Directory.Sites = ledger.Version5, []cluster.Site{"a", "b", "c"}
-	said := func() string { return strings.Join(PlanSiteLoss(state, "c", false).Consequences, "\n") }
-	require.Contains(t, said(), "c must be switched off")
-	require.NotContains(t, said(), "until it has paused them")
-	state.SiteLeases.Heeding = []cluster.Site{"b"}
-	require.Contains(t, said(), "until it has paused them")
-}
-
-func TestNoRecoveryIsPassedToASiteThatMayIgnoreTheFence(t *testing.T) {
-	state := ledger.NewState("a")
-	state.SiteLeases = ledger.SiteLeases{Running: []cluster.Site{"c"}, Heeding: []cluster.Site{"d"}}
-	require.True(t, state.FencesFor("b"))
-	require.False(t, state.FencesFor("a"))
-	require.False(t, state.FencesFor("d"))
-	state.SiteLeases.Running = nil
-	require.False(t, state.FencesFor("b"))
+	_, err = PlanSiteLoss(state, "b", false)
+	require.ErrorContains(t, err, "declare each lost with --switched-off")
+	p, err := PlanSiteLoss(state, "b", true)
+	require.NoError(t, err)
+	require.Contains(t, strings.Join(p.Consequences, "\n"), "b must be switched off")
 }

@@ -138,12 +138,7 @@ func PlanVouch(state *ledger.State) (p Plan, waits bool, _ error) {
 	}
 	p.Risks.Add("review", review.Round)
 	silent := prose.Enumerate(state.Directory.Awaited)
-	if state.Version >= ledger.Version5 {
-		p.Say("desktops boot, and their users are let in, though %s has not answered since the site restarted; none can leave yet", silent)
-		p.Say("if the site's ledger has gone back after all, a desktop that had since moved to %s runs twice until that answers, as may those of a site that was declared lost since, and ended tokens work until then", silent)
-		return p, true, nil
-	}
-	p.Say("desktops may leave the site, and names are granted, though %s has not answered since the site restarted", silent)
-	p.Say("if the site's disks were restored from a backup after all, a desktop that had since moved to %s may come to run twice for good", silent)
+	p.Say("desktops boot, and their users are let in, though %s has not answered since the site restarted; none can leave yet", silent)
+	p.Say("if the site's ledger has gone back after all, a desktop that had since moved to %s runs twice until that answers, as may those of a site that was declared lost since, and ended tokens work until then", silent)
 	return p, true, nil
 }

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -22,8 +23,12 @@ func (p *Plan) Waive(state *ledger.State, cutOff, shutsOut func(*ledger.Desktop)
 			found.Add("these let their users in without word from the other sites, even by tokens that those have revoked", name)
 		}
 	}
-	if len(found) > 0 {
+	said := found.Sentences()
+	if unheard := state.SiteLeases.Unheard; len(unheard) > 0 {
+		said = append(said, fmt.Sprintf("desktops run twice if %s had recovered them, and moved them to a new site that is still on", prose.Enumerate(unheard)))
+	}
+	if len(said) > 0 {
 		p.Risks.Add(RiskUnleased)
-		p.Consequences = append(slices.DeleteFunc(p.Consequences, func(c string) bool { return strings.HasPrefix(c, "none:") }), found.Sentences()...)
+		p.Consequences = append(slices.DeleteFunc(p.Consequences, func(c string) bool { return strings.HasPrefix(c, "none:") }), said...)
 	}
 }

@@ -106,7 +106,8 @@ func Open(cfg Config) (*Agent, error) {
 	a.uplink.Store(new(ledger.Uplink))
 	a.copying, a.tidying = replica.Throttle{Loop: cfg.Loop, Rest: cfg.Rest, Cutover: a.anyCutover}, replica.Throttle{Loop: cfg.Loop, Rest: cfg.Rest}
 	a.failureDetector.a = a
-	a.siteLeases, a.grantor = sitelease.NewHolder(a.node, siteLeasePort{a}, cfg.SiteLease), sitelease.NewGrantor(a.node, siteLeasePort{a}, cfg.SiteLease)
+	a.siteLeases = sitelease.NewHolder(a.node, siteLeasePort{a}, cfg.SiteLease)
+	a.grantor = sitelease.NewGrantor(a.siteLeases)
 	a.orderRunner = newOrderRunner(a)
 	a.voucher = vouch.New(a.node, a.Votes, a.refresh)
 	a.guard, a.chimes = access.New(a.node, guardPort{a}, access.Config{Outbox: a.outbox, FS: cfg.SpillFS, AgesPath: path.Join(cfg.MarkDir, "ages")}), chimes{}

@@ -3,6 +3,7 @@ package site
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -25,12 +26,20 @@ func (d *desktop) cutOff() bool { return d.agent.CutOff(d.record) }
 // ShutsOut reports whether a desktop's user waits for that lease (R13), and not just because the daemon is starting.
 func (a *Agent) ShutsOut(d *ledger.Desktop) bool {
 	settled := a.Current() && a.siteLeases.Asking() > recovery.StuckAfter
-	return settled && d.InUse() && slices.ContainsFunc(d.Unrevoked(), func(id pki.TokenID) bool { return a.shutsOut(d, id) })
+	return settled && !a.siteLeases.Informed() && d.InUse() && slices.ContainsFunc(d.Unrevoked(), func(id pki.TokenID) bool { return a.shutsOut(d, id) })
 }
 
 func (a *Agent) shutsOut(d *ledger.Desktop, id pki.TokenID) bool {
 	return !a.siteLeases.Informed() && a.ledger.NeedsSiteLease(d, id)
 }
+
+// LeaseWanes is sitelease.Holder.Waning.
+func (a *Agent) LeaseWanes() (silent []cluster.Site, left time.Duration) {
+	return a.siteLeases.Waning()
+}
+
+// LeaseLeft returns the longest that this site may yet wait for the leases that it has granted to lost ones (R11).
+func (a *Agent) LeaseLeft() time.Duration { return a.grantor.Left(a.ledger.SiteLeases.Running) }
 
 // wordAwaited names what such a desktop waits for.
 func (a *Agent) wordAwaited() string {

@@ -1,7 +1,6 @@
 package sitelease
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -12,6 +11,14 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/port"
 )
 
+const (
+	// version5Lease is what a daemon of protocol version 5 grants by default. No word that a site is off ends such a daemon's wait.
+	version5Lease = time.Minute
+
+	// The ledger is told what is left of a lost site's lease whenever this much more has gone. So much may be waited again after a restart.
+	countEvery = 10 * time.Minute
+)
+
 // A Grantor is a node's part in the leases that its site grants. Its methods are called on the loop.
 //
 // Only the leader grants one, after a read barrier that follows the question. So every lease was asked for before its holder's loss
@@ -20,17 +27,18 @@ type Grantor struct {
 	node   *port.Node
 	port   Port
 	length time.Duration
+	holder *Holder
 
-	term    uint64     // the latest in which this node has led a ledger that records leases
+	term    uint64     // the latest in which this node has led
 	since   clock.Time // when it began to
 	granted map[cluster.Site]clock.Time
-	lost    map[cluster.Site]clock.Time // when this node first saw each loss
+	lost    map[cluster.Site]clock.Time // by when each lost site's leases have run out, from what this node has seen in the ledger
 	poll    poll
 }
 
-// NewGrantor returns a grantor of leases of the given length.
-func NewGrantor(node *port.Node, p Port, length time.Duration) *Grantor {
-	return &Grantor{node: node, port: p, length: length, granted: map[cluster.Site]clock.Time{}, lost: map[cluster.Site]clock.Time{}}
+// NewGrantor returns the grantor of a holder's node, whose leases are as long as those that it takes.
+func NewGrantor(h *Holder) *Grantor {
+	return &Grantor{node: h.node, port: h.port, length: h.length, holder: h, granted: map[cluster.Site]clock.Time{}, lost: map[cluster.Site]clock.Time{}}
 }
 
 // Asked takes another site's request for a lease, or its poll. It goes to the leader and back through the node that was asked, since the leader may be off the WAN.
@@ -38,17 +46,14 @@ func (g *Grantor) Asked(from cluster.Node, q directory.AmILost) {
 	local, leader := from.Site() == g.node.Site(), g.port.Leader()
 	switch {
 	case !g.node.Current() || !local && q.For != from:
-	case g.node.State().Version < ledger.Version5 && !local:
-		g.node.Send(from, directory.NotLost{Nonce: q.Nonce, Strangers: g.node.State().Strangers()})
 	case g.leads() && len(q.Ended) > 0:
 		if g.ended(q.Ended) {
 			g.node.Send(from, testimony(g.node.State(), q))
 		}
 	case g.leads():
 		g.port.Refresh(func(fresh bool) {
-			if state := g.node.State(); fresh && g.leads() && slices.Contains(state.Directory.Sites, q.For.Site()) && !state.MayHaveLost(q.For.Site()) {
-				g.granted[q.For.Site()] = g.node.Now()
-				g.node.Send(from, directory.NotLost{Nonce: q.Nonce, For: q.For, Lease: min(g.length, state.SiteLeases.Longest), Owes: state.Revoked.Owes(q.For.Site()), Strangers: state.Strangers()})
+			if fresh {
+				g.grant(from, q)
 			}
 		})
 	case !local && leader != "":
@@ -56,17 +61,40 @@ func (g *Grantor) Asked(from cluster.Node, q directory.AmILost) {
 	}
 }
 
-// Answered takes another site's answer to a poll, or the leader's to a request that came through this node.
+func (g *Grantor) grant(through cluster.Node, q directory.AmILost) {
+	state, site := g.node.State(), q.For.Site()
+	switch leases := state.SiteLeases; {
+	case !g.leads() || !slices.Contains(state.Directory.Sites, site) || state.MayHaveLost(site):
+	case state.ListsLessees() && !slices.Contains(leases.Lessees, site):
+		port.ProposeOnce(g.node, ledger.NoteLessee{Site: site}, nil)
+	default:
+		g.granted[site] = g.node.Now()
+		g.node.Send(through, directory.NotLost{
+			Nonce: q.Nonce, For: q.For, Lease: min(g.length, leases.Longest), Owes: state.Revoked.Owes(site), Strangers: state.Strangers(),
+			Off: ledger.Except(q.Off, ledger.Except(q.Off, leases.Off...)...),
+		})
+	}
+}
+
+// Answered takes another site's grant or its answer to a poll, or the leader's to a request that came through this node.
 func (g *Grantor) Answered(from cluster.Node, answer directory.NotLost) {
-	if from.Site() == g.node.Site() && answer.For != "" && answer.For.Site() != g.node.Site() {
+	switch {
+	case answer.For == "":
+	case from.Site() == g.node.Site() && answer.For.Site() != g.node.Site():
 		g.node.Send(answer.For, answer)
-	} else if answer.Nonce == g.poll.nonce && len(g.poll.about) > 0 {
-		g.polled(from.Site(), answer)
+	case answer.Nonce == g.poll.nonce && len(g.poll.about) > 0:
+		g.poll.answers[from.Site()] = answer
+	case g.node.Current():
+		for _, site := range g.node.State().Contenders() {
+			if slices.Contains(answer.Off, site) {
+				port.ProposeOnce(g.node, ledger.SwitchedOff{Site: site}, nil)
+			}
+		}
 	}
 }
 
 func (g *Grantor) leads() bool {
-	if !g.node.Leading() || g.node.State().Version < ledger.Version5 {
+	if !g.node.Leading() {
 		return false
 	}
 	if term := g.port.Term(); term != g.term {
@@ -75,37 +103,65 @@ func (g *Grantor) leads() bool {
 	return true
 }
 
-// over reports whether any lease that was asked for by the given time has run out.
-func (g *Grantor) over(asked clock.Time) bool {
+// longest returns how long any lease may run after it was asked for, by this node's clock. A restore may have lowered the ledger's figure.
+func (g *Grantor) longest() time.Duration {
 	longest := max(g.node.State().SiteLeases.Longest, g.length)
-	return g.node.Now().Sub(asked) > longest+drift(longest)
+	return longest + drift(longest)
 }
 
-// ended reports, at the leader, whether the sites are lost and hold no lease from this one.
-func (g *Grantor) ended(sites []cluster.Site) bool {
-	state := g.node.State()
-	return !slices.ContainsFunc(sites, func(site cluster.Site) bool {
-		if !slices.Contains(state.SiteLeases.Running, site) {
-			return !state.LostSites[site]
-		}
-		lost, seen := g.lost[site]
-		return !seen || !g.over(min(lost, max(g.since, g.granted[site])))
-	})
-}
-
-// Follow is called several times a second while the node is current. It tells the ledger of the leases that have run out, and of a change in their length.
-func (g *Grantor) Follow() {
-	leases := g.node.State().SiteLeases
-	for _, site := range leases.Running {
-		g.lost[site] = cmp.Or(g.lost[site], g.node.Now())
+// recorded returns the most that the ledger allows to be left of a lost site's leases.
+func (g *Grantor) recorded(site cluster.Site) time.Duration {
+	if left, counted := g.node.State().SiteLeases.Left[site]; counted {
+		return left
 	}
-	if !g.leads() {
+	return g.longest()
+}
+
+// Left returns how long the leases that this site has granted to some lost ones may still run. One that is off has lost them with its memory.
+func (g *Grantor) Left(sites []cluster.Site) (left time.Duration) {
+	now := g.node.Now()
+	for _, site := range g.node.State().Contenders() {
+		if !slices.Contains(sites, site) {
+			continue
+		}
+		end := now.Add(g.recorded(site))
+		if seen, ok := g.lost[site]; ok {
+			end = min(end, seen)
+		}
+		if g.lost[site] = end; g.leads() {
+			end = min(end, max(g.since, g.granted[site]).Add(g.longest()))
+		}
+		left = max(left, end.Sub(now))
+	}
+	return left
+}
+
+// ended reports whether the sites are lost and hold no lease from this one.
+func (g *Grantor) ended(sites []cluster.Site) bool {
+	return !slices.ContainsFunc(sites, func(site cluster.Site) bool { return !g.node.State().LostSites[site] }) && g.Left(sites) == 0
+}
+
+// Follow is called several times a second while the node is current. It tells the ledger how the lost sites' leases run out, and of a change in their length.
+func (g *Grantor) Follow() {
+	state := g.node.State()
+	leases, leads := state.SiteLeases, g.leads()
+	for _, site := range state.Contenders() {
+		left := g.Left([]cluster.Site{site})
+		if left = (left + countEvery - 1).Truncate(countEvery); leads && left < g.recorded(site) && state.Version >= ledger.Version6 {
+			port.ProposeOnce(g.node, ledger.CountLease{Site: site, Left: left}, nil)
+		}
+	}
+	if !leads {
 		return
 	}
 	if len(leases.Running) > 0 && g.ended(leases.Running) {
 		g.canvass(leases.Running)
 	}
-	if g.length > leases.Longest || g.length < leases.Longest && g.over(g.since) {
-		port.ProposeOnce(g.node, ledger.BoundSiteLeases{Longest: g.length, Look: ledger.Look{Term: g.term}}, nil)
+	length := g.length
+	if state.Version < ledger.Version6 { // so the site can go back to the earlier release
+		length = min(length, max(leases.Longest, version5Lease))
+	}
+	if length > leases.Longest || length < leases.Longest && g.node.Now().Sub(g.since) > g.longest() {
+		port.ProposeOnce(g.node, ledger.BoundSiteLeases{Longest: length, Look: ledger.Look{Term: g.term}}, nil)
 	}
 }

@@ -20,9 +20,10 @@ const (
 	// keptRounds is how many of them may be answered.
 	keptRounds = 16
 
-	// The leader renews a lease once this part of it has gone. The other nodes ask for themselves only if it fails to.
+	// The leader renews a lease once this part of it has gone, or of a minute if that is less. The other nodes ask for themselves only if it fails to.
 	leaderPart = 12
 	othersPart = 3
+	pacedAs    = time.Minute
 
 	// waiverRounds gives every node the time to learn of the leases before it needs them again.
 	waiverRounds = 5
@@ -85,10 +86,10 @@ func (h *Holder) ask() {
 		if site == h.node.Site() || h.node.State().LostSites[site] {
 			continue
 		}
-		if others++; !h.fresh(h.told[site], part) || h.unnoted(site) || h.behind[site] {
-			h.node.SendSite(site, h.turn, directory.AmILost{Nonce: r.nonce, For: self})
+		if others++; !h.fresh(site, part) || h.unnoted(site) || h.behind[site] {
+			h.node.SendSite(site, h.turn, directory.AmILost{Nonce: r.nonce, For: self, Off: h.node.State().Contenders()})
 		}
-		lacking = lacking || !h.fresh(h.told[site], othersPart)
+		lacking = lacking || !h.fresh(site, othersPart)
 	}
 	for _, n := range h.node.Roster.Nodes(h.node.Site()) {
 		if n != self && others > 0 && (lacking || n == leader) {
@@ -102,8 +103,7 @@ func (h *Holder) ask() {
 
 // unnoted reports whether this node leads a ledger that has yet to record that a site heeds this one.
 func (h *Holder) unnoted(site cluster.Site) bool {
-	state := h.node.State()
-	return h.node.Leading() && state.Version >= ledger.Version5 && !slices.Contains(state.SiteLeases.Heeding, site)
+	return h.node.Leading() && !slices.Contains(h.node.State().SiteLeases.Heeding, site)
 }
 
 func (h *Holder) noteHeeding() {
@@ -113,9 +113,15 @@ func (h *Holder) noteHeeding() {
 	}
 }
 
-// fresh reports whether less than a part of a lease has gone.
-func (h *Holder) fresh(end clock.Time, part time.Duration) bool {
-	return end >= h.node.Now().Add(h.length-h.length/part)
+// fresh reports whether a site's lease is not due for renewal. One that lets no user in is due at once.
+func (h *Holder) fresh(site cluster.Site, part time.Duration) bool {
+	return h.told[site] >= h.ends[site].Add(-askEvery) && h.node.Now() < h.due(site, part)
+}
+
+// due returns when a part of a site's lease has gone.
+func (h *Holder) due(site cluster.Site, part time.Duration) clock.Time {
+	renewed := h.renewed[site]
+	return renewed.Add(min(h.ends[site].Sub(renewed), pacedAs) / part)
 }
 
 // endWaiver takes leases of any length for contact, since a waiver is offered only once most sites' have run out.
@@ -143,28 +149,38 @@ func (h *Holder) Receive(from cluster.Node, msg any) {
 				h.heeding = append(ledger.Except(h.heeding, from.Site()), from.Site())
 			}
 		}
-	case Held:
+	case Held: // with nothing off for drift: at any moment some node's clock counts it down, and its grantor allows for the slowest
 		for site, left := range msg.Left {
 			if local {
-				h.take(msg.Nonce, site, left-drift(left), msg.Age[site], nil, false)
+				h.take(msg.Nonce, site, left, msg.Age[site], msg.Strangers[site], false)
 			}
 			if told := msg.Told[site]; local && told > 0 {
-				h.take(msg.Nonce, site, told-drift(told), msg.Age[site], nil, true)
+				h.take(msg.Nonce, site, told, msg.Age[site], msg.Strangers[site], true)
 			}
 		}
 	case Ask:
 		h.urged = h.urged || local && msg.Renew
-		held := Held{msg.Nonce, map[cluster.Site]time.Duration{}, map[cluster.Site]time.Duration{}, map[cluster.Site]time.Duration{}}
-		for site, end := range h.ends {
-			if left := end.Sub(h.node.Now()); left > 0 && len(h.strangers[site]) == 0 {
-				held.Left[site], held.Told[site] = left, max(h.told[site].Sub(h.node.Now()), 0)
-				held.Age[site] = h.node.Now().Sub(h.renewed[site])
-			}
-		}
-		if local && len(held.Left) > 0 {
+		if held := h.held(msg.Nonce); local && len(held.Left) > 0 {
 			h.node.Send(from, held)
 		}
 	}
+}
+
+// held returns the answer to a neighbour's Ask.
+func (h *Holder) held(nonce uint64) Held {
+	type lengths = map[cluster.Site]time.Duration
+	now, held := h.node.Now(), Held{nonce, lengths{}, lengths{}, lengths{}, map[cluster.Site][]cluster.Site{}}
+	for site, end := range h.ends {
+		strangers := h.strangers[site]
+		if end <= now || len(strangers) > 0 && h.node.State().Version < ledger.Version6 {
+			continue
+		}
+		held.Left[site], held.Told[site], held.Age[site] = end.Sub(now), max(h.told[site].Sub(now), 0), now.Sub(h.renewed[site])
+		if len(strangers) > 0 {
+			held.Strangers[site] = strangers
+		}
+	}
+	return held
 }
 
 func (h *Holder) take(nonce uint64, from cluster.Site, length, age time.Duration, strangers []cluster.Site, told bool) {
@@ -176,7 +192,9 @@ func (h *Holder) take(nonce uint64, from cluster.Site, length, age time.Duration
 		strangers = ledger.Except(strangers, ledger.Except(strangers, earlier...)...)
 	}
 	end := h.rounds[i].at.Add(min(length, h.length))
-	h.renewed[from] = max(h.renewed[from], h.rounds[i].at.Add(-age))
+	if last, held := h.renewed[from]; !held || last < h.rounds[i].at.Add(-age) { // which may be before the machine booted
+		h.renewed[from] = h.rounds[i].at.Add(-age)
+	}
 	h.ends[from], h.strangers[from] = max(h.ends[from], end), strangers
 	if told {
 		h.told[from] = max(h.told[from], end)
@@ -201,29 +219,25 @@ func (h *Holder) Informed() bool {
 // Asking returns for how long the daemon has been asking for leases.
 func (h *Holder) Asking() time.Duration { return h.node.Now().Sub(h.started) }
 
-// against returns until when this site has, for each of the rivals, its lease or those of most sites, among which some lost ones count.
+// against returns a time until which this site may go on beside all the rivals. That may be too early, but only if it is far off.
 func (h *Holder) against(ends map[cluster.Site]clock.Time, rivals, lost []cluster.Site) clock.Time {
-	end := forever
+	end, far := forever, h.node.Now().Add(min(h.length, pacedAs)/2)
 	for _, site := range rivals {
-		if h.fresh(ends[site], othersPart) { // which spares nearly every disk request the sorting
+		if ends[site] >= far { // which spares nearly every disk request the sorting
 			end = min(end, ends[site])
 		} else {
-			end = min(end, max(ends[site], h.ofMost(ends, site, lost), h.ofHeirs(ends, site)))
+			end = min(end, h.beside(ends, site, lost))
 		}
 	}
 	return end
 }
 
-// ofHeirs returns, for a rival that is off, until when this site has the lease of every other that may be on. Any of them may have had a desktop from it.
-func (h *Holder) ofHeirs(ends map[cluster.Site]clock.Time, rival cluster.Site) clock.Time {
-	state, end := h.node.State(), forever
-	if !slices.Contains(state.SiteLeases.Off, rival) {
-		return 0
+// beside returns until when this site has the rival's lease or those of most sites, among which some lost ones count.
+func (h *Holder) beside(ends map[cluster.Site]clock.Time, rival cluster.Site, lost []cluster.Site) clock.Time {
+	if slices.Contains(h.node.State().SiteLeases.Unheard, rival) {
+		return ends[rival]
 	}
-	for _, site := range h.others(state.Contenders()) {
-		end = min(end, ends[site])
-	}
-	return end
+	return max(ends[rival], h.ofMost(ends, rival, lost))
 }
 
 // others returns the other sites of the ledger, and some lost ones.

@@ -16,9 +16,6 @@ type poll struct {
 	nonce      uint64
 	began, due clock.Time
 	answers    map[cluster.Site]directory.NotLost
-
-	// unrecorded is since when each site that records no leases is known to grant none.
-	unrecorded map[cluster.Site]clock.Time
 }
 
 // testimony is a site's answer to a poll.
@@ -34,29 +31,30 @@ func testimony(state *ledger.State, q directory.AmILost) directory.NotLost {
 // A tie would, but either side could then fence the other. It counts only in a cluster of two, which has no other way.
 // Sites that are off count unless all are: they may have fenced this side with the others, and have granted those leases of any length.
 func (p *poll) fences() bool {
-	lost, on, against := p.about, p.about, 0
+	lost, on := p.about, p.about
 	for _, a := range p.answers {
 		lost, on = ledger.Except(lost, a.Fenced...), ledger.Except(on, a.Stopped...)
 	}
-	for _, a := range p.answers {
-		if len(ledger.Except(on, a.Heedless...)) == len(on) {
-			against++
-		}
-	}
+	against := p.heeded(on)
 	return len(on) == 0 || against > len(lost) || against == 1 && len(lost) == 1
 }
 
-func (g *Grantor) polled(by cluster.Site, answer directory.NotLost) {
-	p := &g.poll
-	since, known := p.unrecorded[by]
-	switch {
-	case answer.For != "":
-		p.answers[by] = answer
-	case known && g.over(since):
-		p.answers[by] = directory.NotLost{Heedless: p.about}
-	case !known && !slices.Contains(g.node.State().Directory.Awaited, by): // so it has the same losses
-		p.unrecorded[by] = g.node.Now()
+// heeded returns how many of the sites that have answered are counted by all of some lost ones.
+func (p *poll) heeded(by []cluster.Site) (sites int) {
+	for _, a := range p.answers {
+		if len(ledger.Except(by, a.Heedless...)) == len(by) {
+			sites++
+		}
 	}
+	return sites
+}
+
+// fencedFirst reports whether the lost sites whose leases have lapsed are enough to have fenced this one, before they were switched off.
+// They may have passed its desktops to a site that it has never heard of. In a cluster of two, the operator's order answers for that (X5).
+func (g *Grantor) fencedFirst(lost []cluster.Site) bool {
+	state := g.node.State()
+	lapsed := g.holder.Lapsed(ledger.Except(lost, state.Heedless(lost...)...))
+	return state.Version >= ledger.Version6 && len(state.Directory.Sites)+len(lost) > 2 && len(lapsed) >= g.poll.heeded(lapsed)
 }
 
 // canvass asks the sites that have yet to say that the lost ones hold no lease of theirs, and tells the ledger once all have.
@@ -64,7 +62,7 @@ func (g *Grantor) polled(by cluster.Site, answer directory.NotLost) {
 func (g *Grantor) canvass(lost []cluster.Site) {
 	p, now, state := &g.poll, g.node.Now(), g.node.State()
 	if !slices.Equal(p.about, lost) {
-		*p = poll{about: lost, nonce: g.node.Rand.Uint64() | 1, began: now, answers: map[cluster.Site]directory.NotLost{}, unrecorded: map[cluster.Site]clock.Time{}}
+		*p = poll{about: lost, nonce: g.node.Rand.Uint64() | 1, began: now, answers: map[cluster.Site]directory.NotLost{}}
 	}
 	q := directory.AmILost{Nonce: p.nonce, For: g.node.Self.Node, Ended: lost, Presumed: state.SiteLeases.Presumed}
 	p.answers[state.Site] = testimony(state, q)
@@ -75,7 +73,7 @@ func (g *Grantor) canvass(lost []cluster.Site) {
 	switch last := lost[len(lost)-1]; {
 	case len(asked) > 0:
 	case p.fences():
-		port.ProposeOnce(g.node, ledger.EndSiteLease{Site: last}, nil)
+		port.ProposeOnce(g.node, ledger.EndSiteLease{Site: last, Lapsed: g.fencedFirst(lost)}, nil)
 	case !state.SiteLeases.Unfenced:
 		port.ProposeOnce(g.node, ledger.EndSiteLease{Site: last, Unfenced: len(state.Contenders())}, nil)
 	default:

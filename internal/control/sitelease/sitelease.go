@@ -4,7 +4,8 @@
 // run out (R11). Every node holds its site's leases in memory, and neighbours share them, so that they outlast
 // a daemon or a host while the site is cut off (R10). The labels are the rules of docs/ownership.md.
 //
-// A lease is asked for with directory.AmILost. A site in protocol version 4 answers that too, so it pauses no desktop of one that has been upgraded.
+// A lease is asked for with directory.AmILost. It lasts no longer than its grantor says, and only its grantor says that it has run out.
+// So sites need not agree on its length, as they do not during an upgrade.
 package sitelease
 
 import (
@@ -34,6 +35,9 @@ type (
 
 		// Age is how long ago each lease was last granted.
 		Age map[cluster.Site]time.Duration `cbor:",omitempty"`
+
+		// Strangers are as in each grant. A ledger in version 5 has nodes that would ignore them, and shares no lease that has any.
+		Strangers map[cluster.Site][]cluster.Site `cbor:",omitempty"`
 	}
 )
 

@@ -24,6 +24,15 @@ const (
 type Settings struct {
 	CPUs    int      `toml:"cpus"`
 	SSHKeys []string `toml:"ssh_keys,omitempty"` // public, each as in an authorized_keys file; the release before refuses any
+
+	// NoOutward allows the guest no connection of its own. A node that does not know the key refuses the guest, and so lets nothing out either.
+	NoOutward bool `toml:"no_outward,omitempty"`
+}
+
+// NoOutward reports whether a guest's Args keep it from connecting outwards, as those do that cannot be read.
+func NoOutward(args string) bool {
+	s, err := ParseSettings(args)
+	return s.NoOutward || err != nil
 }
 
 // ParseSettings reads and checks a guest's Args.

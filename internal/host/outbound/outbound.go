@@ -7,6 +7,7 @@ package outbound
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -52,6 +53,9 @@ type Config struct {
 
 	// Find returns the guest with an ID, if the node has it.
 	Find func(id string) (Guest, bool)
+
+	// NoOutward, unless it is nil, reports whether a guest's settings allow it nothing, whatever Allow says.
+	NoOutward func(args string) bool
 
 	// Nodes returns the cluster's addresses. While it fails, every connection is refused.
 	Nodes func(context.Context) (Nodes, error)
@@ -135,6 +139,9 @@ func (s server) serve(serving context.Context, stream *net.UnixConn) {
 		return
 	}
 	to, err := s.destinations(ctx, q.To)
+	if s.NoOutward != nil && s.NoOutward(g.Config().Args) {
+		err = errors.New("its outward network is off")
+	}
 	defer s.flows.add(q, -1)
 	if s.flows.add(q, 1) > guestnet.MaxFlows {
 		err = fmt.Errorf("it has %d already", guestnet.MaxFlows)

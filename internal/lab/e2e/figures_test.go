@@ -68,6 +68,6 @@ func TestALostSiteIsNoStandby(t *testing.T) {
 	}
 	standbys(string(south))
 	w.hit(w.Kill, w.Nodes(south)...)
-	w.must("site", "declare-lost", "south", "--yes", "--any-plan")
+	w.must("site", "declare-lost", "south", "--switched-off", "--yes", "--any-plan")
 	standbys()
 }

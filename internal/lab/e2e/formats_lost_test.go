@@ -30,12 +30,12 @@ func recordLost(t *testing.T, file string) {
 	move(d, west)
 	d.checkpointed(south, began)
 	wake := w.hit(w.Pause, w.Nodes(west)...)
-	w.on("north/1").must("site", "declare-lost", "west", "--yes", "--any-plan")
+	w.on("north/1").must("site", "declare-lost", "west", "--switched-off", "--yes", "--any-plan")
 	wake()
 	w.threeQuit("declared this node's site lost")
 	for _, node := range slices.Concat(w.Nodes(north), w.Nodes(south)) { // or opening the archive would begin the wait for west's lease again
 		require.Eventually(t, func() bool {
-			repeated := w.on(node).run("site", "declare-lost", "west", "--yes", "--any-plan")
+			repeated := w.on(node).run("site", "declare-lost", "west", "--switched-off", "--yes", "--any-plan")
 			return repeated.code == 0 && !strings.Contains(repeated.stdout, "run out")
 		}, 3*patience, poll, "west is fenced at %s", node)
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/lab/openbug"
+	"github.com/driftdesk/driftdesk/internal/lab/testbed"
 )
 
 func TestTheRepeatOfAnErasureSucceeds(t *testing.T) {
@@ -58,7 +59,7 @@ func TestASitesDrainNamesWhatOnlyThatSiteHas(t *testing.T) {
 	w.imports(west, "same", baseImage(baseKey))
 	w.must("image", "rm", "same", "--site", "west") // its layer stays
 	require.Regexp(t, `(?s)has these images.*: base.*south does not answer.*: alice`, w.must("site", "drain", "north", "--to", "west"))
-	w.must("site", "declare-lost", "south", "--yes", "--any-plan")
+	w.must("site", "declare-lost", "south", "--switched-off", "--yes", "--any-plan")
 	w.waitsFor("all that is left.*alice", "site", "drain", "north", "--to", "west")
 }
 
@@ -69,7 +70,7 @@ func TestARecoveryPassesOverCheckpointsThatHaveRotted(t *testing.T) {
 			w := onLoopback(t)
 			alice := w.stranded("alice")
 			w.hit(w.KillDaemon, w.Nodes(south)...)
-			w.must("site", "declare-lost", "south", "--yes", "--any-plan")
+			w.must("site", "declare-lost", "south", "--switched-off", "--yes", "--any-plan")
 			kept := decode(w.on(desk), new(apiv1.Recoveries), "desktop", "recover", "alice").GetRecoveries()[0].GetLost().GetCheckpoints()
 			for i, c := range kept[:rotten] {
 				files, _ := filepath.Glob(filepath.Join(w.nodes[cluster.Node(c.GetNode())].DataDir, "desktops", "alice.*", "checkpoints", "*", "*.seg"))
@@ -102,7 +103,7 @@ func TestADesktopIsNotRecoveredWithoutItsLayers(t *testing.T) {
 	}
 	wake()
 	w.alarm(north, "images have no whole copy")
-	w.must("site", "declare-lost", "south", "--yes", "--any-plan")
+	w.must("site", "declare-lost", "south", "--switched-off", "--yes", "--any-plan")
 	require.Regexp(t, `(?s)no node has its layers.*0 of 1 can be recovered`, w.must("desktop", "recover", "alice"))
 	got := w.on(desk).run("desktop", "recover", "alice", "--yes", "--any-plan")
 	require.Contains(t, got.stdout+got.stderr, "has all the layers under its disk")
@@ -152,7 +153,7 @@ func TestANewDesktopWaitsForASecondCopyOfItsLayers(t *testing.T) {
 }
 
 func TestARecoveredDesktopWaitsForASecondCopyOfItsLayers(t *testing.T) {
-	w := onLoopback(t)
+	w := newWorld(t, testbed.Options{Sites: threeSites(), Loopback: true, SiteLease: 10 * time.Second}) // which outlasts the peers' word that they have a layer
 	w.stranded("bob")
 	layer := w.imports(north, "same", baseImage(baseKey))
 	w.eventually(func(c *assert.CollectT) { assert.Subset(c, w.holders(layer), w.Nodes(north)) })

@@ -89,7 +89,7 @@ func TestALostSitesDesktopsAreRecoveredFromTheirStandbys(t *testing.T) {
 
 	wake := w.hit(w.Pause, w.Nodes(south)...)
 	require.Contains(t, w.fails(refused, "desktop", "recover", "--site", "south"), "has not been declared lost")
-	w.must("site", "declare-lost", "south", "--yes", "--any-plan")
+	w.must("site", "declare-lost", "south", "--switched-off", "--yes", "--any-plan")
 	w.alarm(north, "lost with their site.*alice and leaver")
 	require.Regexp(t, `(?s)alice +ann +south +north +north/\d .*native.*no checkpoint.*2 of 3 can be recovered.*Nothing has changed`, w.must("desktop", "recover"))
 	require.Contains(t, w.fails(refused, "desktop", "show", "alice"), "does not exist unless it is recovered")
@@ -183,7 +183,7 @@ func TestADiskThatNeverRestsIsRecoveredAsItWasAtOneMoment(t *testing.T) {
 	stop()
 	writer.Wait()
 
-	w.must("site", "declare-lost", "north", "--yes", "--any-plan")
+	w.must("site", "declare-lost", "north", "--switched-off", "--yes", "--any-plan")
 	asOf := decode(w.on(desk), new(apiv1.Recoveries), "desktop", "recover", "--yes", "--any-plan").GetRecoveries()[0].GetLost().GetCheckpoints()[0].GetAsOf().AsTime()
 	m = m.open(baseImage(baseKey))
 	got, last := make([]byte, slots*page.Size), 0
@@ -280,7 +280,7 @@ func TestARecoveryWaitsForNoSiteThatItsDesktopNeverVisited(t *testing.T) {
 	move(alice, south)
 	alice.checkpointed(north, began)
 	w.hit(w.Kill, w.Nodes(south)...)
-	w.must("site", "declare-lost", "south", "--yes", "--any-plan")
+	w.must("site", "declare-lost", "south", "--switched-off", "--yes", "--any-plan")
 	w.hit(w.Kill, w.Nodes(east)...)
 	order := w.on(desk).run("desktop", "recover", "alice", "--yes", "--any-plan")
 	openbug.Shows(t, "silent-site-blocks-orders", func(t openbug.T) { require.Zero(t, order.code, order.stderr) })

@@ -21,7 +21,7 @@ func TestARecoveredDesktopIsNotGivenToItsUsersNamesake(t *testing.T) {
 	move(old.desktop, south)
 	old.checkpointed(north, began)
 	w.hit(w.KillDaemon, w.Nodes(south)...)
-	w.must("site", "declare-lost", "south", "--yes", "--any-plan")
+	w.must("site", "declare-lost", "south", "--switched-off", "--yes", "--any-plan")
 	w.alarm(north, "lost with their site.*old")
 	found, err := w.api.SearchDesktops(w.soon(), &apiv1.SearchDesktopsRequest{Query: "old", Filter: apiv1.DesktopFilter_DESKTOP_FILTER_TROUBLED})
 	require.NoError(t, err)

@@ -3,7 +3,6 @@
 package e2e
 
 import (
-	"os"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -33,8 +32,6 @@ func TestADesktopThatHadBeenAtALostSiteWaitsForANewOneWithoutAPause(t *testing.T
 
 	for _, node := range []cluster.Node{"west/1", "west/2", "west/3"} {
 		f.expect(0, f.joining(node, f.expect(0, "invite", string(node)))...)
-		settings := f.machine(node).path("node.toml")
-		require.NoError(t, os.WriteFile(settings, append([]byte("site_lease = '1h'\n"), f.read(settings)...), 0o600))
 		f.start(node)
 	}
 	const why = "hears neither from most sites"
@@ -45,4 +42,7 @@ func TestADesktopThatHadBeenAtALostSiteWaitsForANewOneWithoutAPause(t *testing.T
 	f.expect(0, "move", "anns", "west", "--detach")
 	f.eventually(func(c *assert.CollectT) { assert.Contains(c, f.as(f.admin, "move", "list").stdout, why) })
 	require.NotContains(t, f.expect(0, "move", "list"), "abandoned")
+
+	f.expect(0, "site", "declare-lost", "south", "--switched-off", "--yes", "--any-plan")
+	f.expect(0, "move", "watch", "anns")
 }

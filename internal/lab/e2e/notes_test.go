@@ -299,7 +299,7 @@ func TestTheNotesPageKeepsTheLastCopyThroughAReloadAndARecovery(t *testing.T) {
 	require.True(t, reloads.asksBeforeClosing(), "the user is asked before the tab closes")
 	reloads.reload()
 	reloads.has("body", "This page tries again")
-	w.must("site", "declare-lost", string(south), "--yes", "--any-plan")
+	w.must("site", "declare-lost", string(south), "--switched-off", "--yes", "--any-plan")
 	w.must("desktop", "recover", "ann", "--yes", "--any-plan")
 	for _, b := range []tab{stays, reloads} {
 		b.has("#choice", "gone back to older notes.*last copy")

@@ -141,7 +141,7 @@ func TestDeclaringASiteLostEndsTheDoubtAboutACutover(t *testing.T) {
 	require.Len(t, d.runs(), runs, "nothing automatic resumes it")
 	require.Contains(t, w.on("north/1").must("desktop", "show", d.name), "may already run at south")
 
-	require.Contains(t, w.must("site", "declare-lost", "south", "--yes", "--any-plan"), "resume at north from the moment of the pause")
+	require.Contains(t, w.must("site", "declare-lost", "south", "--switched-off", "--yes", "--any-plan"), "resume at north from the moment of the pause")
 	require.Contains(t, d.ends(id, apiv1.MoveState_MOVE_STATE_FAILED).GetReason(), "lost")
 	d.writes()
 	d.stall("in doubt")
@@ -162,7 +162,7 @@ func TestADesktopThatMovedOnFromALostSiteIsNotResumed(t *testing.T) {
 	restart()
 	w.alarm(north, "waits for the verdict of site south")
 
-	require.Contains(t, w.must("site", "declare-lost", "south", "--yes", "--any-plan"), "have moved on to site west")
+	require.Contains(t, w.must("site", "declare-lost", "south", "--switched-off", "--yes", "--any-plan"), "have moved on to site west")
 	d.writes()
 	require.Equal(t, west, d.host().Site())
 	move(d, north)

@@ -101,7 +101,7 @@ func TestReportsAndForecastsNameALostSite(t *testing.T) {
 	_, err := w.api.SetCommute(w.soon(), &apiv1.SetCommuteRequest{Name: "commuter", HomeSite: string(north), WorkSite: string(south)})
 	require.NoError(t, err)
 	w.hit(w.Kill, w.Nodes(south)...)
-	w.must("site", "declare-lost", "south", "--yes", "--any-plan")
+	w.must("site", "declare-lost", "south", "--switched-off", "--yes", "--any-plan")
 	w.eventually(func(c *assert.CollectT) {
 		assert.Contains(c, w.on(desk).run("rush", "report").stderr, "ended at south, which was declared lost")
 	})

@@ -30,6 +30,7 @@ func chaos(w *world) {
 		encode:        w.chance(0.2),
 		detours:       w.chance(0.7), // without them, cuts act as those do that spare knocks
 	}
+	cfg.siteLease = pick(w, defaultSiteLease, week)
 	for range pick(w, 2, 2, 3, 3, 4) {
 		cfg.sites = append(cfg.sites, pick(w, 3, 3, 3, 4, 5))
 	}

@@ -21,7 +21,9 @@ const (
 	maxSync   = 50 * time.Millisecond
 	timerSlop = 200 * time.Microsecond // so timers of one instant fire in any order, as real ones do
 
+	// defaultSiteLease is short enough for a script to wait out. The product's is a week.
 	defaultSiteLease = time.Minute
+	day, week        = 24 * time.Hour, 7 * 24 * time.Hour
 
 	// A daemon that is called more often than this within a millisecond is spinning.
 	maxCalls = 20_000

@@ -14,8 +14,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
-const week = 7 * 24 * time.Hour
-
 // playWithStandbys leaves the desktop at c, with standbys at a and b. Site a has a spare node.
 func playWithStandbys(t *testing.T, script func(stage)) {
 	t.Helper()

@@ -10,18 +10,23 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
+	plans "github.com/driftdesk/driftdesk/internal/control/recovery"
 )
 
 // playGrowing plays on so many sites, of which the founders know no others. The desktop runs at a, and has a standby at b.
 func playGrowing(t *testing.T, sites int, founders []cluster.Site, script func(stage)) {
+	t.Helper()
+	playGrowingOn(t, leasing(sites), founders, script)
+}
+
+func playGrowingOn(t *testing.T, cfg config, founders []cluster.Site, script func(stage)) {
 	t.Helper()
 	if *plays == 0 {
 		t.Skip("-plays is 0")
 	}
 	for seed := range *plays {
 		require.NoError(t, simulate(seed, nil, func(w *world) {
-			s, cfg := stage{world: w}, leasing(sites)
+			s := stage{world: w}
 			cfg.think = 60 * time.Millisecond
 			w.build(cfg)
 			w.stormy = true
@@ -64,6 +69,14 @@ func (s stage) switchesOff(told cluster.Site, sites ...cluster.Site) {
 		s.command(told, ledger.LoseSite{Site: site})
 		s.command(told, ledger.SwitchedOff{Site: site})
 	}
+}
+
+// errIfUnfenced returns the refusal of a recovery at a site, if no wait would end it.
+func (s stage) errIfUnfenced(at cluster.Site) error {
+	if state := s.state(at); state.SiteLeases.Unfenced {
+		return plans.ErrIfLostMayRun(state, 0)
+	}
+	return nil
 }
 
 // polls picks, among the questions about leases, those that ask whether lost sites are fenced.
@@ -121,13 +134,13 @@ func TestLostSitesThatCouldKeepEachOtherRunningAreFencedOnlyByAnOperator(t *test
 			s.keepsWriting(soon)
 			for _, site := range left {
 				require.True(s, s.state(site).LostMayRun(), site)
-				require.ErrorContains(s, s.state(site).ErrIfUnfenced(), "--switched-off", site)
+				require.ErrorContains(s, s.errIfUnfenced(site), "--switched-off", site)
 			}
 			s.command("b", ledger.SwitchedOff{Site: "a"})
 			s.command("b", ledger.SwitchedOff{Site: "c"})
 			for _, site := range left {
 				s.until("the word has spread", 2*soon, func() bool { return !s.state(site).LostMayRun() })
-				require.NoError(s, s.state(site).ErrIfUnfenced())
+				require.NoError(s, s.errIfUnfenced(site))
 			}
 		})
 	}
@@ -156,7 +169,7 @@ func TestATrueWordAboutOneLostSiteLeavesNoOtherRunning(t *testing.T) {
 					s.run(time.Second)
 					require.True(s, s.state("b").LostMayRun() || s.d.running() == nil, "the desktop runs at a site that is fenced")
 				}
-				require.ErrorContains(s, s.state("b").ErrIfUnfenced(), "may still run at a:")
+				require.ErrorContains(s, s.errIfUnfenced("b"), "may still run at a:")
 				s.switchesOff("b", "a")
 				s.until("both are fenced", 2*soon, func() bool { return !s.state("b").LostMayRun() })
 			})
@@ -190,6 +203,8 @@ func TestATrueWordWakesNoSiteThatHasBeenFenced(t *testing.T) {
 				for _, site := range c.near {
 					s.switchesOff(site, c.on...)
 				}
+				s.staysStopped(2 * soon)
+				s.command("a", ledger.WaiveSiteLease{})
 				s.runsOn("a", soon)
 				s.until("users are let in", soon, func() bool { return s.checkToken(token) == nil })
 				s.neverRebooted()
@@ -229,7 +244,6 @@ func TestSitesThatAreAddedDuringACutOutnumberNoneThatIsOff(t *testing.T) {
 
 // A recovered desktop may have moved there. The site that is cut off cannot tell that from the end of all the others.
 func TestASiteThatIsAddedBehindACutKeepsALostOneFenced(t *testing.T) {
-	var running bool
 	playGrowing(t, 4, []cluster.Site{"a", "b", "c"}, func(s stage) {
 		s.splits("a")
 		s.giveRoster("b", nil, soon)
@@ -237,35 +251,43 @@ func TestASiteThatIsAddedBehindACutKeepsALostOneFenced(t *testing.T) {
 		s.declares([]cluster.Site{"b", "c", "d"}, "a")
 		require.False(s, s.state("d").LostMayRun())
 		s.switchesOff("a", "b", "c")
-		s.run(soon)
-		running = s.d.running() != nil
-	})
-	openbug.Shows(t, "unknown-site-outlives-those-that-are-off", func(t openbug.T) { require.False(t, running) })
-}
-
-func TestTheLossOfAStandbysSiteThatIsOffPausesNothingWhileTheRestAnswer(t *testing.T) {
-	playGrowing(t, 4, []cluster.Site{"a", "b", "c", "d"}, func(s stage) {
-		lose[directory.AmILost](s, polls)
-		s.switchesOff("a", "b", "d")
-		s.keepsWriting(2 * shortSiteLease)
-		require.True(s, s.state("a").LostMayRun())
-		require.Zero(s, s.d.lapses)
-	})
-}
-
-// The survivors cannot tell that from a cut, after which an operator on the other side could fence them.
-func TestRemovingHalfOfTheSitesAtOncePausesNothing(t *testing.T) {
-	var running bool
-	playGrowing(t, 4, []cluster.Site{"a", "b", "c", "d"}, func(s stage) {
-		s.maroon("b", "d")
-		s.declares([]cluster.Site{"a", "c"}, "b", "d")
-		running = s.d.running() != nil
-		s.command("a", ledger.SwitchedOff{Site: "b"})
-		s.command("a", ledger.SwitchedOff{Site: "d"})
+		s.staysStopped(2 * shortSiteLease)
+		require.False(s, s.state("a").LostMayRun())
+		require.Contains(s, plans.Unheard(s.state("a"))[0], "site recover a")
+		s.command("a", ledger.WaiveSiteLease{})
 		s.runsOn("a", soon)
-		s.neverRebooted()
+		s.until("the waiver has done its work", 4*soon, func() bool { return !s.state("a").SiteLeases.Waived })
+		s.keepsWriting(shortSiteLease)
 	})
-	openbug.Shows(t, "site-removal-shuts-users-out", func(t openbug.T) { require.True(t, running) })
+}
+
+func TestSitesThatAreOffBeforeTheirLeasesEndPauseNothing(t *testing.T) {
+	for _, off := range [][]cluster.Site{{"b", "d"}, {"b", "c", "d"}} {
+		playGrowing(t, 4, []cluster.Site{"a", "b", "c", "d"}, func(s stage) {
+			for _, left := range ledger.Except([]cluster.Site{"a", "c"}, off...) {
+				s.switchesOff(left, off...)
+			}
+			s.keepsWriting(2 * shortSiteLease)
+			require.False(s, s.state("a").LostMayRun())
+			require.Zero(s, s.d.lapses)
+		})
+	}
+}
+
+// The survivors could not tell that from a cut, after which an operator on the other side could fence them.
+func TestHalfOfTheSitesAreLostOnlyWithTheWordThatTheyAreOff(t *testing.T) {
+	playGrowingOn(t, weekly(4), []cluster.Site{"a", "b", "c", "d"}, func(s stage) {
+		s.maroon("b", "d")
+		s.declares([]cluster.Site{"a", "c"}, "b")
+		_, err := plans.PlanSiteLoss(s.state("a"), "d", false)
+		require.ErrorContains(s, err, "--switched-off")
+		s.switchesOff("a", "b", "d")
+		s.switchesOff("c", "d")
+		s.until("both are fenced", 4*soon, func() bool { return !s.state("a").LostMayRun() && !s.state("c").LostMayRun() })
+		require.Zero(s, s.d.lapses)
+		s.skips(2 * week)
+		s.keepsWriting(soon)
+	})
 }
 
 func TestASiteThatIsCutOffGainsNothingByDeclaringTheRestLost(t *testing.T) {

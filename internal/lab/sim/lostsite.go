@@ -78,6 +78,11 @@ func (w *world) loseSite(lost cluster.Site) {
 		})
 	}
 	everywhere(restWithin, "recorded the loss", func(s *ledger.State) bool { return s.LostSites[lost] })
+	if w.siteLease == week {
+		w.writeOffNodes(slices.DeleteFunc(w.site(lost), func(n *node) bool { return !n.on })...)
+		w.order(&order{site: pick(w, w.present()...).site, command: ledger.SwitchedOff{Site: lost}})
+		everywhere(restWithin, "ended the lease", func(s *ledger.State) bool { return !s.LostMayRun() })
+	}
 	w.outwaitLeases()
 	everywhere(restWithin, "settled the loss", func(s *ledger.State) bool { return !s.Settling() })
 	w.await(restWithin, func() error {

@@ -202,6 +202,7 @@ func TestASiteThatMissedADeclarationOfLossLearnsOfIt(t *testing.T) {
 				s.until("the name is granted", 2*soon, w.create(fmt.Sprint("name", i), pick[cluster.Site](w, "a", "b", "d")).exists)
 			}
 			require.Equal(s, []cluster.Site{"c"}, s.node("d/1").daemon.agent.State().Lost())
+			w.outwaitLeases()
 			w.finish()
 		})
 	})

@@ -259,6 +259,8 @@ func TestADesktopInDoubtResumesOnceTheSilentSiteIsLostToo(t *testing.T) {
 		s.staysStopped(soon) // they could be running it together
 		s.command("a", ledger.SwitchedOff{Site: "b"})
 		s.command("a", ledger.SwitchedOff{Site: "c"})
+		s.staysStopped(soon) // or have passed it to a site that a has not heard of
+		s.command("a", ledger.WaiveSiteLease{})
 		s.runsOn("a/1", soon)
 		s.neverRebooted()
 	})

@@ -61,8 +61,12 @@ func TestTwoLostSitesOfFourDoNotKeepEachOtherRunning(t *testing.T) {
 			s.command(site, ledger.LoseSite{Site: "b"})
 			s.command(site, ledger.LoseSite{Site: "d"})
 		}
+		s.run(shortSiteLease + soon)
+		s.staysStopped(soon)
 		s.command("a", ledger.SwitchedOff{Site: "b"}) // which is untrue, and only breaks the tie
 		s.command("a", ledger.SwitchedOff{Site: "d"})
+		s.until("both are fenced", 3*soon, func() bool { return !s.state("c").LostMayRun() })
+		s.command("c", ledger.WaiveSiteLease{})
 		d.recoverAt("c")
 		d.recovered()
 		s.rest()

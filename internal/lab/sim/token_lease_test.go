@@ -90,7 +90,7 @@ func TestALostSiteThatIsNotFencedKeepsNoUserOut(t *testing.T) {
 			s.giveRoster(site, nil, soon)
 		}
 		s.declares([]cluster.Site{"a", "b", "c"}, "d")
-		require.Error(s, s.state("a").ErrIfUnfenced())
+		require.Error(s, s.errIfUnfenced("a"))
 		s.cut("c", "", bothWays)
 		s.run(shortSiteLease + soon)
 		require.NoError(s, s.checkToken(token))

@@ -52,6 +52,7 @@ type Options struct {
 	// Env is added to the caller's environment for every daemon, and so is DRIFTDESK_NODE, the node's name.
 	Env           []string
 	FailoverAfter time.Duration      // zero means the nodes' default
+	SiteLease     time.Duration      // likewise
 	TimeScale     float64            // likewise
 	GuestAllow    []config.Target    // likewise
 	GuestDNS      config.NameServers // likewise
@@ -166,7 +167,7 @@ func (c *Cluster) configure() error {
 			n := c.addNode(name, api)
 			settings = append(settings, config.LocalNode{Address: address, API: api, Earlier: c.options.otherRelease, Node: config.Node{
 				Name: name, DataDir: n.disk.data(), RunDir: n.runDir,
-				FailoverAfter: config.Duration(c.options.FailoverAfter), TimeScale: c.options.TimeScale, LogLevel: c.options.LogLevel,
+				FailoverAfter: config.Duration(c.options.FailoverAfter), SiteLease: config.Duration(c.options.SiteLease), TimeScale: c.options.TimeScale, LogLevel: c.options.LogLevel,
 				Memory: cmp.Or(s.Memory, ampleMemory), UplinkMbit: config.Mbit(s.Link.Mbit), SharedLayers: s.SharedLayers,
 				GuestAllow: c.options.GuestAllow, GuestDNS: c.options.GuestDNS,
 			}})

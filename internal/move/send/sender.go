@@ -161,8 +161,8 @@ func (s *sender) failed(g goal, err error) time.Duration {
 		}
 		return s.retries.Refresh(time.Now(), failure, sent)
 	}
-	if cfg := s.mover.cfg; s.to.site != cfg.Self.Site() {
-		s.retries.Unheard(time.Now(), cfg.Transport.WANSilence())
+	if s.to.site != s.mover.cfg.Self.Site() {
+		s.retries.Unheard(time.Now(), s.mover.cfg.Transport.WANSilence())
 	}
 	wait, giveUp := s.retries.Move(time.Now(), failure, sent)
 	stuck := !r.Copying && s.detour.Due(time.Now(), sent)

@@ -19,7 +19,7 @@ func TestAMoveAsksForAnotherKeeperOnceItsOwnHasBeenOutOfReachFor15Seconds(t *tes
 	require.NoError(t, err)
 	for failure, instead := range map[error]cluster.Node{session.ErrOutOfReach: "b/2", os.ErrDeadlineExceeded: ""} {
 		synctest.Test(t, func(t *testing.T) {
-			s := &sender{log: slog.New(slog.DiscardHandler), route: session.NewStreams(move.Config{Roster: roster}).Route("b", "", "b/1")}
+			s := &sender{mover: new(Mover), log: slog.New(slog.DiscardHandler), route: session.NewStreams(move.Config{Roster: roster}).Route("b", "", "b/1")}
 			asksAfter := func(wait time.Duration) cluster.Node {
 				time.Sleep(wait)
 				s.failed(goal{move: "m"}, failure)

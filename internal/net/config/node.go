@@ -22,6 +22,7 @@ const (
 	DefaultPort       = 7400
 	DefaultAPIPort    = 7401
 	DefaultUplinkMbit = 100
+	DefaultSiteLease  = 7 * 24 * time.Hour
 
 	identityDir  = "identity"
 	authorityDir = "authority"
@@ -111,7 +112,7 @@ func Defaults() (Node, error) {
 		APIListen:     fmt.Sprint(":", DefaultAPIPort),
 		Identity:      identityDir,
 		FailoverAfter: Duration(30 * time.Second),
-		SiteLease:     Duration(time.Minute),
+		SiteLease:     Duration(DefaultSiteLease),
 		Memory:        min(memory, cgroupLimit(os.DirFS("/"))) / 5 * 4,
 		UplinkMbit:    DefaultUplinkMbit,
 		ScrubEvery:    Duration(7 * 24 * time.Hour),

@@ -80,7 +80,7 @@ func (h *driver) inquire(ctx context.Context) {
 		why = found.GetDesktop().GetTrouble()
 	case err == nil:
 		why = excuses[found.GetDesktop().GetState()]
-	case client.Refused(err):
+	case client.Refused(err) || client.KeptOut(err):
 		why = client.Message(err)
 	}
 	h.report(ctx, func() {

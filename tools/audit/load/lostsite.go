@@ -49,7 +49,7 @@ func (l *Load) loseSite(ctx context.Context, site string) error {
 
 	operator := c.Near(c.Nodes(others[0])[0])
 	var declared struct{ Desktops []struct{ Name string } }
-	if err := readAndConfirm(ctx, operator, "site", "declare-lost", site, "--json").Decode(&declared); err != nil {
+	if err := readAndConfirm(ctx, operator, "site", "declare-lost", site, "--switched-off", "--json").Decode(&declared); err != nil {
 		return fmt.Errorf("declare %s lost: %w", site, err)
 	}
 	if len(declared.Desktops) != len(lost) {

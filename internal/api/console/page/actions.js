@@ -4,7 +4,7 @@
 import { call } from './api.js'
 import { byId, h, patch } from './dom.js'
 import { ago, bytes, num, seconds, span, word } from './format.js'
-import { button, figures, health, muted, notice } from './parts.js'
+import { button, figures, health, muted, notice, troubleOf } from './parts.js'
 import { cluster, explain, href, poll, redraw } from './state.js'
 
 /** @typedef {import('./dom.js').Child} Child */
@@ -106,7 +106,7 @@ function replaces(d) {
 
 /** @param {Desktop | undefined} d */
 const manner = d => d && (word(d.state) === 'stopped' ? 'The desktop is stopped, so only its disk moves, and it stays stopped.'
-  : d.trouble ? `It is not running: ${d.trouble}.` : 'The desktop keeps running, but for a freeze at the end.')
+  : d.trouble ? troubleOf(d) : 'The desktop keeps running, but for a freeze at the end.')
 
 /** @param {{name: string, site: string, host?: string}} desktop */
 export function moveDesktop({ name, site, host }) {

@@ -5,7 +5,7 @@ import { moveDesktop } from './actions.js'
 import { h } from './dom.js'
 import { ago, bytes, date, seconds, span } from './format.js'
 import { moveCard, moveTable } from './move.js'
-import { badge, button, card, empty, figures, muted, notice, row, staleness, stateBadge, table } from './parts.js'
+import { badge, button, card, empty, figures, muted, notice, row, staleness, stateBadge, table, troubleOf } from './parts.js'
 import { href, may, poll } from './state.js'
 
 const recalledMoves = 1000
@@ -56,7 +56,7 @@ export function desktop({ name = '', move: id }) {
   return [
     title,
     staleness(answer),
-    !answer.error && d.trouble && notice('bad', h('span', { id: 'trouble' }, `It is not running: ${d.trouble}.`, d.failsOver && failover(d.failsOver)),
+    !answer.error && d.trouble && notice('bad', h('span', { id: 'trouble' }, troubleOf(d), d.failsOver && failover(d.failsOver)),
       d.guestAtFault && [' If that lasts, reboot it with ', h('code', {}, `driftdesk desktop stop ${name} --force`), ' and ', h('code', {}, `driftdesk desktop start ${name}`), '.']),
     d.deletion && notice('warn', h('span', { id: 'deletion' },
       `Deleted by ${d.deletion.operator}, ${ago(d.deletion.deleted)}. It can be restored until ${date(d.deletion.until)}, with `, h('code', {}, `driftdesk desktop restore ${name}`), '.')),

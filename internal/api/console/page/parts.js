@@ -23,6 +23,9 @@ export const toneOf = word => tones[word] ?? 'idle'
 export const badge = (text, tone = tones[text]) => h('span.badge', { class: tone }, text)
 
 /** @param {{state?: string, trouble?: string}} d */
+export const troubleOf = d => `${word(d.state) === 'running' ? 'It runs, but' : 'It is not running:'} ${d.trouble}.`
+
+/** @param {{state?: string, trouble?: string}} d */
 export const stateBadge = d => badge(word(d.state), d.trouble ? 'bad' : undefined)
 
 /** @param {Child} title @param {Child} aside @param {Child[]} body */

@@ -1,0 +1,130 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/control/copies"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/recovery"
+	"github.com/driftdesk/driftdesk/internal/guest/qemu"
+	"github.com/driftdesk/driftdesk/internal/host/disk"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
+)
+
+// A copy of a silent site's desktop is a new desktop, on a private image that is made of a standby's checkpoint as an import's is of a file.
+
+func (s *server) PlanCopy(ctx context.Context, q *apiv1.PlanCopyRequest) (*apiv1.PlanCopyResponse, error) {
+	if err := cmp.Or(checkName("desktop", q.GetName()), checkName("desktop", q.GetNewName()), s.catchUp(ctx)); err != nil {
+		return nil, err
+	}
+	known := s.sightingsAt(ctx, s.lostSites(), []string{q.GetName()})
+	var lost recovery.Lost
+	var refusal error
+	err := s.read(func(state *ledger.State) {
+		lost, refusal = recovery.PlanCopy(state, known, q.GetName(), q.GetNewName())
+	})
+	return &apiv1.PlanCopyResponse{Desktop: describeLost(lost)}, coded(cmp.Or(err, refusal))
+}
+
+func (s *server) CopyCheckpoint(ctx context.Context, q *apiv1.CopyCheckpointRequest) (*apiv1.CopyCheckpointResponse, error) {
+	c, name := q.GetCheckpoint(), q.GetImage()
+	root, err := page.ParseHash(c.GetRoot())
+	if err != nil {
+		return nil, invalid("the checkpoint's root: %.200s", err.Error())
+	}
+	_, node, err := parseTarget(s.Roster, c.GetNode())
+	if err := cmp.Or(checkName("desktop", c.GetDesktop()), checkName("image", name), err); err != nil {
+		return nil, err
+	} else if node == "" {
+		return nil, invalid("a checkpoint is on a node, and %s is a site", c.GetNode())
+	} else if node != s.self {
+		return atNode(ctx, s, cluster.Node(c.GetNode()), peer.CopyCheckpoint, q)
+	}
+	var spec ledger.Spec
+	var checkpoint copies.Reading
+	var refusal error
+	err = s.readLatest(ctx, func(state *ledger.State) {
+		spec = state.Desktop(c.GetDesktop()).Spec
+		checkpoint, refusal = s.Site.Agent.Copies().Read(c.GetDesktop(), q.GetId(), root)
+		if image, taken := state.Images[name]; taken && !image.Private {
+			refusal = fmt.Errorf("image %s %w", name, ledger.ErrExists)
+		}
+	})
+	if err := cmp.Or(err, refusal); err != nil {
+		return nil, err
+	}
+	create := &apiv1.CreateDesktopRequest{Site: string(s.self.Site()), Image: name, PrivateImage: true, Guest: spec.Guest, GuestArgs: spec.Args, MemoryBytes: uint64(spec.MemoryBytes)}
+	if spec.Guest == qemu.Command {
+		settings, err := qemu.ParseSettings(spec.Args)
+		if err := cmp.Or(err, s.errIfCannotIsolate()); err != nil {
+			return nil, err
+		}
+		settings.NoOutward = true
+		create.GuestArgs = settings.Args()
+	}
+	s.note(ctx, "desktop.copy", c.GetDesktop(), "from its checkpoint on "+string(s.self))
+	return &apiv1.CopyCheckpointResponse{Create: create}, s.imageOfCheckpoint(ctx, name, spec, checkpoint)
+}
+
+// errIfCannotIsolate refuses a guest with no outward network while some node of the site could not boot one.
+func (s *server) errIfCannotIsolate() (err error) {
+	s.Site.Read(func(state *ledger.State) {
+		if state.Version < ledger.Version6 {
+			err = fmt.Errorf("a virtual machine with no outward network %w", ledger.ErrTooNew)
+		}
+	})
+	return err
+}
+
+// imageOfCheckpoint leaves out a layer that is the original's own, since that is erased with it.
+func (s *server) imageOfCheckpoint(ctx context.Context, name string, spec ledger.Spec, checkpoint copies.Reading) error {
+	overlay, err := checkpoint.Open()
+	if err != nil {
+		return fmt.Errorf("node %s %w: %w", s.self, copies.ErrNoCheckpoint, err)
+	}
+	defer overlay.Close()
+	defer s.Depot.Hold(spec.Layers...)()
+	base, err := s.Depot.Image(ctx, spec.Layers)
+	if err != nil {
+		return err
+	}
+	shared := spec.Layers
+	if spec.Private {
+		shared = shared[:len(shared)-1]
+	}
+	defer s.uploading(name)()
+	errands := s.newErrands()
+	defer errands.end()
+	stack := ledger.Image{Size: checkpoint.DiskBytes, Private: true}
+	stack.Layers, err = s.store(ctx, errands, name, stack, func() ([]page.Hash, error) { return shared, nil }, func(write func(int64, []byte) error) error {
+		block := make([]byte, page.Size)
+		for n := range disk.Held(base, overlay, stack.Size) {
+			hashes, err := overlay.Read(n, block)
+			if _, rotten := errors.AsType[*store.RotError](err); rotten {
+				return fmt.Errorf("node %s %w: %w", s.self, copies.ErrNoCheckpoint, err)
+			} else if err == nil && hashes[0] == page.Absent {
+				err = base.Read(n, block)
+			}
+			if err == nil {
+				err = write(n.Offset(), block)
+			}
+			if err := cmp.Or(err, ctx.Err()); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if err := s.spread(ctx, &apiv1.StackImageRequest{Name: name, Layers: texts(stack.Layers)}); err != nil {
+		return err
+	}
+	return s.apply(ctx, ledger.NameImage{Name: name, Image: stack}, name)
+}
