@@ -43,6 +43,7 @@ func runCommand() *cobra.Command {
 	flags.StringVar(&p.linux, "linux", "", "the small guest's disk `IMAGE`, which adds a virtual machine")
 	flags.DurationVar(&p.mixed, "mixed", 3*time.Minute, "with --old, how long half of the nodes stay on it")
 	flags.DurationVar(&p.single, "single", 4*time.Minute, "how long faults come one at a time")
+	flags.DurationVar(&p.longCut, "long-cut", 5*time.Minute, "how long a site then works with no WAN, and loses a node")
 	flags.DurationVar(&p.overlapping, "overlapping", 5*time.Minute, "how long they come two or three at a time")
 	flags.BoolVar(&p.loseSite, "lose-site", true, "in the end, lose a site and recover its desktops")
 	flags.StringSliceVar(&only, "only", nil, "the `KINDS` of fault (default all but "+fmt.Sprint(rig.ExtraKinds)+")")

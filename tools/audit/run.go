@@ -23,6 +23,7 @@ type plan struct {
 	binary, old, linux, dir    string
 	seed                       uint64
 	mixed, single, overlapping time.Duration
+	longCut                    time.Duration
 	kinds                      []history.Kind // nil for all
 	loseSite                   bool
 	survivors                  []string
@@ -129,6 +130,12 @@ func (r *run) strike(ctx context.Context, clients *load.Load) error {
 	clients.StartOrders()
 	if err := r.rounds(ctx, "single faults", r.single, one); err != nil {
 		return err
+	}
+	if r.longCut > 0 {
+		r.stage("a long cut")
+		if err := clients.CutOff(rig.Sites[0], r.longCut); err != nil {
+			return err
+		}
 	}
 	return r.rounds(ctx, "overlapping faults", r.overlapping, func() int { return 2 + r.faults.Draw.IntN(3)/2 })
 }

@@ -44,12 +44,15 @@ const (
 // The kinds that must cost users nothing. The last two are an operator's work.
 const (
 	RottenLayer Kind = "rotten-layer" // a node's copy of the image has wrong bytes in many blocks
+	LongCut     Kind = "long-cut"     // of a site from the others, with its users on its LAN; the link then flaps
 	Drain       Kind = "drain"        // of a node
 	PauseMoves  Kind = "pause-moves"  // at a site
 )
 
 // ExcusesNothing reports whether the kind is one of those.
-func (k Kind) ExcusesNothing() bool { return k == RottenLayer || k == Drain || k == PauseMoves }
+func (k Kind) ExcusesNothing() bool {
+	return k == RottenLayer || k == LongCut || k == Drain || k == PauseMoves
+}
 
 // Fatal reports whether the fault ends the processes of the desktops that it strikes.
 func (k Kind) Fatal() bool {

@@ -60,6 +60,8 @@ type Load struct {
 	life, working context.Context // requests that are under way when the work ends still get their answers
 	endWork       context.CancelFunc
 	workers       sync.WaitGroup
+
+	wan sync.RWMutex // is read by each step that needs the WAN, and written while a site is cut off for long
 }
 
 // A desktop is the ways to one.
@@ -139,6 +141,15 @@ func (l *Load) repeat(step func()) {
 	})
 }
 
+// repeatAbroad is repeat for a step that needs the WAN.
+func (l *Load) repeatAbroad(step func()) {
+	l.repeat(func() {
+		l.wan.RLock()
+		defer l.wan.RUnlock()
+		step()
+	})
+}
+
 // Start sets the users and the operators to work.
 func (l *Load) Start() error {
 	var lenders []*desktop
@@ -156,16 +167,16 @@ func (l *Load) Start() error {
 			l.repeat(func() { d.use(l.working, service, talk) })
 		}
 		places := d.newDraw("places")
-		l.repeat(func() { d.roam(l.working, places) })
-		l.repeat(func() { d.operator.act(l.life) })
-		l.repeat(func() { d.sight(l.working) })
+		l.repeatAbroad(func() { d.roam(l.working, places) })
+		l.repeatAbroad(func() { d.operator.act(l.life) })
+		l.repeatAbroad(func() { d.sight(l.working) })
 		if d.disk != nil {
 			l.repeat(func() { d.disk.session(l.life, func(c *diskClient) { c.scribble(l.working) }) })
 		}
 	}
 	for _, d := range lenders[:2] {
 		draw := d.newDraw("loans")
-		l.repeat(func() { rig.Pick(draw, lenders).lend(l.life, draw) })
+		l.repeatAbroad(func() { rig.Pick(draw, lenders).lend(l.life, draw) })
 	}
 	return nil
 }
@@ -174,13 +185,13 @@ func (l *Load) Start() error {
 func (l *Load) StartOrders() {
 	for _, d := range l.desktops {
 		if draw := d.newDraw("orders"); d.Name == commuter {
-			l.repeat(func() { d.commute(l.life, l.working, draw) })
+			l.repeatAbroad(func() { d.commute(l.life, l.working, draw) })
 		} else if d.Role == history.Ordered {
-			l.repeat(func() { d.overtake(l.life, draw) })
+			l.repeatAbroad(func() { d.overtake(l.life, draw) })
 		}
 	}
 	draw := rand.New(rand.NewPCG(l.cluster.Seed, 1))
-	l.repeat(func() { l.overtakeAtSite(l.life, draw) })
+	l.repeatAbroad(func() { l.overtakeAtSite(l.life, draw) })
 }
 
 // Stop ends the work, sees the last moves to their ends, and reads the disks whole.
