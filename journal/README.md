@@ -105,6 +105,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [signed-losses](signed-losses.md) | Who may say that a site is lost |
 | [whole-copies](whole-copies.md) | A copy as its blocks, its checkpoint and its layers |
 | [lineage](lineage.md) | Telling a copy of the past from one that a restore undid |
+| [without-proof](without-proof.md) | What a node does with a mere sign of a restore |
 | [twins](twins.md) | Why a desktop that restores have left at two sites waits for an operator |
 | [layer-copies](layer-copies.md) | Who knows where the layers are |
 | [witnesses](witnesses.md) | Whom a restarted site must ask |

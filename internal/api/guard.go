@@ -149,7 +149,7 @@ func (s *server) guard(next http.Handler) http.Handler {
 			}
 		}
 		if err == nil && !c.isUser() {
-			if err = (RosterCheck{s.Site, s.Members, s.RunDir}).confirm(r.Context(), c.id, rights[r.URL.Path]); err != nil {
+			if err = (RosterCheck{s.Site, s.Members, s.RunDir, s.KeysDoubted}).confirm(r.Context(), c.id, rights[r.URL.Path]); err != nil {
 				w.Header().Set(client.TryAnotherHeader, "1")
 			}
 			err = cmp.Or(s.unrevoked(c), err)

@@ -84,6 +84,8 @@ func (s *server) InviteNode(ctx context.Context, q *apiv1.InviteNodeRequest) (*a
 	}
 	if s.siteLost(node.Site()) {
 		return nil, fmt.Errorf("site %s was %w, and its name cannot be used again", node.Site(), ledger.ErrLost)
+	} else if err := s.errIfSuspected(node.Site()); err != nil {
+		return nil, err
 	}
 	return atSigner(ctx, s, "", peer.InviteNode, q, func(signer roster.Signer) (*apiv1.InviteNodeResponse, error) {
 		expires := time.Now().Add(life).Truncate(time.Second)

@@ -46,6 +46,8 @@ func describeOrder(c ledger.Command) ledger.Event {
 		return event("desktop.restore", "")
 	case ledger.Delete:
 		return event("desktop.erase", "")
+	case ledger.Confirm:
+		return event("site.confirm", prose.Either(c.Restored, "it was restored", "it was not restored"))
 	case ledger.Choose:
 		return event("desktop.choose", "the copy at site "+string(c.Site))
 	case ledger.SetUser:

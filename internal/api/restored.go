@@ -2,10 +2,13 @@ package api
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/recovery"
@@ -17,6 +20,8 @@ import (
 // compareWithin is how long a call waits for other sites' rosters.
 const compareWithin = 2 * time.Second
 
+var errNoOtherRoster = errors.New("the folder of its keys is a copy, and it knows of no other site to ask")
+
 // A RosterCheck holds operators back while the node's roster may have been restored with its whole site, and so list credentials that have been revoked.
 type RosterCheck struct {
 	Site    *site.Handle
@@ -24,6 +29,9 @@ type RosterCheck struct {
 
 	// RunDir is where somebody at the machine can answer for a credential.
 	RunDir string
+
+	// KeysDoubted, unless it is nil, reports whether the roster's folder may have been put back, given whether the site suspects a restore.
+	KeysDoubted func(suspected bool) bool
 }
 
 // Opening is for a call by which an operator gets into desktops or the cluster, or lets others in.
@@ -38,20 +46,27 @@ func (c RosterCheck) confirm(ctx context.Context, id pki.TokenID, r right) error
 		return nil
 	}
 	var others []cluster.Site
-	var restored bool
+	var restored, alone bool
 	c.Site.Do(func() {
 		agent, state := c.Site.Agent, c.Site.Agent.State()
 		review := state.Directory.Review
 		restarted := agent.Joined() == 0 || state.Unconfirmed() && !review.Old && !review.Excused
 		early := !r.anytime && agent.Directory().SyncingNames() < recovery.StuckAfter // the replicas have yet to show any sign
-		if restored = review.Discredited(); restored || restarted && (r.opens || early) {
-			others = ledger.Except(c.Members.Roster().Sites(), append(state.Lost(), state.Site)...)
+		sites := func() []cluster.Site {
+			return ledger.Except(c.Members.Roster().Sites(), append(state.Lost(), state.Site)...)
 		}
+		doubted := c.KeysDoubted != nil && c.KeysDoubted(state.Suspected())
+		if restored = review.Discredited() || doubted && state.Suspected(); restored || restarted && (r.opens || early) {
+			others = sites()
+		}
+		alone = doubted && len(sites()) == 0
 	})
 	ctx, cancel := context.WithTimeout(ctx, compareWithin)
 	defer cancel()
 	err := c.Members.Compare(ctx, others, restored)
-	if err == nil {
+	if alone {
+		err = errNoOtherRoster
+	} else if err == nil {
 		return nil
 	}
 	trusted := filepath.Join(c.RunDir, "trust-"+id.String())
@@ -60,4 +75,51 @@ func (c RosterCheck) confirm(ctx context.Context, id pki.TokenID, r right) error
 	}
 	return unavailable("%s cannot rule out that a restore has brought back revoked credentials, since %v: see 'driftdesk status', "+
 		"or answer for this one by creating the file %s on each node of the site", c.Site.Agent.Self().Node, err, trusted)
+}
+
+func (s *server) ConfirmRestore(ctx context.Context, q *apiv1.ConfirmRestoreRequest) (*apiv1.ConfirmRestoreResponse, error) {
+	site, err := s.chooseSite(q.GetSite())
+	switch {
+	case err != nil:
+		return nil, err
+	case q.Restored == nil:
+		return nil, invalid("say whether the site was restored")
+	case site != s.self.Site():
+		return atSite(ctx, s, site, noHedge, peer.ConfirmRestore, q)
+	}
+	answer := new(apiv1.ConfirmRestoreResponse)
+	if err := s.catchUp(ctx); err != nil {
+		return nil, err
+	}
+	if err := s.read(func(state *ledger.State) { answer.Tokens = int64(len(state.Suspicion.Tokens)) }); err != nil {
+		return nil, err
+	}
+	return answer, s.give(ctx, s.order(ctx, ledger.Confirm{Restored: q.GetRestored()}, string(site)))
+}
+
+// errIfSuspected refuses a new site while this one has suspended tokens, which that would be told of as live.
+func (s *server) errIfSuspected(joining cluster.Site) (err error) {
+	s.Site.Do(func() {
+		if state := s.Site.Agent.State(); len(state.Suspicion.Tokens) > 0 && len(s.Roster.Nodes(joining)) == 0 {
+			err = fmt.Errorf("site %s %w", state.Site, ledger.ErrSuspected)
+		}
+	})
+	return err
+}
+
+// suspicionAlarms says what waits for 'site confirm'. It is called on the loop.
+func (s *server) suspicionAlarms() []string {
+	state := s.Site.Agent.State()
+	var held []string
+	if len(state.Suspicion.Tokens) > 0 {
+		held = append(held, "its users' tokens")
+	}
+	if state.Suspected() && s.KeysDoubted != nil && s.KeysDoubted(true) && len(state.Directory.Sites) <= 1 {
+		held = append(held, "operators' credentials")
+	}
+	if len(held) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("the site's files have been copied or have changed owner, and a restore may have undone revocations, so %s are suspended "+
+		"(run 'driftdesk site confirm %s' with --restored or --not-restored)", enumerate(held), state.Site)}
 }

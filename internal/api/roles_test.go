@@ -39,7 +39,7 @@ func TestEveryProcedureForEveryRole(t *testing.T) {
 		pki.Viewer: `GetDesktop GetImageSkew ListDeleted ListDesktops ListDrains ListEvents ListImages ListLayers ListMembers ListStandbys ListTokens
 			ListCheckpoints ListLostDesktops PlanCopy ListSightings ListMoves MeasureRush ObserveSite ReportRush SearchDesktops Status WatchMove WatchSites`,
 		pki.Helpdesk: "CancelMove ForecastMove GetRevision PinDesktop PrepareMove RecordRevocation RequestMove RevokeTokens StartDesktop StopDesktop",
-		pki.Admin: `AssignDesktop ChooseCopy CopyCheckpoint CreateDesktop DeclareLost DeleteDesktop EndDrain EraseDesktop ExpelNode ExportDisk ImportImage InviteNode IssueCredential IssueToken
+		pki.Admin: `AssignDesktop ChooseCopy ConfirmRestore CopyCheckpoint CreateDesktop DeclareLost DeleteDesktop EndDrain EraseDesktop ExpelNode ExportDisk ImportImage InviteNode IssueCredential IssueToken
 			ListCredentials ListGateways RecordSightings RecoverDesktop OpenDisk PauseMoves ReaddressNode RecordPause RecoverSite RestoreDesktop RevokeCredentials SetCommute SetUplink StackImage StartDrain`,
 	} {
 		for name := range strings.FieldsSeq(names) {

@@ -57,8 +57,9 @@ type Config struct {
 
 	Notes Notes
 
-	// RunDir is as in RosterCheck.
-	RunDir string
+	// RunDir and KeysDoubted are as in RosterCheck.
+	KeysDoubted func(suspected bool) bool
+	RunDir      string
 
 	// KeepDeleted is how long a deleted desktop can be restored, unless the call says.
 	KeepDeleted time.Duration

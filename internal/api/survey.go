@@ -63,7 +63,7 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 		alarm("the ledger records nothing that %s asks of it, so these figures may be old and desktops' writes may wait; check the disks of the site's voters", s.self)
 	}
 	status.Alarms = append(status.Alarms, s.Members.Alarms()...)
-	status.Alarms, status.Protocol = append(status.Alarms, s.asideAlarms()...), uint32(state.Version)
+	status.Alarms, status.Protocol = slices.Concat(status.Alarms, s.asideAlarms(), s.suspicionAlarms()), uint32(state.Version)
 	for _, node := range s.Roster.Nodes(state.Site) {
 		n, load := state.Nodes[node], state.Load(node)
 		status.Nodes = append(status.Nodes, &apiv1.Node{

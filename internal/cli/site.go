@@ -15,7 +15,7 @@ import (
 
 func newSiteCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "site", Short: "Drain a site, set its uplink, or get past nodes and sites that will not come back"}
-	cmd.AddCommand(newUplinkCommand(), newSiteDrainCommand(), newUndrainCommand("site"), newSiteRecoverCommand(), newDeclareLostCommand())
+	cmd.AddCommand(newUplinkCommand(), newSiteDrainCommand(), newUndrainCommand("site"), newSiteRecoverCommand(), newSiteConfirmCommand(), newDeclareLostCommand())
 	return cmd
 }
 

@@ -60,6 +60,7 @@ type node struct {
 	roster   *cluster.Roster // the book's
 	identity *pki.Identity
 	witness  *witness
+	keys     keys
 	drivers  map[string]guest.Driver
 	fail     context.CancelCauseFunc
 	started  time.Time
@@ -102,6 +103,7 @@ func runOnce(ctx context.Context, cfg config.Node, log *slog.Logger, hook Hook) 
 		return err
 	}
 	defer unclaim()
+	n.checkKeys()
 	if n.witness, err = openWitness(cfg.DataDir, cfg.RunDir); err != nil {
 		return err
 	}
@@ -212,6 +214,7 @@ func (n *node) run(ctx context.Context) error {
 	g.Go(func() error { return n.keepAddresses(ctx) })
 	g.Go(func() error { return n.watchSpace(ctx) })
 	g.Go(func() error { return n.keepRunFolder(ctx) })
+	g.Go(func() error { return n.vouchForKeys(ctx) })
 	g.Go(func() error { return n.watchGuests(ctx) })
 	g.Go(func() error { return n.watchLayers(ctx) })
 	g.Go(func() error { return n.watchDetours(ctx) })
@@ -240,7 +243,7 @@ func (n *node) run(ctx context.Context) error {
 	g.Go(func() error { return n.serveOutward(ctx, outward) })
 	g.Go(func() error {
 		return api.Serve(ctx, clients, api.Config{
-			Notes: n.notes(), RunDir: n.cfg.RunDir,
+			Notes: n.notes(), RunDir: n.cfg.RunDir, KeysDoubted: n.keys.doubted,
 			Site: n.site.At(loop.Low), Roster: n.roster, Members: n.mail.members, Identity: n.identity, Depot: n.depot, Guests: n.drivers, Log: n.log,
 			Progress: n.mover.Progress, FullHash: n.mover.FullHash, DryRun: dryrun.Forecaster{Config: transfers, Streams: streams, Read: n.mover.Read, FlowTo: n.mover.FlowTo}.Run, AttachDisk: disks.Attach, Uplink: n.mail.link.Settings,
 			Maintainer: n.maintainer, Monitor: monitor, DueWithin: n.cfg.DueWithin(), Scale: transfers.Scale, KeepDeleted: time.Duration(n.cfg.KeepDeleted),
@@ -319,7 +322,7 @@ func (n *node) open(ctx context.Context) error {
 	n.site, n.depot = handle, depot.New(library, n.cfg.Name, n.roster, n.mail.transport, n.mail.link)
 	n.stock = depot.NewStock(n.depot, handle.Read, n.log)
 	n.maintainer = depot.NewMaintainer(n.depot, depot.Care{
-		Read: handle.Read, Aside: handle.Agent.Copies().AsideLayers, Intact: n.witness.intact,
+		Read: handle.Read, Aside: handle.Agent.Copies().AsideLayers,
 		ScrubEvery: time.Duration(n.cfg.ScrubEvery), CollectAfter: time.Duration(n.cfg.CollectAfter), Log: n.log,
 	})
 	return nil

@@ -10,6 +10,6 @@
 
 **Cost.** One small read for each replica in that round.
 
-**What is left.** The same change while the daemon is stopped, or in its last round, still counts. It leaves just what `cp -a` onto the old files leaves, so ignoring it would hide real restores.
+**What was left, and its fix.** The same change while the daemon is stopped, or in its last round, leaves just what `cp -a` onto the old files leaves, so ignoring it would hide real restores. It is still a sign, but [costs nothing for good](../without-proof.md): tokens are only suspended, and `site confirm --not-restored` brings them back and ends the alarm about lost writes.
 
-**Test.** `TestAChangeOfOwnerDoesNotMakeALaterPowerCutPassForARestore`. `TestAChangeOfOwnerWhileNoDaemonRunsIsNoRestore` shows what is left, and is expected to fail.
+**Test.** `TestAChangeOfOwnerDoesNotMakeALaterPowerCutPassForARestore` and `TestAnOnlySiteLetsNobodyInAfterASignOfARestoreUntilAnOperatorSaysWhichItWas`. The second replaces a test that asked the imprint itself to tell the two apart.

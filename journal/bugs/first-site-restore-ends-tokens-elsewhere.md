@@ -6,4 +6,8 @@
 
 **Cause.** `revokeUnwitnessed` acts at once if the ledger lists one site, and so races the fetch of the roster. The revocations then spread.
 
-**What is left.** All of it: there is no fix and no test yet. Waiting for the roster before an only site's first boot might close it while b is in reach, but not behind a cut.
+**Fix.** The site [only suspends its tokens](../without-proof.md), which no other site hears of. Once it has found the others, an operator's `--restored` takes them from its own desktops alone.
+
+**Rejected.** Waiting for the roster before an only site's first boot, which does not help behind a cut.
+
+**Test.** `TestARestoreOfTheFirstSiteEndsNoTokenElsewhere`, and `TestASiteThatIsRestoredWithItsKeysFromBeforeAnyOtherFindsTheOthers` on real nodes.

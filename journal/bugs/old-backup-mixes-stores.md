@@ -10,6 +10,8 @@
 
 That left two stores whose stamps were the same. Nor did anything notice a store's own backup, which puts an earlier end of the newest segment behind a later rewrite. So a rewrite now records its basis: a checksum of the last summary that it replaces, and how far the newest segment must reach. Earlier releases pass over that record, and their own rewrites have none.
 
+**What was left, and its fix.** A backup could still mix with a rewrite of 044f7a6, which has no basis. Now [nothing is trusted without proof](../without-proof.md): covered segments under such a rewrite mean damage. So a replica that 044f7a6 left in the middle of a rewrite is copied from its peers.
+
 **Cost.** An open after a crash in a rewrite reads a few more summaries. If one has rotted, or is the newest of the same store's backup, the replica is copied from its peers.
 
-**Test.** `TestABackupThatIsCopiedOverAnotherStoreNeverMixesWithIt` and `TestABackupThatIsCopiedOverItsOwnStoreNeverMixesWithIt`. `TestABackupNeverMixesWithTheLastReleasesRewrites` shows what is left, and is expected to fail.
+**Test.** `TestABackupThatIsCopiedOverAnotherStoreNeverMixesWithIt` and `TestABackupThatIsCopiedOverItsOwnStoreNeverMixesWithIt`. `TestABackupNeverMixesWithRewritesThatHaveNoBasis` has the rest.

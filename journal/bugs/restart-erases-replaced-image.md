@@ -12,4 +12,4 @@
 
 **Not chosen.** Taking the layer off the list when an image names it misses a desktop that is erased after that, and lists that the last release has stored.
 
-**What is left.** The rule begins with protocol version 5. Until then a daemon that only restarts erases nothing, so the upgrade itself is safe. An image that was replaced before it is still erased early by a reboot, or by a restart after it, since the older ledger kept no record of the replacement. `TestAnImageThatWasReplacedBeforeTheUpgradeIsNotTakenForAnErasedDisk` shows what is left, and is expected to fail.
+**What was left, and its fix.** The rule began with protocol version 5, and the older ledger kept no record of a replacement, so an image that was replaced before it was still erased early. No ledger can tell which part of its list is that old. So the list [begins again](../without-proof.md) with version 6, and until then a node erases nothing by it. `TestAnImageThatWasReplacedBeforeTheUpgradeIsNotTakenForAnErasedDisk` and `TestAnUpgradeErasesNoLayer` show that.

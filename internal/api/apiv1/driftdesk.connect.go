@@ -252,6 +252,9 @@ const (
 	// DriftdeskServiceRecoverSiteProcedure is the fully-qualified name of the DriftdeskService's
 	// RecoverSite RPC.
 	DriftdeskServiceRecoverSiteProcedure = "/driftdesk.v1.DriftdeskService/RecoverSite"
+	// DriftdeskServiceConfirmRestoreProcedure is the fully-qualified name of the DriftdeskService's
+	// ConfirmRestore RPC.
+	DriftdeskServiceConfirmRestoreProcedure = "/driftdesk.v1.DriftdeskService/ConfirmRestore"
 	// ForecastServiceForecastRushProcedure is the fully-qualified name of the ForecastService's
 	// ForecastRush RPC.
 	ForecastServiceForecastRushProcedure = "/driftdesk.v1.ForecastService/ForecastRush"
@@ -404,6 +407,8 @@ type DriftdeskServiceClient interface {
 	CopyCheckpoint(context.Context, *CopyCheckpointRequest) (*CopyCheckpointResponse, error)
 	// Lets this node's site go on without the nodes that it is waiting for.
 	RecoverSite(context.Context, *RecoverSiteRequest) (*RecoverSiteResponse, error)
+	// Says whether a site that has suspended its tokens was restored, which ends them, or was not, which lets them work again.
+	ConfirmRestore(context.Context, *ConfirmRestoreRequest) (*ConfirmRestoreResponse, error)
 }
 
 // NewDriftdeskServiceClient constructs a client for the driftdesk.v1.DriftdeskService service. By
@@ -855,6 +860,12 @@ func NewDriftdeskServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(driftdeskServiceMethods.ByName("RecoverSite")),
 			connect.WithClientOptions(opts...),
 		),
+		confirmRestore: connect.NewClient[ConfirmRestoreRequest, ConfirmRestoreResponse](
+			httpClient,
+			baseURL+DriftdeskServiceConfirmRestoreProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("ConfirmRestore")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -933,6 +944,7 @@ type driftdeskServiceClient struct {
 	planCopy          *connect.Client[PlanCopyRequest, PlanCopyResponse]
 	copyCheckpoint    *connect.Client[CopyCheckpointRequest, CopyCheckpointResponse]
 	recoverSite       *connect.Client[RecoverSiteRequest, RecoverSiteResponse]
+	confirmRestore    *connect.Client[ConfirmRestoreRequest, ConfirmRestoreResponse]
 }
 
 // Status calls driftdesk.v1.DriftdeskService.Status.
@@ -1568,6 +1580,15 @@ func (c *driftdeskServiceClient) RecoverSite(ctx context.Context, req *RecoverSi
 	return nil, err
 }
 
+// ConfirmRestore calls driftdesk.v1.DriftdeskService.ConfirmRestore.
+func (c *driftdeskServiceClient) ConfirmRestore(ctx context.Context, req *ConfirmRestoreRequest) (*ConfirmRestoreResponse, error) {
+	response, err := c.confirmRestore.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // DriftdeskServiceHandler is an implementation of the driftdesk.v1.DriftdeskService service.
 type DriftdeskServiceHandler interface {
 	// Describes sites and their nodes.
@@ -1715,6 +1736,8 @@ type DriftdeskServiceHandler interface {
 	CopyCheckpoint(context.Context, *CopyCheckpointRequest) (*CopyCheckpointResponse, error)
 	// Lets this node's site go on without the nodes that it is waiting for.
 	RecoverSite(context.Context, *RecoverSiteRequest) (*RecoverSiteResponse, error)
+	// Says whether a site that has suspended its tokens was restored, which ends them, or was not, which lets them work again.
+	ConfirmRestore(context.Context, *ConfirmRestoreRequest) (*ConfirmRestoreResponse, error)
 }
 
 // NewDriftdeskServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -2162,6 +2185,12 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 		connect.WithSchema(driftdeskServiceMethods.ByName("RecoverSite")),
 		connect.WithHandlerOptions(opts...),
 	)
+	driftdeskServiceConfirmRestoreHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServiceConfirmRestoreProcedure,
+		svc.ConfirmRestore,
+		connect.WithSchema(driftdeskServiceMethods.ByName("ConfirmRestore")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/driftdesk.v1.DriftdeskService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case DriftdeskServiceStatusProcedure:
@@ -2310,6 +2339,8 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 			driftdeskServiceCopyCheckpointHandler.ServeHTTP(w, r)
 		case DriftdeskServiceRecoverSiteProcedure:
 			driftdeskServiceRecoverSiteHandler.ServeHTTP(w, r)
+		case DriftdeskServiceConfirmRestoreProcedure:
+			driftdeskServiceConfirmRestoreHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -2609,6 +2640,10 @@ func (UnimplementedDriftdeskServiceHandler) CopyCheckpoint(context.Context, *Cop
 
 func (UnimplementedDriftdeskServiceHandler) RecoverSite(context.Context, *RecoverSiteRequest) (*RecoverSiteResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.RecoverSite is not implemented"))
+}
+
+func (UnimplementedDriftdeskServiceHandler) ConfirmRestore(context.Context, *ConfirmRestoreRequest) (*ConfirmRestoreResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.ConfirmRestore is not implemented"))
 }
 
 // ForecastServiceClient is a client for the driftdesk.v1.ForecastService service.

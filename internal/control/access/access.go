@@ -45,7 +45,6 @@ type Guard struct {
 	suspended  map[pki.TokenID]clock.Time // until when
 	strangers  map[visit]finding
 	inheriting map[string]bool // desktops for which another site's tokens are on their way into the ledger
-	revoking   bool            // likewise for the end of those that a restore has revived
 
 	repeated map[cluster.Site]clock.Time // until when each site is not taken to begin another name sync
 }
@@ -69,19 +68,11 @@ func (g *Guard) FollowDesktop(d *ledger.Desktop) {
 // Follow is called after each change to the ledger, once FollowDesktop has been for each record that changed.
 func (g *Guard) Follow() {
 	g.noteAges()
-	g.endRevived()
 	if len(g.node.State().Revoked.Owed) > 0 {
 		g.cfg.Outbox.PostSoon("revocations", g.revocationLetters)
 	}
 	if len(g.node.State().OwedUsers) > 0 {
 		g.cfg.Outbox.PostSoon("users", g.userLetters)
-	}
-}
-
-func (g *Guard) endRevived() {
-	if revived := g.node.State().Revived(); len(revived) > 0 && !g.revoking {
-		g.revoking = true
-		g.node.Propose(ledger.Revoke{Revocations: revived}, func(error) { g.revoking = false })
 	}
 }
 

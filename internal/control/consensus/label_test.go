@@ -8,7 +8,9 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
+	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
+	"github.com/driftdesk/driftdesk/internal/storage/record"
 )
 
 func TestAnotherClustersLogIsNotOpenedThoughItsNodesHaveTheSameNames(t *testing.T) {
@@ -26,14 +28,20 @@ func TestALabelPassesForAHardState(t *testing.T) {
 	require.NoError(t, proto.Unmarshal(label[1:], new(pb.HardState)))
 }
 
-func TestAnotherClustersLogFromTheLastReleaseIsNotOpened(t *testing.T) {
+func TestALogWithNoLabelIsOpenedOnlyWhereThereHasBeenNoneWithOne(t *testing.T) {
 	g := newGroup(t, founded("a/1", "a/2", "a/3"))
-	cfg := Config{Cluster: g.nodes["a/1"].cfg.Cluster, Site: g.site, FS: g.nodes["a/1"].fs.Clone(), Path: "ledger", Log: slog.New(slog.DiscardHandler)}
-	s, _, err := openStorage(cfg)
+	used := Config{Cluster: g.nodes["a/1"].cfg.Cluster, Site: g.site, FS: g.nodes["a/1"].fs.Clone(), Path: "ledger", Log: slog.New(slog.DiscardHandler)}
+	s, _, err := openStorage(used)
 	require.NoError(t, err)
-	require.NoError(t, s.save(s.export().records(), true)) // with no label
-	cfg.Cluster = "another"
-	_, found, err := openStorage(cfg)
-	require.NoError(t, err)
-	openbug.Shows(t, "foreign-ledger-same-names", func(t openbug.T) { require.False(t, found) })
+	emptied := used
+	emptied.FS = memfs.New()
+	for _, cfg := range []Config{used, emptied} {
+		_, err := record.Create(cfg.FS, cfg.Path, s.export().records()...)
+		require.NoError(t, err)
+		_, found, err := openStorage(cfg)
+		require.NoError(t, err)
+		require.Equal(t, cfg.FS == emptied.FS, found)
+	}
+	_, err = vfs.Identify(used.FS, used.Path+unusableSuffix)
+	require.NoError(t, err, "it is kept")
 }

@@ -15,7 +15,7 @@ import (
 // unusableSuffix names the copy of a log's file that was damaged, or another site's.
 const unusableSuffix = ".unusable"
 
-var errForeign = errors.New("it is another site's or another cluster's")
+var errForeign = errors.New("it is another site's or another cluster's, or it names no cluster and the last one here did")
 
 // readLog returns a nil log for a file that is empty. It makes one that is missing.
 func readLog(fs vfs.FS, path string) (*record.Log, *logImage, error) {

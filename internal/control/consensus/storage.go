@@ -168,6 +168,7 @@ func (s *storage) save(records [][]byte, rewrite bool) error {
 		}
 		_ = s.close() // nothing is left to lose in the old file
 		s.file = file
+		s.cfg.noteLabelled()
 		return nil
 	}
 	if same, err := s.file.At(s.cfg.Path); !same { // the next write replaces it

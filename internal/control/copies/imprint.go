@@ -19,18 +19,24 @@ func (h *Holding) Copied() bool {
 
 // copied reports whether a desktop's folder has an imprint that does not fit. It blocks.
 func copied(fs vfs.FS, dir string) bool {
-	name := path.Join(dir, imprintFile)
-	content, _ := vfs.ReadFile(fs, name)
-	return len(content) == mark.ImprintSize && slices.Max(content) != 0 && !mark.ReadImprint(content).Fits(fs, name)
+	has, fits := Imprinted(fs, dir)
+	return has && !fits
 }
 
-// imprint gives a desktop's folder an imprint that fits, unless it has one. It blocks.
-func imprint(fs vfs.FS, dir string) error {
+// Imprinted reports whether a folder has an imprint, and whether that fits. It blocks.
+func Imprinted(fs vfs.FS, dir string) (has, fits bool) {
 	name := path.Join(dir, imprintFile)
-	if content, _ := vfs.ReadFile(fs, name); len(content) == mark.ImprintSize && mark.ReadImprint(content).Fits(fs, name) {
+	content, _ := vfs.ReadFile(fs, name)
+	has = len(content) == mark.ImprintSize && slices.Max(content) != 0
+	return has, has && mark.ReadImprint(content).Fits(fs, name)
+}
+
+// Imprint gives a folder an imprint that fits, unless it has one. It blocks.
+func Imprint(fs vfs.FS, dir string) error {
+	if _, fits := Imprinted(fs, dir); fits {
 		return nil
 	}
-	f, err := fs.Create(name)
+	f, err := fs.Create(path.Join(dir, imprintFile))
 	if err != nil {
 		return err
 	}

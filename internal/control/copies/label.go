@@ -84,7 +84,7 @@ func (f *Folders) writeLabels() {
 	l := f.unlabelled[0]
 	dir := f.Dir(l.Name, l.ID)
 	var err error
-	f.node.Loop.Go(func() { err = cmp.Or(imprint(f.cfg.FS, dir), l.write(f.cfg.FS, dir)) }, func() {
+	f.node.Loop.Go(func() { err = cmp.Or(Imprint(f.cfg.FS, dir), l.write(f.cfg.FS, dir)) }, func() {
 		if h := f.holdings[l.Name]; err != nil && h != nil {
 			f.node.Loop.After(retryRemoval, func() { h.label = nil; h.desktop.Reconcile() })
 		}

@@ -153,7 +153,7 @@ func (t *txn) removeSite(site cluster.Site) {
 		}) // it will never answer the review
 		t.setSites(slices.Concat(dir.Sites[:i], dir.Sites[i+1:]))
 		if dir.Departed = append(dir.Departed, site); dir.Review.Discredited() {
-			t.revokeUnwitnessed()
+			t.distrustUnwitnessed()
 		}
 		t.startNameSync()
 	}

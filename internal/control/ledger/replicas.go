@@ -215,6 +215,7 @@ type Assign struct {
 func (c Assign) apply(t *txn) error {
 	if c.Copied {
 		t.distrust()
+		t.noteCopied(c.Name)
 	}
 	return t.editSettled(c.Name, func(d *Desktop) error {
 		i := indexOf(d.Replicas, c.Host.Node)

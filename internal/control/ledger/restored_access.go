@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/driftdesk/driftdesk/internal/net/pki"
@@ -12,7 +11,7 @@ import (
 
 // Suspends reports whether the desktop lists the token as live, and lost entries may have ended it.
 func (s *State) Suspends(d *Desktop, id pki.TokenID) bool {
-	return s.MayBeStale(d) && d.Standing(id) == Welcome && !s.reissued(id)
+	return (s.MayBeStale(d) && !s.reissued(id) || s.Suspicion.covers(id)) && d.Standing(id) == Welcome
 }
 
 // NeedsSiteLease reports whether a token opens a resident only under the lease between sites, since others may have revoked it (R13).
@@ -70,41 +69,13 @@ func (s *State) unrevoked() []pki.TokenID {
 	return slices.Compact(slices.SortedFunc(slices.Values(all.Unrevoked()), compareTokens))
 }
 
-// revived stands in for Revoked.Unwitnessed while nodes of an earlier version must follow the ledger. No command reads it.
-type revived struct {
-	tokens []pki.TokenID // that were live when the only site last restarted
-	due    bool          // that was a restore
-}
-
-// noteRevived follows a restart of the whole site.
-func (t *txn) noteRevived() {
-	if !t.revived.due && t.Version < Version5 && len(t.Directory.Sites) == 1 {
-		t.revived.tokens = t.unrevoked()
+// distrustUnwitnessed follows a sign that the restart was a restore. Once no site is left to answer, protocol version 5 ended all those tokens.
+func (t *txn) distrustUnwitnessed() {
+	if t.Version >= Version6 {
+		t.suspendUnwitnessed()
+	} else if tokens := t.Revoked.Unwitnessed; len(tokens) > 0 && len(t.Directory.Sites) <= 1 {
+		t.Revoked.Unwitnessed = nil
+		t.revokeAll(tokens)
+		t.note(Event{Action: "site.closed", Subject: string(t.Site), Detail: "its users need new tokens, since it was restored and no other site knows which had been revoked"})
 	}
-}
-
-// Revived returns the revocations that revokeUnwitnessed could not make, since nodes of an earlier version had to follow.
-func (s *State) Revived() (all []Revocation) {
-	if s.revived.due {
-		for _, id := range s.revived.tokens {
-			all = append(all, Revocation{Token: id})
-		}
-	}
-	return all
-}
-
-// revokeUnwitnessed ends all those tokens, on a sign that the restart was a restore, once no site is left to answer.
-func (t *txn) revokeUnwitnessed() {
-	upgrading := slices.ContainsFunc(slices.Collect(maps.Values(t.Nodes)), func(n Node) bool { return n.Version >= Version5 }) // or it is old history, read again
-	t.revived.due = t.revived.due || upgrading && t.Version < Version5 && len(t.Directory.Sites) == 1 && len(t.revived.tokens) > 0
-	if len(t.Revoked.Unwitnessed) == 0 || len(t.Directory.Sites) > 1 {
-		return
-	}
-	var all Revoke
-	for _, id := range t.Revoked.Unwitnessed {
-		all.Revocations = append(all.Revocations, Revocation{Token: id})
-	}
-	t.Revoked.Unwitnessed = nil
-	_ = all.apply(t) // never refused
-	t.note(Event{Action: "site.closed", Subject: string(t.Site), Detail: "its users need new tokens, since it was restored and no other site knows which had been revoked"})
 }

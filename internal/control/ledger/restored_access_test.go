@@ -10,7 +10,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
-func TestARestoredSiteThatNoOtherLivesToAnswerEndsItsTokens(t *testing.T) {
+func TestARestoredSiteThatNoOtherLivesToAnswerLetsNoTokenIn(t *testing.T) {
 	copied := func(f fixture) { (&txn{State: f.State}).distrust() }
 	answered := func(f fixture) { f.answer("b") }
 	lost := func(f fixture) {
@@ -27,16 +27,18 @@ func TestARestoredSiteThatNoOtherLivesToAnswerEndsItsTokens(t *testing.T) {
 		"a site has answered":        {[]func(fixture){copied, answered, lost}, true},
 		"a mere power cut":           {[]func(fixture){lost}, true},
 	} {
-		f, name := newReviewFixture(t)
-		f.Version = Version5
-		_, token := pki.NewUserToken(time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC))
-		f.do(SetUser{Name: name, User: "kim"})
-		f.do(AddToken{Name: name, User: "kim", ID: token})
-		f.coldStart()
-		for _, step := range c.steps {
-			step(f)
+		for _, version := range []int{Version5, Version6} {
+			f, name := newReviewFixture(t)
+			f.Version = version
+			_, token := pki.NewUserToken(time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC))
+			f.do(SetUser{Name: name, User: "kim"})
+			f.do(AddToken{Name: name, User: "kim", ID: token})
+			f.coldStart()
+			for _, step := range c.steps {
+				step(f)
+			}
+			require.Equal(t, c.opens, f.Desktop(name).Standing(token) == Welcome && !f.Suspends(f.Desktop(name), token), history)
 		}
-		require.Equal(t, c.opens, f.Desktop(name).Standing(token) == Welcome, history)
 	}
 }
 
@@ -57,27 +59,43 @@ func TestADeletionIsKeptIfItsRegistrarIsLostBeforeItAnswers(t *testing.T) {
 	}
 }
 
-func TestALateNodeRevivesNoTokenFromBeforeAnUpgrade(t *testing.T) {
-	standing := func(copiesFoundAfter cluster.Node) Standing {
-		f := annsFixture(t)
-		f.Version, f.Directory.Sites = Version4, []cluster.Site{f.Site}
-		old := f.issue(0)
+// suspecting is an only site that has found its files to be copies.
+func suspecting(t *testing.T) (f fixture, old, renewed pki.TokenID) {
+	f = annsFixture(t)
+	f.Version, f.Directory.Sites = Version6, []cluster.Site{f.Site}
+	old = f.issue(0)
+	f.coldStart()
+	require.False(t, f.Suspends(f.Desktop("ann"), old), "after a power cut")
+	renewed = f.issue(time.Second)
+	_ = f.at(0, Assign{Name: "ann", Copied: true})
+	require.True(t, f.Suspends(f.Desktop("ann"), old))
+	require.False(t, f.Suspends(f.Desktop("ann"), renewed))
+	require.Empty(t, f.Revoked.Tokens, "another site could hear of it")
+	require.ErrorIs(t, f.ErrIfHeld(f.Desktop("ann")), ErrSuspected)
+	return f, old, renewed
+}
+
+func TestAnOnlySiteSuspendsItsTokensUntilAnOperatorSaysWhetherItWasRestored(t *testing.T) {
+	for restored, want := range map[bool]Standing{true: Banned, false: Welcome} {
+		f, old, renewed := suspecting(t)
 		f.coldStart()
-		for _, node := range []cluster.Node{"", "a/1", "a/2", "a/3"} {
-			if node != "" {
-				by := cluster.Member{Node: node, Incarnation: cluster.Incarnation(f.Index + 1)}
-				f.commit(batch{By: by, Daemon: f.Index + 1, After: f.Nodes[node].Joined, Memory: f.memory, Version: Version5})
-			}
-			if node == copiesFoundAfter {
-				_ = f.at(0, Assign{Name: "ann", Copied: true})
-			}
-		}
-		require.Equal(t, Version5, f.Version)
-		f.do(Revoke{Revocations: f.Revived()})
-		require.Empty(t, f.Revived())
-		return f.Desktop("ann").Standing(old)
+		require.True(t, f.Suspends(f.Desktop("ann"), old), "after another power cut")
+		f.do(Confirm{Restored: restored})
+		require.False(t, f.Suspends(f.Desktop("ann"), old))
+		require.Equal(t, want, f.Desktop("ann").Standing(old))
+		require.Equal(t, want, f.recorded(old))
+		require.Equal(t, Welcome, f.Desktop("ann").Standing(renewed))
+		require.NoError(t, f.ErrIfHeld(f.Desktop("ann")))
 	}
-	require.Equal(t, Banned, standing("a/3"))
-	require.Equal(t, Banned, standing("a/2"))
-	require.Equal(t, Welcome, standing(""), "an upgrade ends no token for a restore in the log's past")
+}
+
+func TestARestoreOfTheFirstSiteEndsNoTokenElsewhere(t *testing.T) {
+	f, old, _ := suspecting(t)
+	f.do(AddSites{[]cluster.Site{"b"}})
+	f.answer("b")
+	require.True(t, f.Suspends(f.Desktop("ann"), old), "a site that has only just joined would answer the same")
+	f.do(Confirm{Restored: true})
+	require.Equal(t, Stranger, f.Desktop("ann").Standing(old))
+	require.Empty(t, f.Revoked.Tokens)
+	require.Equal(t, Welcome, f.recorded(old))
 }

@@ -61,7 +61,7 @@ func (s *State) Forgotten() bool { return s.forgotten > 0 }
 // ErrIfHeld says why no other site may be told of a desktop, or sent it, for now.
 func (s *State) ErrIfHeld(d *Desktop) error {
 	if !d.Held {
-		return nil
+		return s.ErrIfSuspended(d)
 	}
 	if err := s.errIfUnchosen(d); err != nil {
 		return err
@@ -166,7 +166,7 @@ func (t *txn) touchHeld() {
 // distrust follows a sign that the site was restored. Its files may only have been moved, so that is no proof, and no epoch is lifted.
 func (t *txn) distrust() {
 	t.reprieveAll(func(*Desktop) bool { return true })
-	t.revokeUnwitnessed()
+	t.distrustUnwitnessed()
 	if r := &t.Directory.Review; r.Round != 0 {
 		r.Copied, r.Vouched = true, false
 		t.editAll(func(d *Desktop) bool { return d.Unproven != 0 && !d.Held }, func(d *Desktop) { d.Held = true })
@@ -214,7 +214,6 @@ func (t *txn) reviewRestarted(partial bool) {
 	t.editAll(func(d *Desktop) bool { return slices.Contains(failingOver, d.Name) }, t.repeatFailover)
 	t.editAll(func(d *Desktop) bool { return t.Version >= Version5 && d.Held && d.Started }, func(d *Desktop) { d.Lingering = d.Epoch })
 	t.noteUnwitnessed()
-	t.noteRevived()
 	t.reprieveAll(func(*Desktop) bool { return len(t.Directory.Sites) == 1 }) // no other site can tell a restore from a power cut
 	t.startNameSync()
 }

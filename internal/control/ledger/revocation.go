@@ -118,8 +118,6 @@ func (c Revoke) apply(t *txn) error {
 		return slices.ContainsFunc(d.Tokens, func(token Token) bool { return !token.Revoked && known.ends(d.User, token) })
 	}, func(d *Desktop) { known.enforce(&d.Access) })
 	t.enforceOnUsers()
-	t.revived.tokens = slices.DeleteFunc(slices.Clone(t.revived.tokens), func(id pki.TokenID) bool { return known.Tokens[id] })
-	t.revived.due = t.revived.due && len(t.revived.tokens) > 0
 	past := t.surelyPast()
 	maps.DeleteFunc(known.Tokens, func(id pki.TokenID, _ bool) bool { return Revocation{Token: id}.spent(past) })
 	maps.DeleteFunc(known.Users, func(_ string, before time.Time) bool { return Revocation{Before: before}.spent(past) })

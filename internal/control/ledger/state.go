@@ -55,6 +55,7 @@ type State struct {
 	Events    Events `cbor:"-"`
 
 	Witnessing Witnessing `cbor:",omitzero"`
+	Suspicion  Suspicion  `cbor:",omitzero"`
 
 	Users     Users                              `cbor:",omitempty"`
 	OwedUsers map[cluster.Site]map[string]uint64 `cbor:",omitempty"` // the entry since which each record is owed to each registrar
@@ -106,8 +107,6 @@ type State struct {
 	speaks int // the version of this daemon
 
 	justIssued []pki.TokenID // by the latest entry
-
-	revived revived
 
 	// Derived from Desktops and Claims.
 	loads   map[cluster.Node]Load

@@ -68,9 +68,10 @@ func TestALateTokenIsRefusedAfterARevocationDuringACutover(t *testing.T) {
 	require.NoError(t, f.give(f.look(issue)))
 }
 
-func TestARestoreOfTheOnlySiteEndsItsTokens(t *testing.T) {
+func TestARestoreOfTheOnlySiteEndsItsTokensInVersion5(t *testing.T) {
 	for alone, want := range map[bool]Standing{true: Banned, false: Welcome} {
-		f := annsFixture(t).upgraded()
+		f := annsFixture(t)
+		f.Version = Version5
 		if alone {
 			f.Directory.Sites = []cluster.Site{f.Site}
 		}

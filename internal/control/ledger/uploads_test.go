@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 var uploaded = Spec{ID: "ann0", MemoryBytes: 1, Image: "import", Layers: []page.Hash{{1}, {2}}, Private: true}
@@ -103,5 +102,6 @@ func TestAnImageThatWasReplacedBeforeTheUpgradeIsNotTakenForAnErasedDisk(t *test
 	f.do(NameImage{"base", Image{Layers: []page.Hash{{3}}}})
 	f.upgradeAllTo(Version5)
 	require.Equal(t, Version5, f.Version)
-	openbug.Shows(t, "restart-erases-replaced-image", func(t openbug.T) { require.Empty(t, f.ErasedLayers) })
+	f.upgradeAllTo(Version6)
+	require.Empty(t, f.ErasedLayers)
 }

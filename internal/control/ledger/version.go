@@ -68,6 +68,9 @@ func (t *txn) raise(founding bool) {
 	if t.Version < Version5 && slices.Min(spoken) >= Version5 {
 		t.SiteLeases.Presumed = t.Lost()
 	}
+	if t.Version < Version6 && slices.Min(spoken) >= Version6 {
+		t.ErasedLayers = nil // which may date from before version 5, and so have a replaced image's
+	}
 	if t.Version = slices.Min(spoken); used && unguarded && t.Guarded() {
 		t.reviewUpgraded()
 	}

@@ -108,7 +108,7 @@ func (c *Maintainer) eraseRestored(ctx context.Context) {
 	for wait := retryErasing; len(left) > 0 && clock.Sleep(ctx, wait) == nil; {
 		unknown := true
 		c.Read(func(state *ledger.State) {
-			if c.Intact && state.Version < ledger.Version5 { // such a ledger may list a replaced image's layer, and no backup has come
+			if state.Version < ledger.Version6 { // its list may have a replaced image's layer, so collection decides
 				left = nil
 			}
 			var needed map[page.Hash]bool

@@ -106,7 +106,7 @@ func TestALayerStaysWhileACopyThatIsSetAsideMayNeedIt(t *testing.T) {
 func TestARestoredLayerIsErasedOnlyOnceNoFolderMayNeedIt(t *testing.T) {
 	shelves, layers, _ := newSite(t)
 	state, looks := ledger.NewState("a"), 0
-	state.ErasedLayers = layers
+	state.Version, state.ErasedLayers = ledger.Version6, layers
 	NewMaintainer(shelves[0].Depot, Care{
 		Read: func(f func(*ledger.State)) bool {
 			f(state)
@@ -124,8 +124,8 @@ func TestARestoredLayerIsErasedOnlyOnceNoFolderMayNeedIt(t *testing.T) {
 
 func TestAnUpgradeErasesNoLayer(t *testing.T) {
 	shelves, layers, _ := newSite(t)
-	NewMaintainer(shelves[0].Depot, Care{Intact: true, Read: func(f func(*ledger.State)) bool {
-		f(&ledger.State{Version: ledger.Version4, ErasedLayers: layers})
+	NewMaintainer(shelves[0].Depot, Care{Read: func(f func(*ledger.State)) bool {
+		f(&ledger.State{Version: ledger.Version5, ErasedLayers: layers})
 		return true
 	}}).eraseRestored(t.Context())
 	require.True(t, shelves[0].Has(layers[0]))

@@ -24,9 +24,6 @@ type Care struct {
 	// Aside, unless it is nil, returns the layers of the copies that the node has set aside, and whether some copy may need any. It is called inside Read.
 	Aside func() (layers []page.Hash, unknown bool)
 
-	// Intact means that an earlier daemon ran in this incarnation, on the same data folder.
-	Intact bool
-
 	ScrubEvery   time.Duration // on average, from the end of one pass to the start of the next
 	CollectAfter time.Duration // for which a layer must have been neither needed nor held
 	Log          *slog.Logger

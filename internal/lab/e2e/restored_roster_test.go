@@ -5,6 +5,7 @@ package e2e
 import (
 	"os"
 	"os/exec"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -18,7 +19,9 @@ func TestASiteThatIsRestoredWithItsKeysFromBeforeAnyOtherFindsTheOthers(t *testi
 	f.add(first[1:]...)
 	f.settled("north/3", 3)
 	f.expect(0, "image", "import", f.write("base.raw", baseImage(baseKey)), "--name", "base")
-	f.expect(0, "desktop", "create", "alice", "--image", "base", "--memory", "1MiB", "--workload", "off", "--site", "north")
+	f.expect(0, "desktop", "create", "alice", "--image", "base", "--memory", "1MiB", "--workload", "off", "--site", "north", "--user", "alice")
+	token := filepath.Join(f.dir, "alice.toml")
+	f.expect(0, "token", "issue", "alice", "--out", token)
 	defer f.as(f.admin, "desktop", "delete", "alice") // since it would outlive its daemon
 	whileStopped := func(change func(home string)) {
 		f.stop(first...)
@@ -45,4 +48,6 @@ func TestASiteThatIsRestoredWithItsKeysFromBeforeAnyOtherFindsTheOthers(t *testi
 	})
 	require.NotContains(t, f.expect(0, "desktop", "list", "--site", "north"), "alice")
 	require.Regexp(t, "alice +running", f.expect(0, "desktop", "list", "--site", "south"))
+	f.expect(0, "site", "confirm", "north", "--restored")
+	require.Zero(t, f.as(f.through("south/1", token), "desktop", "show", "alice").code)
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 func TestAMarkIsWhatWasLastSetOrMissing(t *testing.T) {
@@ -88,15 +87,4 @@ func FuzzDecode(f *testing.F) {
 			require.Len(t, words, int(count))
 		}
 	})
-}
-
-func TestAChangeOfOwnerWhileNoDaemonRunsIsNoRestore(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "a")
-	m, _ := Open(vfs.OS, path, 1)
-	m.Set(1)
-	require.NoError(t, m.Close())
-	time.Sleep(3 * slack)
-	require.NoError(t, os.Chown(path, os.Getuid(), os.Getgid()))
-	m, _ = Open(vfs.OS, path, 1)
-	openbug.Shows(t, "chown-makes-power-cut-a-restore", func(t openbug.T) { require.False(t, m.Copied()) })
 }

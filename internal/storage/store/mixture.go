@@ -14,17 +14,16 @@ import (
 //
 // If one store is copied over another, and their segments add up to a third, then either the copy's newest is covered, though
 // it is not sealed, or one of the copy's follows one of the other's. In that case the copy has a covered one that ends in the same place.
+// A rewrite that has no basis, from before 7abad894, proves nothing about what it covers.
 func (s *Store) checkCovered(spans, covered []span) error {
 	for _, old := range covered {
 		was, _, err := s.summaryOf(old)
 		if err != nil {
 			return err
 		}
-		i := slices.IndexFunc(spans, func(wide span) bool { return wide.last == old.last })
-		if i < 0 {
-			continue
-		}
-		if now, b, err := s.summaryOf(spans[i]); err != nil || !now.rewrites(was) || b.end != 0 && b.source != record.Checksum(was.encode()) {
+		wide := spans[slices.IndexFunc(spans, func(wide span) bool { return wide.last >= old.last })]
+		now, b, err := s.summaryOf(wide)
+		if err != nil || b.end == 0 || wide.last == old.last && (!now.rewrites(was) || b.source != record.Checksum(was.encode())) {
 			return cmp.Or(err, errMixed(s.dir))
 		}
 	}

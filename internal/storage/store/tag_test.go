@@ -12,7 +12,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 func TestABackupThatIsCopiedOverAnotherStoreNeverMixesWithIt(t *testing.T) {
@@ -66,8 +65,8 @@ func TestABackupThatIsCopiedOverItsOwnStoreNeverMixesWithIt(t *testing.T) {
 	require.Zero(t, ownMixtures(t, func(*memfs.FS) {}))
 }
 
-func TestABackupNeverMixesWithTheLastReleasesRewrites(t *testing.T) {
-	mixed := ownMixtures(t, func(fs *memfs.FS) { // which have no basis
+func TestABackupNeverMixesWithRewritesThatHaveNoBasis(t *testing.T) {
+	mixed := ownMixtures(t, func(fs *memfs.FS) {
 		names, err := fs.List(testDir)
 		require.NoError(t, err)
 		for _, name := range names {
@@ -77,7 +76,7 @@ func TestABackupNeverMixesWithTheLastReleasesRewrites(t *testing.T) {
 			require.NoError(t, vfs.WriteFile(fs, filepath.Join(testDir, name), content))
 		}
 	})
-	openbug.Shows(t, "old-backup-mixes-stores", func(t openbug.T) { require.Zero(t, mixed) })
+	require.Zero(t, mixed)
 }
 
 // ownMixtures copies a store's backups over it, and counts the results that open as a disk which it never had.

@@ -1,0 +1,43 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/base/show"
+)
+
+func newSiteConfirmCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "confirm SITE",
+		Short: "Say whether a site that has no other to ask was restored",
+		Long: `A site whose files have been copied or have changed owner cannot tell that from a restore, which may have brought revoked tokens back.
+If it knows of no other site, it suspends its users' tokens until you say which it was.
+
+If its keys' folders were copied too, it also takes no operator's order until somebody at its machines has answered for that credential.
+This command ends that, so first look at 'operator list', and revoke again whoever had been revoked.
+
+If the cluster has other sites, let this one reach them first, so that only its own desktops need new tokens.`,
+		Example: `  driftdesk site confirm downtown --not-restored
+  driftdesk site confirm downtown --restored`,
+		Args: takes("SITE"),
+	}
+	restored := cmd.Flags().Bool("restored", false, "a backup was put back, so end the suspended tokens")
+	denied := cmd.Flags().Bool("not-restored", false, "nothing was put back, so let them work again")
+	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
+		if *restored == *denied {
+			return exitf(exitUsage, "give either --restored or --not-restored")
+		}
+		answer, err := api.ConfirmRestore(cmd.Context(), &apiv1.ConfirmRestoreRequest{Site: args[0], Restored: restored})
+		switch {
+		case err != nil:
+			return err
+		case *restored:
+			show.Line(cmd.OutOrStdout(), "tokens ended at %s: %d; give their users new ones with 'driftdesk token bulk-issue'", args[0], answer.GetTokens())
+		default:
+			show.Line(cmd.OutOrStdout(), "tokens that work again at %s: %d", args[0], answer.GetTokens())
+		}
+		return nil
+	})
+}

@@ -1,0 +1,52 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
+	"github.com/driftdesk/driftdesk/internal/control/copies"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+// Operators' credentials are revoked in the roster, which lies beside the keys. A restore of data folders alone revives none.
+// So the keys' folder has an imprint like a replica's, by which a site that suspects a restore knows whether to hold operators back too.
+
+type keys struct {
+	copied  bool // the imprint does not fit
+	unknown bool // an earlier release has used them, and left none
+	vouched atomic.Bool
+}
+
+// checkKeys is called before the node serves.
+func (n *node) checkKeys() {
+	has, fits := copies.Imprinted(vfs.OS, n.cfg.Identity)
+	n.keys.copied, n.keys.unknown = has && !fits, !has && n.hasServed()
+}
+
+// doubted is api.RosterCheck.KeysDoubted.
+func (k *keys) doubted(suspected bool) bool {
+	return !k.vouched.Load() && (k.copied || k.unknown && suspected)
+}
+
+// vouchForKeys renews the imprint once the desktops' replicas have shown no restore, or an operator has answered for it.
+func (n *node) vouchForKeys(ctx context.Context) error {
+	for doubted := n.keys.doubted(true); doubted; {
+		if clock.Sleep(ctx, time.Second/4) != nil {
+			return nil
+		}
+		n.site.Read(func(state *ledger.State) {
+			doubted = state.Suspected() || slices.ContainsFunc(state.Names(), func(name string) bool { return state.Unsettled(state.Desktop(name)) })
+		})
+	}
+	n.keys.vouched.Store(true)
+	n.site.Go(func() {
+		if err := copies.Imprint(vfs.OS, n.cfg.Identity); err != nil {
+			n.log.Warn("cannot mark the keys' folder", "error", err)
+		}
+	}, func() {})
+	return nil
+}
