@@ -35,7 +35,7 @@ func (q *Questions) heardOfTwin(by cluster.Site, l Located) {
 	}
 	switch settle := (ledger.SettleTwin{By: by, Sighting: l.Sighting, Contests: word.Owns(rec)}); {
 	case word.Owns(rec) && state.Version < ledger.Version6: // which cannot hold a desktop, and so stops it
-		if !rec.Unmatched && !l.Unproven && settle.Decides(state) {
+		if !rec.Unmatched && !l.Unproven && !l.Stance.Rivalled && settle.Decides(state) {
 			q.propose(settle)
 		}
 	case word.Owns(rec):

@@ -105,7 +105,7 @@ func (s *State) ErrIfMayBeStale(d *Desktop) error {
 	case d.Provisional != nil:
 		return errProvisional
 	case d.Unmatched && len(d.Twins) > 0:
-		return fmt.Errorf("site %s may have the desktop too, and has yet to show which of the two is stale", d.Twins[0].Site)
+		return d.errUnmatched()
 	case !s.Guarded() && s.speaks >= Version5 && len(s.Directory.Sites) > 1:
 		return fmt.Errorf("site %s has restarted, and must ask the others whether it still owns the desktop, but %w", s.Site, s.admits(Version5))
 	}
@@ -114,10 +114,14 @@ func (s *State) ErrIfMayBeStale(d *Desktop) error {
 
 // ErrIfDiskMayBeStale is ErrIfMayBeStale for a desktop's disk, which an operator can open while it is stopped too.
 func (s *State) ErrIfDiskMayBeStale(d *Desktop) error {
-	if d.Stopped && s.MayBeStale(d) {
+	switch {
+	case !d.Stopped:
+	case s.MayBeStale(d):
 		return s.ErrIfHeld(d)
-	} else if d.Stopped && d.Provisional != nil {
+	case d.Provisional != nil:
 		return errProvisional
+	case d.Unmatched && len(d.Twins) > 0:
+		return d.errUnmatched()
 	}
 	return s.ErrIfMayBeStale(d)
 }

@@ -150,7 +150,7 @@ type Stance struct {
 // Stance returns a resident's, for a site that has a twin of it.
 func (d *Desktop) Stance(to cluster.Site) Stance {
 	rival, _ := d.Rival(to)
-	return Stance{d.ProvenEpoch(), d.Lineage, d.Rivalled, rival.Loses}
+	return Stance{d.ProvenEpoch(), d.Lineage, d.Rivalled || d.Unmatched, rival.Loses}
 }
 
 func (Confront) needs() int { return Version6 }
@@ -224,7 +224,7 @@ func (c Confront) apply(t *txn) error {
 			t.note(Event{Action: "desktop.contested", Subject: d.Name, Detail: fmt.Sprintf("site %s has it too", c.By)})
 		}
 		d.addTwin(Twin{Site: c.By, Epoch: c.Stance.Proven})
-		if d.setRival(Rival{c.By, c.Stance.Rivalled, rival.Loses}); !c.Stance.Rivalled {
+		if d.setRival(Rival{c.By, c.Stance.Rivalled, rival.Loses}); !c.Stance.Rivalled || d.Unmatched {
 			d.hold()
 		}
 		return nil

@@ -251,6 +251,10 @@ func (c SettleTwin) contest(t *txn) func(*Desktop) error {
 	}
 }
 
+func (d *Desktop) errUnmatched() error {
+	return fmt.Errorf("site %s may have the desktop too: once this site is upgraded, see 'driftdesk desktop choose'", d.Twins[0].Site)
+}
+
 // ErrContested refuses to start a desktop that nothing tells from its twin.
 var ErrContested = errors.New("is at two sites, and nothing shows which of the two is stale")
 

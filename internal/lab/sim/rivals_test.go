@@ -175,6 +175,64 @@ func TestATwinIsFoundWhileItMoves(t *testing.T) {
 	}
 }
 
+// Site b's replicas have the attempt as open, so the desktop arrives again, in a later epoch than a's.
+func TestATwinIsFoundByASiteThatIsRestoredToTheMiddleOfAnArrival(t *testing.T) {
+	play(t, func(s stage) {
+		s.stopsForRestores()
+		before := s.backups()
+		s.movesStopped("b", "a", "b", "a")
+		s.atStep(handoff.Opened{}, "b")
+		arriving := s.backups()
+		s.rest()
+		s.putsBack(before, threeSites...)
+		s.settlesAt("a")
+		s.putsBack(arriving, "b")
+		s.disputed("b", "a")
+		s.chooses("a", "b")
+	})
+}
+
+func TestACopyWhoseDesktopLeftForALostSiteGoesOnOnceItIsChosen(t *testing.T) {
+	for _, registrars := range [][]cluster.Site{{"a", "c"}, {"b", "c"}, {"c", "a"}} {
+		t.Run(fmt.Sprint(registrars), func(t *testing.T) {
+			playOn(t, config{sites: []int{3, 3, 3}, failoverAfter: shortFailover, siteLease: shortSiteLease}, *plays, func(s stage) {
+				s.renames(registrars...)
+				s.stopsForRestores()
+				before := s.backups()
+				s.movesStopped("b")
+				s.writeOffNodes(s.site("b")...)
+				s.declares([]cluster.Site{"a", "c"}, "b")
+				s.putsBack(before, "a")
+				s.run(8 * soon)
+				require.ErrorIs(s, s.state("a").ErrIfDiskMayBeStale(s.record("a/1")), ledger.ErrUnchosen)
+				s.command("a", ledger.Choose{Name: s.d.name, Site: "a"})
+				s.until("it goes on", restWithin, func() bool { return !s.record("a/1").Held })
+				s.d.record, s.d.index = s.record("a/1"), 0
+				s.works("a")
+				require.EqualValues(s, "a", s.record("c/1").Site)
+			})
+		})
+	}
+}
+
+// Its own ledger cannot yet decide, and its nodes propose no guess.
+func TestATwinAtASiteInVersion5WaitsForItsUpgradeAndAnOperator(t *testing.T) {
+	playOn(t, config{sites: []int{3, 3, 3}, failoverAfter: shortFailover, version: ledger.Version5}, *plays, func(s stage) {
+		redo, _ := s.undoesMoves("b", "a", "b", "a", "b")
+		redo()
+		s.run(5 * soon)
+		require.ErrorContains(s, s.state("b").ErrIfDiskMayBeStale(s.record("b/1")), "site a may have the desktop too")
+		require.Empty(s, s.record("a/1").Contested)
+		for _, n := range s.nodes {
+			n.speaks = 0
+			n.crashDaemon().heal()
+			s.run(soon)
+		}
+		s.disputed("b", "a")
+		s.chooses("b", "a")
+	})
+}
+
 func TestATwinAtASiteThatSaysLessIsHeldToo(t *testing.T) {
 	play(t, func(s stage) {
 		redo, _ := s.undoesMoves("b", "a", "b", "a", "b")
