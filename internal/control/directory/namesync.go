@@ -192,6 +192,9 @@ func (m *nameSync) enrol(site cluster.Site, call *rollCall, part NameList) {
 		switch call.proposing = false; {
 		case err != nil && !busy, m.parts[site] != call:
 		case last:
+			if !busy {
+				m.trails.followed(c.Leads)
+			}
 			*call = rollCall{again: true}
 		default:
 			if call.recall, call.busy = recall, call.busy || busy; len(roll) > 0 {

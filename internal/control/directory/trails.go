@@ -50,3 +50,12 @@ func (all trails) leads(state *ledger.State, last cluster.Site) (leads []ledger.
 	}
 	return leads
 }
+
+// followed forgets the leads that the ledger has taken on.
+func (all trails) followed(leads []ledger.Sighting) {
+	for _, lead := range leads {
+		if t := all[lead.Name]; t != nil {
+			t.reached[lead.Site] = lead.Epoch
+		}
+	}
+}

@@ -259,7 +259,9 @@ func (t *txn) outlive(twin Twin, seen Sighting) error {
 		if confirmed { // the standbys may have the other's checkpoints
 			t.rewind(d)
 		}
-		t.prevail(d, Twin{Site: twin.Site, Epoch: seen.Epoch})
+		if confirmed || d.Unmatched || seen.Epoch > d.Unproven { // or it was a record of this desktop's own past
+			t.prevail(d, Twin{Site: twin.Site, Epoch: seen.Epoch})
+		}
 		if len(d.Twins) == 0 && !d.saidToHaveLeft() && t.Directory.Review.Round == 0 {
 			t.prove(d)
 		}

@@ -184,7 +184,8 @@ func (c SettleTwin) Decides(s *State) bool {
 	} else if c.owned() {
 		return s.Version < Version6 && c.ID == d.Spec.ID && (c.showsStale(d) || s.Version >= Version4 && s.Directory.Review.Round == 0 && c.Contests != (d.Contested == c.By))
 	}
-	return c.leadsOn(s) || s.Directory.Review.Round == 0
+	ownPast := s.Version >= Version6 && c.Site == s.Site && !c.Deleted && c.Epoch <= d.Unproven
+	return c.leadsOn(s) || s.Directory.Review.Round == 0 || ownPast
 }
 
 func (c SettleTwin) leadsOn(s *State) bool {

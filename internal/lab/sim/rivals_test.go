@@ -218,7 +218,7 @@ func TestACopyWhoseDesktopLeftForALostSiteGoesOnOnceItIsChosen(t *testing.T) {
 // Its own ledger cannot yet decide, and its nodes propose no guess.
 func TestATwinAtASiteInVersion5WaitsForItsUpgradeAndAnOperator(t *testing.T) {
 	playOn(t, config{sites: []int{3, 3, 3}, failoverAfter: shortFailover, version: ledger.Version5}, *plays, func(s stage) {
-		redo, _ := s.undoesMoves("b", "a", "b", "a", "b")
+		redo, newer := s.undoesMoves("b", "a", "b", "a", "b")
 		redo()
 		s.run(5 * soon)
 		require.ErrorContains(s, s.state("b").ErrIfDiskMayBeStale(s.record("b/1")), "site a may have the desktop too")
@@ -229,7 +229,26 @@ func TestATwinAtASiteInVersion5WaitsForItsUpgradeAndAnOperator(t *testing.T) {
 			s.run(soon)
 		}
 		s.disputed("b", "a")
+		s.d.disk = newer
 		s.chooses("b", "a")
+	})
+}
+
+// The new leader lacks the first answer, so it asks that site again, which has only an old forwarding record.
+func TestAPowerCutFindsNoTwinThoughTheLeaderChangesBetweenAnswers(t *testing.T) {
+	play(t, func(s stage) {
+		s.tour("c", "b", "a")
+		epoch, heal := s.d.record.Epoch, s.silence("c")
+		s.powersUp("a", func(*node) {})
+		s.until("b has answered", restWithin, func() bool { return slices.Equal(s.state("a").Directory.Awaited, []cluster.Site{"c"}) })
+		down, asked := s.leader("a").crashDaemon(), see[directory.Locate](s, to("b"))
+		s.run(soon)
+		down.heal()
+		heal()
+		s.runsOn("a", 2*soon)
+		require.NotEmpty(s, asked.packets)
+		require.Less(s, s.record("a/1").Sighting().Epoch, epoch+10)
+		require.Empty(s, s.record("a/1").Twins)
 	})
 }
 
