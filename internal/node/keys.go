@@ -35,8 +35,8 @@ func (k *keys) doubted(suspected bool) bool {
 // vouchForKeys renews the imprint once the desktops' replicas have shown no restore, or an operator has answered for it.
 func (n *node) vouchForKeys(ctx context.Context) error {
 	for doubted := n.keys.doubted(true); doubted; {
-		if clock.Sleep(ctx, time.Second/4) != nil {
-			return nil
+		if err := clock.Sleep(ctx, time.Second/4); err != nil {
+			return ignoreCancel(ctx.Err())
 		}
 		n.site.Read(func(state *ledger.State) {
 			doubted = state.Suspected() || slices.ContainsFunc(state.Names(), func(name string) bool { return state.Unsettled(state.Desktop(name)) })

@@ -198,8 +198,6 @@ func (s *State) Roll(site cluster.Site, after string, limit int, all bool) []Sig
 		}
 		if seen.Standby = all && s.HadStandby(d); d.Held {
 			seen.Epoch, seen.Deleted, seen.Sole = d.Unproven, false, false
-		} else if d.Presence == Resident && !s.Guarded() && s.speaks >= Version5 { // reviewUpgraded would take any later epoch for a lost one
-			seen.Epoch = cmp.Or(d.beforeReboot(seen.Epoch), seen.Epoch)
 		}
 		if roll = append(roll, seen); len(roll) == limit {
 			break

@@ -106,8 +106,6 @@ func (s *State) ErrIfMayBeStale(d *Desktop) error {
 		return errProvisional
 	case d.Unmatched && len(d.Twins) > 0:
 		return d.errUnmatched()
-	case !s.Guarded() && s.speaks >= Version5 && len(s.Directory.Sites) > 1:
-		return fmt.Errorf("site %s has restarted, and must ask the others whether it still owns the desktop, but %w", s.Site, s.admits(Version5))
 	}
 	return nil
 }

@@ -83,7 +83,6 @@ func TestALedgerOfVersion2BootsNothingUntilEverySiteHasCompared(t *testing.T) {
 	f.do(Start{Name: name, Epoch: 1})
 	f.do(Reboot{Name: name, Epoch: 1})
 	waits := func() error { return f.ErrIfMayBeStale(f.Desktop(name)) }
-	require.ErrorIs(t, waits(), ErrTooNew)
 	f.upgradeAllTo(Version5)
 	f.answer("b", "c")
 	require.ErrorContains(t, waits(), "waits for d")
