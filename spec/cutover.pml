@@ -18,6 +18,7 @@
  *   HASTY        1 lets an operator declare lost what is still running
  *   SITE_LOSS    1 lets the destination's site end for good (X5)
  *   ONWARD       0 keeps the desktop from moving on to a third site
+ *   MISSES       1 lets the tracker miss a write, so that a last delta is wrong until the source has read all of the memory
  *   BEYOND       1 checks only what must hold beyond C3's limit: C1, and that an empty disk never boots
  *   CYCLES       looks for an endless run without faults, the other half of C5
  *   BREAK        removes one rule; cutover_test.go names each
@@ -66,6 +67,9 @@
 #endif
 #ifndef ONWARD
 #define ONWARD (!INSIDE)
+#endif
+#ifndef MISSES
+#define MISSES 0
 #endif
 #ifndef BEYOND
 #define BEYOND 0
@@ -129,7 +133,9 @@ typedef Attempt {
   unsigned noListed : 3;     /* NO, from a listed replica */
   unsigned noAny : 3;        /* NO, from any */
   unsigned noMistaken : 3;   /* NO, from an unlisted replica, that the counter takes for listed (BREAK 24) */
+  bit checked;               /* the source's host has read all of the paused memory, and found it as it was sent */
   /* history */
+  bit wrong;                 /* the last delta lacks a write that the tracker missed */
   bit stale                  /* the source ran after this attempt's pause */
 }
 Attempt t[N];
@@ -180,7 +186,7 @@ bit dstRan, acked;
 #define DST_RUNS(a)    (t[a].host == RUN && dstLease != EXPIRED)
 #define RESUMED(a, r)  (r == 0 && (t[a].host == LOGGED || t[a].host == RUN))
 #define OWNS(a)        (t[a].record == MOVED || (t[a].record == FORGOTTEN && t[a].moved))
-#define OWNS_STALE(a)  (OWNS(a) && t[a].stale)
+#define OWNS_STALE(a)  (OWNS(a) && (t[a].stale || t[a].wrong))
 #define IS_OPEN(a)     (t[a].record == PREPARED)
 #define RUNNING        (SRC_RUNS + srcBooted + SUM(DST_RUNS) + booted + onward)
 
@@ -247,6 +253,7 @@ inline logOpen(a, r) {
 }
 
 #define NOS(a)     (BREAK == 12 -> t[a].noListed | t[0].noListed : t[a].noListed)
+#define CHECKED(a) (!MISSES || t[a].checked || BREAK == 40 || (BREAK == 41 && t[0].checked))
 #define CLOSED(a)  (armed > a && pending != a)
 #define MAY_OPEN   (pending == NONE && !gone && srcLease == HELD && src == RUN && srcAttempt == NONE)
 
@@ -255,8 +262,10 @@ inline logOpen(a, r) {
                 armed++; pending = a; srcAttempt = a; \
                 if :: INSIDE -> accept(a) :: else -> t[a].prepare = 1 fi) \
   /* M3 */ STEP(src == RUN && srcAttempt == a && t[a].record != UNKNOWN, src = PAUSED; t[a].delta = 1) \
+           STEP(MISSES && src == RUN && srcAttempt == a && t[a].record != UNKNOWN, src = PAUSED; t[a].delta = 1; t[a].wrong = 1) \
+           STEP(MISSES && src == PAUSED && srcAttempt == a && !t[a].wrong && !t[a].checked, t[a].checked = 1) \
   /* M5: release, or abandon */ \
-           STEP(src == PAUSED && srcAttempt == a && t[a].ready, src = RELEASED; t[a].release = 1) \
+           STEP(src == PAUSED && srcAttempt == a && t[a].ready && CHECKED(a), src = RELEASED; t[a].release = 1) \
            STEP((src == RUN || src == PAUSED) && srcAttempt == a, t[a].abandon = 1; resumeSource()) \
   /* M8 */ STEP(src == RELEASED && srcAttempt == a && \
                 ((NOS(a) & PEERS) == PEERS || (BREAK == 10 && IN(t[a].noAny, 0)) || BREAK == 11), \
@@ -287,7 +296,7 @@ inline logOpen(a, r) {
   /* M6, S2 */ \
            AT(0, t[a].host == LOGGED || ((t[a].host == ASKED || t[a].host == WAITING) && OWNS(a)), \
                 t[a].host = RUN; \
-                if :: dstLease != EXPIRED -> C2(EPOCH(a)); WITHIN(3, !t[a].stale); dstRan = 1 :: else fi) \
+                if :: dstLease != EXPIRED -> C2(EPOCH(a)); WITHIN(3, !t[a].stale && !t[a].wrong); dstRan = 1 :: else fi) \
   /* P3 */ LEDGER(IS_OPEN(a) && t[a].unsure && (t[a].ceded || pos[0] == DST_WRITE || pos[1] == DST_WRITE || BREAK == 35), verdict(a, MOVED)) \
            LEDGER(PAIRED && IS_OPEN(a) && t[a].unsure && IN(kept, a), verdict(a, STAYED)) \
   /* S2 */ LEDGER(IS_OPEN(a) && (t[a].has || (BREAK == 3 && t[a].ready)), verdict(a, MOVED)) \

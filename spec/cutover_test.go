@@ -37,6 +37,9 @@ func TestClaimsHold(t *testing.T) {
 		"a retry that spares the hosts":       "N=2 HOST_FAULTS=0 FAULTS=2",
 		"memory survives":                     "HOST_FAULTS=0",
 		"memory survives inside a site":       "HOST_FAULTS=0 INSIDE=1",
+		"a missed write":                      "MISSES=1 FAULTS=1",
+		"a missed write inside a site":        "MISSES=1 INSIDE=1 FAULTS=0",
+		"a missed write and a retry":          "MISSES=1 N=2 HOST_FAULTS=0 FAULTS=0",
 		"two lost disks":                      "BEYOND=1 LOSSES=2 FAULTS=2",
 		"a running node is declared lost":     "HASTY=1 FAULTS=2",
 		"a lost site":                         "SITE_LOSS=1 FAULTS=1",
@@ -109,6 +112,8 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{"an unlisted host's NO lets the source withdraw", "PAIRED=1 FAULTS=1", stale},
 		{"the OPEN on the disk of a pair's host gives MOVED", "PAIRED=1 FAULTS=1", stale},
 		{"a peer says NO by itself", "UNAIDED=1 " + withoutAPeer, "5"},
+		{"RELEASE does not wait for the check of the memory", "MISSES=1 FAULTS=0", "3"},
+		{"an earlier pause's check counts", "MISSES=1 N=2 FAULTS=0", "3"},
 	} {
 		c.flags += fmt.Sprintf(" BREAK=%d", i+1)
 		t.Run(fmt.Sprint(i+1, " ", c.name), c.in(cutover))
