@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/driftdesk/driftdesk/internal/base/nodump"
 	"github.com/driftdesk/driftdesk/internal/base/release"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu/holder"
@@ -20,6 +21,7 @@ import (
 // Run carries out a command line, without the program's name, and returns its exit code.
 // Commands take the end of ctx as an interrupt.
 func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
+	nodump.Enforce()
 	if !signal.Ignored(syscall.SIGHUP) { // a terminal that closes ends the command as Ctrl-C does, unless under nohup
 		var stop func()
 		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
