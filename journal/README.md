@@ -52,7 +52,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [busy-freeze](busy-freeze.md) | Why fast writers would not cut over on a busy machine |
 | [cutover-model](cutover-model.md) | The formal model of the cutover, and three flaws that it found |
 | [pairs](pairs.md) | Keeping the freeze short in a move onto two replicas |
-| [checking-memory](checking-memory.md) | Fingerprints in the pause, and who remembers an unverified move |
+| [checking-memory](checking-memory.md) | Reading 8 GiB in a pause, the seal, and who remembers an unverified move |
 
 ## Ownership and the control plane
 
@@ -325,6 +325,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [console-shows-old-as-current](bugs/console-shows-old-as-current.md) | The console showed what it did not know |
 | [console-sticks-to-cut-off-node](bugs/console-sticks-to-cut-off-node.md) | The web console stayed with a node that had no quorum |
 | [console-wakes-no-guest](bugs/console-wakes-no-guest.md) | Typing at the console of a suspended guest got no answer |
+| [core-dump-holds-guest-memory](bugs/core-dump-holds-guest-memory.md) | A core dump held the user's memory |
 | [create-crowd-crashes-daemons](bugs/create-crowd-crashes-daemons.md) | A crowd of creates used up the machine's threads |
 | [create-sticks-to-cut-off-node](bugs/create-sticks-to-cut-off-node.md) | `desktop create` kept asking a node that had no quorum |
 | [cut-off-signer-says-revoked](bugs/cut-off-signer-says-revoked.md) | A signer that was cut off said "revoked" of a credential that still worked |
@@ -405,6 +406,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [expel-counts-lost-nodes](bugs/expel-counts-lost-nodes.md) | `roster expel` waited for nodes that were lost |
 | [expel-ignores-set-aside-disk](bugs/expel-ignores-set-aside-disk.md) | The last step of a removal locked out a node that was not empty |
 | [expelled-node-gets-credentials](bugs/expelled-node-gets-credentials.md) | Nodes passed tokens to an expelled node's keys |
+| [expelled-node-keeps-memory](bugs/expelled-node-keeps-memory.md) | An expelled node kept a paused process, with its user's memory |
 | [expired-admin-keeps-disk](bugs/expired-admin-keeps-disk.md) | An expired admin went on using a disk |
 | [expiry-by-node-clock](bugs/expiry-by-node-clock.md) | A node whose clock was behind took expired tokens |
 | [export-ignores-uplink](bugs/export-ignores-uplink.md) | An export ignores the uplink's schedule |

@@ -82,7 +82,8 @@ func (s *server) CreateDesktop(ctx context.Context, q *apiv1.CreateDesktopReques
 			return nil, err
 		}
 		d, err := s.booted(ctx, q.GetName())
-		return &apiv1.CreateDesktopResponse{Desktop: d, Notice: strings.Trim(notice(q, d)+"; "+ofUser, "; ")}, err
+		notices := slices.DeleteFunc([]string{notice(q, d), ofUser, s.Immobile(int64(d.GetMemoryBytes()))}, func(n string) bool { return n == "" })
+		return &apiv1.CreateDesktopResponse{Desktop: d, Notice: strings.Join(notices, "; ")}, err
 	})
 }
 

@@ -79,6 +79,9 @@ type Config struct {
 	// FullHash is send.Mover's.
 	FullHash func(ctx context.Context, desktop, moveID string) (root *page.Hash, pending bool)
 
+	// Immobile returns a warning if this node's cores are too few to move a desktop with so much memory.
+	Immobile func(memory int64) string
+
 	// DryRun forecasts a move of a desktop that this node hosts.
 	DryRun func(ctx context.Context, desktop string, site cluster.Site, node cluster.Node) (dryrun.Estimate, error)
 

@@ -42,6 +42,9 @@ type Config struct {
 	// Express carries a message to another node's Receiver.Express, paced and with parity.
 	Express func(ctx context.Context, to cluster.Node, payload []byte, pacing wan.Pacing) error
 
-	// Checking is called just before the receiver hashes the memory that it has loaded.
-	Checking func(*machine.Machine)
+	// MayMoveUnverified lets a desktop leave although its pause has no room to read all of its memory.
+	MayMoveUnverified bool
+
+	// Checking is called just before the receiver hashes the memory that it has loaded, and Verifying before the sender reads the paused one.
+	Checking, Verifying func(*machine.Machine)
 }

@@ -16,11 +16,12 @@ type Hook func(Step)
 // A Step is a point in a cutover.
 type Step struct {
 	// Name is "send Ready" before a handoff.Ready leaves, "received Ready" before the agent
-	// sees one, and so on. It is "check" before the destination hashes the memory that it holds.
+	// sees one, and so on. It is "check" before the destination hashes the memory that it holds,
+	// and "verify" before the source reads all of the paused memory.
 	Name    string
 	Desktop string
-	Epoch   cluster.Epoch // the attempt's, except for "check"
-	Guest   guest.Guest   // for "check"
+	Epoch   cluster.Epoch // the attempt's, except for those two
+	Guest   guest.Guest   // for those two
 }
 
 func (h Hook) message(verb string, msg any) {
@@ -29,8 +30,11 @@ func (h Hook) message(verb string, msg any) {
 	}
 }
 
-func (h Hook) checking(m *machine.Machine) {
+func (h Hook) checking(m *machine.Machine)  { h.memory("check", m) }
+func (h Hook) verifying(m *machine.Machine) { h.memory("verify", m) }
+
+func (h Hook) memory(name string, m *machine.Machine) {
 	if h != nil {
-		h(Step{Name: "check", Desktop: m.Config().Desktop, Guest: m})
+		h(Step{Name: name, Desktop: m.Config().Desktop, Guest: m})
 	}
 }

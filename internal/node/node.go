@@ -183,6 +183,7 @@ func (n *node) run(ctx context.Context) error {
 		}
 	})
 	defer n.machines.Close()
+	n.machines.Seals = func() bool { return n.site.Agent.State().Version >= ledger.Version6 } // from when no node can go back
 	if err = n.open(ctx); err == nil {
 		n.mail.exchange = n.newExchange(outwardSocket)
 		n.mail.gateway = n.newGateway(users)
@@ -195,6 +196,7 @@ func (n *node) run(ctx context.Context) error {
 	transfers := move.Config{
 		Self: n.cfg.Name, Roster: n.roster, Site: n.site, Transport: n.mail.transport, Depot: n.depot, Machines: n.machines, Log: n.log,
 		Link: n.mail.link, Shelf: n.shelf, Express: n.mail.express, Checking: n.hook.checking, Scale: policy.Scale(n.cfg.TimeScale),
+		Verifying: n.hook.verifying, MayMoveUnverified: n.cfg.MoveUnverified,
 	}
 	streams := session.NewStreams(transfers)
 	defer streams.Close()
@@ -247,7 +249,7 @@ func (n *node) run(ctx context.Context) error {
 			Site: n.site.At(loop.Low), Roster: n.roster, Members: n.mail.members, Identity: n.identity, Depot: n.depot, Guests: n.drivers, Log: n.log,
 			Progress: n.mover.Progress, FullHash: n.mover.FullHash, DryRun: dryrun.Forecaster{Config: transfers, Streams: streams, Read: n.mover.Read, FlowTo: n.mover.FlowTo}.Run, AttachDisk: disks.Attach, Uplink: n.mail.link.Settings,
 			Maintainer: n.maintainer, Monitor: monitor, DueWithin: n.cfg.DueWithin(), Scale: transfers.Scale, KeepDeleted: time.Duration(n.cfg.KeepDeleted),
-			Exchange: n.mail.exchange, Lags: n.mover.Lags, Usage: n.mover.Usage, Holding: n.mail.receiver.Holding, UnsafeCopies: n.shelf.Unsafe, Load: n.mail.link.Load, Dial: n.mail.transport.DialAPI,
+			Immobile: n.immobile, Exchange: n.mail.exchange, Lags: n.mover.Lags, Usage: n.mover.Usage, Holding: n.mail.receiver.Holding, UnsafeCopies: n.shelf.Unsafe, Load: n.mail.link.Load, Dial: n.mail.transport.DialAPI,
 		})
 	})
 	if _, err := daemon.SdNotify(true, daemon.SdNotifyReady); err != nil {

@@ -1,50 +1,78 @@
 package policy
 
-import "time"
-
-// A check reads all of a desktop's memory, and finds what its dirty-page tracker has missed.
-// Only one in the pause makes the cutover's checksums exact. A move that has none there arrives unverified.
-const (
-	// smallMemory is the most that is checked in the pause whatever the forecast says. It takes one core 20 to 50 ms.
-	smallMemory = 256 << 20
-
-	// longestCheck is the most that a larger memory's may add to a freeze.
-	longestCheck = 100 * time.Millisecond
-
-	// Once so many pauses have failed, longestCheck is halved, and so on. So a large desktop on starved cores still arrives.
-	insistentPauses = mostPauses / 4
-
-	// While a pause is near, checks take at most a part of the time, and are at least so far apart.
-	checkPart, betweenChecks = 5, time.Second
+import (
+	"cmp"
+	"fmt"
+	"time"
 )
 
-// checks is what a move knows of them. The zero value is of a desktop with no memory.
-type checks struct {
-	memory int64         // bytes
-	took   time.Duration // the last
-	pauses int           // that have left the desktop where it was
+// A check reads all of a paused desktop's memory while its last delta travels, and finds what its dirty-page tracker has missed.
+// The desktop is released only after that, unless the check has been waived. A rehearsal times one while the desktop runs.
+const (
+	// LongestCheck is the most that a pause has room for.
+	LongestCheck = readyBudget - fixedWork
+
+	// coresPatience is how long a move waits for a rehearsal that fits.
+	coresPatience = time.Minute
+
+	// A move that may do without a check does so once so many have been late.
+	mostLateChecks = 2
+
+	// While a pause is near, rehearsals take at most a part of the time, and are at least so far apart.
+	rehearsalPart, betweenRehearsals = 8, time.Second
+)
+
+// Checks is what a move knows of them. The zero value fits any pause.
+type Checks struct {
+	Took     time.Duration // the last rehearsal, or a check that has been late since
+	Late     int           // checks that their pauses had no room for
+	Waivable bool          // the move is a rescue, or an operator lets it go unverified
 }
 
-// ChecksFirst reports whether a move may open no attempt until a check of its memory has ended, since the pause may have no room for one.
-// Any other desktop leaves only by a pause that has had one.
-func ChecksFirst(memory int64) bool { return memory > smallMemory }
-
-// RestAfterCheck returns the time until the next, for a desktop that is still running.
-func RestAfterCheck(took time.Duration) time.Duration { return max((checkPart-1)*took, betweenChecks) }
-
-// Checked gives the size of the memory, and how long its last check took, or zero.
-func (m *Move) Checked(memory int64, took time.Duration) {
-	m.checks.memory, m.checks.took = memory, took
+// RestAfterRehearsal returns the time until the next.
+func RestAfterRehearsal(took time.Duration) time.Duration {
+	return max((rehearsalPart-1)*took, betweenRehearsals)
 }
 
-// CheckWithin returns how long a pause now may spend on a check. It is zero if none would fit.
-func (f *forecast) CheckWithin() time.Duration {
-	c := f.checks
-	switch room := min(readyBudget-f.ready(), longestCheck>>(c.pauses/insistentPauses)); {
-	case c.memory <= smallMemory:
-		return ReadyDeadline
-	case c.took <= room:
-		return room
+// checked returns how long after a pause now its check would end. An emulator's devices are restored meanwhile.
+func (f *forecast) checked() time.Duration {
+	if f.Checks.Took == 0 {
+		return 0
 	}
-	return 0
+	before := fixedWork + f.devices/2
+	if f.Short() { // or else it has hashed far more than a pause would
+		before += f.Scan
+	}
+	return before + f.Checks.Took
+}
+
+// Waives reports whether a pause now would go without a check.
+func (f *forecast) Waives() bool {
+	return f.Checks.Waivable && (f.checked() > readyBudget || f.Checks.Late >= mostLateChecks)
+}
+
+// ShortOfCores says why the desktop cannot be paused now, if that is its check.
+func (f *forecast) ShortOfCores() error {
+	if f.checked() <= readyBudget || f.Checks.Waivable {
+		return nil
+	}
+	return fmt.Errorf("its host takes %v to read all of its memory, and a pause has room for %v: the host needs more idle cores, or move_unverified = true",
+		f.Checks.Took.Round(time.Millisecond), max(readyBudget-f.checked()+f.Checks.Took, 0).Round(time.Millisecond))
+}
+
+// awaitCores holds a move whose check would not fit, as one is held whose receiver is still loading.
+func (f *forecast) awaitCores() {
+	if f.ShortOfCores() == nil {
+		f.starved = time.Time{}
+	} else {
+		f.starved, f.Loaded = cmp.Or(f.starved, f.At), false
+	}
+}
+
+// uncheckable returns why a move that has long waited for cores is refused.
+func (f *forecast) uncheckable() error {
+	if f.starved.IsZero() || f.At.Sub(f.starved) < coresPatience {
+		return nil
+	}
+	return fmt.Errorf("no pause has fitted for %v: %w", coresPatience, f.ShortOfCores())
 }

@@ -1,39 +1,69 @@
 package policy
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestWhichPausesCheckAllOfTheMemory(t *testing.T) {
+func TestNoPauseGoesWithoutACheckUnlessThatIsWaived(t *testing.T) {
 	const ms = time.Millisecond
 	for name, c := range map[string]struct {
-		memory     int64
-		took, trip time.Duration
-		pauses     int
-		within     time.Duration
+		checks         Checks
+		pauses, waives bool
+		freeze         time.Duration
 	}{
-		"small":                       {256 * mib, 15 * ms, 80 * ms, 0, ReadyDeadline},
-		"small, and slow last time":   {256 * mib, 200 * ms, 80 * ms, 4, ReadyDeadline},
-		"small, on starved cores":     {256 * mib, 200 * ms, 80 * ms, 5, ReadyDeadline},
-		"small, after others' faults": {256 * mib, 15 * ms, 80 * ms, 10, ReadyDeadline},
-		"large, after others' faults": {2048 * mib, 15 * ms, 80 * ms, 10, 25 * ms},
-		"large":                       {2048 * mib, 60 * ms, 20 * ms, 0, longestCheck},
-		"large, and far":              {2048 * mib, 60 * ms, 130 * ms, 0, 70 * ms},
-		"large, and too far":          {2048 * mib, 60 * ms, 150 * ms, 0, 0},
-		"too large":                   {8192 * mib, 300 * ms, 20 * ms, 0, 0},
+		"hidden in the round trip":     {Checks{Took: 30 * ms}, true, false, 70 * ms},
+		"longer than that":             {Checks{Took: 100 * ms}, true, false, 130 * ms},
+		"the longest":                  {Checks{Took: LongestCheck}, true, false, 230 * ms},
+		"too long":                     {Checks{Took: LongestCheck + ms}, false, false, 231 * ms},
+		"late again and again":         {Checks{Late: 10}, true, false, 70 * ms},
+		"a rescue that has room":       {Checks{Took: 100 * ms, Late: 1, Waivable: true}, true, false, 130 * ms},
+		"a rescue that has none":       {Checks{Took: 300 * ms, Waivable: true}, true, true, 70 * ms},
+		"a rescue that was late twice": {Checks{Late: 2, Waivable: true}, true, true, 70 * ms},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var m Move
-			m.Observe(outlookOf(0, c.trip))
-			require.NoError(t, m.Stayed(morning, c.pauses, errors.New("READY was late")))
-			without := m.Freeze()
-			m.Checked(c.memory, c.took)
-			require.Equal(t, c.within, m.CheckWithin())
-			require.Equal(t, without+min(c.took, c.within), m.Freeze())
+			o, paused := outlookOf(0, 40*ms), false
+			o.Checks, o.Answered = c.checks, true
+			for range 5 {
+				m.Observe(o)
+				action, err := m.Next(morning, true, true)
+				require.NoError(t, err)
+				paused = paused || action == Pause
+			}
+			require.Equal(t, c.pauses, paused)
+			require.Equal(t, c.waives, m.Waives())
+			require.Equal(t, c.freeze, m.Freeze())
 		})
 	}
+}
+
+func TestAMoveWaitsForCoresAndIsThenRefusedForThat(t *testing.T) {
+	var m Move
+	at := morning
+	wait := func(length, check time.Duration) (err error) {
+		for end := at.Add(length); at.Before(end) && err == nil; at = at.Add(time.Second) {
+			o := outlookOf(0, 40*time.Millisecond)
+			o.At, o.Checks.Took = at, check
+			m.Observe(o)
+			_, err = m.Next(at, false, true)
+		}
+		return err
+	}
+	require.NoError(t, wait(coresPatience, time.Second))
+	require.ErrorContains(t, m.ShortOfCores(), "takes 1s to read all of its memory")
+	require.NoError(t, wait(time.Second, time.Millisecond))
+	require.NoError(t, wait(coresPatience, time.Second), "one rehearsal that fits starts the count again")
+	require.ErrorContains(t, wait(time.Second, time.Second), "needs more idle cores")
+}
+
+func TestADryRunRefusesAMoveWhoseCheckWouldNotFit(t *testing.T) {
+	p := Prediction{Rate: linkRate, Checks: Checks{Took: time.Second}}
+	_, _, _, err := p.Run()
+	require.ErrorContains(t, err, "needs more idle cores")
+	p.Checks.Waivable = true
+	_, _, _, err = p.Run()
+	require.NoError(t, err)
 }

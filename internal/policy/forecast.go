@@ -13,7 +13,7 @@ type Outlook struct {
 	At     time.Time
 	Pages  int   // that the receiver lacks
 	Bytes  int64 // that those take on the link
-	Loaded bool  // the receiver has the memory in a process, or needs none, and any check that must come first has ended
+	Loaded bool  // the receiver has the memory in a process, or needs none, and any rehearsal that must come first has ended
 	Early  bool  // it has yet to be asked to load that, so the move is not waiting for it
 	Path   Path
 	Link   Status
@@ -31,6 +31,8 @@ type Outlook struct {
 
 	// Scan is how long it took to find what has changed. Every pause has one.
 	Scan time.Duration
+
+	Checks Checks
 }
 
 // served reports whether the move has the link: most of it, or all that it asks for as the first in line.
@@ -46,7 +48,6 @@ type forecast struct {
 	Outlook
 	dirtyRate int64         // on the link
 	devices   time.Duration // to save an emulator's, and then to restore them
-	checks    checks
 
 	least   int64 // bytes, at the last real progress
 	stalled time.Duration
@@ -55,6 +56,7 @@ type forecast struct {
 	declined bool // the last attempt closed before both sites had opened it, and no later one has got so far
 
 	scanned time.Time // since when every scan has been too slow for a pause, if the last was
+	starved time.Time // and likewise every rehearsal
 }
 
 // observe takes the next outlook. All that the last one planned has been sent.
@@ -64,7 +66,7 @@ func (f *forecast) observe(o Outlook) {
 		f.dirtyRate = int64(float64(o.Bytes) / took.Seconds())
 		if f.rounds++; o.Queued-f.Queued > took/4 { // what has changed meanwhile says nothing of what the link can do
 			f.least = max(f.least, o.Bytes)
-		} else if (o.Loaded || o.Early) && o.served() && f.served() && (!f.declined || !f.nearlyFits()) {
+		} else if (o.Loaded && f.starved.IsZero() || o.Early) && o.served() && f.served() && (!f.declined || !f.nearlyFits()) {
 			f.stalled += min(took, 2*(OnLink(f.Bytes, o.Link.Capacity)+o.Path.RTT)) // any more was the receiver's, or a fault's
 		}
 	}
@@ -74,6 +76,7 @@ func (f *forecast) observe(o Outlook) {
 	if f.scanned = cmp.Or(f.scanned, o.At); !f.Short() || SlowScan(o.Scan, o.Path.MinRTT) == nil {
 		f.scanned = time.Time{}
 	}
+	f.awaitCores()
 }
 
 // drained reports whether rounds in a narrow lane have done what they can. A large sprint from
@@ -111,7 +114,11 @@ func (f *forecast) Freeze() time.Duration {
 	if !f.Link.Known {
 		return 0
 	}
-	return f.ready() + min(f.checks.took, f.CheckWithin()) + f.Path.MinRTT/2
+	released := f.ready()
+	if !f.Waives() {
+		released = max(released, f.checked())
+	}
+	return released + f.Path.MinRTT/2
 }
 
 // FreezeOnceConverged forecasts the freeze of a desktop that changes so much in one GaugeWindow.

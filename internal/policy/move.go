@@ -97,7 +97,7 @@ func (m *Move) Next(now time.Time, prepared, settled bool) (Action, error) {
 	if prepared {
 		m.accepted, m.declined = true, false
 	}
-	if err := cmp.Or(m.unpausable(), m.saves.hopeless()); err != nil {
+	if err := cmp.Or(m.unpausable(), m.uncheckable(), m.saves.hopeless()); err != nil {
 		return SendRound, err
 	}
 	if s := &m.sprints; s.between && (!m.nearlyFits() || m.outpaced || m.saves.put != nil) {
@@ -162,7 +162,7 @@ func (m *Move) Sprinted(now, gone time.Time, busy time.Duration) time.Time {
 // Stayed says that the attempt has closed with the desktop still at its source. Pauses counts those
 // of the whole move. It returns the reason for which the move is refused, if it is.
 func (m *Move) Stayed(now time.Time, pauses int, cause error) error {
-	if m.checks.pauses = pauses; pauses >= mostPauses {
+	if pauses >= mostPauses {
 		return fmt.Errorf("%d pauses left the desktop where it was; the last: %w", pauses, cause)
 	}
 	if m.failed >= int(giveUpAfter/retryAtMost) {

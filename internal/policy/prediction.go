@@ -23,8 +23,7 @@ type Prediction struct {
 	Bytes          int64 // for those, on the link
 	Layers, Memory int64 // bytes to fetch, and to load
 
-	Size  int64         // of the memory, in bytes
-	Check time.Duration // that one of it takes
+	Checks Checks
 
 	Spreads []Spread // ascending
 	Cost    float64  // bytes on the link, for a page that has changed
@@ -65,9 +64,12 @@ func spreadIn(spreads []Spread, in time.Duration, most int) float64 {
 // Run returns a move's bytes, time and freeze, or refuses one whose rounds stop shrinking before they fit a freeze.
 func (p *Prediction) Run() (bytes int64, took, freeze time.Duration, err error) {
 	f := forecast{Outlook: Outlook{
-		Pages: p.Pages, Bytes: p.Bytes, Loaded: true,
+		Pages: p.Pages, Bytes: p.Bytes, Loaded: true, Checks: p.Checks,
 		Path: Path{RTT: p.RTT, MinRTT: p.RTT}, Link: Status{Known: true, Rate: p.Rate, Capacity: p.Rate},
-	}, checks: checks{memory: p.Size, took: p.Check}}
+	}}
+	if err := f.ShortOfCores(); err != nil {
+		return 0, 0, 0, fmt.Errorf("no pause would fit: %w", err)
+	}
 	for round := range mostRounds {
 		length := max(OnLink(f.Bytes, p.Rate), time.Duration(f.Pages)*pageWork, shortestRound)
 		bytes, took = bytes+f.Bytes, took+length

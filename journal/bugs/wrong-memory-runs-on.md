@@ -28,15 +28,25 @@ Rebooting then as a precaution would turn one ordinary crash into reboots at ano
 
 **Test.** `TestAMoveWhoseTrackerMissedAWriteSaysSo` and `TestASourcesNextDaemonFindsAMissedWrite` on real nodes, the four `TestAMismatch…` in the simulation, and `TestASealedGuestEndsOnlyAfterItsAudit`.
 
-## What is still open
+## What that left open
 
 A desktop of up to 256 MiB used to go unchecked after five abandoned pauses, or if its check failed. It now leaves only by a pause that has read all of its memory, which `TestWhichPausesCheckAllOfTheMemory` asserts.
 The cost is that such a move is refused where a starved source would have got it through unchecked.
 
-A larger desktop whose check does not fit still runs before it is verified. `TestADesktopWritesNothingWhileItsMemoryIsUnverified` shows that. These ways to close it were weighed, and none was built.
+A larger desktop whose check did not fit still ran before it was verified. These ways to close that were weighed, and none was built at the time.
 
 | Option | Against it |
 |---|---|
 | Refuse the move | 8 GiB take a core a second, so few real desktops could move, even off a failing host |
 | Hold the desktop's writes and output until the source has a match | To its user that is the same freeze, in every large move. If the source dies the hold must end without a match, or in the reboot of a sound desktop |
 | Check while the last delta travels | It gains one round trip, which is a few hundred MiB for each core |
+
+## How it was closed
+
+The first and the last of those together. The figure of a core-second for 8 GiB was right, and the conclusion was wrong: eight cores read it in a tenth of a second, once nothing serial stands before them.
+RELEASE now waits for the check (M5), a move whose check cannot fit waits and is refused, and the memory is sealed. [checking-memory](../checking-memory.md#holding-release) has the design and its figures.
+A rescue and `move_unverified` keep the old path, and the guarantees name both.
+
+**Test.** `TestADesktopWritesNothingWhileItsMemoryIsUnverified` and `TestRandomFaultsWhileTrackersMissWrites` in the simulation, the model's rules 40 and 41, `TestOnlyItsGuestCanChangeASealedRegion`,
+and on real nodes `TestAWriteThatTheTrackerMissedArrives` and `TestAMoveWhoseChecksAreLateGoesOnlyWhereAnOperatorAllowsIt`.
+The first of these used to script a pause with no check, which only the two exceptions now have. It scripts checks that are slow, or find a write.

@@ -22,10 +22,16 @@ const (
 // working counts the goroutines that are in Chunks, or helping one that is.
 var working atomic.Int64
 
-// room returns how many more helpers the process should have. One processor is left for the lease, cutovers and disk requests:
+// processors returns how many the work may take. One is left for the lease, cutovers and disk requests:
 // Go has no priorities, and looks at the network only every 10 ms while all are busy.
+func processors() int { return max(runtime.GOMAXPROCS(0)-1, min(runtime.GOMAXPROCS(0), 2)) }
+
+// Workers returns the most goroutines that share one piece of work.
+func Workers() int { return min(processors(), maxWorkers) }
+
+// room returns how many more helpers the process should have.
 func room() int {
-	spare := max(runtime.GOMAXPROCS(0)-1, min(runtime.GOMAXPROCS(0), 2)) - int(working.Load())
+	spare := processors() - int(working.Load())
 	if spare >= 0 && crowded(crowd) {
 		return -1
 	}
@@ -37,6 +43,16 @@ func room() int {
 // The caller works too, and waits only for parts that have been begun. So when other
 // cores are busy or slow to wake, the work takes no longer than it would on one.
 func Chunks(n, size int, do func(from, to int) error) error {
+	return chunks(n, size, room, func() func() { return func() {} }, do)
+}
+
+// Rush is Chunks for work that has a deadline. Its helpers do not stand aside for a crowd, and those of Chunks stand aside for them.
+// Each calls begin before it works, and what that returns afterwards.
+func Rush(n, size int, begin func() (end func()), do func(from, to int) error) error {
+	return chunks(n, size, Workers, begin, do)
+}
+
+func chunks(n, size int, room func() int, begin func() (end func()), do func(from, to int) error) error {
 	if n <= size {
 		return do(0, n)
 	}
@@ -60,6 +76,7 @@ func Chunks(n, size int, do func(from, to int) error) error {
 	help := func() {
 		defer helpers.Add(-1)
 		defer working.Add(-1)
+		defer begin()()
 		for looked := time.Now(); step(); {
 			if time.Since(looked) >= lookEvery {
 				if looked = time.Now(); room() < 0 {
@@ -74,7 +91,7 @@ func Chunks(n, size int, do func(from, to int) error) error {
 			continue
 		}
 		looked = time.Now()
-		for range min(room(), min(maxWorkers, parts-int(next.Load()))-1-int(helpers.Load())) {
+		for range min(room(), min(Workers(), parts-int(next.Load()))-1-int(helpers.Load())) {
 			working.Add(1)
 			helpers.Add(1)
 			go help()

@@ -34,7 +34,7 @@ func fine(check, format string, args ...any) Finding {
 // Examine yields each finding as it is made. A node with no name has not joined a cluster, and only its machine is checked.
 func Examine(ctx context.Context, node config.Node) iter.Seq[Finding] {
 	return func(yield func(Finding) bool) {
-		for _, check := range []func(context.Context, config.Node) []Finding{kernel, emulator, sockets, runDir, syncs, encryption, keysApart, layers, network, timekeeping} {
+		for _, check := range []func(context.Context, config.Node) []Finding{kernel, cores, emulator, sockets, runDir, syncs, encryption, keysApart, layers, network, timekeeping} {
 			for _, f := range check(ctx, node) {
 				if ctx.Err() != nil || !yield(f) {
 					return

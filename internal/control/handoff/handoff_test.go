@@ -78,13 +78,20 @@ func (p *port) did(t *testing.T, want ...string) {
 	p.done = nil
 }
 
-// pausedSource paused its desktop at 100 ms.
+// pausedSource paused its desktop at 100 ms, and has checked its memory.
 func pausedSource(t *testing.T) (*Source, *port) {
+	s, p := checkingSource(t)
+	s.Vouch(ms(100))
+	return s, p
+}
+
+func checkingSource(t *testing.T) (*Source, *port) {
 	p := &port{}
 	s := NewSource(0, p, host.Node, Prepare{ID: id})
 	s.Tick(0)
 	require.False(t, s.Pause(0, 0))
 	s.Receive(ms(80), host, Prepared{ID: id, Replicas: replicas})
+	s.Vouch(ms(80)) // of a running desktop, which counts for nothing
 	require.True(t, s.Pause(ms(100), 80*time.Millisecond))
 	require.False(t, s.Pause(ms(100), 0))
 	p.did(t, "Prepare to b/1", "prepared", "pause")
@@ -122,6 +129,28 @@ func TestSourceReleasesOnlyIfTheDestinationsSyncsFitTheFreeze(t *testing.T) {
 	s, p = pausedSource(t)
 	s.Receive(ms(201), host, Ready{ID: id, Syncs: 310 * time.Millisecond})
 	p.did(t, "stay", "Inquiry to b/1")
+}
+
+func TestReleaseWaitsForTheCheckOfTheMemory(t *testing.T) {
+	for name, c := range map[string]struct {
+		checked clock.Time
+		syncs   time.Duration
+		want    []string
+	}{
+		"in time":                {ms(350), 0, []string{"released", "Release to b/1", "Release to b/2", "Release to b/3"}},
+		"late":                   {ms(351), 0, []string{"stay", "Inquiry to b/1"}},
+		"too late for the syncs": {ms(201), 310 * time.Millisecond, []string{"stay", "Inquiry to b/1"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, p := checkingSource(t)
+			s.Receive(ms(190), host, Ready{ID: id, Syncs: c.syncs})
+			s.Tick(ms(190))
+			p.did(t, nil...)
+			s.Vouch(c.checked)
+			s.Tick(c.checked)
+			p.did(t, c.want...)
+		})
+	}
 }
 
 func TestSourceNeverResumesByItselfAfterRelease(t *testing.T) {

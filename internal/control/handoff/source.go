@@ -54,6 +54,8 @@ type Source struct {
 	pausedAt clock.Time
 	trip     time.Duration // the least round trip to the destination
 	lead     time.Duration // of Release
+	ready    *Ready        // the first, once it has come
+	vouched  bool
 	repeat   repeater
 }
 
@@ -104,14 +106,9 @@ func (s *Source) Receive(now clock.Time, from cluster.Member, msg Message) {
 			s.stay(msg.Reason, msg.Highest)
 		}
 	case Ready: // M5
-		switch {
-		case s.phase != paused || from != s.replicas[0] || now > s.deadline:
-		case msg.Syncs+min(msg.WarmUp, warmUpSlack) > MaxFreeze-releaseTime-now.Sub(s.pausedAt):
-			s.Abandon(s.tooSlow(msg))
-		default:
-			s.phase, s.lead = released, max(now.Sub(s.pausedAt)-s.trip/2, 0)
-			s.repeat.start(now)
-			s.port.Released()
+		if s.phase == paused && from == s.replicas[0] && s.ready == nil && now <= s.deadline {
+			s.ready, s.lead = &msg, max(now.Sub(s.pausedAt)-s.trip/2, 0)
+			s.choose(now)
 		}
 	case No: // M8
 		if s.phase == released && s.paired && from == s.replicas[0] { // P2
@@ -121,6 +118,27 @@ func (s *Source) Receive(now clock.Time, from cluster.Member, msg Message) {
 				s.stay(fmt.Sprintf("%s did not take the desktop when it was released", s.to), 0)
 			}
 		}
+	}
+}
+
+// Vouch says that the paused desktop may leave as its last delta describes it. RELEASE waits for that (M5).
+func (s *Source) Vouch(now clock.Time) {
+	if s.phase == paused && now <= s.deadline {
+		s.vouched = true
+		s.choose(now)
+	}
+}
+
+// choose is M5.
+func (s *Source) choose(now clock.Time) {
+	switch r := s.ready; {
+	case r == nil || !s.vouched:
+	case r.Syncs+min(r.WarmUp, warmUpSlack) > MaxFreeze-releaseTime-now.Sub(s.pausedAt):
+		s.Abandon(s.tooSlow(*r))
+	default:
+		s.phase = released
+		s.repeat.start(now)
+		s.port.Released()
 	}
 }
 
@@ -145,6 +163,9 @@ func (s *Source) Tick(now clock.Time) clock.Time {
 			}
 		}
 		return s.repeat.next
+	case now > s.deadline && s.ready != nil:
+		s.Abandon(fmt.Sprintf("the source had not read all of the memory within %v of the pause", ReadyDeadline))
+		return Never
 	case now > s.deadline:
 		s.Abandon([...]string{
 			preparing: fmt.Sprintf("%s did not answer", s.to),

@@ -46,6 +46,9 @@ func (s *State) rescuing(d *Desktop) bool {
 	return s.Nodes[d.Host.Node].Ailment.Urgent && s.Draining(d.Host.Node)
 }
 
+// Rescues reports whether a desktop's move is all that can keep it from a reboot.
+func (s *State) Rescues(d *Desktop) bool { return s.rescuing(d) }
+
 // hindersRescue reports whether a move would take the desktop by another way than that.
 func (s *State) hindersRescue(d *Desktop, m *Move) bool {
 	return s.rescuing(d) && (m.To != s.Site || !s.open(m.ToNode))

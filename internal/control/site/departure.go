@@ -214,6 +214,15 @@ func (p *Departure) level(w *replica.Writer) bool {
 	})
 }
 
+// Vouch says that all of the paused memory has been read and is as it was sent, or that the desktop may leave without that.
+// It is never released before (M5).
+func (p *Departure) Vouch() {
+	if p.d.departure == p && p.source != nil {
+		p.source.Vouch(p.d.agent.now())
+		p.d.reconcile()
+	}
+}
+
 // Abandon gives the attempt up, unless ownership may already have passed.
 func (p *Departure) Abandon(reason string) {
 	if p.source == nil {

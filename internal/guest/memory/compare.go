@@ -30,7 +30,7 @@ type ComparingTracker struct {
 
 // NewComparingTracker tracks r, taking all zeros as clean.
 func NewComparingTracker(r *Region) (*ComparingTracker, error) {
-	live, err := r.Map()
+	live, err := r.mapAs(unix.PROT_READ)
 	if err != nil {
 		return nil, err
 	}

@@ -37,10 +37,12 @@ type Mapping struct {
 }
 
 // Map maps the whole region for reading and writing. The mapping may outlive r.
-func (r *Region) Map() (*Mapping, error) {
+func (r *Region) Map() (*Mapping, error) { return r.mapAs(unix.PROT_READ | unix.PROT_WRITE) }
+
+func (r *Region) mapAs(protection int) (*Mapping, error) {
 	m := new(Mapping)
 	err := control(r.file, func(fd int) (err error) {
-		m.Bytes, err = unix.Mmap(fd, 0, r.pages*page.Size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		m.Bytes, err = unix.Mmap(fd, 0, r.pages*page.Size, protection, unix.MAP_SHARED)
 		return err
 	})
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -24,6 +25,8 @@ type Region struct {
 	viewing sync.RWMutex // read-held while view is in use
 	view    *Mapping     // made on first use
 	closed  bool
+
+	sealed atomic.Bool
 }
 
 // Create returns a region of zeros.
@@ -37,7 +40,7 @@ func Create(size int64) (*Region, error) {
 	}
 	f := os.NewFile(uintptr(fd), "memory")
 	if err = f.Truncate(size); err == nil {
-		_, err = unix.FcntlInt(uintptr(fd), unix.F_ADD_SEALS, sizeSeals|unix.F_SEAL_SEAL)
+		_, err = unix.FcntlInt(uintptr(fd), unix.F_ADD_SEALS, sizeSeals)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("size memory: %w", err), f.Close())
@@ -59,7 +62,9 @@ func Open(f *os.File) (*Region, error) {
 	if err := page.CheckMemorySize(info.Size()); err != nil {
 		return nil, err
 	}
-	return &Region{file: f, pages: page.Count(info.Size())}, nil
+	r := &Region{file: f, pages: page.Count(info.Size())}
+	r.sealed.Store(seals&unix.F_SEAL_FUTURE_WRITE != 0)
+	return r, nil
 }
 
 // Pages returns the size of the region in pages.
@@ -105,7 +110,7 @@ func (r *Region) mapView() (err error) {
 		return os.ErrClosed
 	}
 	if r.view == nil {
-		r.view, err = r.Map()
+		r.view, err = r.mapAs(r.protection())
 	}
 	return err
 }
@@ -131,6 +136,9 @@ func (r *Region) Read(first page.Number, dst []byte) error {
 
 // Write copies whole pages from src.
 func (r *Region) Write(first page.Number, src []byte) error {
+	if r.sealed.Load() {
+		return ErrSealed
+	}
 	return r.access(first, len(src), func(run []byte) { copy(run, src) })
 }
 
@@ -138,6 +146,9 @@ func (r *Region) Write(first page.Number, src []byte) error {
 func (r *Region) Zero(first page.Number, count int) error {
 	if err := r.checkRun(first, count*page.Size); err != nil || count == 0 {
 		return err
+	}
+	if r.sealed.Load() {
+		return ErrSealed
 	}
 	return control(r.file, func(fd int) error {
 		const punch = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_KEEP_SIZE

@@ -116,7 +116,7 @@ func newSupervisor(ctx context.Context, s spec, shell *process.Shell) (v *superv
 				return nil, err
 			}
 			own, err := shell.Mapping.Protect()
-			return []memory.View{ram, own.From(page.Number(ram.Pages))}, err
+			return []memory.View{ram, own.From(page.Number(ram.Pages))}, cmp.Or(err, shell.Mapping.Disarm(page.Number(ram.Pages)))
 		})
 	})
 	if err == nil {

@@ -1,7 +1,7 @@
 package machine
 
 import (
-	"bytes"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,29 +10,35 @@ import (
 	"github.com/driftdesk/driftdesk/internal/guest/memory"
 )
 
-func full(b *testing.B) *Machine {
-	const size = 256 << 20
+func full(b *testing.B, size int64) *Machine {
 	region, err := memory.Create(size)
 	require.NoError(b, err)
 	b.Cleanup(func() { region.Close() })
-	require.NoError(b, region.Write(0, bytes.Repeat(bytes.Repeat([]byte{1}, page.Size), page.Count(size))))
+	for n := range page.Number(region.Pages()) {
+		require.NoError(b, region.Write(n, ones))
+	}
 	b.SetBytes(size)
 	return &Machine{Guest: blind{&puppet{region: region}}}
 }
 
 func BenchmarkAudit(b *testing.B) {
-	m := full(b)
+	m := full(b, smallMemory)
 	for b.Loop() {
 		_, err := m.Audit()
 		require.NoError(b, err)
 	}
 }
 
+// BenchmarkCheck needs 8 GiB of RAM.
 func BenchmarkCheck(b *testing.B) {
-	m := full(b)
-	require.NoError(b, m.Settle())
-	for b.Loop() {
-		_, err := m.Check(b.Context(), true)
-		require.NoError(b, err)
+	for _, size := range []int64{smallMemory, 8 << 30} {
+		b.Run(fmt.Sprint(size>>20, "MiB"), func(b *testing.B) {
+			m := full(b, size)
+			require.NoError(b, m.Settle())
+			root := m.Tree().Root()
+			for b.Loop() {
+				require.NoError(b, m.Verify(b.Context(), root))
+			}
+		})
 	}
 }

@@ -1,130 +1,163 @@
 package machine
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/parallel"
+	"github.com/driftdesk/driftdesk/internal/guest/memory"
 )
 
-// Pages that a check takes between rests, and that one core takes at a time.
-const checkPiece, checkChunk = 8192, 256
+// Pages that a rehearsal takes between rests, and that one core takes at a time.
+const rehearsalPiece, checkChunk = 1 << 18, 512
 
-// prints holds, for each page, a fingerprint of the very bytes whose hash a tree has. That of zeros is zero.
-// A fingerprint takes about a fifth of a hash's time, which lets a pause read all of a memory. It is not cryptographic,
-// so it only adds to the tracker: a page which that reports is always hashed.
-type prints []atomic.Uint64
+// smallMemory is the most that one core is sure to read well within a pause. It takes 15 to 50 ms.
+const smallMemory = 256 << 20
 
-var zerosPrint = xxh3.Hash(make([]byte, page.Size))
+// ErrMissed means that a paused guest's memory is not what its last scan found. The next Scan puts that right.
+var ErrMissed = errors.New("the dirty-page tracker missed a write")
 
-func fingerprint(content []byte) uint64 { return xxh3.Hash(content) ^ zerosPrint }
-
-// sum is Sum, and notes the page's fingerprint unless p is nil. The content may be changing.
-func (p prints) sum(n page.Number, content []byte) page.Hash {
-	if p == nil {
-		return Sum(content)
+// Verify reads all of a still guest's memory, trusting no tracker, and returns nil only if that is what the root stands for.
+// The caller should have the Turn.
+func (m *Machine) Verify(ctx context.Context, root page.Hash) error {
+	c := m.newCheck()
+	if c.prints == nil {
+		return errors.New("the memory has not been scanned")
 	}
-	still := [page.Size]byte(content)
-	p[n].Store(fingerprint(still[:]))
-	return Sum(still[:])
+	if err := c.read(ctx, 0, len(c.prints)); err != nil {
+		return err
+	}
+	if err := c.readSwapped(ctx); err != nil {
+		return err
+	}
+	m.mu.Lock() // another's scan may have taken in a missed write, and its fingerprint, since the root was made
+	defer m.mu.Unlock()
+	if c.differs.Load() || m.tree == nil || m.tree.Root() != root {
+		return ErrMissed
+	}
+	return nil
 }
 
-// Check reads all of the memory, trusting no tracker, and has the next Scan hash each page that is not as it was last hashed.
-// If the guest is still and Check succeeds, that Scan is exact whatever the tracker has missed.
-//
-// Unless it is in a hurry, it gives way to desktops. It returns for how long it has worked.
-func (m *Machine) Check(ctx context.Context, hurry bool) (worked time.Duration, _ error) {
-	m.mu.Lock()
-	prints := m.prints
-	m.mu.Unlock()
-	if prints == nil { // the first Scan hashes every page
-		return 0, nil
-	}
-	began := time.Now()
-	data, err := m.Memory().Data()
-	if err != nil {
-		return 0, err
-	}
-	m.suspects.add(prints.outside(data)...)
-	worked = time.Since(began)
-	for some := range slices.Chunk(data, checkPiece) {
-		rest := func() {}
-		if !hurry {
-			rest = pace.Begin().End
+// Rehearse returns how long Verify would take now. It reads a running guest's memory in the same way, but with rests,
+// and has the next Scan hash each page that is not as it was last hashed.
+func (m *Machine) Rehearse(ctx context.Context) (worked time.Duration, _ error) {
+	c := m.newCheck()
+	for from := 0; from < len(c.prints); from += rehearsalPiece {
+		if err := turn.Acquire(ctx, 1); err != nil {
+			return 0, err
 		}
-		began = time.Now()
-		err := parallel.Chunks(len(some), checkChunk, func(from, to int) error { return m.check(ctx, prints, some[from:to]) })
+		piece, calm, began := pace.Begin(), pace.Urgent(), time.Now()
+		err := c.read(ctx, from, min(from+rehearsalPiece, len(c.prints)))
 		worked += time.Since(began)
-		if rest(); err != nil {
-			return worked, err
+		calm()
+		turn.Release(1)
+		if piece.End(); err != nil {
+			return 0, err
 		}
 	}
 	return worked, nil
 }
 
-func (m *Machine) check(ctx context.Context, p prints, numbers []page.Number) error {
-	if err := ctx.Err(); err != nil {
+// turn keeps the checks of large memories apart. Each takes all the cores, so two at once could both be late.
+// The cores are the process's, and so is this.
+var turn = semaphore.NewWeighted(1)
+
+// Turn reports whether Verify could have the cores now. If so, they are kept for it until the first call of end.
+func (m *Machine) Turn() (end func(), ok bool) {
+	if m.Small() {
+		return func() {}, true
+	}
+	if !turn.TryAcquire(1) {
+		return func() {}, false
+	}
+	return sync.OnceFunc(func() { turn.Release(1) }), true
+}
+
+// A check is one pass over a memory.
+type check struct {
+	region  *memory.Region
+	found   *suspects
+	prints  prints // nil before the first scan, which hashes every page
+	seen    []byte // the flags of Resident
+	count   atomic.Int64
+	differs atomic.Bool
+}
+
+func (m *Machine) newCheck() *check {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return newCheck(m.Memory(), m.prints, &m.suspects)
+}
+
+func newCheck(region *memory.Region, p prints, found *suspects) *check {
+	return &check{region: region, found: found, prints: p, seen: make([]byte, len(p))}
+}
+
+// read compares the pages that are in RAM, and those that were not zeros, with their fingerprints.
+func (c *check) read(ctx context.Context, first, end int) error {
+	chunk := func(from, to int) error {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		return c.readChunk(first+from, first+to)
+	}
+	if small(c.region) {
+		return parallel.Chunks(end-first, checkChunk, chunk)
+	}
+	return parallel.Rush(end-first, checkChunk, pace.Urgent, chunk)
+}
+
+func (c *check) readChunk(from, to int) error {
+	region, seen, prints := c.region, c.seen[from:to], c.prints[from:to]
+	if err := region.Resident(page.Number(from), seen); err != nil {
 		return err
 	}
-	return visitPages(numbers, m.Memory().Visit, func(i int, content []byte) {
-		if fingerprint(content) != p[numbers[i]].Load() {
-			m.suspects.add(numbers[i])
+	return region.Visit(page.Number(from), to-from, func(run []byte) {
+		var count int64
+		for i := range seen {
+			want := prints[i].Load()
+			if seen[i] &= 1; seen[i] == 0 && want == 0 { // to read a hole would fill it
+				continue
+			}
+			seen[i], count = 1, count+1
+			c.compare(page.Number(from+i), page.At(run, i), want)
 		}
+		c.count.Add(count)
 	})
 }
 
-// outside returns the pages that were not zeros, and are not among the given ones, which are ascending.
-func (p prints) outside(data []page.Number) (holes []page.Number) {
-	for n := range page.Number(len(p)) {
-		if len(data) > 0 && data[0] == n {
-			data = data[1:]
-		} else if p[n].Load() != 0 {
-			holes = append(holes, n)
-		}
+func (c *check) compare(n page.Number, content []byte, want uint64) {
+	if fingerprint(content) != want {
+		c.found.add(n)
+		c.differs.Store(true)
 	}
-	return holes
 }
 
-// suspects are the pages that checks have found changed since the last scan. It is safe for concurrent use.
-type suspects struct {
-	mu    sync.Mutex
-	pages []page.Number
-}
-
-func (s *suspects) add(numbers ...page.Number) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.pages = append(s.pages, numbers...)
-}
-
-func (s *suspects) take() (numbers []page.Number) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	numbers, s.pages = s.pages, nil
-	return numbers
-}
-
-// written returns, ascending, the pages that the tracker reports and those that checks have found.
-func (m *Machine) written() ([]page.Number, error) {
-	suspects := m.suspects.take()
-	tracked, err := m.Tracker().Scan()
-	if err != nil {
-		return nil, err
+// readSwapped compares any page that read took for a hole, and is none. Every page that was read is filled,
+// so there is none such if the kernel counts no more. Only otherwise are the holes listed, which takes up to half a second for 8 GiB.
+func (c *check) readSwapped(ctx context.Context) error {
+	region := c.region
+	if filled, err := region.Filled(); err != nil || filled == int(c.count.Load()) {
+		return err
 	}
-	missed := slices.DeleteFunc(suspects, func(n page.Number) bool {
-		_, found := slices.BinarySearch(tracked, n)
-		return found
-	})
-	if len(missed) == 0 {
-		return tracked, nil
+	data, err := region.Data()
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		return err
 	}
-	err = visitPages(missed, m.Memory().Visit, func(i int, content []byte) { m.Tracker().Wrote(missed[i], content) }) // it may keep a copy
-	return slices.Compact(slices.Sorted(slices.Values(append(tracked, missed...)))), err
+	data = slices.DeleteFunc(data, func(n page.Number) bool { return c.seen[n] != 0 })
+	return visitPages(data, region.Visit, func(i int, content []byte) { c.compare(data[i], content, c.prints[data[i]].Load()) })
 }
+
+// Small reports whether the memory is checked with no rehearsal and no turn.
+func (m *Machine) Small() bool { return small(m.Memory()) }
+
+func small(r *memory.Region) bool { return r.Pages() <= smallMemory/page.Size }

@@ -26,6 +26,7 @@ const hashPiece = 2048
 // A Machine is a guest and the hash tree of its memory, in which a page of zeros is Absent.
 type Machine struct {
 	guest.Guest
+	pool *Pool
 
 	holders sync.RWMutex // read-held to keep the guest open
 
@@ -53,7 +54,7 @@ func inMemory(h page.Hash) page.Hash {
 }
 
 // Scan returns the hashes of the memory, at a cost that follows what the guest has written since the last Scan.
-// They are exact if the guest is still, and the tracker has missed nothing or Check has found it. A page that is being written is put right by a later Scan.
+// They are exact if the guest is still, and the tracker has missed nothing or a check has found it. A page that is being written is put right by a later Scan.
 func (m *Machine) Scan() (*hashtree.Tree, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -15,7 +15,11 @@ import (
 
 // A Pool is all the guests of a node.
 type Pool struct {
+	// Seals is asked by Machine.Resume whether to seal the memory. A daemon of protocol version 5 could not map it afterwards.
+	Seals func() bool
+
 	stragglers guest.Stragglers // that Adopt has left
+	reach      reach
 
 	drivers map[string]guest.Driver
 	log     *slog.Logger
@@ -106,7 +110,7 @@ func configOf(name string, spec ledger.Spec) guest.Config {
 }
 
 func (p *Pool) add(g guest.Guest) *Machine {
-	m, c := &Machine{Guest: g}, g.Config()
+	m, c := &Machine{Guest: g, pool: p}, g.Config()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.machines[c.ID] = m

@@ -65,6 +65,7 @@ type desktop struct {
 	acked   int           // disk writes
 	attempt cluster.Epoch // the latest that has come to a step
 	hook    func(step) order
+	came    func(pid int) // a process, which has yet to answer its daemon
 }
 
 // A start is the beginning of a run.
@@ -109,6 +110,8 @@ func (d *desktop) hear(p probe.Process, e probe.Event) {
 	defer d.mu.Unlock()
 	d.history.Add(p, e)
 	switch {
+	case e.Kind == probe.Came && d.came != nil:
+		d.came(p.PID)
 	case e.Kind == probe.Ready:
 		d.ready = true
 	case e.Kind == probe.Started:

@@ -18,8 +18,8 @@ func TestASourcesNextDaemonFindsAMissedWrite(t *testing.T) {
 	for _, straggles := range []bool{false, true} {
 		t.Run(fmt.Sprint("the process answers late: ", straggles), func(t *testing.T) {
 			w := onLoopback(t)
-			d := w.boot("alice", light())
-			source, spoil := d.host(), d.missedWrite()
+			d, spoil := w.bootLeaky("alice")
+			source := d.host()
 			process, err := os.FindProcess(d.runs()[0].pid)
 			require.NoError(t, err)
 			var restart heal

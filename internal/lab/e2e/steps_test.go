@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
@@ -33,7 +34,8 @@ type step struct {
 
 // An order lets a daemon go on.
 type order struct {
-	Spoil page.Number // at "check", unless it is zero: first flip one byte of this page
+	Spoil page.Number   // at "check", unless it is zero: first flip one byte of this page
+	Delay time.Duration // of this step alone, while the daemon's others go on
 }
 
 // dialSteps returns the hook of a daemon under test.
@@ -48,11 +50,13 @@ func dialSteps(path string, self cluster.Node) (node.Hook, error) {
 		if _, err := os.Stat(hookedPath(path, s.Desktop)); err != nil && s.Name != "send Prepare" {
 			return
 		}
-		mu.Lock()
-		defer mu.Unlock()
 		var o order
+		mu.Lock()
 		if out.Encode(step{self, s.Name, s.Desktop, s.Epoch}) == nil && in.Decode(&o) == nil && o.Spoil != 0 {
 			spoil(s.Guest.Memory(), o.Spoil)
+		}
+		if mu.Unlock(); o.Delay > 0 {
+			<-time.After(o.Delay)
 		}
 	}, nil
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // missWrite moves the desktop to b, and returns what its source will find.
@@ -138,18 +137,4 @@ func TestAMatchOutlivesItsSourcesDaemons(t *testing.T) {
 		asks.stop()
 		s.until("the move is verified", 2*soon, func() bool { return s.record("b/1").Move(move.MoveID).Verified })
 	})
-}
-
-func TestADesktopWritesNothingWhileItsMemoryIsUnverified(t *testing.T) {
-	var unverified []ledger.Move
-	require.NoError(t, staged(config{sites: []int{3, 3}, failoverAfter: time.Minute}, func(s stage) {
-		s.unchecked = true
-		answers := lose[site.Matched](s)
-		s.d.move("b/1")
-		s.runsOn("b/1", soon)
-		s.keepsWriting(soon)
-		unverified = s.record("b/1").UnverifiedMoves()
-		answers.stop()
-	})(0, nil))
-	openbug.Shows(t, "wrong-memory-runs-on", func(t openbug.T) { require.Empty(t, unverified) })
 }

@@ -181,10 +181,33 @@ func (c *cutover) drain() {
 				if last.epoch, last.root = c.epoch, tree.Root(); p != nil {
 					last.memory = p.memory
 				}
-				c.repeat(last)
+				c.ship(last)
 			}
 		})
 	}
+}
+
+// ship sends the last delta, and checks the memory meanwhile.
+func (c *cutover) ship(last round) {
+	if c.w.check == nil || last.memory == 0 {
+		c.repeat(last)
+		c.departure.Vouch()
+		return
+	}
+	takes, missed := c.w.check()
+	if missed {
+		last.memory = c.w.next()
+	}
+	c.repeat(last)
+	c.After(takes, func() {
+		switch {
+		case c.over:
+		case missed:
+			c.departure.Abandon("the tracker missed a write")
+		default:
+			c.departure.Vouch()
+		}
+	})
 }
 
 func (c *cutover) repeat(last round) {

@@ -246,8 +246,7 @@ func (r *run) study(ctx context.Context) error {
 	if err := r.rescan(); err != nil {
 		return err
 	}
-	took, err := r.source.Guest().Check(ctx, false)
-	if p.Size, p.Check = r.source.Record.Spec.MemoryBytes, took; err != nil {
+	if err := r.rehearse(ctx); err != nil {
 		return err
 	}
 	bytes, err := r.price(ctx, protocol.Disk, slices.Clone(written))
@@ -268,4 +267,15 @@ func (r *run) rescan() (slow error) {
 		}
 	}
 	return protocol.Refuse("%v", slow)
+}
+
+// rehearse times the check of the memory. It tries again while that would not fit, as a move would.
+func (r *run) rehearse(ctx context.Context) (err error) {
+	const tries = 3
+	c, guest := &r.prediction.Checks, r.source.Guest()
+	c.Waivable = r.source.MayLeaveUnverified()
+	for try := 0; try < tries && err == nil && !guest.Small() && (try == 0 || c.Took > policy.LongestCheck/2); try++ {
+		c.Took, err = guest.Rehearse(ctx)
+	}
+	return err
 }

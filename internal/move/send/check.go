@@ -2,55 +2,86 @@ package send
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/chans"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/host/machine"
 	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
-// A checker reads all of a running desktop's memory while its pause is near. Rounds then carry what
-// the tracker has missed so far, and the move knows whether the pause has room to do the same.
+// A checker rehearses the check of a large memory while its pause is near. The move then knows
+// whether the pause has room for that, and rounds carry what the tracker has missed so far.
 type checker struct {
 	cancel  context.CancelFunc // nil while it rests
 	running sync.WaitGroup
-	took    atomic.Int64 // the last check, as a time.Duration
+	took    atomic.Int64 // policy.Checks.Took
+	late    int
 
-	first chan struct{} // closed once a check has ended
+	first chan struct{} // closed once a rehearsal has ended
 	once  sync.Once
+
+	waited bool // for cores, which the move's progress gives as its reason
+}
+
+// rehearses reports whether the move needs a checker.
+func (m *migration) rehearses() bool {
+	guest := m.transfer.sender.source.Guest()
+	return guest != nil && !guest.Small()
 }
 
 // startChecks has the checker run, once the move is near its end.
 func (m *migration) startChecks() {
-	t, c, guest := m.transfer, m.checker, m.transfer.sender.source.Guest()
-	if guest == nil || !t.loading || c.cancel != nil {
+	t, c := m.transfer, m.checker
+	if !m.rehearses() || !t.loading || c.cancel != nil {
 		return
 	}
 	var ctx context.Context
 	ctx, c.cancel = context.WithCancel(t.session.Context())
-	session := t.session
+	session, guest := t.session, t.sender.source.Guest()
 	c.running.Go(func() {
 		for ctx.Err() == nil {
-			took, err := guest.Check(ctx, false)
+			took, err := guest.Rehearse(ctx)
 			if err == nil {
+				t.sender.log.Debug("rehearsed the check of the memory", "took", took)
 				c.took.Store(int64(took))
 				c.once.Do(func() { close(c.first) })
 			} else if ctx.Err() == nil {
 				session.Fail(err)
 			}
-			_ = clock.Sleep(ctx, policy.RestAfterCheck(took))
+			_ = clock.Sleep(ctx, policy.RestAfterRehearsal(took))
 		}
 	})
 }
 
-// rest does not wait for the check under way.
+// rest does not wait for the rehearsal under way.
 func (c *checker) rest() {
 	if c.cancel != nil {
 		c.cancel()
 	}
 	c.cancel = nil
+}
+
+// checks returns what the policy needs to know of them.
+func (m *migration) checks() policy.Checks {
+	c := policy.Checks{Took: time.Duration(m.checker.took.Load()), Late: m.checker.late}
+	c.Waivable = c != policy.Checks{} && m.transfer.sender.source.MayLeaveUnverified()
+	return c
+}
+
+// explainWait puts a wait for cores into the move's progress.
+func (m *migration) explainWait(p *Progress) {
+	short := m.policy.ShortOfCores()
+	if short != nil {
+		p.Reason = "it waits for cores: " + short.Error()
+	} else if m.checker.waited {
+		p.Reason = ""
+	}
+	m.checker.waited = short != nil
 }
 
 // awaited returns a channel that must be closed before an attempt may be opened, or nil if none is left.
@@ -59,24 +90,45 @@ func (m *migration) awaited() <-chan struct{} {
 	case t.sender.source.Guest() == nil:
 	case !chans.Closed(t.session.Loaded()):
 		return t.session.Loaded()
-	case policy.ChecksFirst(t.sender.source.Record.Spec.MemoryBytes) && !chans.Closed(m.checker.first):
+	case m.rehearses() && !chans.Closed(m.checker.first):
 		return m.checker.first
 	}
 	return nil
 }
 
-// checkStill checks the memory of the paused desktop if there is room, and reports whether it has read all of it.
-// It fails if the desktop may not leave without that.
-func (m *migration) checkStill() (bool, error) {
-	source, within := m.transfer.sender.source, m.policy.CheckWithin()
-	if source.Guest() == nil || within == 0 {
-		return false, nil
+// turn reports whether a pause now would have the cores for its check. They are kept for it until end is called.
+func (m *migration) turn() (end func(), ok bool) {
+	if !m.rehearses() || m.policy.Waives() {
+		return func() {}, true
 	}
-	ctx, cancel := context.WithTimeout(m.attempt.live, within)
-	defer cancel()
-	_, err := source.Guest().Check(ctx, true)
-	if err != nil && !policy.ChecksFirst(source.Record.Spec.MemoryBytes) {
-		return false, fmt.Errorf("check the paused memory: %w", err)
+	return m.transfer.sender.source.Guest().Turn()
+}
+
+// vouch reads all of the paused memory while the last delta travels, and then lets the desktop be released (M5), or has it resumed.
+func (m *migration) vouch(paused time.Time) {
+	s, a := m.transfer.sender, m.attempt
+	var err error
+	if m.checked {
+		s.mover.cfg.Verifying(s.source.Guest())
+		err = s.source.Guest().Verify(a.live, m.sealed.Memory)
+		if time.Since(paused) > policy.LongestCheck && a.live.Err() != nil { // it was cut short
+			m.checker.noteLate(m.rehearses())
+		}
 	}
-	return err == nil, nil
+	switch {
+	case err == nil:
+		s.mover.cfg.Site.Do(a.departure.Vouch)
+	case a.live.Err() == nil: // or else the desktop has run meanwhile
+		if errors.Is(err, machine.ErrMissed) {
+			s.log.Warn("the dirty-page tracker has missed a write, which the next attempt will carry", "epoch", a.epoch)
+		}
+		s.mover.cfg.Site.Do(func() { a.departure.Abandon(fmt.Sprint("check the paused memory: ", err)) })
+	}
+}
+
+// noteLate counts a check that its pause had no room for. Where there are rehearsals, no pause follows until one has fitted.
+func (c *checker) noteLate(rehearses bool) {
+	if c.late++; rehearses {
+		c.took.Store(int64(policy.ReadyDeadline))
+	}
 }

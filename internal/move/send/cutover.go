@@ -88,8 +88,8 @@ func (m *migration) conclude(ctx context.Context, failure error) error {
 	}
 }
 
-// freeze pauses the desktop and sends the last delta (M3). The attempt is over when it returns nil.
-func (m *migration) freeze() error {
+// freeze pauses the desktop and sends the last delta (M3). It calls checked once it no longer needs the cores. The attempt is over when it returns nil.
+func (m *migration) freeze(checked func()) error {
 	t, s, a := m.transfer, m.transfer.sender, m.attempt
 	took := move.StartLaps()
 	if err := s.source.Guest().Stoppable(); err != nil {
@@ -110,6 +110,7 @@ func (m *migration) freeze() error {
 		a.over()
 		return nil
 	}
+	pausedAt := time.Now()
 	if err := m.still(); err != nil {
 		if errors.Is(err, guest.ErrDiskBusy) {
 			m.putOff(err)
@@ -117,32 +118,35 @@ func (m *migration) freeze() error {
 		return err
 	}
 	took.Lap("pause")
-	sent, err := m.sendLastDelta(took)
-	if err != nil {
+	sent, err := m.sendLastDelta(took, pausedAt)
+	if checked(); err != nil {
 		return err
 	}
 	s.log.Debug("sending the last delta", "epoch", a.epoch, "took", took, "pages", sent.pages, "bytes", sent.bytes,
 		"rtt", m.policy.Path.RTT, "rate", m.policy.Link.Capacity, "forecast", m.policy.Freeze())
-	t.flow.Want(m.policy.Need(0), time.Now())
-	a.detached = t.detach() // the desktop's leaving ends that context, and the stream is worth keeping
 	<-a.live.Done()
 	t.keep(sent)
 	return nil
 }
 
-func (m *migration) sendLastDelta(took *move.Laps) (_ shipment, err error) {
+func (m *migration) sendLastDelta(took *move.Laps, paused time.Time) (shipment, error) {
 	defer pace.Urgent()()
-	s := m.transfer.sender
-	if m.checked, err = m.checkStill(); err != nil {
-		return shipment{}, err
-	}
-	took.Lap("check")
+	t, s := m.transfer, m.transfer.sender
+	m.checked = s.source.Guest() != nil && !m.policy.Waives()
 	if err := s.mirror.Scan(true); err != nil {
 		return shipment{}, err
 	}
 	took.Lap("scan")
-	defer took.Lap("encode")
-	return m.rush(m.seal)
+	sent, err := m.rush(m.seal)
+	if err != nil {
+		return sent, err
+	}
+	took.Lap("encode")
+	t.flow.Want(m.policy.Need(0), time.Now())
+	m.attempt.detached = t.detach() // the desktop's leaving ends that context, and the stream is worth keeping
+	m.vouch(paused)
+	took.Lap("check")
+	return sent, nil
 }
 
 // seal returns the source's checksums for a last delta, or nil if the desktop may have resumed: its pages may then be newer than the sums.

@@ -25,7 +25,7 @@ type migration struct {
 	busy     time.Duration // with the last sprint
 	scan     time.Duration // that the last took
 	sealed   machine.Seal  // at the last pause
-	checked  bool          // all of the memory was read in it
+	checked  bool          // it reads all of the memory
 	checker  *checker      // while it is driven
 }
 
@@ -145,7 +145,15 @@ func (m *migration) act(stopGauge func()) error {
 	if m.attempt != nil && chans.Closed(m.attempt.live.Done()) {
 		return nil
 	}
+	endTurn := func() {}
+	if prepared {
+		endTurn, prepared = m.turn()
+	}
+	defer endTurn()
 	action, err := m.policy.Next(time.Now(), prepared, m.transfer.session.Settled())
+	if action != policy.Pause {
+		endTurn()
+	}
 	switch {
 	case err != nil:
 		return protocol.Refuse("%v", err)
@@ -155,7 +163,7 @@ func (m *migration) act(stopGauge func()) error {
 	case action == policy.SendSprint:
 		return m.sprint()
 	case action == policy.Pause:
-		return m.freeze()
+		return m.freeze(endTurn)
 	case m.policy.Short(): // it is no runaway, and the gauge's scans would cost as much as its rounds
 		stopGauge()
 	}
@@ -205,7 +213,7 @@ func (m *migration) round() error {
 	}
 	m.startChecks()
 	awaited := m.awaited()
-	if awaited == nil && !m.policy.Loaded {
+	if awaited == nil && !m.policy.Loaded && m.policy.ShortOfCores() == nil {
 		return context.Cause(ctx)
 	}
 	select {
@@ -224,10 +232,11 @@ func (m *migration) observe() error {
 		return err
 	}
 	m.startChecks()
-	m.policy.Checked(t.sender.source.Record.Spec.MemoryBytes, time.Duration(m.checker.took.Load()))
 	o := m.outlook(path)
+	o.Checks = m.checks()
 	m.policy.Observe(o)
 	t.sender.tracker.update(func(p *Progress) {
+		m.explainWait(p)
 		if p.BytesLeft = int64(o.Pages) * page.Size; m.policy.Brief() { // until then, the gauge knows better
 			p.Freeze = m.policy.Freeze()
 		}

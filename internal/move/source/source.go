@@ -113,6 +113,13 @@ func (s *Source) Close() {
 // Guest returns the desktop's process, or nil if it is stopped.
 func (s *Source) Guest() *machine.Machine { return s.guest }
 
+// MayLeaveUnverified reports whether the desktop may move although no pause has room to read all of its memory.
+func (s *Source) MayLeaveUnverified() bool {
+	may := s.cfg.MayMoveUnverified
+	s.cfg.Site.Read(func(state *ledger.State) { may = may || state.Rescues(state.Desktop(s.Record.Name)) })
+	return may
+}
+
 // Hurry says whether a move is near its end, when the same pages are sent again and again.
 func (s *Source) Hurry(on bool) {
 	if m := s.shadow.memory.Load(); m != nil {

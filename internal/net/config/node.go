@@ -74,6 +74,11 @@ type Node struct {
 	// Turn it on where other programs share the machine's RAM. See journal/standbys.md.
 	NoPreload bool `toml:"no_preload,omitempty"`
 
+	// MoveUnverified lets a desktop leave this node although no pause has room to read all of its memory. That gains the moves of desktops
+	// that are too large for the node's cores, which read 5 to 20 GB/s each. It is off because such a desktop runs for seconds before its memory is known to be right.
+	// Turn it on where 'doctor' says that desktops are too large, and they must move all the same. See journal/checking-memory.md.
+	MoveUnverified bool `toml:"move_unverified,omitempty"`
+
 	// SharedLayers are read-only folders of base layers. A node neither fetches nor stores a layer that is in one; the gain was not measured.
 	// There are none by default, since Driftdesk needs no shared storage and cannot mend such a folder.
 	// Name one where nodes share a machine or a read-only volume. journal/image-layers.md has the layers' design, and nothing on this setting.
