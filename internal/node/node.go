@@ -95,6 +95,7 @@ func Run(ctx context.Context, cfg config.Node, log *slog.Logger, hook Hook) erro
 
 func runOnce(ctx context.Context, cfg config.Node, log *slog.Logger, hook Hook) (err error) {
 	n := &node{cfg: cfg, log: log, hook: hook, started: time.Now(), boots: pace.NewBoots(pace.Bursts), disk: metrics.NewDisk(vfs.OS)}
+	defer func() { n.endGuestsIfOut(err) }()
 	if err := n.loadIdentity(); err != nil {
 		return err
 	}
@@ -165,10 +166,10 @@ func (n *node) run(ctx context.Context) error {
 
 	n.drivers = map[string]guest.Driver{
 		standin.Command: standin.NewDriver(standin.Options{
-			Dir: filepath.Join(n.cfg.RunDir, "guests"), DiskSocket: diskSocket, Site: n.cfg.Name.Site(), Tracker: n.cfg.Tracker, Log: n.log,
+			Dir: filepath.Join(n.cfg.RunDir, standinFolder), DiskSocket: diskSocket, Site: n.cfg.Name.Site(), Tracker: n.cfg.Tracker, Log: n.log,
 		}),
 		qemu.Command: qemu.NewDriver(qemu.Options{
-			Dir: filepath.Join(n.cfg.RunDir, "qemu"), DiskSocket: diskSocket, OutwardSocket: outwardSocket, Node: n.cfg.Name,
+			Dir: filepath.Join(n.cfg.RunDir, qemuFolder), DiskSocket: diskSocket, OutwardSocket: outwardSocket, Node: n.cfg.Name,
 			Program: n.cfg.QEMU, Accelerator: n.cfg.QEMUAccel, Tracker: n.cfg.Tracker, Log: n.log,
 		}),
 	}

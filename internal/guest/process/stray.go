@@ -100,3 +100,17 @@ func withOwner(dir string, use func(*os.Process) error) error {
 	}
 	return use(p)
 }
+
+// KillAll ends every guest under root, whether or not it answers, and removes its files. It is for a node that will have no next daemon.
+func KillAll(root string) error {
+	entries, err := os.ReadDir(root)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	for _, entry := range entries {
+		dir := filepath.Join(root, entry.Name())
+		_ = killOwner(dir) // it may have ended, or be a tenant, which ends with the process of a hidden folder
+		err = errors.Join(err, os.RemoveAll(dir))
+	}
+	return err
+}
