@@ -99,12 +99,28 @@ func (w workshop) checks(simulations []string) []lane {
 		{command("go", "mod", "tidy", "-diff")},
 		{command("go", "vet", "-tags", "external", "./...")},
 		{command("golangci-lint", "run", "--allow-parallel-runners")},
-		{goTest("long simulations", long, simulations...)},
+		{goTest("other long tests", long, without(simulations, sim)...)},
 		{goTest("2,000 seeds", long, sim, "-run", "^TestSeeds$", "-seeds", "2000")},
-		{goTest("the models, the package and the laptops' builds", external, compiling...)},
+		{goTest("the package and the laptops' builds", external, without(compiling, spec)...)},
 	}
+	lanes = slices.Concat(lanes,
+		inParts(long, sim, "^TestA[A-L]", "^TestA", "^TestT"),
+		inParts(external, spec, "^TestClaimsHold$", "^TestEachRuleIs", "^TestEachRuleOfA", "^TestEach"))
 	for _, project := range scripts {
 		lanes = append(lanes, lane{command("tsc", "-p", project)})
+	}
+	return lanes
+}
+
+// inParts runs at once the tests of a package that would run one after another.
+// Each test is in the part of the first pattern that it matches, or else in a last one.
+func inParts(v variant, folder string, patterns ...string) (lanes []lane) {
+	for i := range len(patterns) + 1 {
+		args := []string{folder, "-skip", strings.Join(patterns[:i], "|")}
+		if i < len(patterns) {
+			args = append(args, "-run", patterns[i])
+		}
+		lanes = append(lanes, lane{goTest(fmt.Sprint(folder, ", part ", i+1), v, args...)})
 	}
 	return lanes
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -62,4 +63,23 @@ func TestEveryPackagesTaggedTestsHaveAJob(t *testing.T) {
 		}
 	}
 	require.Empty(t, tagged)
+}
+
+func TestEachTestIsInOnePart(t *testing.T) {
+	for test, want := range map[string]int{"TestAb": 0, "TestAc": 1, "TestB": 2, "FuzzA": 2} {
+		var in []int
+		for i, part := range inParts(plain, sim, "^TestAb", "^TestA") {
+			matches := func(flag string, otherwise bool) bool {
+				words := part[0].command
+				if at := slices.Index(words, flag); at >= 0 && words[at+1] != "" {
+					return regexp.MustCompile(words[at+1]).MatchString(test)
+				}
+				return otherwise
+			}
+			if matches("-run", true) && !matches("-skip", false) {
+				in = append(in, i)
+			}
+		}
+		assert.Equal(t, []int{want}, in, test)
+	}
 }
