@@ -3,7 +3,7 @@
  * unless that one left a note with the other as it stopped (L6). A copy is a desktop's replica or a voter's log. absent_test.go lists the searches.
  *
  * Flags
- *   RULE  0 is Q1. Two answers will also do: 1 always; 2 if their positions are equal; 3 if neither disk shows a restore as well
+ *   RULE  0 is Q1. Two answers will also do: 1 always; 2 if their positions are equal; 3 if neither disk shows a restore as well; 4, which is Q3, if neither shows one
  *   OLD   what may become of one disk at a reboot: 0 nothing; 1 a restore of its files, which shows; 2 also a snapshot, which does not
  *   NOTE  0 has no notes, and 1 is L6. Each of the others drops a part of it, and has only one node leave notes:
  *         2 the position need not match; 3 a note outlasts its use; 4 both others get one;
@@ -58,7 +58,7 @@ bit left[9];                /* in i's run_dir */
   :: d_step { left[AT(i, j)] && NOTE == 6 -> left[AT(i, j)] = 0; stopped[i] = 0 } \
   :: d_step { rebooted[i] && note[AT(i, j)] && (note[AT(i, j)] == held[i] + 1 || NOTE == 2) -> ANSWER(i, j); rebooted[i] = 0 }
 
-#define ENOUGH(i, j) (!rebooted[i] && !rebooted[j] || RULE == 1 || held[i] == held[j] && (RULE == 2 || RULE == 3 && !shows[i] && !shows[j]))
+#define ENOUGH(i, j) (!rebooted[i] && !rebooted[j] || RULE == 1 || RULE == 4 && !shows[i] && !shows[j] || held[i] == held[j] && (RULE == 2 || RULE == 3 && !shows[i] && !shows[j]))
 
 #define READ(i, j) \
   :: d_step { ENOUGH(i, j) -> CLAIM(3, MAX(held[i], held[j]) == acknowledged) }

@@ -10,11 +10,14 @@ func TestWaitingForTheThirdCopyIsSafe(t *testing.T) { holds(t, absent, "") }
 
 func TestTwoCopiesWouldDoIfEveryRestoreShowed(t *testing.T) { holds(t, absent, "RULE=3 OLD=1") }
 
+func TestTwoCopiesThatShowNoRestoreDoOnATrueWord(t *testing.T) { holds(t, absent, "RULE=4 OLD=1") }
+
 func TestNoRuleGoesOnWithTwoCopiesOfWhichOneHasRebooted(t *testing.T) {
 	for _, c := range []counterexample{
 		{"any two will do", "RULE=1 OLD=1", "3"},
 		{"two that are equal will do", "RULE=2 OLD=1", "3"},
 		{"two that are equal and show no restore will do", "RULE=3", "3"},
+		{"two that show no restore will do with nobody's word", "RULE=4", "3"},
 	} {
 		t.Run(c.name, c.in(absent))
 	}

@@ -60,7 +60,7 @@ func TestEachRuleOfTwinsIsNeeded(t *testing.T) {
 	})
 }
 
-// The claim is C8 again, for a review that some sites never answer.
+// The claims are C8 again, for a review that some sites never answer, and C3, that no disk boots behind a silent site's checkpoint.
 const witness = "witness.pml"
 
 func TestWitnessesMayEndAHold(t *testing.T) { holds(t, witness, "") }
@@ -72,6 +72,10 @@ func TestAWitnessMayBeLostAndLeftOn(t *testing.T) { holds(t, witness, "CHANGE=3 
 func TestALostWitnessCountsOnceAllKnow(t *testing.T) {
 	holds(t, witness, "CHANGE=3 RESTARTS=1 AGREED=1")
 }
+
+func TestWitnessesMayBeRestoredToo(t *testing.T) { holds(t, witness, "FORGETS=2 SERIALS=1") }
+
+func TestWitnessesCoverCheckpoints(t *testing.T) { holds(t, witness, "COPIES=1 SERIALS=2 RESTARTS=1") }
 
 func TestEachRuleOfWitnessesIsNeeded(t *testing.T) {
 	eachRuleIsNeeded(t, witness, []counterexample{
@@ -87,6 +91,24 @@ func TestEachRuleOfWitnessesIsNeeded(t *testing.T) {
 		{"the serial that hands over covers a move", "CHANGE=1", "8"},
 		{"a lost witness counts as one that has confirmed", "CHANGE=3 RESTARTS=1", "8"},
 		{"a serial from before a change hands over", "CHANGE=3 RESTARTS=1", "8"},
+		{"a witness that has restarted counts", "FORGETS=2 SERIALS=1", "8"},
+		{"a ledger that may be old records eras", "FORGETS=2 SERIALS=1", "8"},
+		{"a checkpoint waits for no serial", "COPIES=1 SERIALS=2 RESTARTS=1", "3"},
+		{"a checkpoint is read after its serial", "COPIES=1 SERIALS=2 RESTARTS=1", "3"},
+	})
+}
+
+// The claim is C8, among three sites.
+const third = "third.pml"
+
+func TestOneOfThreeSitesMayBeTheOnlyWitness(t *testing.T) { holds(t, third, "") }
+
+func TestEachRuleOfAnOnlyWitnessIsNeeded(t *testing.T) {
+	eachRuleIsNeeded(t, third, []counterexample{
+		{"any other site's answer ends the hold", "", "8"},
+		{"a site goes on without its witness as soon as the third is back", "", "8"},
+		{"a serial from before the third was back hands over", "", "8"},
+		{"a witness that is handing over ends the hold", "", "8"},
 	})
 }
 
