@@ -29,7 +29,7 @@ func takes(names ...string) cobra.PositionalArgs {
 
 // refuseEmptyFlags keeps a variable that is not set from meaning every site, another cluster or a workload that writes.
 func refuseEmptyFlags(cmd *cobra.Command) error {
-	for _, name := range []string{"client", "desktop", "from", "on", "plan", "site", "to", "workload"} {
+	for _, name := range []string{"client", "desktop", "from", "on", "plan", "sha256", "site", "to", "workload"} {
 		if flag := cmd.Flag(name); flag != nil && flag.Changed && strings.Trim(flag.Value.String(), "[]") == "" {
 			return fmt.Errorf("--%s is empty", name)
 		}

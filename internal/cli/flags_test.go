@@ -1,13 +1,14 @@
 package cli
 
 import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
 	"testing"
 
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 func TestAnEmptyFlagIsNotTakenForItsDefault(t *testing.T) {
@@ -39,10 +40,24 @@ func TestAFileThatEndsInsideASectorIsImportedOnlyAsRaw(t *testing.T) {
 	require.NoError(t, disk.Close())
 }
 
-func TestUnstructuredDataThatIsCutBetweenSectorsIsRefused(t *testing.T) {
-	disk, err := diskFileFlag(new(cobra.Command))(writeFile(t, make([]byte, 1<<20)[:300<<10]))
-	if err == nil {
-		defer disk.Close()
+// Unstructured data that is cut between two sectors is a smaller whole disk, so only its caller can tell.
+func TestAFileIsImportedOnlyIfItHasTheHashThatIsGiven(t *testing.T) {
+	whole := bytes.Repeat([]byte("data"), 1<<19)
+	sum := fmt.Sprintf("%X", sha256.Sum256(whole))
+	for _, c := range []struct {
+		content      []byte
+		sum, refusal string
+	}{{whole, sum, ""}, {whole[:300<<10], "", ""}, {whole[:300<<10], sum, "cut short"}, {whole, sum[2:], "64 hexadecimal digits"}} {
+		cmd := new(cobra.Command)
+		cmd.SetContext(t.Context())
+		open := diskFileFlag(cmd)
+		require.NoError(t, cmd.Flags().Set("sha256", c.sum))
+		disk, err := open(writeFile(t, c.content))
+		if c.refusal != "" {
+			require.ErrorContains(t, err, c.refusal)
+			continue
+		}
+		require.NoError(t, err)
+		require.NoError(t, disk.Close())
 	}
-	openbug.Shows(t, "truncated-raw-imported", func(t openbug.T) { require.Error(t, err) })
 }

@@ -40,6 +40,6 @@ A node that has been removed or declared lost exits with 3, and need not be star
 		},
 	}
 	path = nodeFileFlag(cmd)
-	cmd.AddCommand(newNodeDrainCommand(), newUndrainCommand("node"), newNodeRemoveCommand(), newNodeExportCommand(), newNodeBackupCommand())
+	cmd.AddCommand(newNodeDrainCommand(), newUndrainCommand("node"), newNodeRemoveCommand(), newNodeExportCommand(), newNodeBackupCommand(), newNodeRestoreCommand())
 	return cmd
 }

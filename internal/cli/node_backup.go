@@ -21,7 +21,7 @@ func newNodeBackupCommand() *cobra.Command {
 		Long: `Save a node's ledger, disks and layers to a new tar file. Run it on the node's machine.
 
 Each disk is saved as a power cut would have left it when the command began, and no desktop waits.
-The node's keys are left out. To restore the file, stop the daemon and unpack it into the data folder, emptied of all but any keys.`,
+The node's keys are left out. 'node restore' puts the file back.`,
 		Example: "  driftdesk node backup /mnt/backups/downtown-1.tar",
 		Args:    takes("FILE"),
 		RunE: func(cmd *cobra.Command, args []string) error {

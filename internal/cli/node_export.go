@@ -30,7 +30,9 @@ It needs no cluster, and changes nothing there. Of a damaged copy it saves what 
 			if _, err := os.Stat(export.Folder); err != nil {
 				return err
 			}
-			if imageFile != "" {
+			if imageFile == "" && cmd.Flags().Changed("sha256") {
+				return exitf(exitUsage, "--sha256 checks the file that --image names")
+			} else if imageFile != "" {
 				disk, err := open(imageFile)
 				if err != nil {
 					return err

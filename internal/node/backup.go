@@ -26,12 +26,16 @@ func Backup(ctx context.Context, cfg config.Node, w backup.Tape) error {
 	if _, err := os.Stat(site.LedgerPath(root)); err != nil {
 		return fmt.Errorf("%s is no node's data folder, or its volume is not mounted: %w", root, err)
 	}
-	omitted := []string{filepath.Join(root, memoriesDir), filepath.Join(root, "lost+found"), cfg.RunDir}
+	return backup.Folder{Root: root, Log: site.LedgerPath(root), Omit: func(path string) bool { return omitted(cfg, path) }}.Archive(ctx, w)
+}
+
+// omitted reports whether a path in the data folder is no part of a backup.
+func omitted(cfg config.Node, path string) bool {
+	root := filepath.Clean(cfg.DataDir)
+	dirs := []string{filepath.Join(root, memoriesDir), filepath.Join(root, unpackingDir), filepath.Join(root, "lost+found"), cfg.RunDir}
 	for _, keys := range []string{cfg.Identity, cfg.Authority} {
-		omitted = append(omitted, keys, filepath.Dir(filepath.Clean(keys))) // the node's file and a client file lie beside them
+		dirs = append(dirs, keys, filepath.Dir(filepath.Clean(keys))) // the node's file and a client file lie beside them
 	}
-	return backup.Folder{Root: root, Log: site.LedgerPath(root), Omit: func(path string) bool {
-		return slices.ContainsFunc(omitted, func(dir string) bool { return vfs.Same(path, dir) }) ||
-			strings.HasPrefix(path, filepath.Join(root, reserveFile)) || filepath.Dir(path) == root && filepath.Ext(path) == ".key"
-	}}.Archive(ctx, w)
+	return slices.ContainsFunc(dirs, func(dir string) bool { return vfs.Same(path, dir) }) ||
+		strings.HasPrefix(path, filepath.Join(root, reserveFile)) || filepath.Dir(path) == root && filepath.Ext(path) == ".key"
 }

@@ -13,8 +13,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/control/site"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/storage/record"
 )
 
@@ -64,8 +66,10 @@ func (n *node) keepRunFolder(ctx context.Context) error {
 	return nil
 }
 
-func (n *node) owner() string {
-	return fmt.Sprintf("node %s of cluster %s", n.cfg.Name, n.identity.Trust().Fingerprint())
+func (n *node) owner() string { return ownerName(n.cfg.Name, n.identity) }
+
+func ownerName(node cluster.Node, identity *pki.Identity) string {
+	return fmt.Sprintf("node %s of cluster %s", node, identity.Trust().Fingerprint())
 }
 
 func (n *node) checkOwners(self string) error {

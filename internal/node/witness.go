@@ -19,6 +19,8 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/consensus"
 )
 
+const witnessFile = "witness"
+
 // A witness shows that the data folder is as an earlier daemon left it (X2). That is so if the machine
 // has not rebooted, and a file that dies with the machine matches one in that very folder.
 type witness struct {
@@ -34,30 +36,25 @@ type witness struct {
 
 // openWitness takes the data folder for this daemon alone.
 func openWitness(dataDir, runDir string) (*witness, error) {
-	for _, dir := range []string{dataDir, runDir} {
-		if err := vfs.EnsureDir(vfs.OS, dir); err != nil {
-			return nil, err
-		}
+	if err := vfs.EnsureDir(vfs.OS, runDir); err != nil {
+		return nil, err
 	}
 	boot, err := clock.Boot()
 	if err != nil {
 		return nil, err
 	}
-	lock, err := os.Open(dataDir)
+	lock, err := lockDataFolder(dataDir)
 	if err != nil {
 		return nil, err
 	}
 	var stat unix.Statx_t
-	if err = unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err == nil {
-		err = unix.Statx(int(lock.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME, &stat)
-	}
-	if err != nil {
+	if err := unix.Statx(int(lock.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME, &stat); err != nil {
 		lock.Close()
-		return nil, fmt.Errorf("lock %s, which another daemon may be using: %w", dataDir, err)
+		return nil, fmt.Errorf("stat %s: %w", dataDir, err)
 	}
 	w := &witness{
 		lock: lock, place: fmt.Sprintf("%s %d:%d %d %d.%09d", boot, stat.Dev_major, stat.Dev_minor, stat.Ino, stat.Btime.Sec, stat.Btime.Nsec),
-		paths: [2]string{filepath.Join(dataDir, "witness"), filepath.Join(runDir, "witness")},
+		paths: [2]string{filepath.Join(dataDir, witnessFile), filepath.Join(runDir, witnessFile)},
 	}
 	if err := w.noteGeneration(); err != nil {
 		lock.Close()

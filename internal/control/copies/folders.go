@@ -144,7 +144,9 @@ func (f *Folders) Replica(name string) *replica.Replica {
 	return nil
 }
 
-func (f *Folders) desktopsDir() string { return path.Join(f.cfg.Dir, "desktops") }
+const desktopsFolder = "desktops"
+
+func (f *Folders) desktopsDir() string { return path.Join(f.cfg.Dir, desktopsFolder) }
 
 func diskDir(dir string) string { return path.Join(dir, "disk") }
 

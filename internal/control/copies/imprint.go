@@ -2,8 +2,13 @@ package copies
 
 import (
 	"cmp"
+	"errors"
+	"math"
+	"os"
 	"path"
 	"slices"
+	"syscall"
+	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/storage/mark"
@@ -42,6 +47,21 @@ func Imprint(fs vfs.FS, dir string) error {
 	}
 	defer f.Close()
 	return cmp.Or(mark.WriteImprint(f), f.Sync())
+}
+
+// MarkRestored makes each desktop's folder in a data folder count as a copy, until the ledger has listed it again. It blocks.
+func MarkRestored(fs vfs.FS, dataDir string) error {
+	desktops := path.Join(dataDir, desktopsFolder)
+	folders, err := fs.List(desktops)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	for _, folder := range folders {
+		if _, listing := fs.List(path.Join(desktops, folder)); err == nil && !errors.Is(listing, syscall.ENOTDIR) {
+			err = vfs.WriteFile(fs, path.Join(desktops, folder, imprintFile), mark.Imprint{File: math.MaxUint64, At: time.Unix(0, 0)}.Append(nil))
+		}
+	}
+	return err
 }
 
 // RenewImprints keeps a change of owner or of dates, while this daemon has the desktops' replicas open, from passing for a restore later.

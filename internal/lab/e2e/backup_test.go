@@ -30,8 +30,14 @@ func TestASiteIsRestoredFromBackupsOfItsRunningNodes(t *testing.T) {
 	restart := w.hit(w.Kill, w.Nodes(north)...)
 	for name, archive := range archives {
 		dir := w.nodes[name].DataDir
+		restore := []string{"node", "restore", archive, "--config", config.LocalNodePath(filepath.Join(w.dir, "lab-cluster"), name)}
+		require.Contains(t, w.on(desk).run(restore...).stderr, "is not empty")
 		require.NoError(t, os.RemoveAll(dir))
 		require.NoError(t, os.Mkdir(dir, 0o700))
+		if name != w.Nodes(north)[0] {
+			w.must(restore...)
+			continue
+		}
 		said, err := exec.CommandContext(t.Context(), "tar", "-xf", archive, "-C", dir).CombinedOutput()
 		require.NoError(t, err, "%s", said)
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/roster"
 )
@@ -38,7 +39,7 @@ type Newcomer struct {
 }
 
 // Prepare makes the keys of a node whose settings will be at path, or finds those of an earlier try.
-// It refuses a place that has another node's settings or data.
+// It refuses a place that has another node's settings or data, or that is inside the data folder.
 func (n LocalNode) Prepare(path string) (*Newcomer, error) {
 	dir := filepath.Dir(path)
 	dataDir, keysDir := inFolder(dir, cmp.Or(n.DataDir, DefaultDataDir)), inFolder(dir, cmp.Or(n.Identity, identityDir))
@@ -55,6 +56,9 @@ func (n LocalNode) Prepare(path string) (*Newcomer, error) {
 	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
+	}
+	if vfs.Within(dir, dataDir) || vfs.Within(keysDir, dataDir) {
+		return nil, fmt.Errorf("the keys in %s would lie inside the data folder %s, and go whenever that is emptied: give --data-dir %s", dir, dataDir, filepath.Join(dataDir, "data"))
 	}
 	keys, err := pki.OpenKeys(keysDir)
 	if err != nil {

@@ -2,10 +2,13 @@
 package source
 
 import (
+	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -144,6 +147,19 @@ func (s *Source) Doubt() string { return s.doubt }
 
 // Size returns the disk's length, rounded up to whole blocks.
 func (s *Source) Size() int64 { return roundUp(s.disk.Size()) }
+
+// SHA256 returns the hash of the file's own bytes, whatever its format. Extents fails if the file changes afterwards.
+func (s *Source) SHA256(ctx context.Context) ([]byte, error) {
+	hash, content := sha256.New(), io.NewSectionReader(s.file, 0, math.MaxInt64)
+	for ctx.Err() == nil {
+		if _, err := io.CopyN(hash, content, maxExtent); errors.Is(err, io.EOF) {
+			return hash.Sum(nil), nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return nil, ctx.Err()
+}
 
 // Close closes the file.
 func (s *Source) Close() error { return s.file.Close() }
