@@ -101,7 +101,7 @@ var rights = map[string]right{
 	apiv1.DriftdeskServiceAssignDesktopProcedure:     {opens: true},
 	apiv1.DriftdeskServiceIssueTokenProcedure:        {opens: true},
 	apiv1.DriftdeskServiceDeclareLostProcedure:       {outdated: true},
-	apiv1.DriftdeskServiceRecoverSiteProcedure:       {anytime: true},
+	apiv1.DriftdeskServiceRecoverSiteProcedure:       {role: pki.Helpdesk, anytime: true},
 	apiv1.DriftdeskServiceListMembersProcedure:       {role: pki.Viewer, anytime: true},
 	apiv1.DriftdeskServiceInviteNodeProcedure:        {anytime: true, opens: true},
 	apiv1.DriftdeskServiceJoinClusterProcedure:       {invited: true, anytime: true, opens: true},

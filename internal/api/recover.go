@@ -30,19 +30,25 @@ const (
 // An acceptance is the plan that an order to recover the site is bound to.
 type acceptance struct {
 	recovery.Plan
-	known  recovery.Sightings // of the desktops of a ledger that is to be restarted
-	review uint64             // the round of the one that was under way
+	known recovery.Sightings // of the desktops of a ledger that is to be restarted
+
+	// These are for an order that says the site was not restored.
+	word          word
+	restartOnWord recovery.Plan
 }
 
 // RecoverSite first gives the ledger a quorum again, if it has none, and then frees the failovers that are stuck, and the disks that wait for a rotten block.
 // It gives up nothing but what the plan that it is bound to did (X5).
 func (s *server) RecoverSite(ctx context.Context, q *apiv1.RecoverSiteRequest) (*apiv1.RecoverSiteResponse, error) {
+	if !q.GetNotRestored() && !callerOf(ctx).Role.Allows(pki.Admin) {
+		return nil, errorf(connect.CodePermissionDenied, "without --not-restored this may give up data, and needs the role %s", pki.Admin)
+	}
 	if !s.recovering.TryLock() {
 		return nil, s.errRecovering()
 	}
 	defer s.recovering.Unlock()
 	if q.GetNotRestored() && !q.GetConfirm() {
-		return s.vouch(ctx, nil, nil)
+		return s.takeWord(ctx, nil, nil)
 	} else if !q.GetConfirm() {
 		p, err := s.planRecovery(ctx)
 		if err != nil {
@@ -63,7 +69,7 @@ func (s *server) RecoverSite(ctx context.Context, q *apiv1.RecoverSiteRequest) (
 		accepted = new(acceptance)
 	}
 	if q.GetNotRestored() {
-		return s.vouch(ctx, accepted, q)
+		return s.takeWord(ctx, accepted, q)
 	}
 	if err := errIfUnaccepted(&accepted.Plan, q, nil); err != nil {
 		return nil, err
@@ -75,34 +81,11 @@ func (s *server) RecoverSite(ctx context.Context, q *apiv1.RecoverSiteRequest) (
 	return &apiv1.RecoverSiteResponse{Consequences: consequences}, err
 }
 
-// vouch ends the wait for a review's answers (N5), if that is the review which was under way when the order was bound. With no plan it only says what it would do.
-func (s *server) vouch(ctx context.Context, accepted *acceptance, q consent) (*apiv1.RecoverSiteResponse, error) {
-	var p recovery.Plan
-	var waits bool
-	var refusal error
-	err := s.read(func(state *ledger.State) {
-		p, waits, refusal = recovery.PlanVouch(state)
-		p.Waive(state, s.Site.Agent.CutOff, s.Site.Agent.ShutsOut)
-	})
-	if err = cmp.Or(err, refusal); err == nil && accepted != nil {
-		if err = errIfUnaccepted(&p, q, p.Risks); err == nil && waits { // the order names all that it does
-			err = s.applyNow(ctx, ledger.Vouch{Round: accepted.review}, string(s.self.Site()))
-		}
-		if err == nil {
-			err = s.waive(ctx, p.Risks)
-		}
-	}
-	return &apiv1.RecoverSiteResponse{Consequences: p.Consequences, Risks: p.Risks.Shown()}, err
-}
-
 func (s *server) errRecovering() error {
 	return unavailable("another call is recovering site %s", s.self.Site())
 }
 
 func (s *server) recoveryRevision(ctx context.Context) (*apiv1.GetRevisionResponse, error) {
-	if !callerOf(ctx).Role.Allows(pki.Admin) {
-		return nil, errorf(connect.CodePermissionDenied, "this revision needs the role %s", pki.Admin)
-	}
 	if !s.recovering.TryLock() {
 		return nil, s.errRecovering()
 	}
@@ -150,30 +133,30 @@ func (s *server) planRecovery(ctx context.Context) (*acceptance, error) {
 	if err != nil {
 		return nil, err
 	} else if restart == nil {
-		p, review, err := s.planRepairs()
+		p, w, err := s.planRepairs()
 		if err != nil {
 			return nil, err
 		}
 		thin := p.Thin()
 		p.SayCheckpoints(s.sightingsOf(ctx, thin, func(*ledger.Desktop) bool { return true }), slices.Collect(maps.Values(thin.Desktops)))
-		return &acceptance{Plan: p.Plan, review: review}, nil
+		return &acceptance{Plan: p.Plan, word: w}, nil
 	}
 	if err := s.errIfListening(ctx, restart); err != nil {
 		return nil, err
 	}
 	known := s.sightingsOf(ctx, restart.State, func(d *ledger.Desktop) bool { return d.Presence == ledger.Resident })
-	return &acceptance{Plan: recovery.PlanRestart(restart, known, s.Roster.Removed), known: known}, nil
+	return &acceptance{Plan: recovery.PlanRestart(restart, known, s.Roster.Removed), known: known, restartOnWord: recovery.PlanRestartOnWord(restart)}, nil
 }
 
-func (s *server) planRepairs() (p *recovery.Repairs, review uint64, err error) {
+func (s *server) planRepairs() (p *recovery.Repairs, w word, err error) {
 	err = s.read(func(state *ledger.State) {
-		p, review = recovery.PlanRepairs(state, s.Site.Agent.Look(), s.Site.Agent.Unsettled), state.Directory.Review.Round
+		p, w = recovery.PlanRepairs(state, s.Site.Agent.Look(), s.Site.Agent.Unsettled), wordOn(state)
 		if s.Site.Agent.Directory().ErrIfUnwitnessed() != nil {
 			p.Dismiss(state)
 		}
 		p.Waive(state, s.Site.Agent.CutOff, s.Site.Agent.ShutsOut)
 	})
-	return p, review, err
+	return p, w, err
 }
 
 // errIfListening refuses to lock out a node whose daemon is there, and only slow.

@@ -31,6 +31,8 @@ func (s *server) survey(ctx context.Context, status *apiv1.Site) {
 	status.Alarms = append(status.Alarms, s.lookupAlarm()...)
 }
 
+const onWord = ", with --not-restored if no disk has been put back"
+
 // surveyLedger is called on the loop.
 func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 	agent, state := s.Site.Agent, s.Site.Agent.State()
@@ -47,7 +49,7 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 	case len(awaited) > 0 && !slices.ContainsFunc(awaited, func(n cluster.Node) bool { return !s.Roster.Removed(n) }):
 		alarm("%s has restarted, and its ledger waits to hear from %s, which the roster no longer has, as when a site is restored from before a removal; %s", s.self, enumerate(awaited), goOn)
 	case len(awaited) > 0:
-		alarm("%s has restarted, and its ledger waits to hear from %s; %s", s.self, enumerate(awaited), silent.advice(awaited, goOn))
+		alarm("%s has restarted, and its ledger waits to hear from %s; %s", s.self, enumerate(awaited), silent.advice(awaited, goOn+onWord))
 	default:
 		alarm("%s is not in touch with a majority of its site, so these figures may be old; %s", s.self, silent.ofQuorum(agent.Votes).advice(s.Roster.Nodes(s.self.Site()), goOn))
 	}
@@ -295,7 +297,7 @@ func stuckOn(state *ledger.State, d *ledger.Desktop, silent silence) string {
 		return ""
 	case len(d.AwaitedListeners()) > 0:
 		return fmt.Sprintf("a failover is stuck because only %s can tell whether its replicas' disks have gone back "+
-			"(bring those back, or to go on without their word, run 'driftdesk site recover %s')", enumerate(d.AwaitedListeners()), state.Site)
+			"(bring those back, or to go on without their word, run 'driftdesk site recover %s'%s)", enumerate(d.AwaitedListeners()), state.Site, onWord)
 	case state.Diskless(d):
 		return fmt.Sprintf("every replica of the disk was on a node that has been declared lost (to boot from a checkpoint, %srun 'driftdesk site recover %s', and then 'driftdesk desktop recover')",
 			beforeDisowning(state), state.Site)

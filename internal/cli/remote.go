@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -21,6 +22,9 @@ import (
 
 const clientVariable = "DRIFTDESK_CLIENT"
 
+// throughFlag is for commands that must reach a site which has no WAN, since a client file lists the nodes of only a few sites.
+const throughFlag = "through"
+
 // remote makes cmd a command that calls a cluster, with the flags that say how to reach it.
 func remote(cmd *cobra.Command, run func(cmd *cobra.Command, api *client.Client, args []string) error) *cobra.Command {
 	load := clientFlag(cmd)
@@ -29,6 +33,9 @@ func remote(cmd *cobra.Command, run func(cmd *cobra.Command, api *client.Client,
 		settings, err := load()
 		if err != nil {
 			return err
+		}
+		if through, _ := cmd.Flags().GetString(throughFlag); through != "" { // empty without the flag
+			settings.API = []string{net.JoinHostPort(splitAddress(through, config.DefaultAPIPort))}
 		}
 		var told sync.Once
 		api := client.New(settings, client.WithPatience(*patience), client.OnSilentSite(func(err error) bool {

@@ -295,7 +295,6 @@ func (n *node) open(ctx context.Context) error {
 		Boot:    func(d *ledger.Desktop, done func(guest.Control, error)) { n.boot(ctx, d, done) },
 		PutBack: n.witness.putBack, Served: n.hasServed(), Admitted: n.admitted, Rest: pace.RestAfter, Remaining: n.remaining, Stuck: n.stuck,
 		Erase:     func(e ledger.Erasure) error { return n.erase(ctx, e) },
-		Speaks:    func(node cluster.Node) int { return n.mail.transport.Speaks(node) },
 		HasLayers: func(layers []page.Hash) bool { return n.maintainer.Holds(layers) },
 	})
 	if err != nil {

@@ -14427,7 +14427,7 @@ type RecoverSiteRequest struct {
 	Seen string `protobuf:"bytes,2,opt,name=seen,proto3" json:"seen,omitempty"`
 	// Those of the plan that was read. The order is refused if it would give up more, or with none, more than it names itself.
 	AcceptedRisks []string `protobuf:"bytes,3,rep,name=accepted_risks,json=acceptedRisks,proto3" json:"accepted_risks,omitempty"`
-	// Does nothing but end the wait for other sites that follows a restart of all the site's nodes.
+	// Only ends the waits for silent nodes and sites that follow a restart, on the caller's word that no disk was put back. A helpdesk may.
 	NotRestored bool `protobuf:"varint,4,opt,name=not_restored,json=notRestored,proto3" json:"not_restored,omitempty"`
 	// As in DeclareLostRequest.
 	AnyPlan       bool `protobuf:"varint,340,opt,name=any_plan,json=anyPlan,proto3" json:"any_plan,omitempty"`

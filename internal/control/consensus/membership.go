@@ -108,6 +108,23 @@ func (m *Member) Survivors() (nodes []cluster.Node, silentVoters, allVoters int)
 	return nodes, silentVoters, len(log.voters())
 }
 
+// Blank returns the voters among the Survivors whose logs have no entry.
+func (m *Member) Blank() []cluster.Node {
+	if m.census == nil {
+		return nil
+	}
+	survivors, _, _ := m.Survivors()
+	newest, _ := m.newest()
+	return slices.DeleteFunc(survivors, func(n cluster.Node) bool {
+		log := m.log.export()
+		if n != m.cfg.Self {
+			log = m.census.answers[n].log
+		}
+		_, index := log.last()
+		return index > 1 || !slices.Contains(newest.voters(), raftID(n))
+	})
+}
+
 // Leaseholder returns a node that answered the census while it had a lease, if any did.
 func (m *Member) Leaseholder() cluster.Node {
 	for _, node := range m.cfg.Nodes {

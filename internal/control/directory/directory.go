@@ -46,6 +46,8 @@ type Directory struct {
 	nameSync  nameSync
 	muster    muster
 	lodging   lodging
+	covers    covers
+	watch     *watch
 	leftovers leftovers
 }
 
@@ -55,6 +57,7 @@ func New(node *port.Node, p Port, standing *Standing, revocations Revocations) *
 	d.nameSync = nameSync{node: node, standing: standing, revocations: revocations, alarm: loop.NewAlarm(node.Loop, d.nameSync.repeat)}
 	d.muster = muster{node: node, alarm: loop.NewAlarm(node.Loop, d.muster.ask)}
 	d.lodging = lodging{node: node, alarm: loop.NewAlarm(node.Loop, d.lodging.repeat)}
+	d.covers, d.watch = covers{node: node}, newWatch(node)
 	d.leftovers = leftovers{node: node, alarm: loop.NewAlarm(node.Loop, d.leftovers.ask), awaited: -1, aside: map[Declare]bool{}, pending: map[Declare]bool{}}
 	return d
 }
@@ -64,6 +67,7 @@ func (d *Directory) Follow() {
 	d.nameSync.follow()
 	d.muster.follow()
 	d.lodging.follow()
+	d.covers.follow()
 	d.leftovers.follow()
 }
 
@@ -110,7 +114,9 @@ func (d *Directory) Receive(from cluster.Node, msg any) {
 	case Proven:
 		d.standing.heardLost(msg.Site, from, msg.Proof)
 	case ListNames:
-		d.nameSync.asked(from, msg)
+		if d.nameSync.asked(from, msg); msg.Review != 0 {
+			d.lodging.noteEra(from.Site(), msg.Era)
+		}
 		if msg.After == "" && msg.View == d.node.State().Directory.View {
 			d.nameSync.revocations.Syncing(from.Site())
 		}

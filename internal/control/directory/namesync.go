@@ -33,6 +33,8 @@ type (
 
 		// Recall asks for revocations too.
 		Recall access.Recall `cbor:",omitzero"`
+
+		Era ledger.Era `cbor:",omitempty"` // the sender's
 	}
 
 	// NameList answers it. A roll of fewer than maxRoll is the last.
@@ -92,7 +94,8 @@ func (m *nameSync) repeat() {
 		for _, site := range m.node.State().Directory.Awaited {
 			m.ask(site)
 		}
-		if m.node.Now().Sub(m.progressed) >= answersWithin && m.node.State().Corroborated() {
+		// An earlier version would count witnesses that may have been restored too.
+		if state := m.node.State(); m.node.Now().Sub(m.progressed) >= answersWithin && state.Version >= ledger.Version6 && state.Corroborated() {
 			port.ProposeOnce(m.node, ledger.Corroborate{}, nil)
 		}
 	}
@@ -104,7 +107,7 @@ func (m *nameSync) ask(site cluster.Site) {
 		m.parts[site] = &rollCall{}
 	}
 	if call := m.parts[site]; !call.proposing {
-		m.node.SendSite(site, m.node.Rand.IntN(1<<16), ListNames{m.view, call.after, m.node.State().Lost(), m.round, call.recall.Asking()})
+		m.node.SendSite(site, m.node.Rand.IntN(1<<16), ListNames{m.view, call.after, m.node.State().Lost(), m.round, call.recall.Asking(), m.node.State().Witnessing.Era})
 	}
 }
 
@@ -113,7 +116,7 @@ func (m *nameSync) asked(from cluster.Node, q ListNames) {
 		return
 	}
 	m.hearOfLosses(from, q.Lost)
-	answer := NameList{ListNames: ListNames{m.node.State().Directory.View, q.After, m.node.State().Lost(), q.Review, q.Recall}}
+	answer := NameList{ListNames: ListNames{m.node.State().Directory.View, q.After, m.node.State().Lost(), q.Review, q.Recall, m.node.State().Witnessing.Era}}
 	if q.View == answer.View && !m.node.State().Settling() && (q.Review == 0 || !m.node.State().Expecting(from.Site())) {
 		answer.Roll = m.node.State().Roll(from.Site(), q.After, maxRoll, q.Review != 0)
 		serials := m.node.State().Witnessing
@@ -173,7 +176,7 @@ func (m *nameSync) enrol(site cluster.Site, call *rollCall, part NameList) {
 	m.revocations.Recalled(revocations, part.Owed)
 	recall, recalled := call.recall.Next(revocations)
 	last := len(roll) < maxRoll && recalled
-	c := ledger.Enrol{Site: site, View: m.view, Roll: roll, Last: last && !call.busy, Review: m.round, Kept: part.Kept, Own: part.Own, Granting: !call.partial}
+	c := ledger.Enrol{Site: site, View: m.view, Roll: roll, Last: last && !call.busy, Review: m.round, Kept: part.Kept, Own: part.Own, Era: part.Era, Granting: !call.partial}
 	if state := m.node.State(); state.Version < ledger.Version6 { // whose older nodes would drop these
 		for i := range roll {
 			roll[i].Defers, roll[i].Leaving = false, 0

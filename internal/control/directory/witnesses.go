@@ -31,6 +31,8 @@ type (
 	Lodged struct {
 		ledger.Serial
 		Agreed uint64 `cbor:",omitempty"` // its View, if every site of that is known to have recorded its losses
+
+		Era ledger.Era `cbor:",omitempty"`
 	}
 )
 
@@ -84,18 +86,26 @@ func (l *lodging) jury() (sites []cluster.Site, needed int) {
 func (l *lodging) asked(from cluster.Node, q Lodge, agreed uint64) {
 	confirm := func(err error) {
 		if err == nil {
-			l.node.Send(from, Lodged{q.Serial, agreed})
+			l.node.Send(from, Lodged{q.Serial, agreed, l.node.State().Witnessing.Era})
 		}
 	}
-	if state := l.node.State(); state.Witnessing.Kept[from.Site()] == q.Serial {
-		confirm(nil)
-	} else if state.Version >= ledger.Version5 {
+	if l.node.State().Witnessing.Kept[from.Site()] != q.Serial {
 		port.ProposeOnce(l.node, ledger.Witness{Site: from.Site(), Serial: q.Serial}, confirm)
+	} else {
+		confirm(nil)
+	}
+}
+
+// noteEra follows any message that has its sender's.
+func (l *lodging) noteEra(from cluster.Site, era ledger.Era) {
+	if c := (ledger.NoteEra{Site: from, Era: era}); c.IsNews(l.node.State()) {
+		port.ProposeOnce(l.node, c, nil)
 	}
 }
 
 func (l *lodging) answered(by cluster.Site, a Lodged) {
 	l.agreed = cmp.Or(a.Agreed, l.agreed)
+	l.noteEra(by, a.Era)
 	if a.Serial == l.serial && a.Count != 0 && !slices.Contains(l.confirmed, by) {
 		l.confirmed = append(l.confirmed, by)
 		l.settle()

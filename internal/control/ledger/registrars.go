@@ -223,6 +223,7 @@ type Enrol struct {
 
 	// Kept is this ledger's serial as that site has it, and Own is that site's, which this ledger may have kept and lost.
 	Kept, Own Serial `cbor:",omitzero"`
+	Era       Era    `cbor:",omitempty"` // that site's
 
 	// Checkpoints are those of that site's that Challenges.
 	Checkpoints []Checkpointed `cbor:",omitempty"`
@@ -245,6 +246,7 @@ func (c Enrol) apply(t *txn) error {
 	if c.Review != 0 {
 		if take = t.weighAll; t.Version >= Version5 {
 			t.compareSerial(c.Kept)
+			t.compareEra(c.Site, c.Era)
 			t.weighCheckpoints(c.Checkpoints)
 			for _, seen := range c.Unowned {
 				t.placeElsewhere(seen)

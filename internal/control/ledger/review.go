@@ -186,6 +186,7 @@ func (t *txn) suspect() {
 		d.Unproven, d.Held = d.Sighting().Epoch, true
 	})
 	t.editAll(func(d *Desktop) bool { return len(t.Witnessing.Witnesses) > 0 && t.leavingFor(d) != "" }, t.withhold) // a copy of the ledger may go on from the same serial
+	t.beginEra()
 	r := &t.Directory.Review
 	r.Round, r.Vouched, r.Excused, r.Seeking = max(t.Index, r.Round+1), false, false, false
 	for _, name := range t.matching(t.misplaced) {

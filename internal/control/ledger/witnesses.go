@@ -9,9 +9,9 @@ import (
 )
 
 // A site whose nodes have all restarted cannot tell that from a restore. Its witnesses can: they keep its ledger's latest serial,
-// and nothing that a restore must not undo leaves the site until enough of them have a serial that covers it (W1 to W4).
+// and nothing that a restore must not undo leaves the site until enough of them have a serial that covers it (W1 to W5).
 
-// A site has up to mostWitnesses, and none if it could have fewer than leastWitnesses, of which none could be silent.
+// A site has up to mostWitnesses. Of fewer than leastWitnesses none could be silent, so it then has none, but for W5.
 const leastWitnesses, mostWitnesses = 3, 6
 
 // A Serial stands for all that a ledger had when it was issued. Its Stamp tells it from one that a restored copy issues.
@@ -26,6 +26,13 @@ type Witnessing struct {
 	Highest            uint64         `cbor:",omitempty"` // the highest Count that this ledger or any copy is known to have issued
 	Lost               int            `cbor:",omitempty"` // how many sites had been when Confirmed was
 	View               uint64         `cbor:",omitempty"` // of the directory, when the latest was issued
+	Disclosed          uint64         `cbor:",omitempty"` // the highest Count for which nothing need wait any longer
+	Only               cluster.Site   `cbor:",omitempty"` // as in RelyOn
+
+	Era       Era                  `cbor:",omitempty"`
+	Eras      map[cluster.Site]Era `cbor:",omitempty"` // the others', as of when this ledger was known to be current
+	Outlasted []cluster.Site       `cbor:",omitempty"` // those that have answered the review in the same one
+	Assured   uint64               `cbor:",omitempty"` // as in Assure
 
 	Kept map[cluster.Site]Serial `cbor:",omitempty"`
 }
@@ -33,16 +40,34 @@ type Witnessing struct {
 // Latest returns the last serial that the ledger has sent out.
 func (w Witnessing) Latest() Serial { return cmp.Or(w.Pending, w.Confirmed) }
 
+// Wanted returns the Count of the serial that the last WantSerial has asked for, or a later one.
+func (w Witnessing) Wanted() uint64 {
+	if w.Due {
+		return w.Highest + 1
+	}
+	return w.Highest
+}
+
+// Covers reports whether what has waited for the serial of that Count may leave.
+func (w Witnessing) Covers(count uint64) bool { return count <= w.Disclosed || len(w.Witnesses) == 0 }
+
+// Spared returns how many of the witnesses a restarted site can do without.
+func (w Witnessing) Spared() int { return spared(w.Witnesses) }
+
 // spared returns how many of so many witnesses a restarted site can do without. One more confirms a serial, so that some witness does both.
 func spared(witnesses []cluster.Site) int { return len(witnesses) / 3 }
 
-// rightfulWitnesses returns those that the directory's sites give this one. The hash is part of the ledger's format.
-func (s *State) rightfulWitnesses() []cluster.Site {
-	others := slices.DeleteFunc(ranked("/"+string(s.Site), s.Directory.Sites), func(site cluster.Site) bool { return site == s.Site })
-	if len(others) < leastWitnesses || s.Version < Version5 {
-		return nil
-	}
+// Onlookers returns the other sites that keep this one's logbooks, and are its witnesses if there are enough. The hash is part of the ledger's format.
+func (s *State) Onlookers() []cluster.Site {
+	others := Except(ranked("/"+string(s.Site), s.Directory.Sites), s.Site)
 	return others[:min(len(others), mostWitnesses)]
+}
+
+func (s *State) rightfulWitnesses() []cluster.Site {
+	if sites := s.Onlookers(); len(sites) >= leastWitnesses && s.Version >= Version5 {
+		return sites
+	}
+	return s.onlyWitness()
 }
 
 // Jury returns the sites that may be sent the pending serial, and how many of them must confirm it.
@@ -65,6 +90,9 @@ func (s *State) Jury(agreed bool) (sites []cluster.Site, needed int) {
 
 // appoint follows a change of the directory's sites or the ledger's version. The old witnesses hand over by confirming a serial.
 func (t *txn) appoint() {
+	if t.Witnessing.Era == 0 {
+		t.beginEra()
+	}
 	if !slices.Equal(t.Witnessing.Witnesses, t.rightfulWitnesses()) {
 		t.Witnessing.Due = true
 	}
@@ -95,16 +123,20 @@ func (t *txn) testify(old, d *Desktop) {
 	case len(t.Witnessing.Witnesses) == 0:
 	case d.Held && !old.Held && d.Presence == Resident:
 		d.Bound = t.boundFor(d)
+	case t.Version >= Version6 && d.outbound() && old.Attempt == nil:
+		t.withhold(d)
 	case to != "" && to != t.leavingFor(old), old.Presence == Resident && d.Presence == Deleted:
 		t.withhold(d)
 	case old.Presence != Resident || d.Presence != Resident:
 	case old.User != d.User || old.Trashed != d.Trashed || slices.ContainsFunc(old.Tokens, ended):
 		t.Witnessing.Due = true
 	}
-	if d.Presence == Resident && t.leavingFor(d) == "" {
+	if d.Presence == Resident && t.leavingFor(d) == "" && (t.Version < Version6 || !d.outbound()) {
 		d.Unwitnessed = 0
 	}
 }
+
+func (d *Desktop) outbound() bool { return d.Attempt != nil && !d.Attempt.Inbound() }
 
 func (s *State) leavingFor(d *Desktop) cluster.Site {
 	if m := d.Pending(); m != nil && d.Presence == Resident && m.To != s.Site {
@@ -115,7 +147,7 @@ func (s *State) leavingFor(d *Desktop) cluster.Site {
 
 // boundFor returns the sites that a resident could reach with no further serial.
 func (s *State) boundFor(d *Desktop) (sites []cluster.Site) {
-	if to := s.leavingFor(d); to != "" {
+	if to := s.leavingFor(d); to != "" && s.Version < Version6 {
 		sites = append(sites, to)
 	}
 	if d.Attempt != nil {
@@ -127,6 +159,16 @@ func (s *State) boundFor(d *Desktop) (sites []cluster.Site) {
 // Withheld returns the names whose moves, grants or erasures wait for the witnesses.
 func (s *State) Withheld() []string {
 	return s.matching(func(d *Desktop) bool { return d.Unwitnessed != 0 })
+}
+
+// WantSerial has one issued for something that is not in the ledger, such as a checkpoint.
+type WantSerial struct{}
+
+func (WantSerial) needs() int { return Version6 }
+
+func (WantSerial) apply(t *txn) error {
+	t.Witnessing.Due = true
+	return nil
 }
 
 // Witness keeps another site's serial, unless it has a higher one.
@@ -176,6 +218,9 @@ func (c Witnessed) apply(t *txn) error {
 }
 
 func (t *txn) disclose() {
+	if t.Version >= Version6 {
+		t.Witnessing.Disclosed = t.Witnessing.Confirmed.Count
+	}
 	w := t.Witnessing
 	t.editAll(func(d *Desktop) bool {
 		return d.Unwitnessed != 0 && (d.Unwitnessed <= w.Confirmed.Count || len(w.Witnesses) == 0)
@@ -216,12 +261,12 @@ func (s *State) Corroborated() bool {
 	}
 	lost := len(s.LostSites) - s.Witnessing.Lost
 	if !slices.Equal(witnesses, s.rightfulWitnesses()) { // lost entries may have had any others, but never so few that all of them are silent or lost
-		return len(s.Directory.Awaited)+lost <= spared(witnesses)
+		return len(s.unsure(s.Directory.Sites))+lost <= spared(witnesses)
 	}
 	if len(witnesses) == mostWitnesses { // a site that came and went in lost entries was a witness only if it outranks the last
 		lost = min(lost, slices.Index(ranked("/"+string(s.Site), slices.Concat(witnesses, s.Lost())), witnesses[mostWitnesses-1])+1-mostWitnesses)
 	}
-	return len(s.awaited(witnesses))+lost <= spared(witnesses)
+	return len(s.unsure(witnesses))+lost <= spared(witnesses)
 }
 
 // awaited returns those of the sites that have yet to answer the name sync.

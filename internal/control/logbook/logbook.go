@@ -1,6 +1,6 @@
 // Package logbook shows that a node's disk has gone back, even to a snapshot, which leaves no trace in its files (D11 of docs/ownership.md).
 //
-// Every second a node syncs an entry with the time by its clock, and then tells its listeners: the rest of its site, and nodes of other sites while too few of those keep up.
+// Every second a node syncs an entry with the time by its clock, and then tells its listeners: the rest of its site, and nodes of its witnesses while too few of those keep up.
 // They keep what they hear in their own logbooks. A disk that lacks an entry of which another node has heard has lost what it had synced.
 // A power cut never does that, and no two nodes' clocks are compared.
 package logbook
@@ -26,8 +26,8 @@ const (
 	RecallWithin     = 2 * time.Second
 	recallAgainAfter = time.Minute
 
-	// So many other sites have so many listeners each.
-	farSites, farNodes = 2, 3
+	// farNodes is how many listeners another site has.
+	farNodes = 3
 
 	// A logbook has so many incarnations of each node. It must forget its own long after the others have.
 	keptOwn, keptOthers = 64, 8
@@ -127,9 +127,6 @@ type Host struct {
 
 	// Reminded is given a time of this incarnation that a listener has heard of.
 	Reminded func(clock.Time)
-
-	// Speaks, unless it is nil, returns the protocol version that a node was last heard to speak, or zero.
-	Speaks func(cluster.Node) int
 }
 
 // A Book is a node's logbook. Its methods are called on the node's loop.
@@ -171,25 +168,17 @@ func (b *Book) near() []cluster.Node {
 	})
 }
 
-// far returns those at the next few sites.
+// far returns those at other sites.
 func (b *Book) far() (listeners []cluster.Node) {
-	roster := b.node.Roster
-	sites := slices.DeleteFunc(slices.Clone(roster.Sites()), func(s cluster.Site) bool { return b.node.State().LostSites[s] })
-	own := slices.Index(sites, b.node.Site())
-	for i := 1; i <= min(farSites, len(sites)-1); i++ {
-		nodes := roster.Nodes(sites[(own+i)%len(sites)])
-		listeners = append(listeners, nodes[:min(farNodes, len(nodes))]...)
+	for _, site := range b.node.State().Onlookers() {
+		listeners = append(listeners, b.listenersAt(site)...)
 	}
 	return listeners
 }
 
-// bookless reports whether a listener is known to run a release that keeps no logbook. It has heard nothing, and will never say so.
-func (b *Book) bookless(listener cluster.Node) bool {
-	if b.host.Speaks == nil || b.answered(listener) {
-		return false
-	}
-	version := b.host.Speaks(listener)
-	return version != 0 && version < ledger.Version5
+func (b *Book) listenersAt(site cluster.Site) []cluster.Node {
+	nodes := b.node.Roster.Nodes(site)
+	return nodes[:min(farNodes, len(nodes))]
 }
 
 func (b *Book) enter() {
@@ -290,7 +279,7 @@ type Account struct {
 
 	// Silent are the listeners, other than replicas, that have yet to answer. Most of another site's speak for the rest.
 	Silent   []cluster.Node `cbor:",omitempty"`
-	Answered bool           `cbor:",omitempty"` // some other has
+	Answered bool           `cbor:",omitempty"` // as many other sites have as would end a hold (W3)
 
 	Skipped bool `cbor:",omitempty"` // a listener knows a later incarnation, which the disk lacks altogether
 }
@@ -308,33 +297,29 @@ func (b *Book) Account(replicas []cluster.Member) Account {
 			a.WentBack = a.WentBack || entries.Of(replicas[i]).WentBack
 		}
 	}
-	for _, listener := range slices.Concat(b.near(), b.far()) {
-		switch {
-		case slices.Contains(nodes, listener) || b.began == 0 || b.bookless(listener):
-		case b.spokenFor(listener):
-			a.Answered = true
-		case !most(b.group(listener), func(n cluster.Node) bool { return b.answered(n) || b.bookless(n) }):
-			a.Silent = append(a.Silent, listener)
-		}
+	if b.began != 0 {
+		a.Silent, a.Answered = b.silent(nodes)
 	}
 	return a
+}
+
+// silent returns those fields of an Account.
+func (b *Book) silent(replicas []cluster.Node) (listeners []cluster.Node, answered bool) {
+	listeners = slices.DeleteFunc(b.near(), func(n cluster.Node) bool { return slices.Contains(replicas, n) || b.answered(n) })
+	w, missed := b.node.State().Witnessing, 0
+	for _, site := range b.node.State().Onlookers() {
+		if nodes := b.listenersAt(site); !most(nodes, b.answered) {
+			if listeners = append(listeners, nodes...); len(w.Witnesses) == 0 || slices.Contains(w.Witnesses, site) {
+				missed++
+			}
+		}
+	}
+	return listeners, missed <= w.Spared()
 }
 
 func (b *Book) answered(listener cluster.Node) bool {
 	_, ok := b.recalled[listener]
 	return ok
-}
-
-func (b *Book) spokenFor(listener cluster.Node) bool {
-	return most(slices.DeleteFunc(b.group(listener), b.bookless), b.answered)
-}
-
-// group returns the listeners of which most speak for this one.
-func (b *Book) group(listener cluster.Node) []cluster.Node {
-	if listener.Site() == b.node.Site() {
-		return []cluster.Node{listener}
-	}
-	return slices.DeleteFunc(b.far(), func(n cluster.Node) bool { return n.Site() != listener.Site() })
 }
 
 func most(nodes []cluster.Node, pass func(cluster.Node) bool) bool {

@@ -14,6 +14,7 @@ import (
 type Survey struct {
 	ledger.Restart
 	Survivors []cluster.Node
+	Blank     []cluster.Node // the voters among those that have lost their ledgers
 
 	// Present holds the survivors in their present incarnations, which State may not know of yet.
 	Present map[cluster.Member]bool
@@ -123,11 +124,13 @@ func (p *Plan) SayCheckpoints(known Sightings, desktops []*ledger.Desktop) {
 	}
 }
 
+const nothingAwaited = "none: the site waits for no other to confirm its ledger"
+
 // PlanVouch says what it does to end the wait for a review's answers (N5), and whether there is any such wait.
 func PlanVouch(state *ledger.State) (p Plan, waits bool, _ error) {
 	review := state.Directory.Review
 	if p = newPlan(); !state.Unconfirmed() && len(state.Holding()) == 0 {
-		p.Say("none: the site waits for no other to confirm its ledger")
+		p.Say(nothingAwaited)
 		return p, false, nil
 	}
 	switch {

@@ -28,6 +28,15 @@ func (e *task) readListed(m cluster.Member) bool {
 	return read && e.agent.ledger.Member(m.Node) == m
 }
 
+// assured reports whether all but one of the replicas have been read, and are listed or have an operator's word that nothing speaks against (Q3).
+func (e *task) assured() bool {
+	replicas := replicasRead(e.record)
+	return len(replicas) == ledger.Replication && count(replicas, func(m cluster.Member) bool {
+		_, returned := e.returned(m)
+		return e.readListed(m) || returned && e.agent.ledger.Assured(m.Node) && !e.readSpoiled(m) && !e.emptied(m) && !e.failover.strays[m.Node]
+	}) >= len(replicas)-1
+}
+
 // entered returns a replica's last entry as its own logbook has it, and as it is known to the nodes that are no replicas, and to those that pass (D11).
 func (e *task) entered(m cluster.Member, pass func(cluster.Member) bool) (own, heard clock.Time) {
 	account, listed := e.failover.provenances[m.Node].Logbook, e.record.AsListed(m)
@@ -65,21 +74,26 @@ func (e *task) unheard(m cluster.Member) bool {
 	})
 }
 
-// awaitedListeners returns the silent nodes that could show two disks to have gone back, unless the others' word is enough (D11).
+// awaitedListeners returns the silent nodes that could show two disks to have gone back (D11).
+// Any of the site's own may have heard from them last, so none is spared. Those of other sites are, if the rest have said enough.
 func (e *task) awaitedListeners() (silent []cluster.Node) {
 	rec, state, replicas := e.record, e.agent.ledger.State, replicasRead(e.record)
 	listed, restored := count(replicas, e.readListed), count(replicas, e.restored)
-	if listed >= len(replicas)-1 || restored >= 2 || !e.written() || state.Directory.Review.Excused && !state.MayBeStale(rec) {
+	if listed >= len(replicas)-1 || e.assured() || restored >= 2 || !e.written() || state.Directory.Review.Excused && !state.MayBeStale(rec) {
 		return nil
 	}
 	open := 0
 	for _, m := range replicas {
 		account := e.failover.provenances[m.Node].Logbook
-		if _, returned := e.returned(m); !returned || e.restored(m) || len(account.Silent) == 0 {
+		if _, returned := e.returned(m); !returned || e.restored(m) {
 			continue
 		}
-		if listed == 0 && !account.Answered || e.unheard(m) && !e.attested(m) {
-			open, silent = open+1, append(silent, account.Silent...)
+		awaited := account.Silent
+		if (listed > 0 || account.Answered) && (!e.unheard(m) || e.attested(m)) {
+			awaited = slices.DeleteFunc(slices.Clone(awaited), func(n cluster.Node) bool { return n.Site() != state.Site })
+		}
+		if len(awaited) > 0 {
+			open, silent = open+1, append(silent, awaited...)
 		}
 	}
 	if open+restored < 2 {

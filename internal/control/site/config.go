@@ -55,9 +55,6 @@ type Config struct {
 	// Send carries one of Messages to another node, or loses it.
 	Send func(to cluster.Node, msg any)
 
-	// Speaks, unless it is nil, returns the protocol version that a node was last heard to speak, or zero.
-	Speaks func(cluster.Node) int
-
 	// Boot creates a guest, paused, to boot the desktop in.
 	Boot func(d *ledger.Desktop, done func(guest.Control, error))
 

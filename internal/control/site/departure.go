@@ -43,6 +43,7 @@ type Departure struct {
 
 	unproposed *ledger.Open // while the move waits for its witnesses
 	noting     bool         // that the destination has accepted
+	prepared   func()       // takes that in, once the attempt is witnessed
 
 	frozen   bool
 	pausedAt clock.Time
@@ -116,7 +117,7 @@ func (p *Departure) propose() {
 	})
 }
 
-// receive takes a message of the attempt. PREPARED from another site counts once this one's ledger has it (M3).
+// receive takes a message of the attempt. PREPARED from another site counts once this one's ledger has it (M3), and the attempt is witnessed (W2).
 func (p *Departure) receive(from cluster.Member, msg handoff.Message) {
 	a := p.d.agent
 	if prepared, _ := msg.(handoff.Prepared); !prepared.Records || from.Node.Site() == a.site() {
@@ -125,7 +126,7 @@ func (p *Departure) receive(from cluster.Member, msg handoff.Message) {
 		p.noting = true
 		a.Propose(ledger.NoteAccepted{Name: p.d.name, Epoch: p.epoch}, func(err error) {
 			if p.noting = err == nil; p.noting && p.d.departure == p {
-				p.source.Receive(came, from, msg)
+				p.prepared = func() { p.source.Receive(came, from, msg) }
 				p.d.reconcile()
 			}
 		})
@@ -266,6 +267,10 @@ func (d *desktop) syncDeparture() {
 			p.source.Abandon("the desktop stopped running at the source")
 		} else if d.agent.steadiness.ending && !p.frozen {
 			p.source.Abandon(d.agent.Steady().Error())
+		}
+		if prepared := p.prepared; prepared != nil && rec.Unwitnessed == 0 {
+			p.prepared = nil
+			prepared()
 		}
 		p.syncDrain()
 		d.wake(p.source.Tick(d.agent.now()))

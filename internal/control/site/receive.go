@@ -49,6 +49,7 @@ func (a *Agent) Receive(from cluster.Member, msg any) {
 		a.logbook.Receive(from, msg)
 	case directory.NotLost:
 		a.standing.Answered(msg)
+		a.directory.Heard(from.Node.Site())
 		a.siteLeases.Receive(from.Node, msg)
 		a.grantor.Answered(from.Node, msg)
 	case sitelease.Ask, sitelease.Held:

@@ -79,7 +79,7 @@ func (s *survey) plan() (*recovery.Survey, error) {
 	silent := slices.DeleteFunc(s.agent.group().Nodes, func(n cluster.Node) bool { // with those that were expelled while the site had no quorum
 		return slices.Contains(survivors, n) || scratch.LockedOut(n)
 	})
-	return &recovery.Survey{Restart: ledger.Restart{Silent: silent, LockOut: 2*silentVoters > voters}, Survivors: survivors, Present: s.present, State: scratch.State}, nil
+	return &recovery.Survey{Restart: ledger.Restart{Silent: silent, LockOut: 2*silentVoters > voters}, Survivors: survivors, Blank: s.agent.member.Blank(), Present: s.present, State: scratch.State}, nil
 }
 
 // scratch returns an empty ledger that follows no log.

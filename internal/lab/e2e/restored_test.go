@@ -56,8 +56,7 @@ func TestAMoveThatWaitsForARestartedSitesReviewSaysSo(t *testing.T) {
 	}
 	d := w.idle(name)
 	w.whole()
-	comeBack := w.hit(w.Kill, w.Nodes(south)...)
-	w.hit(w.Kill, w.Nodes(north)...)()
+	comeBack := w.restartBeside(south, w.Nodes(north)...)
 	w.eventually(func(c *assert.CollectT) {
 		got := w.on(desk).run("move", name, string(west), "--dry-run")
 		assert.Contains(c, got.stdout+got.stderr, "to confirm that it still owns the desktop")
@@ -70,8 +69,7 @@ func TestAnOperatorBootsARestartedSitesDesktopsWhileAnotherIsOff(t *testing.T) {
 	w := onLoopback(t)
 	d := w.idle(newName())
 	w.whole()
-	comeBack := w.hit(w.Kill, w.Nodes(south)...)
-	w.hit(w.Kill, w.Nodes(north)...)()
+	comeBack := w.restartBeside(south, w.Nodes(north)...)
 	w.alarm(north, "site recover north --not-restored")
 	w.listed("waits for south to confirm")
 	require.Contains(t, w.must("site", "recover", "north", "--not-restored"), "though south has not answered")
@@ -89,8 +87,7 @@ func TestEveryNodeListsADesktopThatStandsStillForAReviewAsHeld(t *testing.T) {
 	w := onLoopback(t)
 	host := cluster.Node(w.idle(newName()).show().GetHost())
 	w.whole()
-	w.hit(w.Kill, w.Nodes(south)...)
-	w.hit(w.Kill, slices.DeleteFunc(slices.Clone(w.Nodes(north)), func(n cluster.Node) bool { return n == host })...)()
+	w.restartBeside(south, slices.DeleteFunc(slices.Clone(w.Nodes(north)), func(n cluster.Node) bool { return n == host })...)
 	w.alarm(north, "these stand still")
 	w.alarm(north, "most of the site's voters have restarted together")
 	for _, node := range w.Nodes(north) {
@@ -98,6 +95,14 @@ func TestEveryNodeListsADesktopThatStandsStillForAReviewAsHeld(t *testing.T) {
 			assert.Regexp(c, "held .*waits for south", w.on(node).run("desktop", "list", "--site", "north", "--retry-for", "0s").stdout)
 		})
 	}
+}
+
+// restartBeside reboots nodes as a site goes off. They go first, so that theirs cannot have made the third site its only witness.
+func (w *world) restartBeside(off cluster.Site, nodes ...cluster.Node) (comeBack heal) {
+	restart := w.hit(w.Kill, nodes...)
+	comeBack = w.hit(w.Kill, w.Nodes(off)...)
+	restart()
+	return comeBack
 }
 
 // listed waits until the list of north's desktops has the text.

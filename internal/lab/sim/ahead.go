@@ -17,13 +17,13 @@ type refresh struct {
 	checkpoint ledger.Checkpoint
 }
 
-// copyAhead has the desktop's host try once to give a site a checkpoint.
+// copyAhead has the desktop's host try once to give a site a checkpoint. One that must wait for witnesses is sent at the first two tries after they have covered it.
 func (d *desktop) copyAhead(to cluster.Site) {
 	n := d.w.byName[d.record.Host.Node]
 	if n == nil || !n.serving() || n.site == to {
 		return
 	}
-	host := n.daemon
+	host, way := n.daemon, aheadTo{d, to}
 	host.post(func() {
 		rec, r := host.agent.State().Desktop(d.name), host.agent.Replica(d.name)
 		switch {
@@ -31,15 +31,47 @@ func (d *desktop) copyAhead(to cluster.Site) {
 		case rec.Held || !rec.Started || rec.Pending() != nil || rec.Deletion != nil:
 		case !slices.Contains(rec.Standbys, to):
 			host.agent.Spread(d.name, to, func(error) {})
+		case host.covering[way] != nil:
+			host.covering[way]()
 		default:
 			disk, err := read(r)
 			tree := r.Store().Tree() // which lacks the writes that are only staged
 			if err == nil && !slices.ContainsFunc(disk, func(b store.Block) bool { return tree.Get(b.Number) != b.Hash }) {
 				c := host.agent.Copies().Moment(d.name, host.Wall())
 				c.Root = tree.Root()
-				for _, keeper := range d.w.roster.Nodes(to) {
-					host.send(keeper, refresh{ledger.Keep{Sighting: rec.Sighting(), Spec: rec.Spec}, disk, c})
+				host.sendCovered(way, refresh{ledger.Keep{Sighting: rec.Sighting(), Spec: rec.Spec}, disk, c})
+			}
+		}
+	})
+}
+
+type aheadTo struct {
+	d    *desktop
+	site cluster.Site
+}
+
+func (d *daemon) sendCovered(way aheadTo, m refresh) {
+	send := func() {
+		for _, keeper := range way.d.w.roster.Nodes(way.site) {
+			d.send(keeper, m)
+		}
+	}
+	if !d.agent.Directory().HasWitnesses() {
+		send()
+		return
+	}
+	if d.covering == nil {
+		d.covering = map[aheadTo]func(){}
+	}
+	d.covering[way] = func() {}
+	d.agent.Directory().Cover(func(covered bool) {
+		if delete(d.covering, way); covered {
+			tries := 0
+			d.covering[way] = func() {
+				if tries++; tries == 2 { // the first may only find a keeper
+					delete(d.covering, way)
 				}
+				send()
 			}
 		}
 	})

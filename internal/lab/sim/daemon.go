@@ -51,6 +51,8 @@ type daemon struct {
 	ways        map[*node]*way
 	senders     map[string]*sender
 	receivers   map[string]*receiver
+
+	covering map[aheadTo]func() // what the next try at copying ahead does, while a checkpoint waits for witnesses
 }
 
 func openDaemon(n *node) (*daemon, error) {
@@ -75,12 +77,6 @@ func openDaemon(n *node) (*daemon, error) {
 		Remaining: d.remaining,
 		Intact:    n.witness, Adopted: adopted, Stragglers: n.stragglers,
 		Send: d.send, Boot: d.boot, Changed: d.changed, Failed: d.failed, Erase: d.erase,
-		Speaks: func(name cluster.Node) int {
-			if other := w.byName[name]; other != nil && other.daemon != nil {
-				return other.speaks
-			}
-			return 0
-		},
 		PutBack: func() bool { return n.loaded == n.incarnation },
 		Served:  n.hasServed, Admitted: func() { n.witness, n.hasServed = true, true },
 	})

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -273,11 +274,17 @@ func TestAPauseBeginsAsTheWritesInFlightEnd(t *testing.T) {
 				}
 				s.slowSyncs = 0 // one more of 50 ms is past the 250 ms, wherever the pause begins
 				s.keepsWriting(time.Second + phase)
-				prepared := see[handoff.Prepared](s)
 				s.d.move("b")
+				p, waiting, acknowledged := s.d.running(), false, s.d.writes
+				s.until("it pauses", soon, func() bool {
+					if p.resumed {
+						waiting = slices.ContainsFunc(p.requests, func(r *request) bool { return r.write != nil && r.began < s.now })
+						acknowledged = s.d.writes
+					}
+					return !p.resumed
+				})
+				require.True(s, !waiting || s.d.writes > acknowledged, "the pause began while a write had yet to be synced")
 				s.runsOn("b", soon)
-				first, last := prepared.packets[0], prepared.packets[len(prepared.packets)-1]
-				require.Equal(s, first.msg.(handoff.Prepared).ID, last.msg.(handoff.Prepared).ID, "a pause was abandoned")
 			})
 		})
 	}

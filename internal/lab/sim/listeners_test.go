@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -9,7 +10,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
 	"github.com/driftdesk/driftdesk/internal/control/logbook"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 var withListeners = config{sites: []int{3, 3}, failoverAfter: time.Minute}
@@ -73,21 +73,45 @@ func TestAListenerThatAnswersAfterTheFailoverStillShowsTwoSnapshots(t *testing.T
 }
 
 func TestALateListenerOutweighsOneThatStoppedWithTheThirdReplica(t *testing.T) {
-	err := staged(config{sites: []int{5}, failoverAfter: time.Minute}, func(s stage) {
-		answers := lose[logbook.Recalled](s, from("a/5"))
-		s.after(soon, func() { s.node("a/4").crash() })
-		s.losesTwoDisks(0, func(n *node, old *memfs.FS) {
-			if n.name < "a/3" {
-				fromSnapshot(n, old)
-			}
+	for name, c := range map[string]struct {
+		sites []int
+		late  []cluster.Node
+	}{
+		"of the same site":               {[]int{5}, []cluster.Node{"a/5"}},
+		"though another site answers":    {[]int{5, 3}, []cluster.Node{"a/5"}},
+		"of another site":                {[]int{4, 3}, []cluster.Node{"b/1", "b/2", "b/3"}},
+		"of more than can be spared too": {[]int{4, 3, 3, 3}, []cluster.Node{"b/1", "b/2", "b/3", "c/1", "c/2", "c/3", "d/1", "d/2"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, config{sites: c.sites, failoverAfter: time.Minute}, *plays, func(s stage) {
+				answers := lose[logbook.Recalled](s, func(p packet) bool { return slices.Contains(c.late, p.from.Node) })
+				s.after(soon, func() { s.node("a/4").crash() })
+				s.losesTwoDisks(0, func(n *node, old *memfs.FS) {
+					if n.name < "a/3" {
+						fromSnapshot(n, old)
+					}
+				})
+				s.run(3 * soon)
+				answers.stop()
+				s.run(soon)
+				s.acceptsLoss("a")
+			})
 		})
-		s.run(3 * soon)
-		answers.stop()
-		s.run(soon)
+	}
+}
+
+func TestAPowerCutWaitsForEveryNodeOfTheSiteOrForAnOperator(t *testing.T) {
+	playOn(t, config{sites: []int{5, 3}, failoverAfter: time.Minute}, *plays, func(s stage) {
+		s.stormy = true
+		s.keepsWriting(soon)
+		s.node("a/5").crash()
+		s.cycles(s.site("a")[:4]...)
+		s.staysStopped(4 * soon)
+		require.Equal(s, []cluster.Node{"a/5"}, s.record("a/1").AwaitedListeners())
 		s.acceptsLoss("a")
-	})(0, nil)
-	breaksOnly(t, err, "C3")
-	openbug.Shows(t, "late-listener-boots-old-disks", func(t openbug.T) { require.NoError(t, err) })
+		s.d.atRisk = false
+		s.failsOver("a")
+	})
 }
 
 // The machines stay up, so each new daemon goes on in the same incarnation.

@@ -8,11 +8,11 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
+	"github.com/driftdesk/driftdesk/internal/control/copies"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	plans "github.com/driftdesk/driftdesk/internal/control/recovery"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // losesTwoDisks has a/3 miss all writes from some time before a backup, or after it if that is negative, and then restores the other two nodes in a power cut.
@@ -37,6 +37,12 @@ func (s stage) losesTwoDisks(lag time.Duration, restore func(n *node, old *memfs
 
 func fromSnapshot(n *node, old *memfs.FS) { n.fs = old }
 func fromCopy(n *node, old *memfs.FS)     { n.w.copyBack(n.fs, old, dataDir) }
+
+// fromAnnounced is fromSnapshot and 'node restore --in-place'.
+func fromAnnounced(n *node, old *memfs.FS) {
+	n.fs = old
+	n.w.must(copies.MarkRestored(n.fs, dataDir))
+}
 
 // acceptsLoss does as an operator who runs 'site recover', whose plan must name the desktop's writes.
 func (s stage) acceptsLoss(at cluster.Site) {
@@ -64,6 +70,7 @@ func TestADesktopWithTwoRestoredDisksWaitsForAnOperator(t *testing.T) {
 		"only the desktops beside another site":   {two, 0, desktopsFromCopy},
 		"no desktops":                             {only, 0, func(n *node, _ *memfs.FS) { n.w.must(n.fs.RemoveAll(desktopsDir)) }},
 		"snapshots from before the third stopped": {only, -soon, fromSnapshot},
+		"announced snapshots":                     {only, 0, fromAnnounced},
 		"snapshots from when it stopped":          {two, 0, fromSnapshot},
 		"snapshots from long after":               {two, 30 * time.Second, fromSnapshot},
 	} {
@@ -94,14 +101,13 @@ func TestAnOnlySiteRaisesAnAlarmForSnapshotsFromLongAfterTheThirdDiskStopped(t *
 	})
 }
 
-func TestTwoSnapshotsThatNoNodeHasOutlivedAreNoticed(t *testing.T) {
+// This is why the guarantees assume that such restores are announced.
+func TestTwoUnannouncedSnapshotsThatNoNodeHasOutlivedPassForAPowerCut(t *testing.T) {
 	err := staged(config{sites: []int{3}, failoverAfter: time.Minute}, func(s stage) {
 		s.losesTwoDisks(0, fromSnapshot)
 		s.run(3 * soon)
-		s.acceptsLoss("a")
 	})(0, nil)
-	breaksOnly(t, err, "C3")
-	openbug.Shows(t, "two-old-disks-boot-unnoticed", func(t openbug.T) { require.NoError(t, err) })
+	require.ErrorContains(t, err, "C3")
 }
 
 func TestSoundDisksThatStopFarApartNeedNoOperatorAndRaiseNoAlarm(t *testing.T) {

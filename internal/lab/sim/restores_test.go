@@ -83,7 +83,7 @@ func (g *saga) backUp() {
 
 func (g *saga) refresh() {
 	at := g.elsewhere()
-	for range 6 {
+	for range 10 { // which leaves six after the witnesses have covered one
 		g.d.copyAhead(at)
 		g.run(300 * time.Millisecond)
 	}

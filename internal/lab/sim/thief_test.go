@@ -180,6 +180,7 @@ func TestOneNodeLetsNobodyIntoItsOwnSitesDesktops(t *testing.T) {
 		s.annsToken()
 		_, invented := pki.NewUserToken(wall(s.now).Add(week))
 		s.command("a", ledger.AddToken{Name: s.d.name, User: "ann", ID: invented})
+		s.run(time.Second) // so that a/1 has the entry too
 		standing = s.record("a/1").Standing(invented)
 	})(0, nil))
 	openbug.Shows(t, "stolen-node-writes-own-ledger", func(t openbug.T) { require.Equal(t, ledger.Stranger, standing) })

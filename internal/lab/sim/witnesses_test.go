@@ -11,6 +11,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
 	"github.com/driftdesk/driftdesk/internal/control/directory"
+	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
@@ -103,7 +104,7 @@ func TestWitnessesKnowOfAMoveThatNoRegistrarHasHeardOf(t *testing.T) {
 	})
 }
 
-func TestAMoveThatWasPendingInTheBackupWaitsForItsDestination(t *testing.T) {
+func TestAMoveThatWasPendingInTheBackupIsKnownToTheWitnesses(t *testing.T) {
 	playOn(t, fourSites, *plays, func(s stage) {
 		s.stopped()
 		news, away := lose[directory.Notice](s), s.cut("c", "", bothWays)
@@ -115,8 +116,55 @@ func TestAMoveThatWasPendingInTheBackupWaitsForItsDestination(t *testing.T) {
 		s.until("it has moved", 2*soon, func() bool { return s.d.record.Site == "c" })
 		s.powerCut("a", func(n *node) { n.fs = backups[n] })
 		s.keepsStaleCopy("c")
-		require.False(s, s.state("a").Unconfirmed(), "no other desktop waits: %+v", s.state("a").Directory)
+		require.True(s, s.state("a").Directory.Review.Contradicted)
 		news.stop()
+	})
+}
+
+func TestAnAttemptThatWasOpenInTheBackupWaitsForItsDestination(t *testing.T) {
+	playOn(t, fourSites, *plays, func(s stage) {
+		s.stopped()
+		news, unprepared := lose[directory.Notice](s), lose[handoff.Prepare](s)
+		s.asks("c")
+		s.until("its attempt is witnessed", soon, func() bool { return s.record("a/1").Attempt != nil && s.record("a/1").Unwitnessed == 0 })
+		s.run(100 * time.Millisecond)
+		backups := s.snapshots()
+		unprepared.stop()
+		s.until("it has moved", 2*soon, func() bool { return s.d.record.Site == "c" })
+		heal := s.isolate("c")
+		s.powerCut("a", func(n *node) { n.fs = backups[n] })
+		s.run(4 * soon)
+		require.True(s, s.state("a").MayBeStale(s.record("a/1")))
+		require.False(s, s.state("a").Unconfirmed(), "no other desktop waits: %+v", s.state("a").Directory)
+		heal()
+		news.stop()
+	})
+}
+
+func TestAPowerCutWaitsForNoSiteThatADesktopHasOnlyAskedFor(t *testing.T) {
+	playOn(t, fourSites, *plays, func(s stage) {
+		heal := s.silence("c")
+		s.asks("c")
+		s.run(soon)
+		s.reboots(func(*node) {})
+		require.NotNil(s, s.record("a/1").Pending())
+		heal()
+		s.runsOn("c", 4*soon)
+	})
+}
+
+func TestNoDesktopPausesBeforeItsAttemptIsWitnessed(t *testing.T) {
+	playOn(t, fourSites, *plays, func(s stage) {
+		s.stormy = true
+		away := s.cut("c", "", bothWays)
+		s.asks("c")
+		s.run(time.Second)
+		serials := lose[directory.Lodge](s)
+		away.heal()
+		s.keepsWriting(2 * soon)
+		s.runsOn("a", 0)
+		serials.stop()
+		s.runsOn("c", 4*soon)
 	})
 }
 

@@ -49,6 +49,9 @@ func (t *transfer) copyAhead(ctx, turn context.Context) error {
 		return err
 	}
 	t.want(policy.Need{Class: policy.AheadClass, Worth: need.Worth, Spare: need.Spare})
+	if err := t.sendCovered(turn); err != nil {
+		return err
+	}
 	if t.session.Part() {
 		s.refresh.Confirmed(time.Now())
 	}

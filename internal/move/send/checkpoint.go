@@ -4,8 +4,10 @@ import (
 	"context"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/move/protocol"
 	"github.com/driftdesk/driftdesk/internal/policy"
 )
@@ -29,6 +31,7 @@ func (t *transfer) orCheckpoint(refresh policy.Need, due bool) (policy.Need, boo
 // It holds up no write: like an export, it sends what differs until one batch has it all.
 func (t *transfer) checkpoint(ctx context.Context) error {
 	s := t.sender
+	t.uncovered = nil
 	blocks, spare := s.mirror.BlocksLacking(), s.checkpoints.Spare(time.Now())
 	batches, limit := 1, spare+1
 	if t.levelling {
@@ -58,20 +61,52 @@ func (t *transfer) sendMoment(limit int) (made bool, _ error) {
 	if parcel == nil {
 		return false, err
 	}
-	if checkpoint != nil {
+	if made = checkpoint != nil; made && s.mustCover(checkpoint) {
+		t.uncovered, checkpoint = checkpoint, nil
+	} else if made {
 		s.checkpoints.Made(checkpoint.At)
 	}
 	rate := t.capacity()
 	if t.levelling {
 		t.flow.Revise(-int64(len(parcel.Pages())) * page.Size)
 	}
-	return checkpoint != nil, t.session.Send(func(seq uint64) []byte {
+	return made, t.session.Send(func(seq uint64) []byte {
 		defer parcel.Release()
 		st := protocol.Step{Seq: seq, Checkpoint: checkpoint}
 		if pages := parcel.Pages(); len(pages) > 0 {
 			st.Batches = []protocol.Batch{{Volume: protocol.Disk, Data: s.mover.encoder.encode(pages, rate, policy.Ordinary)}}
 		}
 		frame := protocol.Frames.Frame(st)
+		t.flow.Revise(int64(len(frame)))
+		return frame
+	})
+}
+
+// mustCover reports whether a restore of this site to before the checkpoint could pass its witnesses unnoticed (W2).
+func (s *sender) mustCover(c *ledger.Checkpoint) (must bool) {
+	if c.Disk.At != s.covered {
+		s.mover.cfg.Site.Do(func() { must = s.mover.cfg.Site.Agent.Directory().HasWitnesses() })
+	}
+	return must
+}
+
+// sendCovered sends the checkpoint that waits, if any, once the witnesses have covered it. The link is left to others meanwhile.
+func (t *transfer) sendCovered(ctx context.Context) error {
+	s, c := t.sender, t.uncovered
+	if t.uncovered = nil; c == nil {
+		return nil
+	}
+	site := s.mover.cfg.Site
+	covered, err := loop.Await(ctx, site.Real, func(done func(bool, error)) {
+		site.Agent.Directory().Cover(func(covered bool) { done(covered, nil) })
+	})
+	if !covered {
+		return err
+	}
+	s.covered = c.Disk.At
+	s.checkpoints.Made(c.At)
+	return t.session.Send(func(seq uint64) []byte {
+		frame := protocol.Frames.Frame(protocol.Step{Seq: seq, Checkpoint: c})
 		t.flow.Revise(int64(len(frame)))
 		return frame
 	})

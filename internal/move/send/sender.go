@@ -16,6 +16,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/move/session"
 	"github.com/driftdesk/driftdesk/internal/move/source"
 	"github.com/driftdesk/driftdesk/internal/policy"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
 // errReplan ends a wait, because the goal has changed or it is time to look at the desktop again.
@@ -49,7 +50,8 @@ type sender struct {
 	shortfall   policy.Shortfall
 	detour      policy.Detour
 	checkpoints policy.Checkpoints
-	unanswered  time.Duration // by the guest's emulator, in the transfers before this one
+	covered     store.Position // of the last checkpoint that the site's witnesses have covered
+	unanswered  time.Duration  // by the guest's emulator, in the transfers before this one
 
 	mu       sync.Mutex
 	goal     goal

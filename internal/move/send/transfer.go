@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/move/protocol"
 	"github.com/driftdesk/driftdesk/internal/move/session"
 	"github.com/driftdesk/driftdesk/internal/net/uplink"
@@ -30,7 +31,8 @@ type transfer struct {
 	replicas   []cluster.Node // at the receiver
 	loading    bool           // the receiver has been asked to load the memory
 
-	levelling bool // its only work is a checkpoint
+	levelling bool               // its only work is a checkpoint
+	uncovered *ledger.Checkpoint // whose blocks have been sent, and which waits for the site's witnesses
 
 	plan  plan
 	spent [protocol.Volumes]tally

@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // endOf returns what a client sees at the end of an answer, once it has sent the requests. A bare Close is what the kernel does for a process that dies.
@@ -58,9 +57,9 @@ func TestOnlyAWholeAnswerEndsCleanly(t *testing.T) {
 	require.ErrorIs(t, endOf(t, "unix", false, string(make([]byte, 2000))), syscall.ECONNRESET)
 }
 
-func TestAUnixClientThatHasSentNothingIsReset(t *testing.T) {
-	end := endOf(t, "unix", false)
-	openbug.Shows(t, "unix-socket-never-reset", func(t openbug.T) { require.ErrorIs(t, end, syscall.ECONNRESET) })
+// Linux has no way to reset it, and it must not hang.
+func TestAUnixClientThatHasSentNothingReadsAPlainEnd(t *testing.T) {
+	require.NoError(t, endOf(t, "unix", false))
 }
 
 func TestAClientThatHasGoneIsToldFromOneThatWaitsForItsAnswer(t *testing.T) {

@@ -1,0 +1,105 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/recovery"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
+)
+
+// This file is 'site recover --not-restored', which ends every wait that follows a power cut in one step.
+
+// A word is the restart that such an order is about, so that one which comes late says nothing of the next.
+type word struct {
+	vouch  ledger.Vouch
+	assure ledger.Assure
+}
+
+func wordOn(state *ledger.State) word {
+	return word{ledger.Vouch{Round: state.Directory.Review.Round}, state.Assurance()}
+}
+
+// takeWord carries the order out. With nothing accepted it only says what it would do.
+func (s *server) takeWord(ctx context.Context, accepted *acceptance, q consent) (*apiv1.RecoverSiteResponse, error) {
+	var p recovery.Plan
+	expires := time.Now().Add(acceptedFor)
+	restart, err := s.surveySite(ctx, func(r *recovery.Survey) error {
+		if err := r.ErrIfBeyondWord(); err != nil {
+			return err
+		}
+		if p = recovery.PlanRestartOnWord(r); accepted == nil {
+			return nil
+		} else if time.Now().After(expires) {
+			return unavailable("node %s stood still for too long to act on the order", s.self)
+		}
+		return s.forceOnWord(ctx, r, &p, accepted, q)
+	})
+	switch {
+	case err != nil:
+	case restart == nil && accepted == nil:
+		p, err = s.endWaits(ctx, nil, nil)
+	case restart == nil:
+		p, err = s.endWaits(ctx, &accepted.word, q)
+	case accepted != nil:
+		err = s.endWaitsAfter(ctx, restart)
+	}
+	return &apiv1.RecoverSiteResponse{Consequences: p.Consequences, Risks: p.Risks.Shown()}, err
+}
+
+// forceOnWord restarts the ledger, if that was without the same nodes when the order was bound. It is called on the loop.
+func (s *server) forceOnWord(ctx context.Context, r *recovery.Survey, p *recovery.Plan, accepted *acceptance, q consent) error {
+	if err := cmp.Or(errIfUnaccepted(p, q, p.Risks), errIfWorse(p, accepted.restartOnWord.Risks)); err != nil {
+		return err
+	}
+	s.Log.Warn("an operator is forcing the ledger", "operator", callerOf(ctx).Name, "silent", r.Silent)
+	s.Site.Agent.Recover(r)
+	return nil
+}
+
+func (s *server) endWaitsAfter(ctx context.Context, restart *recovery.Survey) error {
+	s.note(ctx, "site.recover", string(s.self.Site()), "forced the ledger to go on without its silent nodes")
+	var w word
+	if err := s.awaitRestart(ctx, restart); err != nil {
+		return err
+	}
+	err := s.read(func(state *ledger.State) { w = wordOn(state) })
+	if err == nil {
+		_, err = s.endWaits(ctx, &w, &apiv1.RecoverSiteRequest{AnyPlan: true})
+	}
+	if err != nil {
+		return errorf(connect.CodeAborted, "the ledger goes on, but its desktops still wait: %s", client.Message(err))
+	}
+	return nil
+}
+
+// endWaits ends those for other sites (N5, R10) and for silent replicas and listeners (Q3). With no word it only returns the plan.
+func (s *server) endWaits(ctx context.Context, w *word, q consent) (p recovery.Plan, err error) {
+	var held, stuck bool
+	var refusal error
+	err = s.read(func(state *ledger.State) {
+		p, held, refusal = recovery.PlanVouch(state)
+		if stuck = p.Assure(state); held || callerOf(ctx).Role.Allows(pki.Admin) { // a lease that has run out is no matter of a restart
+			p.Waive(state, s.Site.Agent.CutOff, s.Site.Agent.ShutsOut)
+		}
+	})
+	if err = cmp.Or(err, refusal); err != nil || w == nil {
+		return p, err
+	}
+	if err = errIfUnaccepted(&p, q, p.Risks); err == nil && held { // the order names all that it does
+		err = s.applyNow(ctx, w.vouch, string(s.self.Site()))
+	}
+	if err == nil && stuck {
+		err = s.applyNow(ctx, w.assure, string(s.self.Site()))
+	}
+	if err == nil {
+		err = s.waive(ctx, p.Risks)
+	}
+	return p, err
+}

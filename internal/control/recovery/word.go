@@ -1,0 +1,53 @@
+package recovery
+
+import (
+	"slices"
+
+	"github.com/driftdesk/driftdesk/internal/base/prose"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+// An operator's word that no disk has been put back ends each wait that follows a power cut, and gives up nothing if it is true.
+// So it needs no admin, and does nothing that would lose data all the same.
+
+const riskWord = "word"
+
+// ErrIfBeyondWord says why restarting the ledger could lose entries although no disk has been put back.
+func (r *Survey) ErrIfBeyondWord() error {
+	const advice = "so an admin must decide, with 'driftdesk site recover' and without --not-restored"
+	switch {
+	case r.LockOut:
+		return refuse("most of the site's voters are silent, %s", advice)
+	case len(r.Blank) > 0:
+		return refuse("a voter is silent, and the ledger has been lost on %s, %s", prose.Enumerate(r.Blank), advice)
+	case r.State.Directory.Review.Discredited():
+		return refuse("the site shows signs of a restore, %s", advice)
+	}
+	return nil
+}
+
+// PlanRestartOnWord is the plan for a ledger that has no quorum.
+func PlanRestartOnWord(r *Survey) Plan {
+	p := newPlan()
+	for _, node := range r.Silent {
+		p.Risks.Add(riskWord, node)
+	}
+	p.Say("the site goes on without %s, which may return later; desktops boot and their users are let in, even if no other site answers", prose.Enumerate(r.Silent))
+	p.Say("nothing is lost unless a disk of %s has been put back; in that case acknowledged writes may be, desktops that had moved away may run twice, and ended tokens may work", prose.Enumerate(r.Survivors))
+	return p
+}
+
+// Assure adds to a plan that failovers go on without silent nodes, and reports whether any could wait for one (Q3).
+func (p *Plan) Assure(state *ledger.State) bool {
+	waiting := slices.DeleteFunc(state.Names(), func(name string) bool {
+		d := state.Desktop(name)
+		return !d.Recovering() && d.Provisional == nil
+	})
+	if len(waiting) == 0 || state.Version < ledger.Version6 {
+		return false
+	}
+	p.Risks.Add(riskWord, state.Witnessing.Era)
+	p.Consequences = slices.DeleteFunc(p.Consequences, func(c string) bool { return c == nothingAwaited })
+	p.Say("these boot once two of their disks have answered and show no damage, and lose acknowledged writes only if one of those has been put back: %s", prose.Enumerate(waiting))
+	return true
+}

@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+var fourNodes = config{sites: []int{4, 3}, failoverAfter: shortFailover, encode: true}
+
+// leavesAReplicaOff cuts the power of site a, after which the desktop's host, which is no voter, stays off. It returns one of the peers.
+func (s stage) leavesAReplicaOff(change func(peer *node, old *memfs.FS)) (peer *node) {
+	s.tour("a/4")
+	s.run(soon)
+	peer = s.node(ledger.NodesOf(s.d.record.Replicas)[0])
+	if peer.name == "a/4" {
+		peer = s.node(s.d.record.Replicas[1].Node)
+	}
+	old := s.snapshots()[peer]
+	s.keepsWriting(soon)
+	s.stormy = true
+	s.node("a/4").crash()
+	s.restartsVoters(func() { change(peer, old) })
+	return peer
+}
+
+func (s stage) restartsVoters(between func()) {
+	var down []*fault
+	for _, n := range s.site("a")[:3] {
+		down = append(down, n.crash())
+	}
+	between()
+	for _, f := range down {
+		f.heal()
+	}
+	s.staysStopped(3 * soon)
+}
+
+func TestAnOperatorsWordLetsTwoSoundDisksGoOnWithNoAlarm(t *testing.T) {
+	playOn(t, fourNodes, *plays, func(s stage) {
+		s.leavesAReplicaOff(func(*node, *memfs.FS) {})
+		s.command("a", s.state("a").Assurance())
+		s.runsOn("a", soon) // the world fails a boot that lacks any write
+		s.keepsWriting(time.Second)
+		require.Zero(s, s.d.record.Doubted)
+	})
+}
+
+func TestAnOperatorsWordOutweighsNoSignOfALoss(t *testing.T) {
+	for name, change := range map[string]func(*node, *memfs.FS){
+		"a snapshot that others have outlived": fromSnapshot,
+		"a copy":                               fromCopy,
+		"an empty folder":                      func(n *node, _ *memfs.FS) { n.w.must(n.fs.RemoveAll(desktopsDir)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, fourNodes, *plays, func(s stage) {
+				s.leavesAReplicaOff(change)
+				s.command("a", s.state("a").Assurance())
+				s.staysStopped(3 * soon)
+			})
+		})
+	}
+}
+
+func TestAnOperatorsWordSaysNothingOfALaterRestart(t *testing.T) {
+	playOn(t, fourNodes, *plays, func(s stage) {
+		peer := s.leavesAReplicaOff(func(*node, *memfs.FS) {})
+		word := s.state("a").Assurance()
+		peer.crash().heal()
+		s.run(soon)
+		s.command("a", word)
+		s.staysStopped(2 * soon)
+
+		word = s.state("a").Assurance()
+		s.restartsVoters(func() {})
+		var refusal error
+		s.node("a/1").daemon.agent.Propose(word, func(err error) { refusal = err })
+		s.staysStopped(2 * soon)
+		require.ErrorIs(s, refusal, ledger.ErrOvertaken)
+	})
+}
