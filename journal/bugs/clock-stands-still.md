@@ -6,7 +6,7 @@
 
 **Cause.** A lease is measured on the node's own clock.
 
-**Status** open. The node cannot tell that time has passed until it hears from another, and a lease exists so that it need not ask before each instruction. Ending the lease when the date jumps does not help: the date stands still too, and is set only later, by a time server. It would also pause every desktop at each step of the date.
+**Status** an [assumption](../assumptions.md). The node cannot tell that time has passed until it hears from another, and a lease exists so that it need not ask before each instruction. Ending the lease when the date jumps does not help: the date stands still too, and is set only later, by a time server. It would also pause every desktop at each step of the date.
 
 **Why no design removes it and keeps the promises.** Take a node at an instant at which its guest is about to run an instruction, and three histories.
 
@@ -20,4 +20,4 @@ Refusing virtual nodes would stop every cluster that runs on them today. A short
 
 **What was fixed.** The daemon checked a guest's outward bytes against the same clock, so the stale guest could still reach outside servers. It now holds whatever it has read from a guest, and each new connection, until another node has vouched for the lease: see [vouching](../vouching.md).
 
-**Test.** `TestAHostWhoseClockStoodStillRunsNoStaleDesktop` shows what is open. `TestNoNodeVouchesForAStaleDesktop` and `TestNothingGoesOutUntilAnotherNodeHasConfirmedTheLease` check the fix.
+**Test.** `TestAHostWhoseClockStoodStillRunsOutItsLease` shows what is left. `TestNoNodeVouchesForAStaleDesktop` and `TestNothingGoesOutUntilAnotherNodeHasConfirmedTheLease` check the fix.

@@ -19,4 +19,4 @@
 A second entry that needs the command to be waiting therefore only moves the gap, as the barrier did. The entry comes before the node's join in the log, so the node never serves in between: the outcome is that of an order which was carried out in time, and whose answer was lost.
 
 **Test.** `TestAnOrderThatWasLoggedAsTheQuorumEndedNeverLosesANodeThatHasServedSince` and `TestALateOrderLosesNoNodeThatIsBack` in the simulation, and `TestANodeThatWasUpMeanwhileIsNotLost`.
-`TestAnOrderThatHasTimedOutLocksOutNoNodeThatReturns` shows what is left.
+`TestAnOrderThatHasTimedOutMayStillLockANodeOut` shows what is left, which is now an [assumption](../assumptions.md).

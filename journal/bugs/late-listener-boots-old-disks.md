@@ -2,8 +2,6 @@
 
 **Found by** a tester of the [logbooks](../logbooks.md).
 
-**Status** partly open.
-
 **How it showed.** One node was off, and the other two went back to snapshots. The site started 15 s before its WAN did. The desktop waited for the other site, and then booted without an acknowledged write, and with no alarm.
 
 **Cause.** A replica gives silent listeners 2 s, and the failover then chose a disk for good.
@@ -20,6 +18,6 @@ Running it again in every case was tried, and ended the requests that waited for
 
 **Its cost.** After a power cut, an only site of four waits for its fourth node, or for `site recover`. So does a site of three whose witnesses have answered, while both sites that listen to it are silent.
 
-**What is left.** A listener that stopped along with the third replica, just as the snapshots were taken, answers for one that heard more and is late. Those that answer then hold what a plain power cut leaves, so the only fix is to wait for every listener. One dead node would then hold all of a large site's desktops after each power cut.
+**Third fix.** A listener that stopped along with the third replica, just as the snapshots were taken, answers for one that heard more and is late. Those that answer then hold what a plain power cut leaves, so the only fix is to wait for every listener. It now [does](../outliving-a-restart.md), in its own site, and for as many other sites as end a review's hold. So one dead node holds all of a large site's desktops after a power cut, until an operator's word.
 
-**Tests.** `internal/lab/sim/listeners_test.go`. `TestALateListenerOutweighsOneThatStoppedWithTheThirdReplica` shows what is left.
+**Tests.** `internal/lab/sim/listeners_test.go`. `TestALateListenerOutweighsOneThatStoppedWithTheThirdReplica` checks the third fix.

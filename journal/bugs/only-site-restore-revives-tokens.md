@@ -19,4 +19,4 @@ So the site answers both alike. It can refuse the second only by refusing every 
 
 **Test.** `TestRandomRestoresOfTheOnlySiteReviveNoTokenAndMereCopiesEndNone` and `TestAnOnlySiteLetsNobodyInAfterASignOfARestoreUntilAnOperatorSaysWhichItWas`.
 
-`TestASnapshotOfTheOnlySiteRevivesNoToken` shows a case that is left, and is expected to fail.
+That snapshots are announced is now an [assumption](../assumptions.md). `TestASnapshotOfTheOnlySiteRevivesATokenOnlyIfItIsUnannounced` shows both sides of it.

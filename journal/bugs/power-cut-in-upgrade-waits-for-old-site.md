@@ -12,4 +12,4 @@
 
 **Cost.** None. An old site that has not been heard since the restart is still waited for.
 
-**Test.** `TestAPowerCutWaitsForNoListenerThatKeepsNoLogbook`.
+**Test.** None. The fix and its test went once every node that can join a cluster kept a logbook.

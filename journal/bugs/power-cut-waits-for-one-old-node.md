@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestAPowerCutWaitsForNoNodeOfASiteThatKeepsNoLogbooks`.
+**Test.** None. The fix and its test went once every node that can join a cluster kept a logbook.

@@ -27,3 +27,5 @@ Every node but A holds the same bytes in both. A rule can fail over, which loses
 Or no write is acknowledged until a third node has heard of it, so that a site of three that has a node down writes only across the WAN, or not at all. Unlisting the laggard first does not help, since A and B would be that entry's whole majority.
 
 **Test.** `internal/lab/sim/marks_test.go`, `TestAPeerThatIsPutBackWithItsMemoryIsToldByAnotherSite`, `TestAMachineThatIsLoadedFromASnapshotBeginsANewIncarnation`, and a file laid out as the device's page. A real daemon that was started with its boot clock a minute back, in a time namespace, began again 0.1 s after joining. No hypervisor was tried.
+
+What is left is now an [assumption](../assumptions.md), and `TestAPeerThatIsPutBackWithNoSignCanCostAWrite` shows it.

@@ -21,7 +21,7 @@ Moves still wait for a site that has been silent to all since the loss, or for a
 So a rule that boots after such a power cut boots the stale copy, and waiting for every site lets any silent one close a site that has lost power. Even that fails if the roster went back too, to when the site was the only one.
 A move first reaches f + 1 witnesses, and a boot hears all but f, so some witness that answers does know, unless:
 
-- it was restored too, and has not heard from the site since;
+- it was restored too, which the second fix below ends;
 - an operator dismissed the witnesses, or said that lost ones were off, or that the site was not restored;
 - all but f of the witnesses were declared lost together, and are still on, so that the site had to dismiss them.
 
@@ -31,8 +31,10 @@ The orders cannot go: without them, a site whose witnesses have really gone coul
 
 - It holds that a site which hears no other must wait. It also holds for a roster from when the site was the only one, and for the operators' orders.
 - It does not hold for witnesses that were restored too. What looks the same is a power cut of the site *and of those witnesses*, and each of them knows that it has restarted. `Corroborated` counts its answer all the same.
-  A witness could count only if it has been sent the site's serial since its own last restart. A power cut of one site would then wait as it does now, and only one that also takes over f witnesses would wait for every site. That is a cost and no proof, so the case stays a bug. The rule has not been modelled or built.
+  A witness could count only if it has been sent the site's serial since its own last restart. A power cut of one site would then wait as it does now, and only one that also takes over f witnesses would wait for every site. That is a cost and no proof.
+
+**Second fix.** A witness counts only if it answers in the [era](../outliving-a-restart.md) that the asking ledger has on record.
 
 **Tests.** `TestARestoredSiteThatIsCutOffBootsNoDesktopThatHasLeft` and `witnesses_test.go` in the simulation, and `spec/witness.pml`.
 
-`TestWitnessesThatAreRestoredTooLetNoStaleCopyBoot` shows a case that is left, and is expected to fail.
+`TestWitnessesThatAreRestoredTooLetNoStaleCopyBoot` checks the second fix.

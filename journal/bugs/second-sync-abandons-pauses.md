@@ -11,4 +11,4 @@ A first try waited without limit, and so never rescued a desktop whose write was
 
 **Cost.** The last delta grows by what the guest changes during one write.
 
-**Test.** `TestAPauseBeginsAsTheWritesInFlightEnd` in the simulation. Three of its six cases fail without the fix.
+**Test.** `TestAPauseBeginsAsTheWritesInFlightEnd` in the simulation. It first required that no pause be abandoned, which failed in 11 of 1,200 plays: the three disks sync out of step, so a later write can still need two syncs of 120 ms. It now requires that the pause begin as a write is acknowledged.

@@ -11,8 +11,8 @@ The disk's position is that of its first failover since the hold began: a later 
 
 **Cost.** One ledger entry for each checkpoint of a disk that has changed. Going on from the checkpoint takes an export and an import, under another name.
 
-**What is left.** If whole disks are put back, no serial was issued since, and the standby's site is silent or on the last release, nothing knows of the later checkpoint. The desktop boots, and the checkpoint is set aside later.
+**Second fix.** If whole disks were put back, no serial had been issued since, and the standby's site was silent, nothing knew of the later checkpoint. So a checkpoint now [waits for a serial](../outliving-a-restart.md) that is issued after its disk was read.
 
 **Tests.** `TestARestoredDiskThatIsBehindItsCheckpointWaitsForAnOperator` in the simulation, and `TestASiteThatIsRestoredWithinOneEpochReplacesNoLaterCheckpoint` on real nodes.
 
-`TestASnapshotThatIsBehindASilentSitesCheckpointDoesNotBoot` shows a case that is left, and is expected to fail.
+`TestASnapshotThatIsBehindASilentSitesCheckpointDoesNotBoot` checks the second fix.

@@ -25,4 +25,4 @@ Every disk and memory in the cluster is now the same in both. So a rule must do 
 
 `spec/putback.pml` finds that history with `UNHEARD=1`.
 
-**Tests.** The cases with snapshots in `TestADesktopWithTwoRestoredDisksWaitsForAnOperator`. `TestTwoSnapshotsThatNoNodeHasOutlivedAreNoticed` shows what is left.
+**Tests.** The cases with snapshots in `TestADesktopWithTwoRestoredDisksWaitsForAnOperator`. `TestTwoUnannouncedSnapshotsThatNoNodeHasOutlivedPassForAPowerCut` shows what is left, which is now an [assumption](../assumptions.md).

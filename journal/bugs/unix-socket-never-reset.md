@@ -8,7 +8,7 @@
 
 **Fix.** `connect` peeks at the client's input, and leaves the latest byte in the socket until the answer is whole.
 
-**Status** open for a client that has sent nothing, or whose latest write fills a quarter of its send buffer ([unix-upload-hangs](unix-upload-hangs.md)). `connect` reports the failure on its standard error, and the client reads a plain end. No fix is possible from the listener's side. A reader of a unix stream gets an error only if its peer is closed with input unread, or before it was accepted, and only the client can put input there. These were tried on Linux 7.3, for a client that had sent nothing:
+**Status** a [limit](../assumptions.md) for a client that has sent nothing, or whose latest write fills a quarter of its send buffer ([unix-upload-hangs](unix-upload-hangs.md)). `connect` reports the failure on its standard error, and the client reads a plain end. No fix is possible from the listener's side. A reader of a unix stream gets an error only if its peer is closed with input unread, or before it was accepted, and only the client can put input there. These were tried on Linux 7.3, for a client that had sent nothing:
 
 | Before the close | The client reads |
 |---|---|
@@ -24,4 +24,4 @@ Giving up unix sockets for loopback TCP would end the case, but would break the 
 
 **Cost.** A second system call and a copy for each read from a unix socket.
 
-**Test.** `TestOnlyAWholeAnswerEndsCleanly`, and for what is open `TestAUnixClientThatHasSentNothingIsReset`.
+**Test.** `TestOnlyAWholeAnswerEndsCleanly`, and for what is left `TestAUnixClientThatHasSentNothingReadsAPlainEnd`.

@@ -2,7 +2,7 @@
 
 **Found by** the second fix for [put-back-with-memory](put-back-with-memory.md), which recorded it as a cost.
 
-**Status** open. No code was tried, for the reason below.
+**Status** a [limit](../assumptions.md). No code was tried, for the reason below.
 
 **How it shows.** The hypervisor's count of loads rises, so the node begins a new incarnation. Its desktops lose their memory, and no write.
 
@@ -13,4 +13,4 @@ Resuming would then take the desktop's memory back within one epoch, and tell no
 
 Telling the two apart would need each byte that leaves a desktop to be noted at another node first, which adds a round trip to every reply. Drain a node before you save it.
 
-**Test.** `TestANodeThatIsOnlySavedAndResumedRebootsNobody`.
+**Test.** `TestANodeThatIsSavedAndResumedRebootsItsDesktops`.
