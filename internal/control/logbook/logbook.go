@@ -138,7 +138,7 @@ type Book struct {
 	writing bool
 
 	found  clock.Time                  // the last entry of this incarnation that was on the disk
-	began  clock.Time                  // zero until the ledger is in a version that has logbooks
+	began  clock.Time                  // zero until the daemon has joined
 	copied map[cluster.Node]clock.Time // the last entry of this node's that each of its site has synced
 
 	formers map[string]cluster.Incarnation // of this node, by the desktop that listed each as the daemon joined, until it lists this one
@@ -155,7 +155,7 @@ func Open(node *port.Node, fs vfs.FS, dir string, host Host) *Book {
 
 // Follow is called after each change to the ledger, once the daemon has joined it and knows all its replicas.
 func (b *Book) Follow() {
-	if b.began == 0 && b.node.State().Version >= ledger.Version5 {
+	if b.began == 0 {
 		b.began, b.formers = b.host.Steady(), b.listedFormers()
 		b.enter()
 	}
