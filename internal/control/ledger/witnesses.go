@@ -166,7 +166,7 @@ type WantSerial struct{}
 
 func (WantSerial) needs() int { return Version6 }
 
-func (WantSerial) apply(t *txn) error {
+func (WantSerial) apply(t *txn) error { //nolint:unparam // it is a Command
 	t.Witnessing.Due = true
 	return nil
 }
