@@ -57,3 +57,5 @@ A power cut with no WAN and a dead node took two commands and an admin: `site re
 It restarts the ledger only with a majority of voters that have their logs, and frees a failover only with two replicas that show no damage (Q3). It then loses nothing unless it is false, so a helpdesk may give it. A lease that has merely run out still takes an admin.
 
 A leave for each stuck failover, as `site recover` gives, was not used. It would also have accepted damaged disks, and a failover that is run again a few seconds later would have needed a second command. The word covers the daemons that had joined when it was given, and no later reboot.
+
+My first version of Q3 counted every replica that had been read, while the host is chosen among those that are still up. A random seed lost a write in plain operation: the newer of two replicas answered, its disk filled, and the older one was chosen. The quorum must be the very set that the host is chosen from.

@@ -28,12 +28,13 @@ func (e *task) readListed(m cluster.Member) bool {
 	return read && e.agent.ledger.Member(m.Node) == m
 }
 
-// assured reports whether all but one of the replicas have been read, and are listed or have an operator's word that nothing speaks against (Q3).
-func (e *task) assured() bool {
+// assured reports whether all but one of the replicas are on the nodes, have been read, and are listed or have an operator's word that nothing speaks against (Q3).
+func (e *task) assured(nodes []cluster.Node) bool {
 	replicas := replicasRead(e.record)
 	return len(replicas) == ledger.Replication && count(replicas, func(m cluster.Member) bool {
 		_, returned := e.returned(m)
-		return e.readListed(m) || returned && e.agent.ledger.Assured(m.Node) && !e.readSpoiled(m) && !e.emptied(m) && !e.failover.strays[m.Node]
+		sound := returned && e.agent.ledger.Assured(m.Node) && !e.readSpoiled(m) && !e.emptied(m) && !e.failover.strays[m.Node]
+		return slices.Contains(nodes, m.Node) && (sound || e.readListed(m))
 	}) >= len(replicas)-1
 }
 
@@ -79,7 +80,7 @@ func (e *task) unheard(m cluster.Member) bool {
 func (e *task) awaitedListeners() (silent []cluster.Node) {
 	rec, state, replicas := e.record, e.agent.ledger.State, replicasRead(e.record)
 	listed, restored := count(replicas, e.readListed), count(replicas, e.restored)
-	if listed >= len(replicas)-1 || e.assured() || restored >= 2 || !e.written() || state.Directory.Review.Excused && !state.MayBeStale(rec) {
+	if listed >= len(replicas)-1 || e.assured(ledger.NodesOf(replicas)) || restored >= 2 || !e.written() || state.Directory.Review.Excused && !state.MayBeStale(rec) {
 		return nil
 	}
 	open := 0

@@ -161,7 +161,7 @@ func (e *task) assign() {
 	best := slices.MaxFunc(answered, func(a, b cluster.Member) int {
 		return cmp.Or(f.positions[a].Compare(f.positions[b]), cmp.Compare(salvage(a), salvage(b)), cmp.Compare(room(a), room(b)))
 	})
-	quorum := handoff.Quorum(rec.Replicas, e.withLost(answered, rec.Replicas)) || e.assured() && len(answered) == len(heard)
+	quorum := handoff.Quorum(rec.Replicas, e.withLost(answered, rec.Replicas)) || e.assured(ledger.NodesOf(answered))
 	whole := quorum && f.positions[best].Compare(rec.Floor) >= 0 && !e.needsLeave()
 	if f.listeners = nil; whole {
 		f.listeners = e.awaitedListeners()

@@ -1,13 +1,17 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/replica"
+	"github.com/driftdesk/driftdesk/internal/control/site"
 )
 
 var fourNodes = config{sites: []int{4, 3}, failoverAfter: shortFailover, encode: true}
@@ -81,5 +85,28 @@ func TestAnOperatorsWordSaysNothingOfALaterRestart(t *testing.T) {
 		s.node("a/1").daemon.agent.Propose(word, func(err error) { refusal = err })
 		s.staysStopped(2 * soon)
 		require.ErrorIs(s, refusal, ledger.ErrOvertaken)
+	})
+}
+
+// The world fails a boot that lacks any write.
+func TestAReplicaThatIsReadAndThenGoesDownMakesNoQuorumForOneThatLags(t *testing.T) {
+	playOn(t, config{sites: []int{5}, failoverAfter: shortFailover}, *plays, func(s stage) {
+		s.tour("a/4", "a/5")
+		s.rest()
+		s.stormy = true
+		peers := slices.DeleteFunc(ledger.NodesOf(s.d.record.Replicas), func(n cluster.Node) bool { return n == "a/5" })
+		slices.Sort(peers)
+		lagging, current := peers[0], s.node(peers[1])
+		appends := lose[replica.Append](s, func(p packet) bool { return p.to.name == lagging })
+		s.keepsWriting(time.Second)
+		late, read := lose[site.Reading](s, from(lagging)), see[site.Reading](s, from(current.name))
+		s.node("a/5").crash()
+		s.until("the current replica is read", 2*shortFailover, func() bool { return len(read.packets) > 0 })
+		s.run(10 * time.Millisecond)
+		current.crashDaemon()
+		s.run(soon)
+		late.stop()
+		appends.stop()
+		s.staysStopped(2 * soon)
 	})
 }
