@@ -876,6 +876,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [typed-connection-reset-late](bugs/typed-connection-reset-late.md) | A connection with input waiting was reset late after the guest's restart |
 | [udp-blocked-node-shuts-site](bugs/udp-blocked-node-shuts-site.md) | One node that gets TCP and no UDP keeps moves out of its site |
 | [uefi-disk-shown-running](bugs/uefi-disk-shown-running.md) | A disk that only UEFI boots hung, and was listed as running |
+| [unused-fork-restarts-daemon](bugs/unused-fork-restarts-daemon.md) | Two orders to recover one site ended a daemon |
 | [unix-socket-never-reset](bugs/unix-socket-never-reset.md) | A failed connection on a unix socket ended cleanly |
 | [unix-upload-hangs](bugs/unix-upload-hangs.md) | An upload through a unix socket hung if its client had a small send buffer |
 | [unknown-site-outlives-those-that-are-off](bugs/unknown-site-outlives-those-that-are-off.md) | A lost site goes on though a site that it does not know is on |

@@ -74,11 +74,16 @@ func (m *Member) defersTo(log *logImage) bool {
 	if forkOf(log.hard.GetTerm()).lacks() != forkOf(hard.GetTerm()).lacks() || !outgrows(log.hard, hard.GetTerm()) || used(hard) {
 		return false
 	}
-	m.cfg.Log.Warn("the site has gone on with another forced ledger, which this node will follow")
 	m.log.replace(log, func() {})
+	m.giveWay()
+	return true
+}
+
+// giveWay has a member whose forced log was never used take a census.
+func (m *Member) giveWay() {
+	m.cfg.Log.Warn("the site has gone on with another forced ledger, which this node will follow")
 	m.cfg.Intact, m.raft, m.census = false, nil, &census{answers: map[cluster.Node]*Standing{}}
 	m.setLead(0)
-	return true
 }
 
 // A rivalry is a spell in which a member hears of a forced log that it must not follow.

@@ -346,6 +346,10 @@ func (m *Member) step(from cluster.Node, raw Raft) {
 		return
 	}
 	if contradicts(msg, m.log.memory) {
+		if hard := m.log.hard(); forkOf(hard.GetTerm()) != 0 && !used(hard) { // the leader has another fork's log, and has taken only its term from this one
+			m.giveWay()
+			return
+		}
 		m.raft = nil
 		m.cfg.Failed(ErrAhead)
 		return

@@ -109,6 +109,32 @@ func TestAForcedLogOvertakesOneThatIsBeingWritten(t *testing.T) {
 	require.Equal(t, []string{"second"}, a.entries)
 }
 
+func TestAnUnusedForkGivesWayToAnotherThatHasTakenItsTerm(t *testing.T) {
+	g := newGroup(t, founded("a", "b", "c"))
+	a, b, c := g.nodes["a"], g.nodes["b"], g.nodes["c"]
+	a.stand()
+	g.lose = func(cluster.Node, cluster.Node, *pb.Message) bool { return true }
+	g.run(2 * Lease)
+	conf, log := &pb.ConfState{Voters: []uint64{a.id, b.id, c.id}}, a.log.export()
+	index, term := log.forkBy(1).start()
+	laterIndex, laterTerm := log.forkBy(2).start()
+	theirs := newLog(index, term, conf, []byte("b's"))
+	theirs.hard.Term = &laterTerm // as from a census
+	for n, forced := range map[*testNode]*logImage{a: theirs, b: theirs, c: newLog(laterIndex, laterTerm, conf, []byte("c's"))} {
+		n.census, n.raft = nil, nil
+		n.log.replace(forced, func() { n.run(forced) })
+	}
+	g.run(tick)
+	g.lose = func(_, to cluster.Node, msg *pb.Message) bool { return to == "c" && msg.GetType() != pb.MsgApp }
+	a.stand()
+	g.lose = nil
+	g.run(3 * time.Second)
+	a.Submit([]byte("committed"))
+	g.run(time.Second)
+	require.Equal(t, a.entries, c.entries)
+	require.Contains(t, c.entries, "committed")
+}
+
 func TestAFullDiskKeepsItsLeaseThroughThousandsOfEntries(t *testing.T) {
 	g := newGroup(t, founded("a", "b", "c"))
 	a, c := g.nodes["a"], g.nodes["c"]
