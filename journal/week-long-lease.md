@@ -37,6 +37,8 @@ Two things did need a rule:
 - A site in protocol version 4 answered with no length, and the holder assumed its own. That path has gone.
 - A leader of 7abad894 honours the length in its ledger, but knows no word that ends the wait. One upgraded node that had led for a moment would have blocked recoveries for a week if the upgrade were then abandoned. So a ledger lengthens its leases beyond a minute only in version 6.
 
+On real processes, with two sites of three upgraded, one of those was cut off and declared lost at the third with 7abad894's command. It wrote on for four minutes, and the third recovered nothing until an upgraded site was given the word. That command still promises a wait of 66 s.
+
 A site that is put back on 7abad894 from old backups forgets the long leases. Nothing in it can know, so the changelog says so.
 
 ## What it costs

@@ -20,7 +20,7 @@ func recoverAs(ctx context.Context, api *client.Client, names []string, as, from
 	}
 	plan, err := api.PlanCopy(ctx, &apiv1.PlanCopyRequest{Name: names[0], NewName: as})
 	if err != nil {
-		return err
+		return errIfOlder(err, "the node that answered")
 	}
 	r := &apiv1.Recoveries_Recovery{Lost: plan.GetDesktop()}
 	result, lost := &apiv1.Recoveries{Recoveries: []*apiv1.Recoveries_Recovery{r}}, []*apiv1.LostDesktop{r.GetLost()}
@@ -64,8 +64,16 @@ func copyCheckpoint(ctx context.Context, api *client.Client, d *apiv1.LostDeskto
 		var answer *apiv1.CopyCheckpointResponse
 		answer, err = api.CopyCheckpoint(ctx, &apiv1.CopyCheckpointRequest{Checkpoint: c, Id: d.GetId(), Image: image})
 		if code := connect.CodeOf(err); code != connect.CodeDataLoss && code != connect.CodeUnavailable {
-			return answer.GetCreate(), err
+			return answer.GetCreate(), errIfOlder(err, c.GetNode())
 		}
 	}
 	return nil, err
+}
+
+// errIfOlder explains the answer of a node that does not know the call.
+func errIfOlder(err error, node string) error {
+	if connect.CodeOf(err) == connect.CodeUnimplemented {
+		return exitf(exitRefused, "%s runs an earlier release, which makes no copies: upgrade its site, or use another", node)
+	}
+	return err
 }

@@ -21,4 +21,7 @@ A recovery would then run it twice, or give up writes that a healthy site has. T
 It does not hold for four or more. There every move already waits for f + 1 witnesses (W2), and that they learn neither the desktop nor its destination is a choice. If a serial carried both, all but f of the lost site's witnesses would name each site that a desktop may have gone to, and its recovery would need only those, its registrar and the fence (R12).
 Moves would wait no longer, and witnesses would keep a record for each desktop. A site that had no witnesses, or had dismissed them, would still need every answer. So for large clusters this stays a bug. The rule has not been modelled or built.
 
+**A copy needs no answer.** `desktop recover --as` boots a checkpoint while any number of sites are silent, so the wait no longer keeps a user from their disk.
+Recovery under the old name still waits. Knowing where the desktop may have gone is not enough. A deletion, a change of user or a revocation counts once one other site has it (R7), which may be the silent one, and a registrar grants the claim only after a name sync with all (N2). Each would need the same change as the moves.
+
 **Tests.** `TestNoSilentSiteHoldsUpAnother` and `TestANewSiteGrantsNamesWhileAnotherIsSilent`. `TestARecoveryWaitsForNoSiteThatItsDesktopNeverVisited` shows the wait among four sites, and is expected to fail.
