@@ -26,7 +26,10 @@ A choice is one entry at the chosen site, and the other hears of it by asking. A
 
 ## Numbers
 
-`TestRandomRestoresOfSeveralSitesLeaveOneUsableCopyAndDisplaceNoWork` takes 16 random steps among three sites: backups, work, moves, restores of any sites to any backup beside moves and cuts, and choices. It keeps its own list of the work on each disk. It passed 1,200 seeds.
+`TestRandomRestoresOfSeveralSitesLeaveOneUsableCopyAndDisplaceNoWork` takes 16 random steps among three sites: work, moves, restores of any sites to any earlier step beside moves and cuts, and choices. It keeps its own list of the work on each disk.
+
+Its first form passed 1,200 seeds, and proved little: with the old rule planted, by which a later epoch is enough, only 1 seed of 120 failed. Backups were rare, and seldom of the desktop's own site. With a backup after each step, 21 of 120 fail on that rule.
+That form also found an older bug, in 1 seed of 480. A site went back to a backup that had the desktop as lost, while the registrar placed it there. Nobody told the registrar, which then granted no claim. The site now accounts for such a desktop again.
 
 An ordinary restore costs one more round trip for each desktop that has left. After a double restore each twin needs one command, and the winner waits 2.1 s for the loser's lease.
 

@@ -323,7 +323,7 @@ func (s *State) Concerns(by cluster.Site, seen Sighting) bool {
 	if _, missing := s.Directory.Review.Missing[seen.Name]; missing || d.Unproven != 0 && seen.Epoch > d.Unproven || s.doubles(by, seen) || s.doublesArrival(by, seen) || s.rivals(by, seen) || s.undead(by, seen) || s.forgotStandby(by, seen) {
 		return true
 	}
-	return s.forgotHandover(seen) || s.missedHandover(seen) || seen.Epoch > d.Epoch && (d.Presence != Unknown || seen.Site == s.Site || slices.Contains(s.Registrars(seen.Name), s.Site))
+	return s.forgotHandover(seen) || s.missedHandover(seen) || s.unheardLoss(by, seen) || seen.Epoch > d.Epoch && (d.Presence != Unknown || seen.Site == s.Site || slices.Contains(s.Registrars(seen.Name), s.Site))
 }
 
 func (t *txn) weighAll(c Enrol) (err error) {
@@ -372,6 +372,11 @@ func (t *txn) weigh(by cluster.Site, seen Sighting) bool {
 		return false
 	case d.Attempt != nil && d.Presence == Away && same && here && seen.Epoch == d.Attempt.Epoch: // it did arrive, whatever restored replicas may say
 		return false
+	case t.unheardLoss(by, seen):
+		r := &t.Directory.Review
+		_, missing := r.Missing[seen.Name]
+		seen.Epoch, r.Again = d.Epoch+1, r.Again || !missing
+		r.miss(seen)
 	case t.doublesArrival(by, seen):
 		return false
 	case t.doubles(by, seen):

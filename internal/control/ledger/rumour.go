@@ -201,3 +201,11 @@ func (t *txn) account(missing, owned Sighting) {
 		t.placeElsewhere(owned)
 	}
 }
+
+// unheardLoss reports whether a registrar places a desktop here that the ledger has had as lost since a backup. It would grant no claim, so the site accounts for the desktop again.
+func (s *State) unheardLoss(by cluster.Site, seen Sighting) bool {
+	d := s.Desktop(seen.Name)
+	lost := d.Presence == Away && d.Site == Nowhere && d.Attempt == nil && d.Recovery == nil && !slices.Contains(d.Tell, by)
+	here := seen.ID == d.Spec.ID && seen.Site == s.Site && !seen.Deleted && seen.Epoch <= d.Epoch
+	return s.Version >= Version6 && lost && here && slices.Contains(s.Registrars(seen.Name), by)
+}

@@ -128,3 +128,18 @@ func TestACopyWhoseDesktopLeftForALostSiteWaitsForAnOperator(t *testing.T) {
 		require.Equal(t, Stale, f.Doubts("a/1", seen.Name, seen.ID), when)
 	}
 }
+
+func TestALossThatIsOnlyInABackupIsAnnouncedAgain(t *testing.T) {
+	f, _ := newReviewFixture(t)
+	f.Version = Version6
+	here := Sighting{Name: f.nameOf("b"), ID: "0", Site: "a", Epoch: 11}
+	f.do(Learn{here.at(Nowhere, epochLead)})
+	f.coldStart()
+	for range 2 { // all are asked again, since one may have it
+		f.hear("b", here)
+		f.answer("c", "d")
+	}
+	require.Zero(t, f.Directory.Review)
+	require.Equal(t, Nowhere, f.Desktop(here.Name).Site)
+	require.Contains(t, f.Desktop(here.Name).Tell, cluster.Site("b"))
+}

@@ -343,7 +343,8 @@ func TestRandomRestoresOfSeveralSitesLeaveOneUsableCopyAndDisplaceNoWork(t *test
 		s.net.listen(f.arrives)
 		f.backUp()
 		for range 16 {
-			pick(s.world, f.backUp, f.backUp, f.work, f.work, f.move, f.move, f.restore, f.restore, f.restore, f.choose)()
+			pick(s.world, f.work, f.commute, f.commute, f.restore, f.restore, f.restore, f.choose)()
+			f.backUp()
 		}
 		s.putsBack(f.backups[0].disks, threeSites...)
 		s.d.disk = f.backups[0].copies["a"].disk
@@ -404,14 +405,18 @@ func (f *feud) asksAway(restored ...cluster.Site) {
 	f.after(f.between(0, 2*soon), func() { f.order(&order{site: from, command: c}) })
 }
 
-func (f *feud) move() {
+func (f *feud) commute() {
 	f.asksAway()
 	f.settle()
+	f.work()
 }
 
 func (f *feud) restore() {
 	b := pick(f.world, f.backups...)
-	sites := pick(f.world, []cluster.Site{"a"}, []cluster.Site{"b"}, []cluster.Site{"c"}, []cluster.Site{"a", "b"}, []cluster.Site{"b", "c"}, threeSites)
+	sites := pick(f.world, []cluster.Site{"a"}, []cluster.Site{"b"}, []cluster.Site{"c"}, []cluster.Site{"a", "b"}, []cluster.Site{"b", "c"}, threeSites, threeSites)
+	if owners := slices.Sorted(maps.Keys(b.copies)); len(owners) > 0 && f.chance(0.5) {
+		sites = owners[:1]
+	}
 	if f.chance(0.5) {
 		f.asksAway(sites...)
 	}
