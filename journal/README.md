@@ -216,6 +216,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [sweeps](sweeps.md) | Varying the rush hour's assumptions |
 | [northlake](northlake.md) | A whole city's sites on one machine |
 | [separate-machines](separate-machines.md) | Driving a cluster on other machines |
+| [where-the-time-goes](where-the-time-goes.md) | A whole rush beside its limit: the phases, the machines and the tail |
 | [calendars-on-real-nodes](calendars-on-real-nodes.md) | Playing a calendar on real nodes |
 | [calendars](calendars.md) | Calendars |
 | [month-simulator](month-simulator.md) | Simulating a month |
