@@ -42,3 +42,11 @@ func BenchmarkCheck(b *testing.B) {
 		})
 	}
 }
+
+func BenchmarkCheckOfUnusedMemory(b *testing.B) {
+	m := sparse(b, 8<<30)
+	root := m.Tree().Root()
+	for b.Loop() {
+		require.NoError(b, m.Verify(b.Context(), root))
+	}
+}

@@ -73,7 +73,7 @@ func TestACheckThatRunsOutOfTimeFails(t *testing.T) {
 }
 
 // sparse returns a settled machine with a blind tracker, whose first page alone is filled.
-func sparse(t *testing.T, size int64) *Machine {
+func sparse(t testing.TB, size int64) *Machine {
 	region, err := memory.Create(size)
 	require.NoError(t, err)
 	t.Cleanup(func() { region.Close() })

@@ -19,13 +19,14 @@ const (
 	// leastReach is what any core reads in a pause, at 2.7 GB/s.
 	leastReach = 512 << 20
 
-	// A trial reads so much for each core, which is more than its share of a cache.
-	trialBytes, trialPasses = 48 << 20, 5
+	// A trial fills so much for each core, which is more than its share of a cache.
+	// Each pass reads that several times over, since idle cores can take milliseconds to wake.
+	trialBytes, trialLaps, trialPasses = 48 << 20, 8, 3
 
 	trialsEvery = time.Minute
 )
 
-// Reach measures how much memory this machine's cores can check in one pause, with a fifth of the time to spare. It takes about 0.1 s.
+// Reach measures how much memory this machine's cores can check in one pause, with a fifth of the time to spare. It takes under a second.
 func Reach() (int64, error) {
 	size := int64(max(parallel.Workers(), 4)) * trialBytes
 	region, err := memory.Create(size)
@@ -35,17 +36,23 @@ func Reach() (int64, error) {
 	defer region.Close()
 	content := bytes.Repeat([]byte{1}, checkChunk*page.Size)
 	err = parallel.Chunks(region.Pages(), checkChunk, func(from, _ int) error { return region.Write(page.Number(from), content) })
-	c, best := newCheck(region, make(prints, region.Pages()), new(suspects)), time.Hour
-	for n := range c.prints {
-		c.prints[n].Store(fingerprint(content[:page.Size]))
+	expected, best := make(prints, region.Pages()), time.Hour
+	for n := range expected {
+		expected[n].Store(fingerprint(content[:page.Size]))
+	}
+	var laps [trialLaps]*check
+	for i := range laps {
+		laps[i] = newCheck(region, expected, new(suspects))
 	}
 	defer pace.Urgent()()
-	for pass := 0; pass < trialPasses && err == nil; pass++ {
+	for pass, pages := 0, region.Pages(); pass < trialPasses && err == nil; pass++ {
 		began := time.Now()
-		err = parallel.Rush(region.Pages(), checkChunk, pace.Urgent, c.readChunk)
+		err = parallel.Rush(trialLaps*pages, checkChunk, pace.Urgent, func(from, _ int) error {
+			return laps[from/pages].readChunk(from%pages, from%pages+checkChunk)
+		})
 		best = min(best, time.Since(began))
 	}
-	return max(int64(float64(size)*0.8*float64(policy.LongestCheck)/float64(best)), smallMemory), err
+	return max(int64(float64(trialLaps*size)*0.8*float64(policy.LongestCheck)/float64(best)), smallMemory), err
 }
 
 // reach is the most that trials have found, since a busy moment says little of the next move.
