@@ -3,6 +3,7 @@ package pace
 import (
 	"context"
 	"runtime"
+	"sync"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -22,17 +23,39 @@ func Narrow(ctx context.Context) error {
 	return nil
 }
 
+// Wide undoes Narrow until end is called. It is for work that needs every processor to meet a deadline.
+// On few that work would itself starve the process, and so keep it narrow.
+func Wide() (end func()) {
+	width.change(func() { width.holds++ })
+	return func() { width.change(func() { width.holds-- }) }
+}
+
+var width processors
+
+type processors struct {
+	mu      sync.Mutex
+	starved bool
+	holds   int // of Wide
+	all     int // while it is narrow, and otherwise zero
+}
+
+func (p *processors) change(edit func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	edit()
+	switch narrow := p.starved && p.holds == 0; {
+	case narrow && p.all == 0:
+		p.all = runtime.GOMAXPROCS(0)
+		runtime.GOMAXPROCS(min(max(p.all/narrowPart, leastProcessors), p.all))
+	case !narrow && p.all != 0:
+		runtime.GOMAXPROCS(p.all)
+		p.all = 0
+	}
+}
+
 func (p *pacer) narrow(ctx context.Context) {
-	all := runtime.GOMAXPROCS(0)
-	few, narrow := min(max(all/narrowPart, leastProcessors), all), false
 	for clock.Sleep(ctx, time.Second) == nil {
-		switch share := p.allowed(); {
-		case !narrow && share <= narrowAt:
-			narrow = true
-			runtime.GOMAXPROCS(few)
-		case narrow && share >= widenAt:
-			narrow = false
-			runtime.GOMAXPROCS(all)
-		}
+		share := p.allowed()
+		width.change(func() { width.starved = share <= narrowAt || width.starved && share < widenAt })
 	}
 }

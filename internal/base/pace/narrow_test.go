@@ -27,7 +27,11 @@ func TestAStarvedProcessNarrowsUntilItIsCalm(t *testing.T) {
 		}
 		require.Equal(t, 12, after(1, 2*time.Second), "one wait is not enough")
 		require.Equal(t, 3, after(4, 2*time.Second))
-		require.Equal(t, 3, after(0, 10*time.Second))
+		end := Wide()
+		require.Equal(t, 12, after(0, 0))
+		require.Equal(t, 12, after(0, 2*time.Second))
+		end()
+		require.Equal(t, 3, after(0, 8*time.Second))
 		require.Equal(t, 12, after(0, 15*time.Second))
 	})
 }

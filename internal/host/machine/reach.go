@@ -28,6 +28,7 @@ const (
 
 // Reach measures how much memory this machine's cores can check in one pause, with a fifth of the time to spare. It takes under a second.
 func Reach() (int64, error) {
+	defer pace.Wide()()
 	size := int64(max(parallel.Workers(), 4)) * trialBytes
 	region, err := memory.Create(size)
 	if err != nil {

@@ -112,6 +112,18 @@ func TestADesktopLeavesANearlyFullHostWithItsMemory(t *testing.T) {
 	require.Zero(t, d.reboots())
 }
 
+func TestARescueGoesOnThoughItsChecksAreLate(t *testing.T) {
+	w := onOwnDisks(t)
+	d := w.boot("alice", light())
+	host, checks := d.host(), d.delayChecks()
+	free := w.hit(func(node cluster.Node) (testbed.Undo, error) { return w.CrowdDisk(node, belowHalfTheFloor) }, host)
+	d.leaves(host)
+	d.writes()
+	free()
+	require.Positive(t, checks.Load(), "it tries a check first")
+	require.Zero(t, d.reboots())
+}
+
 func TestTheLedgerTakesOrdersWhenEveryDiskIsFull(t *testing.T) {
 	w := onOwnDisks(t)
 	d, user := w.boot("alice", writer()), newName()

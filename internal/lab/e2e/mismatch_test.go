@@ -91,18 +91,23 @@ func TestAWriteThatTheTrackerMissedArrives(t *testing.T) {
 	require.ErrorIs(t, err, unix.EPERM, "the memory that has arrived is sealed")
 }
 
+// delayChecks makes each of the desktop's checks too late for its pause, and counts them.
+func (d *desktop) delayChecks() *atomic.Int32 {
+	checks := new(atomic.Int32)
+	d.onStep(func(s step) order {
+		if s.Name != "verify" {
+			return order{}
+		}
+		checks.Add(1)
+		return order{Delay: handoff.ReadyDeadline + 50*time.Millisecond}
+	})
+	return checks
+}
+
 func TestAMoveWhoseChecksAreLateGoesOnlyWhereAnOperatorAllowsIt(t *testing.T) {
 	w := onLoopback(t)
 	d := w.boot("alice", light())
-	source := d.host()
-	var checks atomic.Int32
-	d.onStep(func(s step) order {
-		if s.Name == "verify" {
-			checks.Add(1)
-			return order{Delay: handoff.ReadyDeadline + 50*time.Millisecond}
-		}
-		return order{}
-	})
+	source, checks := d.host(), d.delayChecks()
 	id := request(d, south)
 	d.await("have three checks", func() bool { return checks.Load() >= 3 })
 	require.Equal(t, source, d.host())

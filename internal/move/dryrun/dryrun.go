@@ -10,6 +10,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
+	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/move"
@@ -273,8 +274,12 @@ func (r *run) rescan() (slow error) {
 func (r *run) rehearse(ctx context.Context) (err error) {
 	const tries = 3
 	c, guest := &r.prediction.Checks, r.source.Guest()
+	if guest.Small() {
+		return nil
+	}
+	defer pace.Wide()()
 	c.Waivable = r.source.MayLeaveUnverified()
-	for try := 0; try < tries && err == nil && !guest.Small() && (try == 0 || c.Took > policy.LongestCheck/2); try++ {
+	for try := 0; try < tries && err == nil && (try == 0 || c.Took > policy.LongestCheck/2); try++ {
 		c.Took, err = guest.Rehearse(ctx)
 	}
 	return err

@@ -10,6 +10,8 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/chans"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/pace"
+	"github.com/driftdesk/driftdesk/internal/base/parallel"
 	"github.com/driftdesk/driftdesk/internal/host/machine"
 	"github.com/driftdesk/driftdesk/internal/policy"
 )
@@ -24,6 +26,8 @@ type checker struct {
 
 	first chan struct{} // closed once a rehearsal has ended
 	once  sync.Once
+
+	narrow func() // ends pace.Wide, from the first rehearsal on
 
 	waited bool // for cores, which the move's progress gives as its reason
 }
@@ -40,6 +44,9 @@ func (m *migration) startChecks() {
 	if !m.rehearses() || !t.loading || c.cancel != nil {
 		return
 	}
+	if c.narrow == nil {
+		c.narrow = pace.Wide()
+	}
 	var ctx context.Context
 	ctx, c.cancel = context.WithCancel(t.session.Context())
 	session, guest := t.session, t.sender.source.Guest()
@@ -47,7 +54,7 @@ func (m *migration) startChecks() {
 		for ctx.Err() == nil {
 			took, err := guest.Rehearse(ctx)
 			if err == nil {
-				t.sender.log.Debug("rehearsed the check of the memory", "took", took)
+				t.sender.log.Debug("rehearsed the check of the memory", "took", took, "workers", parallel.Workers())
 				c.took.Store(int64(took))
 				c.once.Do(func() { close(c.first) })
 			} else if ctx.Err() == nil {
@@ -64,6 +71,13 @@ func (c *checker) rest() {
 		c.cancel()
 	}
 	c.cancel = nil
+}
+
+// close ends a checker that rests, once the move has no more pauses to come.
+func (c *checker) close() {
+	if c.running.Wait(); c.narrow != nil {
+		c.narrow()
+	}
 }
 
 // checks returns what the policy needs to know of them.

@@ -58,8 +58,8 @@ func (m *migration) run(ctx, turn context.Context) error {
 	defer full.settle(nil)
 	defer s.mover.auditing(s.source.Record.Name)()
 	m.checker = &checker{first: make(chan struct{})}
-	defer m.checker.running.Wait()
-	if err := m.drive(ctx); err != nil {
+	err := m.drive(ctx)
+	if m.checker.close(); err != nil {
 		return err
 	}
 	t.flow.Want(policy.Need{Class: policy.CutoverClass}, t.goal.since) // for the numbers of the last steps
