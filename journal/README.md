@@ -326,6 +326,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [console-misleads-about-orders](bugs/console-misleads-about-orders.md) | The console misled about moves, drains and forecasts |
 | [console-pastes-interleave](bugs/console-pastes-interleave.md) | A paste into a console was mixed with the next one |
 | [console-shows-old-as-current](bugs/console-shows-old-as-current.md) | The console showed what it did not know |
+| [console-shows-overtaken-as-live](bugs/console-shows-overtaken-as-live.md) | The console showed as live what events had overtaken |
 | [console-sticks-to-cut-off-node](bugs/console-sticks-to-cut-off-node.md) | The web console stayed with a node that had no quorum |
 | [console-wakes-no-guest](bugs/console-wakes-no-guest.md) | Typing at the console of a suspended guest got no answer |
 | [core-dump-holds-guest-memory](bugs/core-dump-holds-guest-memory.md) | A core dump held the user's memory |

@@ -120,7 +120,7 @@ func (s *server) searchHere(ctx context.Context, q *apiv1.SearchDesktopsRequest)
 	if err := s.readLatest(ctx, func(state *ledger.State) {
 		records = candidates(state, q)
 		for i, r := range records {
-			records[i].keptOut = q.GetFilter() == apiv1.DesktopFilter_DESKTOP_FILTER_TROUBLED && s.Site.Agent.ShutsOut(r.Desktop)
+			records[i].troubled = q.GetFilter() == apiv1.DesktopFilter_DESKTOP_FILTER_TROUBLED && r.Presence == ledger.Resident && s.viewOf(state, r.Desktop).trouble() != ""
 		}
 	}); err != nil {
 		return nil, err
@@ -155,7 +155,7 @@ func (s *server) searchHere(ctx context.Context, q *apiv1.SearchDesktopsRequest)
 type record struct {
 	*ledger.Desktop
 	degraded bool
-	keptOut  bool
+	troubled bool // its row would say why it does not run, or cannot be used
 }
 
 // candidates is the part of a search that holds up the site's loop.
@@ -216,7 +216,7 @@ func (r record) passes(filter apiv1.DesktopFilter) bool {
 		return rebootedLately(r.Desktop)
 	case apiv1.DesktopFilter_DESKTOP_FILTER_TROUBLED:
 		m := r.Move("")
-		return !resident || r.degraded || r.keptOut || r.Recovering() || r.HeldUp() != "" || r.GuestTrouble() != "" || m != nil && (m.Outcome == ledger.Refused || m.Outcome == ledger.Failed)
+		return !resident || r.degraded || r.troubled || r.HeldUp() != "" || r.CrashLoop() != "" || m != nil && (m.Outcome == ledger.Refused || m.Outcome == ledger.Failed)
 	default:
 		return true
 	}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -15,6 +16,18 @@ func failsOver(state *ledger.State, d *ledger.Desktop, after time.Duration) time
 		return host.Heard.Add(after)
 	}
 	return time.Time{}
+}
+
+// errIfUnproven adds the remedy to ledger.State.ErrIfMayBeStale.
+func errIfUnproven(state *ledger.State, d *ledger.Desktop) error {
+	switch err := state.ErrIfMayBeStale(d); {
+	case err == nil || !state.MayBeStale(d) || errors.Is(err, ledger.ErrUnchosen):
+		return err
+	case state.Directory.Review.Round != 0 && state.TakesWord():
+		return fmt.Errorf("%w (if that lasts, and no backup was put back, an admin can run 'driftdesk site recover %s --not-restored')", err, state.Site)
+	default:
+		return fmt.Errorf("%w (for a site that will not return, an admin can run 'driftdesk site declare-lost SITE')", err)
+	}
 }
 
 // trouble says why a desktop does not run, or cannot be used, unless that is for the moment of a cutover. Its host's fault comes first, since that makes the host's last word old.

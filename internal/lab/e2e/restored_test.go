@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
@@ -72,6 +73,10 @@ func TestAnOperatorBootsARestartedSitesDesktopsWhileAnotherIsOff(t *testing.T) {
 	comeBack := w.restartBeside(south, w.Nodes(north)...)
 	w.alarm(north, "site recover north --not-restored")
 	w.listed("waits for south to confirm")
+	troubled, err := w.api.SearchDesktops(w.soon(), &apiv1.SearchDesktopsRequest{Site: "north", Filter: apiv1.DesktopFilter_DESKTOP_FILTER_TROUBLED})
+	require.NoError(t, err)
+	require.Len(t, troubled.GetDesktops(), 1)
+	require.Contains(t, troubled.GetDesktops()[0].GetTrouble(), "site recover north --not-restored")
 	require.Contains(t, w.must("site", "recover", "north", "--not-restored"), "though south has not answered")
 	w.hit(w.Kill, w.Nodes(north)...)()
 	w.alarm(north, "site recover north --not-restored")

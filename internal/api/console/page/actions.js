@@ -16,7 +16,8 @@ const dialog = /** @type {HTMLDialogElement} */ (byId('dialog'))
 
 /**
  * An open dialog. Each of its actions returns what to tell the operator, and the first is the default.
- * @typedef {{title: string, body: () => Child[], actions: [label: string, act: () => Promise<string>][], busy?: boolean, error?: string}} Question
+ * Once moot says why there is nothing left to decide, that is shown in their place.
+ * @typedef {{title: string, body: () => Child[], moot?: () => string | undefined, actions: [label: string, act: () => Promise<string>][], busy?: boolean, error?: string}} Question
  */
 
 /** @type {Question | undefined} */
@@ -48,9 +49,10 @@ export function drawDialog() {
   const q = question
   if (!q) return patch(dialog, [])
   if (!cluster.role) return dismiss()
+  const moot = q.busy ? undefined : q.moot?.()
   /** @param {() => Promise<string>} act */
   async function perform(act) {
-    if (!q || q.busy) return
+    if (!q || q.busy || moot) return
     Object.assign(q, { busy: true, error: '' })
     redraw()
     try {
@@ -64,15 +66,15 @@ export function drawDialog() {
   const [[label, act], ...others] = q.actions
   patch(dialog, [h('form', { 'aria-busy': String(Boolean(q.busy)), onsubmit: event => { event.preventDefault(); perform(act) } },
     h('h2', { id: 'dialog-title' }, q.title),
-    h('div.body', {}, ...q.body()),
+    h('div.body', {}, ...moot ? [notice('', moot)] : q.body()),
     h('div', { id: 'dialog-error', role: 'alert' }, q.error && notice('bad', q.error)),
-    h('footer', {}, button('Close', dismiss), others.map(([text, other]) => button(text, () => perform(other))), h('button.primary', { id: 'confirm' }, label)))])
+    h('footer', {}, button('Close', dismiss), others.map(([text, other]) => button(text, () => perform(other))), !moot && h('button.primary', { id: 'confirm' }, label)))])
   if (!dialog.open) dialog.showModal()
 }
 
-/** @param {string} name @param {string} to */
-function forecast(name, to) {
-  const { value: f, error } = poll('ForecastMove', { name, to }, forecastEvery)
+/** @param {string} name @param {string} from @param {string} to */
+function forecast(name, from, to) {
+  const { value: f, error } = poll('ForecastMove', { name, to }, forecastEvery, undefined, from)
   if (!f) return h('p', {}, muted(error ? `No forecast: ${error}` : 'Watching the desktop for a forecast…'))
   if (f.alreadyThere) return notice('', 'It is already there.')
   if (f.refusal) return notice('bad', `It would be refused: ${f.refusal}`)
@@ -113,9 +115,13 @@ export function moveDesktop({ name, site, host }) {
   const nonce = crypto.getRandomValues(new Uint32Array(2)).join('-') // so that a repeat after an error starts no second move
   const seen = revisionOf(name)
   let to = ''
-  const option = (/** @type {string} */ value, text = value) => h('option', { value, selected: value === to }, text)
-  const elsewhere = () => cluster.sites.filter(k => k.site.name !== site).map(k => option(k.site.name, k.site.name + (health(k) === 'healthy' ? '' : ` (${health(k)})`)))
-  const nearby = () => cluster.sites.find(k => k.site.name === site)?.site.nodes?.filter(n => n.up && n.name !== host).map(n => option(n.name))
+  /** @param {string} value @param {string | false} [mark] */
+  const option = (value, mark) => h('option', { 'data-key': value, value, selected: value === to }, value ? value + (mark ? ` (${mark})` : '') : 'Choose…')
+  // What has been chosen stays in the list, since the forecast and the order are about that.
+  const elsewhere = () => cluster.sites.filter(k => k.site.name !== site || site === to)
+    .map(k => option(k.site.name, k.site.name === site ? 'it is there now' : k.site.draining ? 'under a drain' : health(k) !== 'healthy' && health(k)))
+  const nearby = () => cluster.sites.flatMap(k => (k.site.nodes ?? []).filter(n => n.name === to || k.site.name === site && n.up && n.name !== host))
+    .map(n => option(n.name, n.name === host ? 'it is there now' : !n.up ? 'down' : n.draining && 'under a drain'))
   function now() {
     const d = poll('GetDesktop', { name }, 1000).value?.desktop
     if (d) ({ site, host } = d) // someone else may have moved it
@@ -126,8 +132,8 @@ export function moveDesktop({ name, site, host }) {
     body: () => [
       replaces(now()),
       h('label', {}, `From ${host ?? site} to`, h('select', { id: 'to', required: true, onchange: event => { to = event.target.value; redraw() } },
-        option('', 'Choose…'), h('optgroup', { label: 'Another site' }, elsewhere()), h('optgroup', { label: 'A node of this site' }, nearby()))),
-      h('div.forecast', { id: 'forecast' }, to ? forecast(name, to) : h('p', {}, muted(manner(now())))),
+        option(''), h('optgroup', { label: 'Another site' }, elsewhere()), h('optgroup', { label: 'A node of this site' }, nearby()))),
+      h('div.forecast', { id: 'forecast' }, to ? forecast(name, host ?? site, to) : h('p', {}, muted(manner(now())))),
     ],
     actions: [
       ['Move', async () => {
@@ -148,6 +154,10 @@ export function moveDesktop({ name, site, host }) {
 /** @param {Move} m */
 export const cancelMove = m => ask({
   title: `Cancel the move of ${m.desktop}?`,
+  moot() {
+    const now = poll('GetDesktop', { name: m.desktop }, 400).value?.desktop.moves?.find(other => other.id === m.id)
+    return now?.ended && `There is nothing to cancel: the move has ended as ${word(now.state)}.`
+  },
   body: () => [h('p', {}, `${m.byUser ? 'Its user' : 'An operator'} asked for it to go to ${m.toNode ?? m.to}, ${ago(m.requested)}. It will stay at ${m.from}.`)],
   actions: [['Cancel the move', async () => {
     const state = word((await call('CancelMove', { name: m.desktop, id: m.id })).move.state)

@@ -4,32 +4,33 @@
 import { moveDesktop } from './actions.js'
 import { h } from './dom.js'
 import { ago, bytes, date, seconds, span } from './format.js'
-import { moveCard, moveTable } from './move.js'
+import { inFlight, moveCard, moveTable } from './move.js'
 import { badge, button, card, empty, figures, muted, notice, row, staleness, stateBadge, table, troubleOf } from './parts.js'
-import { href, may, poll } from './state.js'
+import { cluster, href, isSilentSite, may, poll } from './state.js'
 
 const recalledMoves = 1000
 
-/** @param {Standby} s */
-function standbyState(s) {
-  if (s.error) return [badge('unreachable'), h('span.prose', {}, s.error)]
+/** @param {Standby} s @param {boolean} old */
+function standbyState(s, old) {
+  if (old) return badge('old')
+  if (s.error || isSilentSite(s.site)) return [badge('unreachable'), h('span.prose', {}, s.error)]
   if (s.obstacle) return [badge('blocked', 'warn'), h('span.prose', {}, s.obstacle)]
   if (!s.keeper) return badge(s.refreshed ? 'planned' : 'no copy')
   if (!s.refreshed) return badge('resting')
   return s.compared ? badge('kept fresh', 'good') : badge('unconfirmed')
 }
 
-/** @param {Standby} s */
-function standbyRow(s) {
-  return row({ 'data-key': s.site }, s.site, standbyState(s), s.keeper ?? muted('–'),
+/** @param {Standby} s @param {boolean} old */
+function standbyRow(s, old) {
+  return row({ 'data-key': s.site, class: old && 'old' }, s.site, standbyState(s, old), s.keeper ?? muted('–'),
     s.compared ? bytes(s.bytesBehind) : muted('–'), muted(s.compared ? ago(s.compared) : '–'), muted(s.diskAsOf ? ago(s.diskAsOf) : '–'))
 }
 
-/** @param {string} name */
-function standbys(name) {
+/** @param {string} name @param {boolean} old */
+function standbys(name, old) {
   const answer = poll('ListStandbys', { name }, 2000), list = answer.value?.standbys
   return card('Standbys', muted('A move to one sends only what has changed'), h('div', { id: 'standbys' }, staleness(answer),
-    list ? table(['Site', 'State', 'Keeper', '#Behind by', '#Compared', '#Checkpoint'], list.map(standbyRow)) : !answer.error && empty(answer.value ? 'No other site has a copy.' : 'Asking the sites…')))
+    list ? table(['Site', 'State', 'Keeper', '#Behind by', '#Compared', '#Checkpoint'], list.map(s => standbyRow(s, old || Boolean(answer.error)))) : !answer.error && empty(answer.value ? 'No other site has a copy.' : 'Asking the sites…')))
 }
 
 /** @param {Desktop} d */
@@ -44,14 +45,16 @@ function failover(time) {
 
 /** @param {Record<string, string>} params */
 export function desktop({ name = '', move: id }) {
-  const answer = poll('GetDesktop', { name, withDeleted: true }, 400), d = answer.value?.desktop
-  const moves = [...d?.moves ?? []].reverse(), kept = moves.find(m => !id || m.id === id)
+  const latest = poll('GetDesktop', { name, withDeleted: true }, 400), d = latest.value?.desktop
+  const silent = cluster.sites.some(k => k.error && k.site.name === d?.site) // which is known before a call there fails
+  const answer = silent && !latest.error ? { ...latest, error: `No answer from ${d?.site}.` } : latest, old = Boolean(answer.error)
+  const moves = (d?.moves ?? []).map(m => ({ ...m, old: old && inFlight(m) })).reverse(), kept = moves.find(m => !id || m.id === id)
   // A desktop keeps only its latest moves, and may have been erased. The sites' histories hold more.
   const recalled = id && !kept && (d || answer.error) ? poll('ListMoves', { desktop: name, limit: recalledMoves }, 20000) : undefined
   const chosen = kept ?? recalled?.value?.moves?.find(m => m.id === id)
   const title = h('div.title', {}, h('h1', {}, h('a.muted', { href: href('desktops') }, 'Desktops'), muted(' / '), name),
     d && (answer.error ? badge('old') : stateBadge(d)), h('a', { id: 'history', href: href('history', { subject: name }) }, 'History'),
-    d && may('helpdesk') && !d.deletion && button('Move…', () => moveDesktop(d), { id: 'move', class: 'primary' }))
+    d && !old && !isSilentSite(d.site) && may('helpdesk') && !d.deletion && button('Move…', () => moveDesktop(d), { id: 'move', class: 'primary' }))
   if (!d) return [title, staleness(answer) ?? empty('Finding it…'), chosen && moveCard(chosen)]
   return [
     title,
@@ -69,7 +72,7 @@ export function desktop({ name = '', move: id }) {
       ['Disk', bytes(d.diskBytes), `${bytes(d.overlayBytes)} of its own`],
     ])),
     h('div.split', {},
-      h('div.stack', {}, !d.deletion && standbys(name), moves.length > 0 && card('Moves', null, moveTable(moves, chosen, m => href('desktop', { name, move: m.id }), true)), stalls(d)),
-      h('div.stack', {}, chosen ? moveCard({ ...chosen, old: Boolean(answer.error) }) : card('Convergence', null, empty(!recalled ? 'Its record has no move. History has any from before a recovery.' : recalled.value ? 'No site that answers still holds that move.' : 'Asking the sites…')))),
+      h('div.stack', {}, !d.deletion && standbys(name, old), moves.length > 0 && card('Moves', null, moveTable(moves, chosen, m => href('desktop', { name, move: m.id }), true)), stalls(d)),
+      h('div.stack', {}, chosen ? moveCard({ ...chosen, old }) : card('Convergence', null, empty(!recalled ? 'Its record has no move. History has any from before a recovery.' : recalled.value ? 'No site that answers still holds that move.' : 'Asking the sites…')))),
   ]
 }

@@ -5,7 +5,7 @@ import { count, plural, rate, seconds, span, sum, word } from './format.js'
 import { map } from './map.js'
 import { inFlight, moveCard, moveTable } from './move.js'
 import { card, carried, empty, figures, lastHeard, legend, muted, notice, staleness } from './parts.js'
-import { cluster, href, isOld, isSilent, poll } from './state.js'
+import { cluster, href, isOld, isSilent, poll, silentDesktops } from './state.js'
 
 const shownMoves = 40
 const shownAlarms = 4
@@ -34,12 +34,13 @@ function totals(moves) {
   const up = fresh.flatMap(k => k.site.nodes ?? []).filter(n => n.up).length
   const degraded = sum(sites, k => k.site.degradedDesktops), silent = sites.filter(isSilent)
   const old = sum(sites.filter(k => isOld(k) || isSilent(k)), k => k.site.desktops)
+  const away = silentDesktops()
   const freezes = moves.filter(m => m.freeze).map(m => seconds(m.freeze)).sort((a, b) => a - b)
   return figures([
     ['Sites answering', h('span', { id: 'sites' }, `${fresh.filter(k => !isSilent(k)).length} of ${sites.length}`), `${up} of ${plural(nodes.length, 'node')} up`],
     ['Desktops', h('a', { id: 'total', href: href('desktops') }, count(sum(sites, k => k.site.desktops))),
       old ? `${count(old)} as last heard` : degraded ? `${count(degraded)} short of replicas` : silent.length ? 'at the sites that answer' : 'none short of replicas'],
-    ['Out of reach', [tally('unreachable', sum(sites, k => isSilent(k) ? k.site.desktops : k.site.unreachableDesktops)), silent.some(k => !k.heard) && '+'],
+    ['Out of reach', [tally('unreachable', away.known + sum(sites, k => isSilent(k) ? 0 : k.site.unreachableDesktops)), away.more && '+'],
       silent.length ? `with ${plural(silent.length, 'silent site')}` : 'with no live host'],
     ['Rebooted', tally('rebooted', sum(sites, k => k.site.rebootedDesktops)), 'in the last 24 hours'],
     ['Moves in flight', h('a', { href: href('desktops', { filter: 'moving' }) }, count(sum(fresh, k => k.site.moves))), `${rate(sum(fresh, k => k.in?.moves))} on the links`],

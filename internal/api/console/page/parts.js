@@ -75,7 +75,7 @@ export const segments = (labels, chosen, choose) =>
 
 /** @param {string} site empty for all @param {(site: string) => void} choose */
 export const siteChoice = (site, choose) => h('select', { 'aria-label': 'Site', onchange: event => choose(event.target.value) },
-  ['', ...cluster.sites.map(k => k.site.name)].map(value => h('option', { value, selected: value === site }, value || 'Every site')))
+  ['', ...cluster.sites.map(k => k.site.name)].map(value => h('option', { 'data-key': value, value, selected: value === site }, value || 'Every site')))
 
 const typingPause = 120
 let typing = 0

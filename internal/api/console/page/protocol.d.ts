@@ -86,7 +86,7 @@ interface Forecast { refusal?: string, wait?: string, alreadyThere?: boolean, by
 /** Each procedure's request and response. The relay lets through only these, and WatchSites. */
 interface Procedures {
   SearchDesktops: [
-    { query: string, site: string, filter?: string, after: string, silentSites: string[] },
+    { query: string, site: string, filter?: string, after: string, silentSites: string[], limit?: number },
     { desktops?: DesktopSummary[], matches?: number, more?: boolean, unreachableSites?: string[] },
   ]
   GetDesktop: [{ name: string, withDeleted?: boolean }, { desktop: Desktop, revision?: string }]

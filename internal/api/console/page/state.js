@@ -121,6 +121,22 @@ const polls = new Map()
 
 export const silentSites = () => cluster.sites.filter(isSilent).map(k => k.site.name)
 
+/** @param {string | undefined} site */
+export const isSilentSite = site => silentSites().some(name => name === site)
+
+const mostHearsay = 200
+
+/**
+ * Counts the desktops of the silent sites, or of one. For a site that this tab has never heard, it counts those that other sites know of.
+ * @param {string} [only]
+ */
+export function silentDesktops(only) {
+  const silent = cluster.sites.filter(k => isSilent(k) && (!only || k.site.name === only)), unheard = silent.filter(k => !k.heard).map(k => k.site.name)
+  const request = { query: '', site: only ?? '', filter: 'DESKTOP_FILTER_UNREACHABLE', after: '', silentSites: silentSites(), limit: mostHearsay }
+  const rumoured = unheard.length ? poll('SearchDesktops', request, overdueAfter).value?.desktops?.filter(d => unheard.includes(d.site)).length : 0
+  return { known: silent.reduce((n, k) => n + (k.site.desktops ?? 0), rumoured ?? 0), more: unheard.length > 0 }
+}
+
 /**
  * Returns the latest answer to a call, which is repeated for as long as each drawing of the page asks for it.
  * It is repeated at once when a site falls silent or answers again, and when it has fallen due in a tab that comes back into view.
