@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -34,8 +33,10 @@ func (v vm) lag() time.Duration {
 }
 
 func (v vm) comesToLag(want time.Duration) {
-	var lag time.Duration
-	assert.Eventually(v, func() bool { lag = v.lag(); return (lag - want).Abs() < time.Second }, time.Minute, time.Millisecond)
+	lag := v.lag()
+	for began := time.Now(); (lag-want).Abs() > time.Second && time.Since(began) < time.Minute; {
+		lag = v.lag()
+	}
 	require.InDelta(v, want.Seconds(), lag.Seconds(), 1)
 }
 
@@ -56,8 +57,8 @@ func TestOneMoveMakesUpALongLoss(t *testing.T) {
 		v := newRig(t, process.TrackAuto).ticking(source)
 		before := v.lag()
 		v.pause()
-		v.clock.due += loss
-		next := v.successor()
+		next, now := v.successor(), time.Now() // which takes longer than any freeze, and would pass for two nodes' clocks differing
+		next.clock = reading{v.clock.due + loss + now.Sub(time.Unix(0, v.clock.at)), now.UnixNano()}
 		require.NoError(t, next.Restore(t.Context()))
 		next.run()
 		next.comesToLag(before - loss)
