@@ -10,5 +10,6 @@
 | An open page of such a desktop offered "Move…", and a green "kept fresh" | Only its title heeded the error, and only once a call had failed | The whole page is old as soon as its site is silent. So are the rows of a list whose call has failed |
 | The Cancel dialog outlived the move's arrival | It never looked again | It says how the move has ended, and offers only to close. Closing by itself would pass a click to whatever lay beneath |
 | Drained nodes were offered unmarked | | They are marked |
+| A site that fell silent left no event | It cannot record that itself | Every leader renews a lease with every site, so it knows. One site records `site.silent` and `site.answers`: the next by name that answers. If all did, a city would have 99 of each |
 
-**Tests.** `TestTheConsoleShowsNothingAsLiveThatEventsHaveOvertaken` and `TestAnOperatorBootsARestartedSitesDesktopsWhileAnotherIsOff`.
+**Tests.** `TestTheConsoleShowsNothingAsLiveThatEventsHaveOvertaken`, `TestOneSiteRecordsThatAnotherIsSilent` and `TestAnOperatorBootsARestartedSitesDesktopsWhileAnotherIsOff`.

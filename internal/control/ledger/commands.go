@@ -26,6 +26,6 @@ var commands = wire.NewUnion(map[byte]any{
 	170: Trace{}, 171: Outrank{}, 172: Pursue{}, 173: Seek{},
 	180: OweMismatch{}, 181: MismatchDelivered{}, 182: LearnUsers{}, 183: UsersDelivered{}, 184: RetellUsers{}, 185: BarCredentials{},
 	195: SetDetours{},
-	200: EndSiteLease{}, 201: BoundSiteLeases{}, 202: WaiveSiteLease{}, 203: GiveUpCutover{}, 204: NoteHeeding{}, 205: SwitchedOff{},
+	200: EndSiteLease{}, 201: BoundSiteLeases{}, 202: WaiveSiteLease{}, 203: GiveUpCutover{}, 204: NoteHeeding{}, 205: SwitchedOff{}, 206: NoteSilence{},
 	234: CountLease{}, 235: NoteLessee{},
 })

@@ -88,7 +88,8 @@ type State struct {
 
 	LossProofs map[cluster.Site]cluster.Proof `cbor:",omitempty"` // of those of LostSites that have one
 
-	SiteLeases SiteLeases `cbor:",omitzero"`
+	SiteLeases SiteLeases     `cbor:",omitzero"`
+	Silent     []cluster.Site `cbor:",omitempty"` // see NoteSilence; replaced, never changed
 
 	Marks map[setting]mark `cbor:",omitempty"` // of the latest order for each
 

@@ -56,6 +56,7 @@ type Holder struct {
 	strangers map[cluster.Site][]cluster.Site // of each grantor; a site that has come to know another does not forget it
 	heeding   []cluster.Site                  // found since the last round, for the ledger
 	noting    bool
+	overdue   map[cluster.Site]int // for so many rounds of this node as the leader
 	behind    map[cluster.Site]bool
 
 	informed clock.Time // what Informed has found since the last round, since it is asked for each of a user's packets
@@ -98,6 +99,7 @@ func (h *Holder) ask() {
 	}
 	h.endWaiver()
 	h.noteHeeding()
+	h.noteSilences()
 	h.node.Loop.After(min(port.BackOff(r.at.Sub(h.started)), askEvery), h.ask)
 }
 
