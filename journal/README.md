@@ -808,6 +808,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [slow-link-never-exports](bugs/slow-link-never-exports.md) | An export over a slow link never finished |
 | [slow-port-drain-starves](bugs/slow-port-drain-starves.md) | One desktop that could not converge held up the drain of a slow port |
 | [slow-port-never-drained](bugs/slow-port-never-drained.md) | Desktops were never moved off a slow port |
+| [slow-port-test-race](bugs/slow-port-test-race.md) | A test of a slow port needed a passing moment |
 | [slow-reader-taken-for-outage](bugs/slow-reader-taken-for-outage.md) | A node that was slow to read lost the messages that waited for it |
 | [slow-receiver-does-not-answer](bugs/slow-receiver-does-not-answer.md) | On crowded cores, a virtual machine's move said that a node which was up "does not answer" |
 | [slow-removal-hands-over-memory](bugs/slow-removal-hands-over-memory.md) | A slow `user remove` let a newcomer have the leaver's memory |

@@ -42,8 +42,8 @@ An idle core shows no steal, so a host that slows every core alike is only found
 
 | Test | What was found |
 |---|---|
-| The audit | It now has process IDs of its own, and 20 cores. Its seed deals `starve` fourth, and it fails if a change to the deck loses that fault |
-| A fault at every step of a cutover | Three cores a cluster, where it uses two thirds of one |
+| The audit | It now has process IDs of its own, and 16 cores. Its seed deals `starve` fourth, and it fails if a change to the deck loses that fault |
+| A fault at every step of a cutover | 2.5 cores a cluster, where it uses two thirds of one |
 | The crowd | Eight cores, where it had 1.5 |
 | The slowest syncs, and the rolling restart | Four cores each, where they had 1.5 |
 | Waiting standbys | Explained below |

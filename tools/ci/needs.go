@@ -21,15 +21,15 @@ var (
 // A test's entry holds for each of its subtests that takes a turn. Lengths only decide the order.
 var needs = map[string]turn.Need{
 	// It excuses no stop that its own faults do not explain, and uses six cores.
-	audit: {Cores: 20, Length: 4 * time.Minute},
+	audit: {Cores: 16, Length: 4 * time.Minute},
 
 	// An emulated guest that is 80 ms away has little slack. Its move is rightly refused once it gets under half of a core.
 	"TestALinuxGuestMovesWithItsConsoleAndItsScreen": {Cores: 6, Length: 3 * time.Minute},
 	"TestAGuestsOwnServicesLastThroughTwentyMoves":   {Cores: 6, Length: 3 * time.Minute},
 
 	// These faults leave a freeze little slack.
-	"TestAFaultAtEveryStepOfACutover":                             {Cores: 3, Length: 45 * time.Second},
-	"TestSilentDropsAndOneWayCutsAtEachStage":                     {Cores: 3, Length: 45 * time.Second},
+	"TestAFaultAtEveryStepOfACutover":                             {Cores: 2.5, Length: 45 * time.Second},
+	"TestSilentDropsAndOneWayCutsAtEachStage":                     {Cores: 2.5, Length: 45 * time.Second},
 	"TestTheFreezeHoldsWithTheSlowestSyncsAndPathThatArePromised": {Cores: 4},
 	"TestTheFreezeHoldsThroughAFaultWithTheSlowestSyncsAndPath":   {Cores: 4},
 
@@ -38,13 +38,28 @@ var needs = map[string]turn.Need{
 	"TestAnUpgradeFromTheLastReleaseRebootsNoDesktop":       {Cores: 4},
 
 	// These are only long.
-	"./internal/guest/qemu":                                  {Length: 170 * time.Second},
-	"./internal/lab/network":                                 {Length: 70 * time.Second},
-	"./internal/storage/image/qcow2":                         {Length: 50 * time.Second},
-	"TestALinuxGuestOutlivesFaults":                          {Length: 180 * time.Second},
-	"TestTheConsole":                                         {Length: 110 * time.Second},
-	"TestAGuestReachesOnlyWhatItMayAndOnlyWhileItIsTheOwner": {Length: 100 * time.Second},
-	"TestTheNotesPageThroughOutages":                         {Length: 100 * time.Second},
+	"./internal/guest/qemu":                                       {Length: 170 * time.Second},
+	"./internal/lab/network":                                      {Length: 70 * time.Second},
+	"./internal/storage/image/qcow2":                              {Length: 50 * time.Second},
+	"TestALinuxGuestOutlivesFaults":                               {Length: 180 * time.Second},
+	"TestTheConsole":                                              {Length: 110 * time.Second},
+	"TestAGuestReachesOnlyWhatItMayAndOnlyWhileItIsTheOwner":      {Length: 100 * time.Second},
+	"TestTheNotesPageThroughOutages":                              {Length: 100 * time.Second},
+	"TestAConnectionThatNeverReachedALostSiteOutlivesTheDoubt":    {Length: time.Minute},
+	"TestADesktopIsNotRecoveredWithoutItsLayers":                  {Length: time.Minute},
+	"TestADiskThatNeverRestsIsRecoveredAsItWasAtOneMoment":        {Length: time.Minute},
+	"TestALostSitesDesktopsAreRecoveredFromTheirStandbys":         {Length: time.Minute},
+	"TestARecoveredDesktopIsNotGivenToItsUsersNamesake":           {Length: time.Minute},
+	"TestARecoveredDesktopWaitsForASecondCopyOfItsLayers":         {Length: time.Minute},
+	"TestARecoveryPassesOverCheckpointsThatHaveRotted":            {Length: time.Minute},
+	"TestConnectServesADesktopThatResumedInItsOldEpoch":           {Length: time.Minute},
+	"TestConnectServesADesktopThatResumedInItsOldEpochAndMovedOn": {Length: time.Minute},
+	"TestDeclaringASiteLostEndsTheDoubtAboutACutover":             {Length: time.Minute},
+	"TestForecastsMatchRealMovesOnAShapedLink":                    {Length: time.Minute},
+	"TestMovesArriveWhileANodeIsOffTheWAN":                        {Length: time.Minute},
+	"TestRedisClientsRunThroughTwentyMoves":                       {Length: time.Minute},
+	"TestTheNotesPageKeepsTheLastCopyThroughAReloadAndARecovery":  {Length: time.Minute},
+	"TestUsersAndTheirTokens":                                     {Length: time.Minute},
 }
 
 // clustersOf has the tests that start many clusters.

@@ -125,7 +125,11 @@ func TestANodeWithASlowPortSendsOneMoveAtATimeAndSlowly(t *testing.T) {
 	m.await(flows[1], func(s policy.Status) bool { return s.Known && s.Rate == 0 && flows[0].Status().Rate > 0 })
 	require.Less(t, flows[0].Status().Capacity, goodput(5))
 	m.links["a/2"].SetSlowPort(false)
-	m.await(flows[1], func(s policy.Status) bool { return s.Rate > 0 && s.Capacity == goodput(100) })
+	// While the first could fill the link, the second may rightly wait for it.
+	flows[0].Want(policy.Need{Class: policy.MoveClass, Bytes: mib / 16, Session: true}, time.Now())
+	m.await(flows[1], func(s policy.Status) bool {
+		return s.Rate > 0 && s.Capacity == goodput(100) && flows[0].Status().Rate > 0
+	})
 }
 
 func TestAMoveInsideASiteKeepsToWhatASlowPortHasToSpare(t *testing.T) {
