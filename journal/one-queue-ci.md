@@ -38,6 +38,22 @@ An idle core shows no steal, so a host that slows every core alike is only found
 
 **Checking one change.** `.ci/changed` follows imports. That selects nothing among the real clusters, since each runs the whole product. A map from coverage would be stale after every change, and nearly all tests cover the ledger and the cutover. So it runs the clusters of changed test files, and names what it leaves out.
 
+## The first whole run
+
+It began with an empty build cache, on 32 cores that other builds and tests kept partly busy. So its patience was set to two minutes, and it ran out. Everything passed, in 29 min 42 s.
+
+| Stage | Seconds | Core-seconds | What was then changed |
+|---|---|---|---|
+| Compile and link | 124 | 1,600 | |
+| Checks | 252 | 2,600 | The simulation's scripts ran one after another for 250 s, and so did the models' groups. They now run in four and five parts |
+| Timed | 818 | 8,000 | Fifteen tests of a minute were not listed, and some began last. The audit had 20 cores and a cutover's cluster 3, and they now have 16 and 2.5 |
+| Race | 319 | 4,300 | |
+| Units | 254 | 1,700 | With the race detector, two packages took 150 and 120 s, and the next 80. Those two now start with the stage |
+
+The timed stage is bound by the cores that it promises, and uses a third of them. That slack is on purpose. It passed here with 24 cores busy on average, which says that load alone is not what fails these tests. The host stole little that day, and no timer was over 72 ms late.
+
+Repeating found more than the whole run did: [two](bugs/stale-qemu-test-hangs.md) [tests](bugs/slow-port-test-race.md) that fail by chance. Twelve packages' external tests passed twenty times each, six at once on six cores.
+
 ## The eight tests that the review expected to fail
 
 | Test | What was found |

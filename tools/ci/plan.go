@@ -30,6 +30,9 @@ var (
 	// compiling are the packages whose external tests run the compiler, and judge no time.
 	compiling = []string{"./internal", "./packaging", spec}
 
+	// plodding are the packages that keep a core or two busy for minutes under the race detector.
+	plodding = []string{"./internal/lab/day", "./internal/control/consensus"}
+
 	// The scripts of tsc's projects have JSDoc types.
 	scripts = []string{"internal/guest/standin/apps/web", "internal/api/console"}
 
@@ -67,7 +70,7 @@ func (w workshop) everything(ctx context.Context, names []string) ([]stage, erro
 		{name: "checks", lanes: w.checks(without(gaining(t.long, t.plain), e2e))},
 		{name: "timed", lanes: append(w.timedPackages(timed), lane{w.timedClusters()})},
 		{name: "race", lanes: []lane{{w.raceClusters()}, {w.diskClusters()}}},
-		{name: "units", lanes: []lane{w.units(without(slices.Sorted(maps.Keys(t.long)), e2e))}},
+		{name: "units", lanes: w.units(without(slices.Sorted(maps.Keys(t.long)), e2e))},
 	}
 	if len(names) > 0 {
 		stages = slices.DeleteFunc(stages, func(s stage) bool { return !slices.Contains(names, s.name) })
@@ -159,19 +162,22 @@ func (w workshop) diskClusters() job {
 	return j
 }
 
-// units judge no time, but have real clocks and some real clusters, so each job has the machine to itself.
-func (w workshop) units(folders []string) lane {
+// units judge no time, but have real clocks and some real clusters, so the jobs that fill the machine take turns.
+func (w workshop) units(folders []string) []lane {
+	racing := func(name string, folders ...string) job {
+		j := goTest(name+" with the race detector", race, folders...)
+		j.command, j.maySkip = w.inMemory(j.command...), maySkipInRace
+		return j
+	}
 	readme := command("go", "test", "./...")
 	readme.command = w.inMemory(readme.command...)
-	racing := goTest("unit tests with the race detector", race, folders...)
-	racing.command, racing.maySkip = w.inMemory(racing.command...), maySkipInRace
 	storage := goTest("storage on the real disk", plain, "./internal/storage/...", "./internal/control/replica")
 	storage.command = apart(storage.command...)
-	jobs := lane{readme, racing, storage}
+	jobs := lane{readme, racing("unit tests", without(folders, plodding...)...), storage}
 	for i := range jobs {
 		jobs[i].need = wholeMachine
 	}
-	return jobs
+	return []lane{jobs, {racing("simulated days and replayed ledgers", plodding...)}}
 }
 
 func command(words ...string) job { return job{name: strings.Join(words, " "), command: words} }
