@@ -7,7 +7,7 @@
 **Cause.** There were two. The restored nodes dropped the datagrams of nodes that their roster lacked, so they never heard of the others. And the review ended at once, since the ledger knew of no other site, and adding one later began none.
 
 **Fix.** A node that has yet to hear from any other site's node that it knew at its start dials the address of an unknown datagram, and pulls the roster if a node of its cluster answers. The others need no change, since they have always sent it digests.
-A ledger that has desktops then asks each site that is new to it [for twins](twin-outlives-upgrade.md), and holds nothing meanwhile, so the stale copy is set aside. So is that of a desktop which the new site has erased, in whatever epoch: a tester showed that the stale copy has rebooted past that by then.
+A ledger that has desktops then asks each site that is new to it [for twins](twin-outlives-upgrade.md), and holds nothing meanwhile, so the stale copy is found. If it has booted by then, [an operator chooses](../twins.md), and otherwise it is set aside. So is that of a desktop which the new site has erased, in whatever epoch: a tester showed that the stale copy has rebooted past that by then.
 
 Having the others introduce themselves was rejected. They cannot tell a node that is silent from one that agrees with them, so all would have had to dial the first site for ever.
 

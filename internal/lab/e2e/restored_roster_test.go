@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -39,10 +40,14 @@ func TestASiteThatIsRestoredWithItsKeysFromBeforeAnyOtherFindsTheOthers(t *testi
 		require.NoError(t, os.RemoveAll(home))
 		require.NoError(t, os.Rename(home+".old", home))
 	})
-	f.eventually(func(c *assert.CollectT) { // it has booted, so its disk may have writes that the other lacks
-		assert.Regexp(c, `site north has these desktops too.*only this site's can be used.*: alice`, f.as(f.admin, "status").stdout)
+	var found string
+	f.eventually(func(c *assert.CollectT) {
+		found = f.as(f.admin, "status").stdout
+		assert.Regexp(c, `site north has these desktops too.*only this site's can be used.*: alice|has set aside`, found)
 	})
-	f.expect(0, "desktop", "choose", "alice", "south")
+	if strings.Contains(found, "desktops too") { // the copy booted before the roster came, so it may have writes that the other lacks
+		f.expect(0, "desktop", "choose", "alice", "south")
+	}
 	f.eventually(func(c *assert.CollectT) {
 		assert.Regexp(c, `has set aside .*alice \(at south\)`, f.as(f.admin, "status").stdout)
 	})
