@@ -8,4 +8,6 @@
 
 **Fix.** The transport goes [through a third node](../detours.md), and the node that has the fault tells its ledger, for an alarm.
 
+**Later.** A random seed with a cut that no detour mends hit a source that was both host and leader, just before RELEASE. Only the leader asked for the verdict, so the desktop stayed paused for as long as the cut. The desktop's replicas now ask too, a second later. `TestAVerdictIsFetchedThoughTheSourcesLeaderIsOffTheWAN` checks that.
+
 **Test.** `TestMovesArriveWhileANodeIsOffTheWAN` and `TestMovesArriveWhileTwoNodesHaveLostEachOther` on real nodes, and the simulation's rounds under a partial cut.

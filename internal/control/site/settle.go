@@ -32,8 +32,13 @@ func (e *task) settle(leading bool) {
 		s.hurried = a.Index < e.agent.joined && (a.From.Node == e.agent.cfg.Self.Node || a.To == e.agent.cfg.Self.Node)
 	}
 	id := handoff.ID{Desktop: e.name, Epoch: a.Epoch}
-	switch {
-	case !leading && !s.hurried:
+	// The source's other replicas ask too, a little later, since the leader may be the one node that has lost its way there.
+	seconds := !a.Inbound() && !e.agent.ledger.Stranded(e.record) && slices.Contains(e.record.Replicas, e.agent.cfg.Self)
+	switch late := s.due.Add(handoff.SettleAfter / 2); {
+	case !leading && !s.hurried && !seconds:
+		return
+	case !leading && !s.hurried && e.agent.now() < late:
+		e.alarm.By(late)
 		return
 	case e.agent.now() < s.due && !s.hurried && !a.Revoked && !e.record.Revoked:
 		e.alarm.By(s.due)
