@@ -24,7 +24,10 @@ So each argument was checked against the code by a model that had not written it
 So the manual allows the unannounced one only while the others are sound.
 
 **Operators' credentials.** The bug's row also said that any restore of an only site revives them, which its argument does not cover. They are revoked in the roster, which lies beside the keys. `node backup` leaves that out and `node restore` leaves it alone, so neither revives one.
-A snapshot of a whole machine does take the roster back, and the guarantees still say so.
+A snapshot may take the roster back, so `node restore --in-place` marks the folder of the keys too, and an only site then holds every order until somebody at its machines answers for a credential.
+
+**All of several sites.** The same bug's file said that a restore of every site revives tokens. That is so even if each restore is announced, and no argument covers it: any site's answer to the review counts as remembering, though that site knows that it was restored too.
+It is not fixed. A site could count only answers from an [era](outliving-a-restart.md) that it has on record, but eras are exchanged only with witnesses and after restarts. The promise of revocation excludes the case in so many words.
 
 ## How a restore is announced
 

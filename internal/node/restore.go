@@ -66,6 +66,7 @@ func Restore(ctx context.Context, cfg config.Node, r io.Reader) error {
 }
 
 // AnnounceRestore marks a data folder that has been put back by other means, such as a snapshot of its volume.
+// That may have had the roster too, so it also marks the folder of the keys.
 func AnnounceRestore(cfg config.Node) error {
 	lock, err := lockDataFolder(cfg.DataDir)
 	if err != nil {
@@ -73,6 +74,9 @@ func AnnounceRestore(cfg config.Node) error {
 	}
 	defer lock.Close()
 	if err := announce(cfg, cfg.DataDir, cfg.DataDir); err != nil {
+		return err
+	}
+	if err := copies.SpoilImprint(vfs.OS, cfg.Identity); err != nil {
 		return err
 	}
 	return handOver(cfg, lock, cfg.DataDir)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
+	"github.com/driftdesk/driftdesk/internal/control/copies"
 	"github.com/driftdesk/driftdesk/internal/net/config"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/storage/mark"
@@ -97,4 +98,6 @@ func TestASnapshotIsAnnouncedInPlace(t *testing.T) {
 	require.ErrorContains(t, AnnounceRestore(nodes[1]), "has no ledger")
 	require.NoError(t, AnnounceRestore(nodes[0]))
 	requireAnnounced(t, nodes[0])
+	has, fits := copies.Imprinted(vfs.OS, nodes[0].Identity)
+	require.True(t, has && !fits, "the roster may have gone back too")
 }

@@ -49,6 +49,11 @@ func Imprint(fs vfs.FS, dir string) error {
 	return cmp.Or(mark.WriteImprint(f), f.Sync())
 }
 
+// SpoilImprint gives a folder an imprint that fits no file. It blocks.
+func SpoilImprint(fs vfs.FS, dir string) error {
+	return vfs.WriteFile(fs, path.Join(dir, imprintFile), mark.Imprint{File: math.MaxUint64, At: time.Unix(0, 0)}.Append(nil))
+}
+
 // MarkRestored makes each desktop's folder in a data folder count as a copy, until the ledger has listed it again. It blocks.
 func MarkRestored(fs vfs.FS, dataDir string) error {
 	desktops := path.Join(dataDir, desktopsFolder)
@@ -58,7 +63,7 @@ func MarkRestored(fs vfs.FS, dataDir string) error {
 	}
 	for _, folder := range folders {
 		if _, listing := fs.List(path.Join(desktops, folder)); err == nil && !errors.Is(listing, syscall.ENOTDIR) {
-			err = vfs.WriteFile(fs, path.Join(desktops, folder, imprintFile), mark.Imprint{File: math.MaxUint64, At: time.Unix(0, 0)}.Append(nil))
+			err = SpoilImprint(fs, path.Join(desktops, folder))
 		}
 	}
 	return err
