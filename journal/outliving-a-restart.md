@@ -44,6 +44,8 @@ The far listeners were the next two sites by name, so a power cut could wait for
 | No other site answers | Stays. Nothing tells it from a restore |
 | One node of three stays off, while other sites answer | Stays, see below |
 
+On real daemons, with the power off for 20 s and one run each on shared cores, users were out for 23 s with a move pending to a silent site, and for 23 s beside a silent third site, whether two nodes restarted or all three. Before, they were out until that site returned.
+
 **The only witness** costs no message. I first had each leader hail the others every 2 s, on the wrong guess that nothing else was regular. That took an idle link from about 70 to 156 bytes a second for each standby, and a test refused it. The renewals of leases come every 5 s, and serve as well.
 If the witness falls silent before the third site is back, moves wait for it or for an operator, and nothing stops.
 The model fails without the rule that only a later serial ends the arrangement, which my first design lacked: the rule that existed looked at the set of sites, and that does not change.
