@@ -81,8 +81,20 @@ A rehearsal is the same code at the same priority, with a rest after each GiB, s
 
 | Freeze over 40 ms, median and longest | 7abad894 | Now |
 |---|---|---|
-| 256 MiB, 24 moves | 88, 96 ms | 68, 75 ms |
+| 256 MiB, three runs of 24 moves each, in turn | 88, 96; 105, 120; 111, 126 ms | 68, 75; 70, 115; 71, 83 ms |
 | A full 8 GiB, 5 moves | 71, 73 ms, all unverified | 162, 188 ms |
+| Two such at once on the same eight cores, 8 moves | Not run | 184, **261** ms, with one pause abandoned |
+
+Those ran at a load of 30 to 95 on the machine's other cores, which share the memory's bandwidth. A later run of ten moves, at a load of up to 420, was cut off after five minutes and left no figures.
+
+### What went wrong afterwards
+
+While another test suite had the same eight cores, rehearsals of 8 GiB took 220 to 700 ms. Three moves were refused after their minute, and three arrived. That is the rule at work, but many readings were just what two cores take.
+A starved daemon [narrows](../docs/overload.md) to a quarter of its processors, and rehearsals that fill those could keep it starved. The log did not say whether that had happened. It does now, and a large move holds its daemon wide from its first rehearsal.
+
+`doctor` first said 6.5 GiB for eight cores. Its passes took 3 ms, much of it in waking cores. With passes eight times as long it says 9 to 12 GiB, 4 to 6 for four cores and about 2 for one, on the busy machine.
+
+Swap was not tried, since the machine has none. A test fills a page after the pass instead, which the count finds in the same way.
 
 ### The seal
 
