@@ -52,7 +52,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [busy-freeze](busy-freeze.md) | Why fast writers would not cut over on a busy machine |
 | [cutover-model](cutover-model.md) | The formal model of the cutover, and three flaws that it found |
 | [pairs](pairs.md) | Keeping the freeze short in a move onto two replicas |
-| [checking-memory](checking-memory.md) | Fingerprints in the pause, and who remembers an unverified move |
+| [checking-memory](checking-memory.md) | Reading 8 GiB in a pause, the seal, and who remembers an unverified move |
 
 ## Ownership and the control plane
 
@@ -69,6 +69,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [dead-connections](dead-connections.md) | Noticing that a connection between nodes is dead |
 | [cutting-the-control-plane](cutting-the-control-plane.md) | Cutting the control plane by subject |
 | [outbox](outbox.md) | One outbox |
+| [old-ledgers](old-ledgers.md) | A ledger two versions behind only replays and upgrades |
 | [pinned-replay](pinned-replay.md) | Keeping old ledgers' replay fixed |
 | [vouching](vouching.md) | Confirming a lease without one's own clock |
 
@@ -104,9 +105,14 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [signed-losses](signed-losses.md) | Who may say that a site is lost |
 | [whole-copies](whole-copies.md) | A copy as its blocks, its checkpoint and its layers |
 | [lineage](lineage.md) | Telling a copy of the past from one that a restore undid |
+| [without-proof](without-proof.md) | What a node does with a mere sign of a restore |
+| [twins](twins.md) | Why a desktop that restores have left at two sites waits for an operator |
 | [layer-copies](layer-copies.md) | Who knows where the layers are |
 | [witnesses](witnesses.md) | Whom a restarted site must ask |
 | [site-lease](site-lease.md) | Stopping a site that is declared lost, and the lease's length |
+| [week-long-lease](week-long-lease.md) | Working on for seven days with no WAN, and recovery under that lease |
+| [outliving-a-restart](outliving-a-restart.md) | Whose word a restarted site may take, and which waits after a power cut can end |
+| [assumptions](assumptions.md) | Eight bugs that no design removes, checked again |
 | [logbooks](logbooks.md) | Telling disks that went back from a power cut |
 
 ## Storage
@@ -145,6 +151,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [restored-access](restored-access.md) | Who may get in while a site cannot tell a restore from a power cut |
 | [user-records](user-records.md) | A record of each user |
 | [user-generations](user-generations.md) | Telling a leaver from a newcomer of the same name |
+| [revoking-behind-a-cut](revoking-behind-a-cut.md) | How a site that is cut off refuses a credential without a signer |
 | [signed-calls](signed-calls.md) | Keeping tokens from nodes |
 | [guest-flows](guest-flows.md) | A guest's outward connections through a move |
 
@@ -209,10 +216,12 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [sweeps](sweeps.md) | Varying the rush hour's assumptions |
 | [northlake](northlake.md) | A whole city's sites on one machine |
 | [separate-machines](separate-machines.md) | Driving a cluster on other machines |
+| [where-the-time-goes](where-the-time-goes.md) | A whole rush beside its limit: the phases, the machines and the tail |
 | [calendars-on-real-nodes](calendars-on-real-nodes.md) | Playing a calendar on real nodes |
 | [calendars](calendars.md) | Calendars |
 | [month-simulator](month-simulator.md) | Simulating a month |
 | [quick-ci](quick-ci.md) | A quick CI |
+| [one-queue-ci](one-queue-ci.md) | One queue for the tests that judge time |
 
 ## Older names
 
@@ -241,6 +250,8 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [accept-error-ends-daemon](bugs/accept-error-ends-daemon.md) | One failure to accept ended `disk serve`, a daemon or a guest |
 | [added-site-hides-lost-majority](bugs/added-site-hides-lost-majority.md) | A site that was added during a cut hid that the lost sites keep each other running |
 | [added-site-keeps-lost-one-running](bugs/added-site-keeps-lost-one-running.md) | A site that is added during a cut keeps a lost one running |
+| [admin-connect-leaves-no-event](bugs/admin-connect-leaves-no-event.md) | An admin could use or copy anybody's desktop, and no event said so |
+| [admin-connect-takes-desktop](bugs/admin-connect-takes-desktop.md) | An admin's `connect` pulled a desktop away from its user |
 | [ailing-replica-left-out](bugs/ailing-replica-left-out.md) | A move went onto two replicas, though the third needed only a moment |
 | [alarm-advises-useless-recover](bugs/alarm-advises-useless-recover.md) | An alarm advised a recovery that could not help |
 | [alarm-claims-a-reboot](bugs/alarm-claims-a-reboot.md) | An alarm said that a desktop with wrong memory had been rebooted, when it had not |
@@ -262,8 +273,10 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [backup-mixes-two-stores](bugs/backup-mixes-two-stores.md) | A backup that was copied over a replica could mix two stores |
 | [backup-runbook-mixes-stores](bugs/backup-runbook-mixes-stores.md) | The runbook unpacked a backup over the old files |
 | [boot-crowd-stalls-disks](bugs/boot-crowd-stalls-disks.md) | Running desktops waited for their disks while many others booted |
+| [boot-loop-shown-running](bugs/boot-loop-shown-running.md) | A guest that reset without end was shown as running |
 | [both-leaders-off-wan](bugs/both-leaders-off-wan.md) | Two nodes that have both lost their WAN do not reach each other |
 | [brief-eio-reboots-desktop](bugs/brief-eio-reboots-desktop.md) | Six seconds of I/O errors at the host rebooted its desktop |
+| [broken-log-pipe-kills-daemon](bugs/broken-log-pipe-kills-daemon.md) | A daemon died when the reader of its log ended |
 | [broken-move-retried-without-limit](bugs/broken-move-retried-without-limit.md) | A move that always broke was retried for ever |
 | [bulk-create-gives-desktop-away](bugs/bulk-create-gives-desktop-away.md) | `bulk-create` gave a leaver's desktop to a newcomer |
 | [bulk-create-misses-lost-name](bugs/bulk-create-misses-lost-name.md) | `bulk-create` half did a sheet that named a lost desktop |
@@ -272,6 +285,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [busy-vm-stopped-by-move](bugs/busy-vm-stopped-by-move.md) | A move kept stopping a virtual machine whose disk was busy |
 | [call-signed-for-a-witness](bugs/call-signed-for-a-witness.md) | A call was signed for each node that its client only asked about another |
 | [cancelled-dials-cause-detour](bugs/cancelled-dials-cause-detour.md) | Cancelled dials sent a healthy path on a detour |
+| [cancelled-move-listed-superseded](bugs/cancelled-move-listed-superseded.md) | A cancelled move was listed as superseded |
 | [cancelled-move-pins-standby](bugs/cancelled-move-pins-standby.md) | The standby of a cancelled move does not give way to a full disk |
 | [cancelled-move-returns-after-rescue](bugs/cancelled-move-returns-after-rescue.md) | A move that had given way to a rescue could not be cancelled |
 | [cancelled-upload-outlives-desktop](bugs/cancelled-upload-outlives-desktop.md) | A cancelled upload went on for most of a minute |
@@ -312,8 +326,10 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [console-misleads-about-orders](bugs/console-misleads-about-orders.md) | The console misled about moves, drains and forecasts |
 | [console-pastes-interleave](bugs/console-pastes-interleave.md) | A paste into a console was mixed with the next one |
 | [console-shows-old-as-current](bugs/console-shows-old-as-current.md) | The console showed what it did not know |
+| [console-shows-overtaken-as-live](bugs/console-shows-overtaken-as-live.md) | The console showed as live what events had overtaken |
 | [console-sticks-to-cut-off-node](bugs/console-sticks-to-cut-off-node.md) | The web console stayed with a node that had no quorum |
 | [console-wakes-no-guest](bugs/console-wakes-no-guest.md) | Typing at the console of a suspended guest got no answer |
+| [core-dump-holds-guest-memory](bugs/core-dump-holds-guest-memory.md) | A core dump held the user's memory |
 | [create-crowd-crashes-daemons](bugs/create-crowd-crashes-daemons.md) | A crowd of creates used up the machine's threads |
 | [create-sticks-to-cut-off-node](bugs/create-sticks-to-cut-off-node.md) | `desktop create` kept asking a node that had no quorum |
 | [cut-off-signer-says-revoked](bugs/cut-off-signer-says-revoked.md) | A signer that was cut off said "revoked" of a credential that still worked |
@@ -326,6 +342,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [damaged-standby-folder-stays](bugs/damaged-standby-folder-stays.md) | A folder that nothing needed could stay on a node |
 | [datagram-replayed-after-restart](bugs/datagram-replayed-after-restart.md) | A recorded datagram is accepted once more after a restart |
 | [dead-client-blocks-console](bugs/dead-client-blocks-console.md) | A client that died in a paste blocked the console |
+| [dead-leader-understates-reboot](bugs/dead-leader-understates-reboot.md) | A dead leader's desktops had their stop listed too short |
 | [dead-site-holds-uplink](bugs/dead-site-holds-uplink.md) | Moves to a dead site took the uplink |
 | [dead-site-keeps-client](bugs/dead-site-keeps-client.md) | `connect` took ten seconds to leave a site that had died |
 | [dead-sockets-block-each-other](bugs/dead-sockets-block-each-other.md) | Commands that started together failed to replace their dead sockets |
@@ -393,6 +410,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [expel-counts-lost-nodes](bugs/expel-counts-lost-nodes.md) | `roster expel` waited for nodes that were lost |
 | [expel-ignores-set-aside-disk](bugs/expel-ignores-set-aside-disk.md) | The last step of a removal locked out a node that was not empty |
 | [expelled-node-gets-credentials](bugs/expelled-node-gets-credentials.md) | Nodes passed tokens to an expelled node's keys |
+| [expelled-node-keeps-memory](bugs/expelled-node-keeps-memory.md) | An expelled node kept a paused process, with its user's memory |
 | [expired-admin-keeps-disk](bugs/expired-admin-keeps-disk.md) | An expired admin went on using a disk |
 | [expiry-by-node-clock](bugs/expiry-by-node-clock.md) | A node whose clock was behind took expired tokens |
 | [export-ignores-uplink](bugs/export-ignores-uplink.md) | An export ignores the uplink's schedule |
@@ -480,6 +498,8 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [keep-6m-is-minutes](bugs/keep-6m-is-minutes.md) | `--keep 6m` erased a disk after six minutes |
 | [keep-mine-drops-last-copy](bugs/keep-mine-drops-last-copy.md) | Keep mine and a reload dropped the last copy |
 | [keeper-out-of-reach](bugs/keeper-out-of-reach.md) | A move failed with a false cause if only its standby's keeper was out of reach |
+| [kept-out-user-told-unreachable](bugs/kept-out-user-told-unreachable.md) | A user who was kept out was told that the cluster could not be reached |
+| [keys-inside-data-folder](bugs/keys-inside-data-folder.md) | `init` put the keys inside the data folder |
 | [killed-host-reboot-too-short](bugs/killed-host-reboot-too-short.md) | An outage of 15 s was recorded as a reboot of 41 ms |
 | [kv-multi-runs-at-once](bugs/kv-multi-runs-at-once.md) | A write in a discarded transaction took effect |
 | [kvm-unguarded](bugs/kvm-unguarded.md) | Nothing stopped a move between accelerators |
@@ -580,6 +600,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [not-restored-believed](bugs/not-restored-believed.md) | A wrong `--not-restored` let a stale copy run for good |
 | [not-restored-ignores-copies](bugs/not-restored-ignores-copies.md) | `--not-restored` was believed by a site that had seen its disks to be copies |
 | [notes-doubled-in-composition](bugs/notes-doubled-in-composition.md) | An input method's draft stayed in the notes |
+| [notes-lose-last-copy](bugs/notes-lose-last-copy.md) | The notes page saved half an edit, and let last copies go |
 | [notes-lost-after-recovery](bugs/notes-lost-after-recovery.md) | A recovered desktop replaced the last copy of its notes |
 | [notes-tab-forgets](bugs/notes-tab-forgets.md) | A tab gave up the last copy once it could not place it |
 | [odd-file-in-aside-breaks-status](bugs/odd-file-in-aside-breaks-status.md) | A file in `aside` whose name was not UTF-8 broke `status` |
@@ -602,6 +623,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [out-of-reach-lists-healthy](bugs/out-of-reach-lists-healthy.md) | A search listed desktops at a dead site that had left it |
 | [outage-makes-user-a-newcomer](bugs/outage-makes-user-a-newcomer.md) | A user whose site was down was taken for a newcomer |
 | [outage-revives-leavers-token](bugs/outage-revives-leavers-token.md) | A silent site let a leaver's token into a newcomer's desktop |
+| [outage-shown-as-queue](bugs/outage-shown-as-queue.md) | A move showed its destination's outage as a queue, and long after its end |
 | [outage-splits-tokenless-user](bugs/outage-splits-tokenless-user.md) | A user with no live token was taken for a newcomer while their site was down |
 | [outlived-ledger-disowns-desktops](bugs/outlived-ledger-disowns-desktops.md) | A forced ledger that later gave way had disowned live desktops |
 | [outward-answer-cut-by-reset](bugs/outward-answer-cut-by-reset.md) | A reset destroyed the answer that came before it |
@@ -786,6 +808,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [slow-link-never-exports](bugs/slow-link-never-exports.md) | An export over a slow link never finished |
 | [slow-port-drain-starves](bugs/slow-port-drain-starves.md) | One desktop that could not converge held up the drain of a slow port |
 | [slow-port-never-drained](bugs/slow-port-never-drained.md) | Desktops were never moved off a slow port |
+| [slow-port-test-race](bugs/slow-port-test-race.md) | A test of a slow port needed a passing moment |
 | [slow-reader-taken-for-outage](bugs/slow-reader-taken-for-outage.md) | A node that was slow to read lost the messages that waited for it |
 | [slow-receiver-does-not-answer](bugs/slow-receiver-does-not-answer.md) | On crowded cores, a virtual machine's move said that a node which was up "does not answer" |
 | [slow-removal-hands-over-memory](bugs/slow-removal-hands-over-memory.md) | A slow `user remove` let a newcomer have the leaver's memory |
@@ -801,6 +824,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [stale-caps-lock-capitalises-accents](bugs/stale-caps-lock-capitalises-accents.md) | A stale Caps Lock made capitals of accented letters |
 | [stale-node-takes-site](bugs/stale-node-takes-site.md) | A recovery on a long-absent node replaced a healthy site's ledger |
 | [stale-qemu-computes](bugs/stale-qemu-computes.md) | A stale QEMU computed past its lease |
+| [stale-qemu-test-hangs](bugs/stale-qemu-test-hangs.md) | A test of a stale QEMU waited for a zombie to stop |
 | [stalled-host-overstates-freeze](bugs/stalled-host-overstates-freeze.md) | A move's reported freeze can be too long by a stall of its new host |
 | [stalled-save-blocks-moves](bugs/stalled-save-blocks-moves.md) | One ill-timed pause left a guest that could never move |
 | [standby-lacks-private-layer](bugs/standby-lacks-private-layer.md) | A standby had three checkpoints and one copy of its layer |
@@ -855,6 +879,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [typed-connection-reset-late](bugs/typed-connection-reset-late.md) | A connection with input waiting was reset late after the guest's restart |
 | [udp-blocked-node-shuts-site](bugs/udp-blocked-node-shuts-site.md) | One node that gets TCP and no UDP keeps moves out of its site |
 | [uefi-disk-shown-running](bugs/uefi-disk-shown-running.md) | A disk that only UEFI boots hung, and was listed as running |
+| [unused-fork-restarts-daemon](bugs/unused-fork-restarts-daemon.md) | Two orders to recover one site ended a daemon |
 | [unix-socket-never-reset](bugs/unix-socket-never-reset.md) | A failed connection on a unix socket ended cleanly |
 | [unix-upload-hangs](bugs/unix-upload-hangs.md) | An upload through a unix socket hung if its client had a small send buffer |
 | [unknown-site-outlives-those-that-are-off](bugs/unknown-site-outlives-those-that-are-off.md) | A lost site goes on though a site that it does not know is on |
@@ -888,6 +913,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [waived-site-confirms-lost-assign](bugs/waived-site-confirms-lost-assign.md) | A site whose lease is waived confirms a change of user that its loss undoes |
 | [waiver-never-ends](bugs/waiver-never-ends.md) | A waiver of the lease between sites never ended at the site with the longer lease |
 | [wake-asks-once](bugs/wake-asks-once.md) | A connection that came during a shutdown never started the guest |
+| [wan-cut-breaks-guest-clock](bugs/wan-cut-breaks-guest-clock.md) | A long pause left a guest's clock behind, and its timers crawling |
 | [wiped-source-keeps-checkpoint](bugs/wiped-source-keeps-checkpoint.md) | A source whose replica was wiped offered an empty disk as a checkpoint |
 | [witnesses-change-while-off](bugs/witnesses-change-while-off.md) | A site whose witnesses changed while it was off waited for every site |
 | [witnesses-let-deletion-run-out](bugs/witnesses-let-deletion-run-out.md) | Witnesses let a deletion from a backup run out |

@@ -109,6 +109,42 @@ paths:
             application/json:
               schema:
                 $ref: '#/components/schemas/driftdesk.v1.CancelMoveResponse'
+  /driftdesk.v1.DriftdeskService/ChooseCopy:
+    post:
+      tags:
+        - driftdesk.v1.DriftdeskService
+      summary: ChooseCopy
+      description: Says which copy goes on, of a desktop that restores have left at two sites. The other's disk is set aside.
+      operationId: driftdesk.v1.DriftdeskService.ChooseCopy
+      parameters:
+        - name: Connect-Protocol-Version
+          in: header
+          required: true
+          schema:
+            $ref: '#/components/schemas/connect-protocol-version'
+        - name: Connect-Timeout-Ms
+          in: header
+          schema:
+            $ref: '#/components/schemas/connect-timeout-header'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/driftdesk.v1.ChooseCopyRequest'
+        required: true
+      responses:
+        default:
+          description: Error
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/connect.error'
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/driftdesk.v1.ChooseCopyResponse'
   /driftdesk.v1.DriftdeskService/CloneSnapshot:
     post:
       tags:
@@ -145,6 +181,78 @@ paths:
             application/json:
               schema:
                 $ref: '#/components/schemas/driftdesk.v1.CloneSnapshotResponse'
+  /driftdesk.v1.DriftdeskService/ConfirmRestore:
+    post:
+      tags:
+        - driftdesk.v1.DriftdeskService
+      summary: ConfirmRestore
+      description: Says whether a site that has suspended its tokens was restored, which ends them, or was not, which lets them work again.
+      operationId: driftdesk.v1.DriftdeskService.ConfirmRestore
+      parameters:
+        - name: Connect-Protocol-Version
+          in: header
+          required: true
+          schema:
+            $ref: '#/components/schemas/connect-protocol-version'
+        - name: Connect-Timeout-Ms
+          in: header
+          schema:
+            $ref: '#/components/schemas/connect-timeout-header'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/driftdesk.v1.ConfirmRestoreRequest'
+        required: true
+      responses:
+        default:
+          description: Error
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/connect.error'
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/driftdesk.v1.ConfirmRestoreResponse'
+  /driftdesk.v1.DriftdeskService/CopyCheckpoint:
+    post:
+      tags:
+        - driftdesk.v1.DriftdeskService
+      summary: CopyCheckpoint
+      description: Makes a private image of a checkpoint, which stays as it is. The caller creates the copy on that image, and then removes the image's name.
+      operationId: driftdesk.v1.DriftdeskService.CopyCheckpoint
+      parameters:
+        - name: Connect-Protocol-Version
+          in: header
+          required: true
+          schema:
+            $ref: '#/components/schemas/connect-protocol-version'
+        - name: Connect-Timeout-Ms
+          in: header
+          schema:
+            $ref: '#/components/schemas/connect-timeout-header'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/driftdesk.v1.CopyCheckpointRequest'
+        required: true
+      responses:
+        default:
+          description: Error
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/connect.error'
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/driftdesk.v1.CopyCheckpointResponse'
   /driftdesk.v1.DriftdeskService/CreateDesktop:
     post:
       tags:
@@ -508,42 +616,6 @@ paths:
             application/json:
               schema:
                 $ref: '#/components/schemas/driftdesk.v1.ForecastMoveResponse'
-  /driftdesk.v1.DriftdeskService/GetCapabilities:
-    post:
-      tags:
-        - driftdesk.v1.DriftdeskService
-      summary: GetCapabilities
-      description: Says what an upgrade that is under way still holds back.
-      operationId: driftdesk.v1.DriftdeskService.GetCapabilities
-      parameters:
-        - name: Connect-Protocol-Version
-          in: header
-          required: true
-          schema:
-            $ref: '#/components/schemas/connect-protocol-version'
-        - name: Connect-Timeout-Ms
-          in: header
-          schema:
-            $ref: '#/components/schemas/connect-timeout-header'
-      requestBody:
-        content:
-          application/json:
-            schema:
-              $ref: '#/components/schemas/driftdesk.v1.GetCapabilitiesRequest'
-        required: true
-      responses:
-        default:
-          description: Error
-          content:
-            application/json:
-              schema:
-                $ref: '#/components/schemas/connect.error'
-        "200":
-          description: Success
-          content:
-            application/json:
-              schema:
-                $ref: '#/components/schemas/driftdesk.v1.GetCapabilitiesResponse'
   /driftdesk.v1.DriftdeskService/GetDesktop:
     post:
       tags:
@@ -687,6 +759,7 @@ paths:
             application/json:
               schema:
                 $ref: '#/components/schemas/driftdesk.v1.GetRevisionResponse'
+  /driftdesk.v1.DriftdeskService/HoldName: {}
   /driftdesk.v1.DriftdeskService/ImportImage: {}
   /driftdesk.v1.DriftdeskService/InspectImage:
     post:
@@ -1297,42 +1370,6 @@ paths:
             application/json:
               schema:
                 $ref: '#/components/schemas/driftdesk.v1.ListMovesResponse'
-  /driftdesk.v1.DriftdeskService/ListOwnDesktops:
-    post:
-      tags:
-        - driftdesk.v1.DriftdeskService
-      summary: ListOwnDesktops
-      description: Lists the desktops that a user's token opens, or fails with PERMISSION_DENIED if there are none.
-      operationId: driftdesk.v1.DriftdeskService.ListOwnDesktops
-      parameters:
-        - name: Connect-Protocol-Version
-          in: header
-          required: true
-          schema:
-            $ref: '#/components/schemas/connect-protocol-version'
-        - name: Connect-Timeout-Ms
-          in: header
-          schema:
-            $ref: '#/components/schemas/connect-timeout-header'
-      requestBody:
-        content:
-          application/json:
-            schema:
-              $ref: '#/components/schemas/driftdesk.v1.ListOwnDesktopsRequest'
-        required: true
-      responses:
-        default:
-          description: Error
-          content:
-            application/json:
-              schema:
-                $ref: '#/components/schemas/connect.error'
-        "200":
-          description: Success
-          content:
-            application/json:
-              schema:
-                $ref: '#/components/schemas/driftdesk.v1.ListOwnDesktopsResponse'
   /driftdesk.v1.DriftdeskService/ListSightings:
     post:
       tags:
@@ -1623,6 +1660,42 @@ paths:
             application/json:
               schema:
                 $ref: '#/components/schemas/driftdesk.v1.PinDesktopResponse'
+  /driftdesk.v1.DriftdeskService/PlanCopy:
+    post:
+      tags:
+        - driftdesk.v1.DriftdeskService
+      summary: PlanCopy
+      description: Finds the checkpoints from which a desktop of a silent or lost site could be copied, and refuses a copy that could not be made now.
+      operationId: driftdesk.v1.DriftdeskService.PlanCopy
+      parameters:
+        - name: Connect-Protocol-Version
+          in: header
+          required: true
+          schema:
+            $ref: '#/components/schemas/connect-protocol-version'
+        - name: Connect-Timeout-Ms
+          in: header
+          schema:
+            $ref: '#/components/schemas/connect-timeout-header'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/driftdesk.v1.PlanCopyRequest'
+        required: true
+      responses:
+        default:
+          description: Error
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/connect.error'
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/driftdesk.v1.PlanCopyResponse'
   /driftdesk.v1.DriftdeskService/PrepareMove:
     post:
       tags:
@@ -2134,7 +2207,7 @@ paths:
       tags:
         - driftdesk.v1.DriftdeskService
       summary: RestoreDesktop
-      description: Brings a deleted desktop back, stopped. Its user's live tokens open it, as after AssignDesktop.
+      description: Brings a deleted desktop back, stopped. The tokens of its user's other desktops open it. If that name has a new user by now, it is nobody's.
       operationId: driftdesk.v1.DriftdeskService.RestoreDesktop
       parameters:
         - name: Connect-Protocol-Version
@@ -2381,42 +2454,6 @@ paths:
             application/json:
               schema:
                 $ref: '#/components/schemas/driftdesk.v1.SetHardwareResponse'
-  /driftdesk.v1.DriftdeskService/SetProvider:
-    post:
-      tags:
-        - driftdesk.v1.DriftdeskService
-      summary: SetProvider
-      description: Sets the OpenID Connect provider at which people sign in.
-      operationId: driftdesk.v1.DriftdeskService.SetProvider
-      parameters:
-        - name: Connect-Protocol-Version
-          in: header
-          required: true
-          schema:
-            $ref: '#/components/schemas/connect-protocol-version'
-        - name: Connect-Timeout-Ms
-          in: header
-          schema:
-            $ref: '#/components/schemas/connect-timeout-header'
-      requestBody:
-        content:
-          application/json:
-            schema:
-              $ref: '#/components/schemas/driftdesk.v1.SetProviderRequest'
-        required: true
-      responses:
-        default:
-          description: Error
-          content:
-            application/json:
-              schema:
-                $ref: '#/components/schemas/connect.error'
-        "200":
-          description: Success
-          content:
-            application/json:
-              schema:
-                $ref: '#/components/schemas/driftdesk.v1.SetProviderResponse'
   /driftdesk.v1.DriftdeskService/SetUplink:
     post:
       tags:
@@ -2453,42 +2490,6 @@ paths:
             application/json:
               schema:
                 $ref: '#/components/schemas/driftdesk.v1.SetUplinkResponse'
-  /driftdesk.v1.DriftdeskService/SignIn:
-    post:
-      tags:
-        - driftdesk.v1.DriftdeskService
-      summary: SignIn
-      description: For a signed call that comes with the provider's ID tokens.
-      operationId: driftdesk.v1.DriftdeskService.SignIn
-      parameters:
-        - name: Connect-Protocol-Version
-          in: header
-          required: true
-          schema:
-            $ref: '#/components/schemas/connect-protocol-version'
-        - name: Connect-Timeout-Ms
-          in: header
-          schema:
-            $ref: '#/components/schemas/connect-timeout-header'
-      requestBody:
-        content:
-          application/json:
-            schema:
-              $ref: '#/components/schemas/driftdesk.v1.SignInRequest'
-        required: true
-      responses:
-        default:
-          description: Error
-          content:
-            application/json:
-              schema:
-                $ref: '#/components/schemas/connect.error'
-        "200":
-          description: Success
-          content:
-            application/json:
-              schema:
-                $ref: '#/components/schemas/driftdesk.v1.SignInResponse'
   /driftdesk.v1.DriftdeskService/StackImage:
     post:
       tags:
@@ -2888,6 +2889,26 @@ components:
           description: Deserialized error detail payload. The 'type' field indicates the schema. This field is for easier debugging and should not be relied upon for application logic.
       additionalProperties: true
       description: Contains an arbitrary serialized message along with a @type that describes the type of the serialized message, with an additional debug field for ConnectRPC error details.
+    driftdesk.v1.AsideCopy:
+      type: object
+      properties:
+        desktop:
+          type: string
+          title: desktop
+        node:
+          type: string
+          title: node
+        doubt:
+          type: string
+          title: doubt
+          description: damaged, unlisted, stale, later or namesake.
+        desktopId:
+          type: string
+          title: desktop_id
+          description: Tells desktops of one name apart. The copy's folder is named DESKTOP.ID@DOUBT, and some numbers.
+      title: AsideCopy
+      additionalProperties: false
+      description: A copy of a desktop's disk that a node has set aside, and that stays until its desktop is erased or an operator removes it.
     driftdesk.v1.AssignDesktopRequest:
       type: object
       properties:
@@ -2898,9 +2919,21 @@ components:
           type: string
           title: user
           description: Empty means nobody.
+        sameUser:
+          type: boolean
+          title: same_user
+          description: The user is the last to have had this name. Otherwise one who has no desktop is new, and gets no earlier token.
+        keepMemory:
+          type: boolean
+          title: keep_memory
+          description: Hands over a running desktop with another user's session in its memory, which is otherwise refused.
         seen:
           type: string
           title: seen
+        nobody:
+          type: boolean
+          title: nobody
+          description: This must be set to leave user empty.
       title: AssignDesktopRequest
       additionalProperties: false
     driftdesk.v1.AssignDesktopResponse:
@@ -2993,6 +3026,18 @@ components:
           $ref: '#/components/schemas/driftdesk.v1.Move'
       title: CancelMoveResponse
       additionalProperties: false
+    driftdesk.v1.Challenge:
+      type: object
+      properties:
+        nonce:
+          type:
+            - integer
+            - string
+          title: nonce
+          format: int64
+      title: Challenge
+      additionalProperties: false
+      description: The detail of an UNAVAILABLE for a signature whose date is far from a node's. The node takes one that has this nonce.
     driftdesk.v1.Checkpoint:
       type: object
       properties:
@@ -3048,6 +3093,31 @@ components:
       title: Checksums
       additionalProperties: false
       description: Roots of the hash trees at the pause point, in hex.
+    driftdesk.v1.ChooseCopyRequest:
+      type: object
+      properties:
+        name:
+          type: string
+          title: name
+        site:
+          type: string
+          title: site
+          description: Whose copy goes on. It may be a lost site, for which the desktop had left.
+      title: ChooseCopyRequest
+      additionalProperties: false
+    driftdesk.v1.ChooseCopyResponse:
+      type: object
+      properties:
+        waiting:
+          type: string
+          title: waiting
+          description: What the choice still waited for after some seconds, if anything. It stands until the chosen site restarts as a whole.
+        recover:
+          type: boolean
+          title: recover
+          description: The chosen site is lost, so RecoverDesktop must follow.
+      title: ChooseCopyResponse
+      additionalProperties: false
     driftdesk.v1.CloneSnapshotRequest:
       type: object
       properties:
@@ -3080,6 +3150,59 @@ components:
           title: desktop
           $ref: '#/components/schemas/driftdesk.v1.Desktop'
       title: CloneSnapshotResponse
+      additionalProperties: false
+    driftdesk.v1.ConfirmRestoreRequest:
+      type: object
+      properties:
+        site:
+          type: string
+          title: site
+          description: Empty means the site of the node that takes the call.
+        restored:
+          type:
+            - boolean
+            - "null"
+          title: restored
+          description: It must be set.
+      title: ConfirmRestoreRequest
+      additionalProperties: false
+    driftdesk.v1.ConfirmRestoreResponse:
+      type: object
+      properties:
+        tokens:
+          type:
+            - integer
+            - string
+          title: tokens
+          format: int64
+          description: How many were suspended.
+      title: ConfirmRestoreResponse
+      additionalProperties: false
+    driftdesk.v1.CopyCheckpointRequest:
+      type: object
+      properties:
+        checkpoint:
+          title: checkpoint
+          description: One of those that PlanCopy gave.
+          $ref: '#/components/schemas/driftdesk.v1.Checkpoint'
+        id:
+          type: string
+          title: id
+          description: Of the LostDesktop.
+        image:
+          type: string
+          title: image
+          description: The name of the image.
+      title: CopyCheckpointRequest
+      additionalProperties: false
+    driftdesk.v1.CopyCheckpointResponse:
+      type: object
+      properties:
+        create:
+          title: create
+          description: Lacks only the name and the request's ID. It has no user, and a virtual machine has no outward network.
+          $ref: '#/components/schemas/driftdesk.v1.CreateDesktopRequest'
+      title: CopyCheckpointResponse
       additionalProperties: false
     driftdesk.v1.CoreUse:
       type: object
@@ -3124,11 +3247,11 @@ components:
         guest:
           type: string
           title: guest
-          description: '"qemu" or "standin". Empty means "qemu" if the image is bootable, and otherwise a stand-in that writes over no file system.'
+          description: '"qemu" or "standin". Empty means "qemu" if the image is bootable, and otherwise a stand-in that leaves the disk alone unless it is blank.'
         guestArgs:
           type: string
           title: guest_args
-          description: 'In TOML: a virtual machine''s cpus, ssh_keys, user_data, firmware and processor, or a stand-in''s profile.'
+          description: 'In TOML: a virtual machine''s cpus, ssh_keys, user_data, no_outward, firmware and processor, or a stand-in''s profile.'
         user:
           type: string
           title: user
@@ -3137,6 +3260,10 @@ components:
           type: boolean
           title: private_image
           description: The image was imported for this desktop alone, so its name and its top layer are erased with the desktop.
+        sameUser:
+          type: boolean
+          title: same_user
+          description: As in AssignDesktop.
         namesChecked:
           type: boolean
           title: names_checked
@@ -3155,7 +3282,7 @@ components:
         notice:
           type: string
           title: notice
-          description: What the caller may not expect of the guest that was chosen for them.
+          description: What the caller may not expect of the guest that was chosen for them, or of its user.
       title: CreateDesktopResponse
       additionalProperties: false
     driftdesk.v1.Credential:
@@ -3183,6 +3310,10 @@ components:
         expires:
           title: expires
           $ref: '#/components/schemas/google.protobuf.Timestamp'
+        signs:
+          type: boolean
+          title: signs
+          description: It is a key, and no bearer token.
       title: Credential
       additionalProperties: false
     driftdesk.v1.DeclareLostRequest:
@@ -3205,12 +3336,20 @@ components:
           items:
             type: string
           title: accepted_risks
-          description: Those of the plan that was read. The order is refused if it would give up more.
+          description: Those of the plan that was read. The order is refused if it would give up more, or with none, more than it names itself.
         proof:
           type: string
           title: proof
           format: byte
           description: 'For a site, in a signed call: the admin''s signature of the loss.'
+        switchedOff:
+          type: boolean
+          title: switched_off
+          description: 'For a site: the caller''s word that it is off, and stays so. Recoveries wait for that where no lease can stop the site.'
+        anyPlan:
+          type: boolean
+          title: any_plan
+          description: 'In place of accepted_risks: accepts the plan of the moment, whatever it gives up.'
       title: DeclareLostRequest
       additionalProperties: false
     driftdesk.v1.DeclareLostResponse:
@@ -3238,6 +3377,10 @@ components:
             type: string
           title: risks
           description: What the order gives up, in no particular form, so that one plan can be compared with another.
+        plan:
+          type: string
+          title: plan
+          description: The ID that '--plan' takes. Only the command sets it.
       title: DeclareLostResponse
       additionalProperties: false
     driftdesk.v1.DeleteDesktopRequest:
@@ -3255,6 +3398,10 @@ components:
         seen:
           type: string
           title: seen
+        hereOnly:
+          type: boolean
+          title: here_only
+          description: Goes ahead although another site has a standby and none can record the order. The loss of this site would then undo it.
       title: DeleteDesktopRequest
       additionalProperties: false
     driftdesk.v1.DeleteDesktopResponse:
@@ -3457,6 +3604,10 @@ components:
           type: string
           title: processor
           description: 'Of a qemu guest: x86-64-v2 or x86-64-v3.'
+        noOutward:
+          type: boolean
+          title: no_outward
+          description: It is a virtual machine that may not connect outwards.
         guestArgsDigest:
           type: string
           title: guest_args_digest
@@ -3472,11 +3623,41 @@ components:
         trouble:
           type: string
           title: trouble
-          description: Why it is held or recovering, as a clause such as "its process does not answer". Empty for the moment of a cutover.
+          description: Why it is held or recovering, or runs and keeps its user out, as a clause such as "its process does not answer". Empty for the moment of a cutover.
         failsOver:
           title: fails_over
           description: While its host is down, about when it will boot on another node unless that returns.
           $ref: '#/components/schemas/google.protobuf.Timestamp'
+        revision:
+          type: string
+          title: revision
+          description: As an order's seen, it binds that to this desktop, as it is described here.
+        userGeneration:
+          type:
+            - integer
+            - string
+          title: user_generation
+          format: int64
+          description: Its thousands tell its user from others who have had that name.
+        intendedUser:
+          type: string
+          title: intended_user
+          description: The user whom it was created for, if that call ended before it was assigned.
+        userLapsed:
+          type: boolean
+          title: user_lapsed
+          description: It has been deleted, or its user removed, and it has not been given to them since. So it does not keep their name for them.
+        earlierUserGeneration:
+          type:
+            - integer
+            - string
+          title: earlier_user_generation
+          format: int64
+          description: If its user was taken for a newcomer, the generation that their name had before. Otherwise user_generation.
+        guestAtFault:
+          type: boolean
+          title: guest_at_fault
+          description: Its trouble is its guest's own, which a reboot would end.
         heldFlows:
           type: array
           items:
@@ -3485,7 +3666,7 @@ components:
           description: The guest's outward flows that other nodes hold. Only GetDesktop gives them.
         offsite:
           title: offsite
-          description: Unset until its first boot, and before protocol version 4.
+          description: Unset until its first boot.
           $ref: '#/components/schemas/driftdesk.v1.OffsiteCopy'
       title: Desktop
       additionalProperties: false
@@ -3600,6 +3781,7 @@ components:
         - DESKTOP_STATE_RECOVERING
         - DESKTOP_STATE_HELD
         - DESKTOP_STATE_DELETED
+        - DESKTOP_STATE_UNKNOWN
     driftdesk.v1.DesktopSummary:
       type: object
       properties:
@@ -3766,6 +3948,10 @@ components:
         seen:
           type: string
           title: seen
+        hereOnly:
+          type: boolean
+          title: here_only
+          description: As in DeleteDesktopRequest.
       title: EraseDesktopRequest
       additionalProperties: false
     driftdesk.v1.EraseDesktopResponse:
@@ -3987,6 +4173,12 @@ components:
           type: string
           title: unchanged_since
           description: A revision. If set, the call fails if the name has been given other layers since.
+        layers:
+          type: array
+          items:
+            type: string
+          title: layers
+          description: 'In place of a name: the layers that private_layers and public_layers are to be chosen from.'
       title: FindImageRequest
       additionalProperties: false
     driftdesk.v1.FindImageResponse:
@@ -4000,6 +4192,17 @@ components:
           title: removed
           description: Set instead if the name has been removed since unchanged_since.
           $ref: '#/components/schemas/driftdesk.v1.Image'
+        privateLayers:
+          type: array
+          items:
+            type: string
+          title: private_layers
+          description: Those that the site knows as one user's disk, and as part of an image for all.
+        publicLayers:
+          type: array
+          items:
+            type: string
+          title: public_layers
       title: FindImageResponse
       additionalProperties: false
     driftdesk.v1.ForecastMoveRequest:
@@ -4194,25 +4397,6 @@ components:
           description: Its public X25519 key.
       title: Gateway
       additionalProperties: false
-    driftdesk.v1.GetCapabilitiesRequest:
-      type: object
-      title: GetCapabilitiesRequest
-      additionalProperties: false
-    driftdesk.v1.GetCapabilitiesResponse:
-      type: object
-      properties:
-        signedCalls:
-          type: boolean
-          title: signed_calls
-          description: Every node takes tokens that are keys. Until then, new tokens must be bearer tokens.
-        addresses:
-          type: array
-          items:
-            type: string
-          title: addresses
-          description: Of some nodes' APIs, for a client file.
-      title: GetCapabilitiesResponse
-      additionalProperties: false
     driftdesk.v1.GetDesktopRequest:
       type: object
       properties:
@@ -4379,6 +4563,22 @@ components:
       title: HeldFlow
       additionalProperties: false
       description: A HeldFlow still leaves from the node at which a guest opened it.
+    driftdesk.v1.HoldNameRequest:
+      type: object
+      properties:
+        kind:
+          type: string
+          title: kind
+          description: '"desktop" or "user".'
+        name:
+          type: string
+          title: name
+      title: HoldNameRequest
+      additionalProperties: false
+    driftdesk.v1.HoldNameResponse:
+      type: object
+      title: HoldNameResponse
+      additionalProperties: false
     driftdesk.v1.Image:
       type: object
       properties:
@@ -4404,6 +4604,10 @@ components:
           type: boolean
           title: pushed
           description: Every node of the site keeps the layers, or is fetching them.
+        private:
+          type: boolean
+          title: private
+          description: It is one user's disk, on its way to becoming a desktop. It cannot be pushed, built on, or used without private_image.
       title: Image
       additionalProperties: false
     driftdesk.v1.ImageSkew:
@@ -4494,6 +4698,12 @@ components:
           type: string
           title: parent
           description: An image to stack on. The new layer then keeps only the blocks that differ from it.
+        private:
+          type: boolean
+          title: private
+          description: |-
+            The disk is one user's, for CreateDesktop with private_image. It is erased if the import fails,
+             or if no desktop has taken it by the time that its name is removed, which the site does after ten minutes.
         seen:
           type: string
           title: seen
@@ -4533,6 +4743,10 @@ components:
           type: boolean
           title: bootable
           description: It is meant for a PC to boot.
+        blank:
+          type: boolean
+          title: blank
+          description: All of it is zeros.
       title: InspectImageResponse
       additionalProperties: false
     driftdesk.v1.InviteNodeRequest:
@@ -4619,10 +4833,27 @@ components:
           type: boolean
           title: plan
           description: 'With no name: issue nothing, and only answer with the desktops, to each of which the caller then sends a bound order.'
+        endorsement:
+          type: string
+          title: endorsement
+          format: byte
+          description: 'In a signed call: the admin''s signature of the user and the ID, without which no other site believes in the token.'
+        tellAll:
+          type: boolean
+          title: tell_all
+          description: 'With a name: a site did not answer the plan, so all are to be told of the token.'
         seen:
           type: string
           title: seen
           description: Only with a name.
+        all:
+          type: boolean
+          title: all
+          description: This must be set to leave name empty.
+        handedOn:
+          type: boolean
+          title: handed_on
+          description: The caller has not made the token, but has it from a desktop's list. So it needs the endorsement that it has there.
       title: IssueTokenRequest
       additionalProperties: false
     driftdesk.v1.IssueTokenResponse:
@@ -4642,12 +4873,30 @@ components:
           items:
             type: string
           title: unreachable_sites
-          description: The token does not open desktops that are at these.
+          description: The token opens desktops at these only once they have heard of it.
+        revisions:
+          type: object
+          title: revisions
+          additionalProperties:
+            type: string
+            title: value
+          description: For a plan, the revision of each desktop, by its name.
         page:
           type: string
           title: page
           description: The address of the users' page, if the cluster serves one.
       title: IssueTokenResponse
+      additionalProperties: false
+    driftdesk.v1.IssueTokenResponse.RevisionsEntry:
+      type: object
+      properties:
+        key:
+          type: string
+          title: key
+        value:
+          type: string
+          title: value
+      title: RevisionsEntry
       additionalProperties: false
     driftdesk.v1.JoinClusterRequest:
       type: object
@@ -4690,6 +4939,11 @@ components:
           description: The roster's signed entries.
       title: JoinClusterResponse
       additionalProperties: false
+    driftdesk.v1.KeptOut:
+      type: object
+      title: KeptOut
+      additionalProperties: false
+      description: 'A detail of an UNAVAILABLE error: the desktop''s site answers, and lets no user in for now. The message says why.'
     driftdesk.v1.Lack:
       type: object
       properties:
@@ -4977,6 +5231,12 @@ components:
           items:
             type: string
           title: unreachable_sites
+        setAside:
+          type: array
+          items:
+            $ref: '#/components/schemas/driftdesk.v1.AsideCopy'
+          title: set_aside
+          description: No erasure reaches some of these, such as one that a node cannot tell to be of an erased desktop.
       title: ListDeletedResponse
       additionalProperties: false
     driftdesk.v1.ListDesktopsRequest:
@@ -5046,7 +5306,71 @@ components:
             $ref: '#/components/schemas/driftdesk.v1.Token'
           title: tokens
           description: Whether or not a desktop lists them, and without their desktops. ListTokens has both.
+        userSites:
+          type: object
+          title: user_sites
+          additionalProperties:
+            type:
+              - integer
+              - string
+            title: value
+            format: int64
+          description: 'With user and with_tokens: where other sites last heard that a desktop keeps the name, and for which generation.'
+        userGeneration:
+          type:
+            - integer
+            - string
+          title: user_generation
+          format: int64
+          description: 'With user and with_tokens: the latest generation of that name.'
+        departed:
+          type: array
+          items:
+            $ref: '#/components/schemas/driftdesk.v1.Desktop'
+          title: departed
+          description: The name, user and epoch of those that have lately left a site, and where each went. Nodes tell each other.
+        userSequels:
+          type: object
+          title: user_sequels
+          additionalProperties:
+            type:
+              - integer
+              - string
+            title: value
+            format: int64
+          description: The persons of that name who have turned out to be an earlier one. A person is a generation divided by 1000.
       title: ListDesktopsResponse
+      additionalProperties: false
+    driftdesk.v1.ListDesktopsResponse.UserSequelsEntry:
+      type: object
+      properties:
+        key:
+          type:
+            - integer
+            - string
+          title: key
+          format: int64
+        value:
+          type:
+            - integer
+            - string
+          title: value
+          format: int64
+      title: UserSequelsEntry
+      additionalProperties: false
+    driftdesk.v1.ListDesktopsResponse.UserSitesEntry:
+      type: object
+      properties:
+        key:
+          type: string
+          title: key
+        value:
+          type:
+            - integer
+            - string
+          title: value
+          format: int64
+      title: UserSitesEntry
       additionalProperties: false
     driftdesk.v1.ListDrainsRequest:
       type: object
@@ -5058,7 +5382,7 @@ components:
         thisNode:
           type: boolean
           title: this_node
-          description: Answer only with unsafe_copies and flows.
+          description: Answer only for the node that takes the call, and with no drains.
       title: ListDrainsRequest
       additionalProperties: false
     driftdesk.v1.ListDrainsResponse:
@@ -5086,6 +5410,10 @@ components:
           type: integer
           title: flows
           description: How many of guests' outward flows that node holds.
+        verifying:
+          type: boolean
+          title: verifying
+          description: It has yet to verify the memory of a move that left it.
       title: ListDrainsResponse
       additionalProperties: false
     driftdesk.v1.ListEventsRequest:
@@ -5226,6 +5554,10 @@ components:
             type: string
           title: unobtainable
           description: 'With this_node: the layers of its site''s images that the site lacks, and that this node has tried for and no later porter will.'
+        drained:
+          type: boolean
+          title: drained
+          description: The site is drained, and may soon be switched off.
       title: ListLayersResponse
       additionalProperties: false
     driftdesk.v1.ListLayersResponse.Holding:
@@ -5258,6 +5590,10 @@ components:
           type: boolean
           title: private
           description: Its top layer is an imported desktop's own.
+        deleted:
+          type: integer
+          title: deleted
+          description: How many of those desktops are deleted.
       title: Use
       additionalProperties: false
     driftdesk.v1.ListLostDesktopsRequest:
@@ -5289,6 +5625,10 @@ components:
             type: string
           title: lost_sites
           description: Those that have been declared lost.
+        refusal:
+          type: string
+          title: refusal
+          description: Why no desktop can be recovered now or within about a minute, if none can, and what to do.
       title: ListLostDesktopsResponse
       additionalProperties: false
     driftdesk.v1.ListMembersRequest:
@@ -5390,32 +5730,6 @@ components:
           title: lost_sites
           description: These were declared lost after since, or may have been. The moves that ended there are missing for good.
       title: ListMovesResponse
-      additionalProperties: false
-    driftdesk.v1.ListOwnDesktopsRequest:
-      type: object
-      title: ListOwnDesktopsRequest
-      additionalProperties: false
-    driftdesk.v1.ListOwnDesktopsResponse:
-      type: object
-      properties:
-        desktops:
-          type: array
-          items:
-            $ref: '#/components/schemas/driftdesk.v1.Desktop'
-          title: desktops
-          description: With only their names, users and epochs.
-        unreachableSites:
-          type: array
-          items:
-            type: string
-          title: unreachable_sites
-        sites:
-          type: array
-          items:
-            type: string
-          title: sites
-          description: All that the cluster has.
-      title: ListOwnDesktopsResponse
       additionalProperties: false
     driftdesk.v1.ListSightingsRequest:
       type: object
@@ -5862,10 +6176,14 @@ components:
         fullyHashed:
           type: boolean
           title: fully_hashed
-          description: The source's checksum of the memory is that of its full hash, which trusts no tracker. Only the command line sets it, from GetFullHash.
+          description: The source's checksum stands for all of the memory, read with no trust in a tracker. The command line also sets it from GetFullHash.
         kind:
           title: kind
           $ref: '#/components/schemas/driftdesk.v1.MoveKind'
+        figuresUnknown:
+          type: boolean
+          title: figures_unknown
+          description: It was ended by something other than its sender, which has not given its figures. So round and bytes_sent are unknown, and not zero.
       title: Move
       additionalProperties: false
     driftdesk.v1.MoveFigures:
@@ -5990,6 +6308,10 @@ components:
         draining:
           type: boolean
           title: draining
+        lost:
+          type: boolean
+          title: lost
+          description: Its site has declared it lost.
       title: Node
       additionalProperties: false
     driftdesk.v1.ObserveSiteRequest:
@@ -6132,6 +6454,10 @@ components:
           type: string
           title: data
           format: byte
+        bookmark:
+          type: string
+          title: bookmark
+          description: 'Only in the first message: the last that an earlier stream gave. A disk that has lost that write is refused.'
         seen:
           type: string
           title: seen
@@ -6145,6 +6471,10 @@ components:
           type: string
           title: data
           format: byte
+        bookmark:
+          type: string
+          title: bookmark
+          description: Names the caller's latest acknowledged write, if there is a new one.
       title: OpenDiskResponse
       additionalProperties: false
     driftdesk.v1.Outlook:
@@ -6200,6 +6530,10 @@ components:
         seen:
           type: string
           title: seen
+        all:
+          type: boolean
+          title: all
+          description: This must be set to leave site empty.
       title: PauseMovesRequest
       additionalProperties: false
     driftdesk.v1.PauseMovesResponse:
@@ -6258,6 +6592,26 @@ components:
           $ref: '#/components/schemas/driftdesk.v1.Desktop'
       title: PinDesktopResponse
       additionalProperties: false
+    driftdesk.v1.PlanCopyRequest:
+      type: object
+      properties:
+        name:
+          type: string
+          title: name
+        newName:
+          type: string
+          title: new_name
+          description: The copy's.
+      title: PlanCopyRequest
+      additionalProperties: false
+    driftdesk.v1.PlanCopyResponse:
+      type: object
+      properties:
+        desktop:
+          title: desktop
+          $ref: '#/components/schemas/driftdesk.v1.LostDesktop'
+      title: PlanCopyResponse
+      additionalProperties: false
     driftdesk.v1.PrepareMoveRequest:
       type: object
       properties:
@@ -6311,6 +6665,10 @@ components:
         seen:
           type: string
           title: seen
+        all:
+          type: boolean
+          title: all
+          description: This must be set to leave sites empty.
       title: PushImageRequest
       additionalProperties: false
     driftdesk.v1.PushImageResponse:
@@ -6557,7 +6915,34 @@ components:
         sweepAge:
           title: sweep_age
           $ref: '#/components/schemas/google.protobuf.Duration'
+        successor:
+          type:
+            - integer
+            - string
+          title: successor
+          format: int64
+          description: 'With before: the users of that name have left, up to but not including this generation.'
+        endorsements:
+          type: object
+          title: endorsements
+          additionalProperties:
+            type: string
+            title: value
+            format: byte
+          description: Of token_ids, where the operator named only the user.
       title: RecordRevocationRequest
+      additionalProperties: false
+    driftdesk.v1.RecordRevocationRequest.EndorsementsEntry:
+      type: object
+      properties:
+        key:
+          type: string
+          title: key
+        value:
+          type: string
+          title: value
+          format: byte
+      title: EndorsementsEntry
       additionalProperties: false
     driftdesk.v1.RecordRevocationResponse:
       type: object
@@ -6578,6 +6963,10 @@ components:
             $ref: '#/components/schemas/driftdesk.v1.Token'
           title: tokens
           description: Those in the site's record of the user.
+        removed:
+          type: boolean
+          title: removed
+          description: The site has recorded the successor, which takes protocol version 5.
       title: RecordRevocationResponse
       additionalProperties: false
     driftdesk.v1.RecordSightingsRequest:
@@ -6639,11 +7028,15 @@ components:
           items:
             type: string
           title: accepted_risks
-          description: Those of the plan that was read. The order is refused if it would give up more.
+          description: Those of the plan that was read. The order is refused if it would give up more, or with none, more than it names itself.
         notRestored:
           type: boolean
           title: not_restored
-          description: Does nothing but end the wait for other sites that follows a restart of all the site's nodes.
+          description: Only ends the waits for silent nodes and sites that follow a restart, on the caller's word that no disk was put back. A helpdesk may.
+        anyPlan:
+          type: boolean
+          title: any_plan
+          description: As in DeclareLostRequest.
       title: RecoverSiteRequest
       additionalProperties: false
     driftdesk.v1.RecoverSiteResponse:
@@ -6675,6 +7068,10 @@ components:
           items:
             type: string
           title: unreachable_sites
+        plan:
+          type: string
+          title: plan
+          description: The ID that '--plan' takes.
       title: Recoveries
       additionalProperties: false
       description: What 'desktop recover' makes of ListLostDesktops and RecoverDesktop.
@@ -6713,6 +7110,10 @@ components:
         seen:
           type: string
           title: seen
+        all:
+          type: boolean
+          title: all
+          description: This must be set to leave site empty.
       title: RemoveImageRequest
       additionalProperties: false
     driftdesk.v1.RemoveImageResponse:
@@ -6884,6 +7285,10 @@ components:
         desktop:
           title: desktop
           $ref: '#/components/schemas/driftdesk.v1.Desktop'
+        notice:
+          type: string
+          title: notice
+          description: Why it no longer has its user, if it does not.
       title: RestoreDesktopResponse
       additionalProperties: false
     driftdesk.v1.RevokeCredentialsRequest:
@@ -6899,6 +7304,14 @@ components:
         seen:
           type: string
           title: seen
+        all:
+          type: boolean
+          title: all
+          description: This must be set to leave id empty.
+        hereOnly:
+          type: boolean
+          title: here_only
+          description: Only the site of the node that takes the call refuses them. That needs no signer, and no revision.
       title: RevokeCredentialsRequest
       additionalProperties: false
     driftdesk.v1.RevokeCredentialsResponse:
@@ -6931,9 +7344,17 @@ components:
           type: string
           title: token_id
           description: Empty means every token that the user has been issued so far.
+        left:
+          type: boolean
+          title: left
+          description: 'With no token_id: the user has left, and their name means a newcomer from now on.'
         seen:
           type: string
           title: seen
+        all:
+          type: boolean
+          title: all
+          description: This must be set to leave token_id empty.
       title: RevokeTokensRequest
       additionalProperties: false
     driftdesk.v1.RevokeTokensResponse:
@@ -6950,6 +7371,10 @@ components:
           items:
             type: string
           title: unreachable_sites
+        removed:
+          type: boolean
+          title: removed
+          description: 'With left: each site that answered has recorded that, so a recovery gives the user nothing back.'
       title: RevokeTokensResponse
       additionalProperties: false
     driftdesk.v1.RollBackDesktopRequest:
@@ -7126,6 +7551,12 @@ components:
           type: string
           title: processor
           description: Only for a qemu guest.
+        outward:
+          type:
+            - boolean
+            - "null"
+          title: outward
+          description: Whether a qemu guest may connect outwards. Unset leaves that as it is.
         seen:
           type: string
           title: seen
@@ -7139,76 +7570,6 @@ components:
           title: desktop
           $ref: '#/components/schemas/driftdesk.v1.Desktop'
       title: SetHardwareResponse
-      additionalProperties: false
-    driftdesk.v1.SetProviderRequest:
-      type: object
-      properties:
-        off:
-          type: boolean
-          title: off
-          description: Ends single sign-on. The other settings are then ignored.
-        issuer:
-          type: string
-          title: issuer
-        clientId:
-          type: string
-          title: client_id
-          description: Of a public client, which has no secret.
-        ca:
-          type: string
-          title: ca
-          description: The authority of the provider's certificate in PEM, if the system's do not know it.
-        scopes:
-          type: array
-          items:
-            type: string
-          title: scopes
-          description: Besides openid, and those of email, profile, groups and offline_access that the provider offers.
-        userClaim:
-          type: string
-          title: user_claim
-        groupsClaim:
-          type: string
-          title: groups_claim
-        users:
-          type: array
-          items:
-            type: string
-          title: users
-          description: The groups whose members may open their own desktops. Empty means everyone.
-        viewers:
-          type: array
-          items:
-            type: string
-          title: viewers
-          description: The groups that give each role.
-        helpdesk:
-          type: array
-          items:
-            type: string
-          title: helpdesk
-        admins:
-          type: array
-          items:
-            type: string
-          title: admins
-        recheck:
-          title: recheck
-          description: Within which someone whom the provider has removed loses access.
-          $ref: '#/components/schemas/google.protobuf.Duration'
-        life:
-          title: life
-          description: Of a sign-in.
-          $ref: '#/components/schemas/google.protobuf.Duration'
-        seen:
-          type: string
-          title: seen
-          description: The roster's revision.
-      title: SetProviderRequest
-      additionalProperties: false
-    driftdesk.v1.SetProviderResponse:
-      type: object
-      title: SetProviderResponse
       additionalProperties: false
     driftdesk.v1.SetUplinkRequest:
       type: object
@@ -7302,42 +7663,6 @@ components:
       title: Sighting
       additionalProperties: false
       description: What one site knows of a name.
-    driftdesk.v1.SignInRequest:
-      type: object
-      properties:
-        name:
-          type: string
-          title: name
-          description: The desktop that is to list or confirm the caller's sign-in. Without one, the call only finds their desktops.
-        site:
-          type: string
-          title: site
-          description: 'With no name: where to look. Empty means every site.'
-      title: SignInRequest
-      additionalProperties: false
-    driftdesk.v1.SignInResponse:
-      type: object
-      properties:
-        user:
-          type: string
-          title: user
-        role:
-          type: string
-          title: role
-          description: Empty for someone who is no operator.
-        desktops:
-          type: array
-          items:
-            $ref: '#/components/schemas/driftdesk.v1.Desktop'
-          title: desktops
-          description: With only their names, users and epochs.
-        unreachableSites:
-          type: array
-          items:
-            type: string
-          title: unreachable_sites
-      title: SignInResponse
-      additionalProperties: false
     driftdesk.v1.Site:
       type: object
       properties:
@@ -7416,6 +7741,12 @@ components:
           type: integer
           title: protocol
           description: The protocol version of its ledger, or 0 from a release that speaks at most 2.
+        lostSites:
+          type: array
+          items:
+            type: string
+          title: lost_sites
+          description: Those that its ledger has as lost. Only Status sets them.
         offsite:
           title: offsite
           description: Unset before protocol version 4.
@@ -7675,7 +8006,7 @@ components:
           title: rebooted
         lengthAtMost:
           title: length_at_most
-          description: Set if no node saw the stall begin, as in a power cut. It then lasted between length and this.
+          description: Set if no node saw the stall begin, as in a power cut, or end. It then lasted between length and this.
           $ref: '#/components/schemas/google.protobuf.Duration'
       title: Stall
       additionalProperties: false
@@ -7913,6 +8244,18 @@ components:
           items:
             type: string
           title: desktops
+        userGeneration:
+          type:
+            - integer
+            - string
+          title: user_generation
+          format: int64
+          description: As in Desktop.
+        endorsement:
+          type: string
+          title: endorsement
+          format: byte
+          description: As in IssueTokenRequest.
         signedIn:
           type: boolean
           title: signed_in
@@ -8229,8 +8572,9 @@ tags:
   - name: driftdesk.v1.DriftdeskService
     description: |-
       Every node serves the whole API, and passes a call on to the node that can answer it.
-       Calls carry "Authorization: Bearer TOKEN". A call that fails with UNAVAILABLE may be repeated.
-       A user's token may call only GetDesktop, RequestMove, WatchMove, PrepareMove, Book, ListGateways and those that say so, for that user's desktops.
+       Calls carry "Authorization: Bearer TOKEN", or a signature as the Go client's do. A call that fails with UNAVAILABLE may be repeated.
+       A user's token may call only GetDesktop, RequestMove, WatchMove, PrepareMove and ListGateways, for that user's desktops.
+       A request in JSON is refused if it has an unknown field.
 
        An order has a field, seen, for the revision that its sender saw. GetDesktop gives that of a desktop, and GetRevision any other.
        The order fails with FAILED_PRECONDITION, and the detail Overtaken, if another has since changed what it depends on.

@@ -86,7 +86,7 @@ func (v view) describe(p send.Progress) *apiv1.Desktop {
 		d.FailsOver = timestamppb.New(v.failover)
 	}
 	if d.GuestArgsDigest = guest.ArgsDigest(v.Spec.Args); v.Spec.Guest == qemu.Command {
-		d.Cpus = uint32(qemu.CPUs(v.Spec.Args))
+		d.Cpus, d.NoOutward = uint32(qemu.CPUs(v.Spec.Args)), qemu.NoOutward(v.Spec.Args)
 	}
 	for _, t := range v.Tokens {
 		t.Generation = v.Generation
@@ -132,7 +132,7 @@ func (v view) describeMove(m *ledger.Move, p send.Progress) *apiv1.Move {
 		v.describeTime(out, m, r.Time)
 		out.Round, out.Attempts, out.BytesSent = uint32(r.Rounds), uint32(r.Pauses), uint64(r.BytesSent)
 		out.Source, out.Destination = describeChecksums(r.Source), describeChecksums(r.Destination)
-		out.FullyHashed = m.Verified
+		out.FullyHashed, out.FiguresUnknown = m.Verified, m.FiguresUnknown()
 		out.SourceReplicas, out.DestinationReplicas = texts(r.FromReplicas), texts(r.ToReplicas)
 		out.Rounds, out.WholeBytes, out.LastDeltaBytes = describeRounds(r.Curve), uint64(r.Whole), uint64(r.LastDelta)
 		if out.BytesSaved = uint64(r.Published); r.Freeze > 0 {

@@ -45,6 +45,9 @@ type right struct {
 	// anytime lets a node answer although its site has no quorum, or is still forming.
 	anytime bool
 
+	// outdated lets a node answer although its ledger waits to be upgraded.
+	outdated bool
+
 	// uploads means that the request is a stream, of any length.
 	uploads bool
 
@@ -62,6 +65,7 @@ var rights = map[string]right{
 	apiv1.DriftdeskServiceListDesktopsProcedure:     {role: pki.Viewer},
 	apiv1.DriftdeskServiceListDeletedProcedure:      {role: pki.Viewer},
 	apiv1.DriftdeskServiceListLostDesktopsProcedure: {role: pki.Viewer},
+	apiv1.DriftdeskServicePlanCopyProcedure:         {role: pki.Viewer},
 	apiv1.DriftdeskServiceListSightingsProcedure:    {role: pki.Viewer},
 	apiv1.DriftdeskServiceListCheckpointsProcedure:  {role: pki.Viewer},
 	apiv1.DriftdeskServiceListDrainsProcedure:       {role: pki.Viewer},
@@ -101,11 +105,12 @@ var rights = map[string]right{
 
 	apiv1.DriftdeskServiceImportImageProcedure:       {uploads: true},
 	apiv1.DriftdeskServiceOpenDiskProcedure:          {uploads: true, opens: true},
+	apiv1.DriftdeskServiceCopyCheckpointProcedure:    {opens: true},
 	apiv1.DriftdeskServiceExportDiskProcedure:        {opens: true},
 	apiv1.DriftdeskServiceAssignDesktopProcedure:     {opens: true},
 	apiv1.DriftdeskServiceIssueTokenProcedure:        {opens: true},
-	apiv1.DriftdeskServiceRecoverSiteProcedure:       {anytime: true},
-	apiv1.DriftdeskServiceShareReadingsProcedure:     {anytime: true},
+	apiv1.DriftdeskServiceDeclareLostProcedure:       {outdated: true},
+	apiv1.DriftdeskServiceRecoverSiteProcedure:       {role: pki.Helpdesk, anytime: true},
 	apiv1.DriftdeskServiceListMembersProcedure:       {role: pki.Viewer, anytime: true},
 	apiv1.DriftdeskServiceInviteNodeProcedure:        {anytime: true, opens: true},
 	apiv1.DriftdeskServiceJoinClusterProcedure:       {invited: true, anytime: true, opens: true},
@@ -148,16 +153,19 @@ func (s *server) guard(next http.Handler) http.Handler {
 		}
 		if err == nil && !rights[r.URL.Path].anytime {
 			if err = s.forming(s.self.Site()); err == nil {
-				if err = s.crowd.admit(r.Context(), s.current); err != nil {
+				if err = s.crowd.admit(r.Context(), func() error { return s.fitFor(rights[r.URL.Path]) }); err != nil {
 					w.Header().Set(client.TryAnotherHeader, "1")
 				}
 			}
 		}
 		if err == nil && !c.isUser() {
-			if err = (RosterCheck{s.Site, s.Members, s.RunDir}).confirm(r.Context(), c.id, rights[r.URL.Path]); err != nil {
+			if err = (RosterCheck{s.Site, s.Members, s.RunDir, s.KeysDoubted}).confirm(r.Context(), c.id, rights[r.URL.Path]); err != nil {
 				w.Header().Set(client.TryAnotherHeader, "1")
 			}
 			err = cmp.Or(s.unrevoked(c), err)
+		}
+		if err == nil && r.URL.Path != MetricsPath { // which must not wait for the site's loop
+			err = s.unbarred(c)
 		}
 		if err != nil {
 			_ = refusals.Write(w, r, err)

@@ -84,6 +84,8 @@ func (s *server) InviteNode(ctx context.Context, q *apiv1.InviteNodeRequest) (*a
 	}
 	if s.siteLost(node.Site()) {
 		return nil, fmt.Errorf("site %s was %w, and its name cannot be used again", node.Site(), ledger.ErrLost)
+	} else if err := s.errIfSuspected(node.Site()); err != nil {
+		return nil, err
 	}
 	return atSigner(ctx, s, "", peer.InviteNode, q, func(signer roster.Signer) (*apiv1.InviteNodeResponse, error) {
 		expires := time.Now().Add(life).Truncate(time.Second)
@@ -108,9 +110,6 @@ func (s *server) JoinCluster(ctx context.Context, q *apiv1.JoinClusterRequest) (
 	}
 	var reached int // clients go by that, and take it for the whole cluster's for good
 	s.Site.Read(func(state *ledger.State) { reached = state.Version })
-	if s.Members.View().TakesKeys {
-		reached = max(reached, ledger.Version5)
-	}
 	if theirs := int(q.GetProtocol()); !wan.Compatible(wan.Version, theirs) || theirs < reached {
 		return nil, errorf(connect.CodeFailedPrecondition, "the new node speaks protocol version %d, and %s speaks %d: %w", theirs, s.self, wan.Version, wan.ErrVersion)
 	}

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"reflect"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -49,6 +51,10 @@ func describeOrder(c ledger.Command) ledger.Event {
 		return event("desktop.restore", "")
 	case ledger.Delete:
 		return event("desktop.erase", "")
+	case ledger.Confirm:
+		return event("site.confirm", prose.Either(c.Restored, "it was restored", "it was not restored"))
+	case ledger.Choose:
+		return event("desktop.choose", "the copy at site "+string(c.Site))
 	case ledger.SetUser:
 		return event("desktop.assign", "to "+cmp.Or(c.User, "nobody"))
 	case ledger.SetPin:
@@ -79,6 +85,8 @@ func describeOrder(c ledger.Command) ledger.Event {
 		return event("token.issue", fmt.Sprintf("%v, for %s", c.ID, c.User))
 	case ledger.Revoke:
 		return event("token.revoke", "")
+	case ledger.BarCredentials:
+		return event("operator.revoke", "at this site only: "+enumerate(slices.Sorted(maps.Keys(c.Credentials))))
 	case ledger.StartDrain:
 		if len(c.To) > 0 {
 			return event("drain.start", "to "+strings.Join(texts(c.To), ", "))

@@ -38,6 +38,7 @@ func (s *server) ListLostDesktops(ctx context.Context, q *apiv1.ListLostDesktops
 	}
 	lost := s.lostSites()
 	answer := &apiv1.ListLostDesktopsResponse{LostSites: texts(lost)}
+	s.Site.Do(func() { answer.Refusal = s.fenceRefusal() })
 	if site := cluster.Site(q.GetSite()); slices.Contains(lost, site) {
 		lost = []cluster.Site{site}
 	} else if site != "" {
@@ -45,7 +46,7 @@ func (s *server) ListLostDesktops(ctx context.Context, q *apiv1.ListLostDesktops
 		if err == nil && slices.Contains(lost, ledger.Nowhere) {
 			err = errorf(connect.CodeFailedPrecondition, "site %s has not been declared lost; for the desktops that a ledger has forgotten, leave --site out", site)
 		}
-		return nil, cmp.Or(err, errorf(connect.CodeFailedPrecondition, "site %s has not been declared lost: see 'driftdesk site declare-lost %[1]s'", site))
+		return nil, cmp.Or(err, errorf(connect.CodeFailedPrecondition, "site %s has not been declared lost: %s", site, recovery.Ways(string(site), recovery.DeclareAndWait)))
 	}
 	if len(lost) > 0 {
 		known := s.sightingsAt(ctx, lost, nil)
@@ -111,6 +112,9 @@ func (s *server) RecoverDesktop(ctx context.Context, q *apiv1.RecoverDesktopRequ
 	if err := cmp.Or(checkName("desktop", d.GetName()), err); err != nil {
 		return nil, err
 	}
+	if err := cmp.Or(s.catchUp(ctx), s.errIfLostMayRun(ctx, recoveryWaits)); err != nil {
+		return nil, coded(err)
+	}
 	switch {
 	case q.GetDiscard():
 		return s.discardAtKeeper(ctx, q)
@@ -133,7 +137,7 @@ func (s *server) recoverFromAny(ctx context.Context, q *apiv1.RecoverDesktopRequ
 		}
 		if node := cluster.Node(c.GetNode()); node == s.self {
 			answer, err = s.recoverHere(ctx, d, c, onlySound)
-		} else if err = s.fenceFor(ctx, node.Site()); err == nil {
+		} else {
 			one := proto.CloneOf(q)
 			one.Desktop.Checkpoints, one.OnlySound = []*apiv1.Checkpoint{c}, onlySound
 			answer, err = atNode(ctx, s, node, peer.RecoverDesktop, one)
@@ -158,13 +162,7 @@ func (s *server) recoverHere(ctx context.Context, lost *apiv1.LostDesktop, c *ap
 				"start a node that has them, or import the same disk again as an image", lost.GetName())
 		}
 		var adopt ledger.Adopt
-		var guarded bool
-		s.Site.Do(func() {
-			adopt, guarded = s.Site.Agent.Copies().Adoption(lostOf(lost).Sighting()), s.Site.Agent.State().Guarded()
-		})
-		if !guarded { // such a ledger would forget a deletion
-			return ledger.Recover{}, fmt.Errorf("to recover desktop %s %w", lost.GetName(), ledger.ErrTooNew)
-		}
+		s.Site.Do(func() { adopt = s.Site.Agent.Copies().Adoption(lostOf(lost).Sighting()) })
 		if err := s.commit(ctx, adopt); err != nil {
 			return ledger.Recover{}, err
 		}
@@ -250,10 +248,6 @@ func (s *server) decide(ctx context.Context, lost *apiv1.LostDesktop, discard bo
 		if err != nil {
 			return nil, err
 		}
-	}
-	s.outwaitLease(ctx, s.leaseLeft())
-	if err := s.errIfUnfenced(); err != nil && s.Site.Record(name).Recovery != nil {
-		return nil, errorf(connect.CodeFailedPrecondition, "the order for desktop %s is recorded, but %v", name, err)
 	}
 	began := time.Now()
 	err := s.until(ctx, name, func() (bool, error) {

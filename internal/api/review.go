@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -16,14 +17,14 @@ func reviewAlarms(state *ledger.State, dir *directory.Directory) (alarms []strin
 	if err, names := dir.ErrIfUnwitnessed(), state.Withheld(); err != nil && len(names) > 0 {
 		alarm("%v; until then, or until you run 'driftdesk site recover %s', no other site hears of the move, creation or erasure of %s", err, state.Site, enumerate(names))
 	}
-	if err := state.ErrIfUnfenced(); err != nil {
-		alarm("%v", err)
-	}
 	restarted, wait := "the whole site has restarted", "do not boot"
 	if state.Directory.Review.Partial {
 		restarted, wait = "most of the site's voters have restarted together", "stand still, or do not boot,"
 	}
-	waiting := slices.DeleteFunc(state.Names(), func(name string) bool { return state.ErrIfMayBeStale(state.Desktop(name)) == nil })
+	waiting := slices.DeleteFunc(state.Names(), func(name string) bool {
+		err := state.ErrIfMayBeStale(state.Desktop(name))
+		return err == nil || errors.Is(err, ledger.ErrUnchosen) // which has its own alarm
+	})
 	if len(waiting) > 0 && (state.Directory.Review.Round == 0 || dir.SyncingNames() > recovery.StuckAfter) {
 		wayOut := fmt.Sprintf("if no backup was put back here, run 'driftdesk site recover %s --not-restored'", state.Site)
 		alarm("these %s until other sites have confirmed that they have not left (%s): %s", wait,

@@ -85,7 +85,7 @@ func (s *server) revokeAt(ctx context.Context, sites []cluster.Site, q *apiv1.Re
 			began = given
 		} else if q.GetLeft() {
 			user := s.namesakes(ctx, q.GetUser(), unreachable...)
-			if known = known || user.unseen || user.latest > 0; known || len(user.silent) > 0 {
+			if known = known || len(user.unseen) > 0 || user.latest > 0; known || len(user.silent) > 0 {
 				record.Successor = user.next
 			}
 		}

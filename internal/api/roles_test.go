@@ -37,10 +37,10 @@ func TestEveryProcedureForEveryRole(t *testing.T) {
 	// These hold whatever the rules are changed to.
 	for role, names := range map[pki.Role]string{
 		pki.Viewer: `GetDesktop GetImageSkew ListDeleted ListDesktops ListDrains ListEvents ListImages ListLayers ListMembers ListStandbys ListTokens
-			ListCheckpoints ListLostDesktops ListSightings ListMoves MeasureRush ObserveSite ReportRush SearchDesktops Status WatchMove WatchSites`,
-		pki.Helpdesk: "Book CancelMove ExpectReboot ForecastMove GetRevision PinDesktop PrepareMove RecordRevocation RequestMove RevokeTokens StartDesktop StopDesktop",
-		pki.Admin: `AssignDesktop CreateDesktop DeclareLost DeleteDesktop EndDrain EraseDesktop ExpelNode ExportDisk ImportImage InviteNode IssueCredential IssueToken
-			ListCredentials ListGateways RecordSightings RecoverDesktop OpenDisk PauseMoves ReaddressNode RebalanceSite RecordPause RecoverSite RestoreDesktop RevokeCredentials SetCommute SetUplink ShareReadings StackImage StartDrain`,
+			ListCheckpoints ListLostDesktops PlanCopy ListSightings ListMoves MeasureRush ObserveSite ReportRush SearchDesktops Status WatchMove WatchSites`,
+		pki.Helpdesk: "Book CancelMove ExpectReboot ForecastMove GetRevision PinDesktop PrepareMove RecordRevocation RecoverSite RequestMove RevokeTokens StartDesktop StopDesktop",
+		pki.Admin: `AssignDesktop ChooseCopy ConfirmRestore CopyCheckpoint CreateDesktop DeclareLost DeleteDesktop EndDrain EraseDesktop ExpelNode ExportDisk ImportImage InviteNode IssueCredential IssueToken
+			ListCredentials ListGateways RecordSightings RecoverDesktop OpenDisk PauseMoves ReaddressNode RebalanceSite RecordPause RestoreDesktop RevokeCredentials SetCommute SetUplink StackImage StartDrain`,
 	} {
 		for name := range strings.FieldsSeq(names) {
 			require.Contains(t, paths, name)

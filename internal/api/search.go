@@ -128,6 +128,9 @@ func (s *server) searchHere(ctx context.Context, q *apiv1.SearchDesktopsRequest)
 	var goal recovery.Goal
 	if err := s.readLatest(ctx, func(state *ledger.State) {
 		records, goal = candidates(state, q), recovery.GoalOf(state, s.Roster, s.Scale)
+		for i, r := range records {
+			records[i].troubled = q.GetFilter() == apiv1.DesktopFilter_DESKTOP_FILTER_TROUBLED && r.Presence == ledger.Resident && s.viewOf(state, r.Desktop).trouble() != ""
+		}
 	}); err != nil {
 		return nil, err
 	}
@@ -164,6 +167,7 @@ func (s *server) searchHere(ctx context.Context, q *apiv1.SearchDesktopsRequest)
 type record struct {
 	*ledger.Desktop
 	degraded bool
+	troubled bool // its row would say why it does not run, or cannot be used
 }
 
 // candidates is the part of a search that holds up the site's loop.
@@ -174,7 +178,7 @@ func candidates(state *ledger.State, q *apiv1.SearchDesktopsRequest) []record {
 		case q.GetSite() != "" && q.GetSite() != string(d.Site):
 		case d.Presence == ledger.Resident && q.GetFilter() == apiv1.DesktopFilter_DESKTOP_FILTER_UNREACHABLE && !outOfReach(state, d):
 		case d.Presence == ledger.Resident:
-			records = append(records, record{d, q.GetFilter() == apiv1.DesktopFilter_DESKTOP_FILTER_TROUBLED && (state.LacksCurrentCopy(d) || outOfReach(state, d))})
+			records = append(records, record{Desktop: d, degraded: q.GetFilter() == apiv1.DesktopFilter_DESKTOP_FILTER_TROUBLED && (state.LacksCurrentCopy(d) || outOfReach(state, d))})
 		case heardDeleted(d):
 		case d.Presence == ledger.Away && slices.Contains(q.GetSilentSites(), string(d.Site)),
 			state.Orphaned(d) && q.GetFilter() != apiv1.DesktopFilter_DESKTOP_FILTER_UNREACHABLE:
@@ -227,7 +231,7 @@ func (r record) passes(filter apiv1.DesktopFilter) bool {
 		return rebootedLately(r.Desktop)
 	case apiv1.DesktopFilter_DESKTOP_FILTER_TROUBLED:
 		m := r.Move("")
-		return !resident || r.degraded || r.Recovering() || r.HeldUp() != "" || r.GuestTrouble() != "" || m != nil && (m.Outcome == ledger.Refused || m.Outcome == ledger.Failed)
+		return !resident || r.degraded || r.troubled || r.HeldUp() != "" || r.CrashLoop() != "" || m != nil && (m.Outcome == ledger.Refused || m.Outcome == ledger.Failed)
 	default:
 		return true
 	}

@@ -25,7 +25,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cork"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/control/recovery"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/host/depot"
@@ -62,11 +61,11 @@ type Config struct {
 	// Speaks returns the protocol version that a node was last heard to speak, or zero.
 	Speaks func(cluster.Node) int
 
-	// Notes is a folder for the events that the ledger has yet to record.
-	Notes string
+	Notes Notes
 
-	// RunDir is as in RosterCheck.
-	RunDir string
+	// RunDir and KeysDoubted are as in RosterCheck.
+	KeysDoubted func(suspected bool) bool
+	RunDir      string
 
 	// KeepDeleted is how long a deleted desktop can be restored, unless the call says.
 	KeepDeleted time.Duration
@@ -85,6 +84,9 @@ type Config struct {
 
 	// FullHash is send.Mover's.
 	FullHash func(ctx context.Context, desktop, moveID string) (root *page.Hash, pending bool)
+
+	// Immobile returns a warning if this node's cores are too few to move a desktop with so much memory.
+	Immobile func(memory int64) string
 
 	// DryRun forecasts a move of a desktop that this node hosts.
 	DryRun func(ctx context.Context, desktop string, site cluster.Site, node cluster.Node) (dryrun.Estimate, error)
@@ -127,9 +129,7 @@ type server struct {
 	hail       func(context.Context, cluster.Site) (cluster.Node, error) // Members's, but for tests
 	crowd      *crowd
 	holds      holds
-	recovering sync.Mutex // held by the call that is surveying the site
-	readings   memo[reading, recovery.Risks]
-	shared     memo[reading, string]     // what commands have shown
+	recovering sync.Mutex                // held by the call that is surveying the site
 	accepted   memo[uint64, *acceptance] // by the count in their revisions
 	uploads    []string                  // the names of the imports under way; used on the loop
 }
@@ -138,7 +138,7 @@ type server struct {
 func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	s := &server{Config: cfg, self: cfg.Identity.Node(), serving: ctx, hail: cfg.Members.Hail, crowd: newCrowd(), peers: client.NewTransport(cfg.Identity.Trust(), cfg.Dial).As(cfg.Identity), freshness: pki.NewFreshness()}
 	defer s.peers.Close()
-	s.recordNotes()
+	s.Notes.resume()
 	var chores sync.WaitGroup
 	defer chores.Wait()
 	serving, stop := context.WithCancel(ctx)
@@ -149,7 +149,7 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	defer keys.close()
 	_, handler := apiv1.NewDriftdeskServiceHandler(s, connect.WithReadMaxBytes(maxMessage), strictJSON(), connect.WithCompressMinBytes(leastCompressed),
 		connect.WithCompression("gzip", func() connect.Decompressor { return new(gzip.Reader) }, func() connect.Compressor { return gzip.NewWriter(nil) }),
-		connect.WithInterceptors(coder{}, signedOnly{}, connect.UnaryInterceptorFunc(withAnswerers),
+		connect.WithInterceptors(coder{}, signedOnly{}, strictScopes(s.upgraded), connect.UnaryInterceptorFunc(withAnswerers),
 			connect.UnaryInterceptorFunc(s.deflect), newUserAuth(s.admitUser), connect.UnaryInterceptorFunc(s.bindUnary)))
 	handler = s.monitored(console.Handler(s.guard(keys.watching(tunnel.Handler(handler)))))
 	handler = newLobby(strangersCalls, eachUsersCalls, usersCalls).seating(handler)

@@ -31,6 +31,8 @@ func (s *server) survey(ctx context.Context, status *apiv1.Site) {
 	status.Alarms = append(status.Alarms, s.lookupAlarm()...)
 }
 
+const onWord = ", with --not-restored if no disk has been put back"
+
 // surveyLedger is called on the loop.
 func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 	agent, state := s.Site.Agent, s.Site.Agent.State()
@@ -39,15 +41,22 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 	switch awaited := agent.Awaited(); {
 	case agent.Current():
 		status.Leader = string(agent.Leader())
+	case agent.Dormant():
+		alarm("%v", state.ErrIfOutdated())
 	case agent.Bereft() && len(awaited) == 0:
 		alarm("%s has lost its ledger, and no node that answers has one; if the site's data volumes are not mounted, mount them and restart the daemons; "+
 			"only if every ledger is gone for good, run 'driftdesk site recover %[1]s', which starts an empty one", s.self)
 	case len(awaited) > 0 && !slices.ContainsFunc(awaited, func(n cluster.Node) bool { return !s.Roster.Removed(n) }):
 		alarm("%s has restarted, and its ledger waits to hear from %s, which the roster no longer has, as when a site is restored from before a removal; %s", s.self, enumerate(awaited), goOn)
 	case len(awaited) > 0:
-		alarm("%s has restarted, and its ledger waits to hear from %s; %s", s.self, enumerate(awaited), silent.advice(awaited, goOn))
+		alarm("%s has restarted, and its ledger waits to hear from %s; %s", s.self, enumerate(awaited), silent.advice(awaited, goOn+onWord))
 	default:
 		alarm("%s is not in touch with a majority of its site, so these figures may be old; %s", s.self, silent.ofQuorum(agent.Votes).advice(s.Roster.Nodes(s.self.Site()), goOn))
+	}
+	for _, other := range state.Directory.Sites {
+		if err := agent.ErrIfOutdated(other); err != nil && agent.Current() {
+			alarm("%v", err)
+		}
 	}
 	if err := agent.DiskError(); err != nil {
 		alarm("%s cannot write to its disk: %v", s.self, err)
@@ -56,11 +65,11 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 		alarm("the ledger records nothing that %s asks of it, so these figures may be old and desktops' writes may wait; check the disks of the site's voters", s.self)
 	}
 	status.Alarms = append(status.Alarms, s.Members.Alarms()...)
-	status.Alarms, status.Protocol = append(status.Alarms, s.asideAlarms()...), uint32(state.Version)
+	status.Alarms, status.Protocol = slices.Concat(status.Alarms, s.asideAlarms(), s.suspicionAlarms()), uint32(state.Version)
 	for _, node := range s.Roster.Nodes(state.Site) {
 		n, load := state.Nodes[node], state.Load(node)
 		status.Nodes = append(status.Nodes, &apiv1.Node{
-			Name: string(node), Up: n.Health == ledger.Up && (agent.Current() || node == s.self), Voter: agent.Votes(node), Release: n.Release,
+			Name: string(node), Up: n.Health == ledger.Up && (agent.Current() || agent.Dormant() || node == s.self), Voter: agent.Votes(node), Release: n.Release,
 			Draining: state.Draining(node), Lost: n.Health == ledger.Lost, Desktops: uint32(load.Desktops), MemoryBytes: uint64(n.Memory), MemoryUsedBytes: uint64(load.Memory),
 		})
 		if n.Health != ledger.Up && agent.Current() {
@@ -81,7 +90,9 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 		}
 	}
 	status.Alarms = append(status.Alarms, owedAlarms(state)...)
+	status.Alarms = append(status.Alarms, s.leaseAlarms()...)
 	status.Alarms = append(status.Alarms, reviewAlarms(state, agent.Directory())...)
+	status.Alarms = append(status.Alarms, barAlarms(state, s.Members.View(), time.Now())...)
 	surveyOrders(state, status)
 	s.surveyOffsite(state, status)
 	troubles := prose.Findings{}
@@ -98,10 +109,8 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 		if d.Presence != ledger.Resident {
 			continue
 		}
-		for _, twin := range d.Twins {
-			if twin.Site == d.Contested || agent.Unsettled(d.Name) > recovery.StuckAfter {
-				troubles.Add(twinTrouble(d, twin.Site), d.Name)
-			}
+		for _, trouble := range twinTroubles(state, d, agent.Unsettled(d.Name) > recovery.StuckAfter) {
+			troubles.Add(trouble, d.Name)
 		}
 		if state.MayBeStale(d) && d.InUse() && len(d.Unrevoked()) > 0 && agent.Directory().SyncingNames() > recovery.StuckAfter {
 			troubles.Add("users are kept out of these until other sites have answered, since a restore may have brought ended tokens back "+
@@ -186,16 +195,6 @@ func outOfReach(state *ledger.State, d *ledger.Desktop) bool {
 	return d.InUse() && !d.Stopped && (d.Revoked || !state.Live(d.Host))
 }
 
-func twinTrouble(d *ledger.Desktop, at cluster.Site) string {
-	if at == d.Contested {
-		return fmt.Sprintf("site %s has these desktops too, left by a restore or a recovery, and nothing shows which is stale, so neither runs "+
-			"(delete the one that you do not want, with a client file that lists only its own site's nodes, start the other, and then erase the first)", at)
-	}
-	return fmt.Sprintf("site %s may have desktops of the same names, left by a restore or a recovery "+
-		"(if that lasts, export the one that you do not want and erase it, with a client file that lists only its own site's nodes)", at)
-}
-
-// mismatchTrouble goes by the desktop's own record, since a site in protocol version 3 may have heard of the mismatch, and reboots nothing.
 func mismatchTrouble(d *ledger.Desktop) string {
 	m := d.Mismatched(time.Now().Add(-rebootsWithin))
 	if m == nil || !d.InUse() {
@@ -304,7 +303,7 @@ func stuckOn(state *ledger.State, d *ledger.Desktop, silent silence) string {
 		return ""
 	case len(d.AwaitedListeners()) > 0:
 		return fmt.Sprintf("a failover is stuck because only %s can tell whether its replicas' disks have gone back "+
-			"(bring those back, or to go on without their word, run 'driftdesk site recover %s')", enumerate(d.AwaitedListeners()), state.Site)
+			"(bring those back, or to go on without their word, run 'driftdesk site recover %s'%s)", enumerate(d.AwaitedListeners()), state.Site, onWord)
 	case state.Diskless(d):
 		return fmt.Sprintf("every replica of the disk was on a node that has been declared lost (to boot from a checkpoint, %srun 'driftdesk site recover %s', and then 'driftdesk desktop recover')",
 			beforeDisowning(state), state.Site)
@@ -327,10 +326,7 @@ func stuckOn(state *ledger.State, d *ledger.Desktop, silent silence) string {
 
 // beforeDisowning says what must happen, if anything, before a desktop that has no replica can be reported as lost.
 func beforeDisowning(state *ledger.State) string {
-	switch {
-	case !state.Guarded():
-		return "upgrade every node of this site, "
-	case state.Directory.Review.Round != 0:
+	if state.Directory.Review.Round != 0 {
 		return fmt.Sprintf("wait until this site has heard from %s, ", enumerate(state.Directory.Awaited))
 	}
 	return ""

@@ -3,6 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
+	"github.com/driftdesk/driftdesk/internal/cli/portable"
 	"github.com/driftdesk/driftdesk/internal/lab/demo"
 )
 
@@ -20,6 +21,7 @@ As root the links are shaped. Otherwise the nodes run on loopback, and the user'
 	}
 	stay := cmd.Flags().Bool("stay", false, "keep travelling until Ctrl-C, and print a URL at which to use the desktop")
 	return inLab(cmd, func(cmd *cobra.Command, dir string, _ []string) error {
+		portable.OutliveReaders()
 		return demo.Run(cmd.Context(), dir, *stay, cmd.OutOrStdout())
 	})
 }

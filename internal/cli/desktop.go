@@ -47,6 +47,7 @@ func newDesktopCommand() *cobra.Command {
 			}),
 		newDesktopEraseCommand(),
 		newDesktopRecoverCommand(),
+		newDesktopChooseCommand(),
 		newDesktopStandbysCommand(),
 	)
 	return cmd
@@ -154,6 +155,7 @@ func printDesktop(w io.Writer, d *apiv1.Desktop) {
 		{"cpus", either(d.GetCpus() == 0, "", fmt.Sprint(d.GetCpus()))},
 		{"processor", d.GetProcessor()},
 		{"firmware", d.GetFirmware()},
+		{"outward", either(d.GetNoOutward(), "off, until 'desktop set --outward'", "")},
 		{"memory", show.Bytes(d.GetMemoryBytes())},
 		{"disk", show.Bytes(d.GetDiskBytes())},
 		{"overlay", show.Bytes(d.GetOverlayBytes())},
@@ -175,7 +177,7 @@ func printDesktop(w io.Writer, d *apiv1.Desktop) {
 	for _, m := range d.GetMoves() {
 		moves = append(moves, []string{
 			m.GetId(), show.Time(m.GetRequested()), describeAsker(m), m.GetFrom(), progress.Destination(m), show.State(m.GetState()),
-			show.Duration(m.GetFreeze()), show.Bytes(m.GetBytesSent()), cmp.Or(m.GetReason(), progress.Reboot(m), kindWords[m.GetKind()]),
+			show.Duration(m.GetFreeze()), progress.Sent(m), cmp.Or(m.GetReason(), progress.Reboot(m), kindWords[m.GetKind()]),
 		})
 	}
 	show.Section(w, moves)

@@ -9,7 +9,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"time"
 
@@ -67,15 +66,6 @@ func addressFlags(cmd *cobra.Command) func() (address, api string) {
 		host, port := splitAddress(*address, config.DefaultPort)
 		return net.JoinHostPort(host, port), net.JoinHostPort(splitAddress(cmp.Or(*api, host), config.DefaultAPIPort))
 	}
-}
-
-// splitAddress takes a host with or without a port.
-func splitAddress(address string, otherwise int) (host, port string) {
-	host, port, err := net.SplitHostPort(address)
-	if err != nil {
-		return strings.Trim(address, "[]"), strconv.Itoa(otherwise)
-	}
-	return host, port
 }
 
 func newInitCommand() *cobra.Command {

@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/driftdesk/driftdesk/internal/base/logqueue"
+	"github.com/driftdesk/driftdesk/internal/cli/portable"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/net/config"
 	"github.com/driftdesk/driftdesk/internal/node"
@@ -29,6 +30,7 @@ A node that has been removed or declared lost exits with 3, and need not be star
 			if err != nil {
 				return err
 			}
+			portable.OutliveReaders()
 			log, flush := logqueue.Start(cmd.ErrOrStderr(), cfg.Logger)
 			defer flush()
 			err = node.Run(cmd.Context(), cfg, log, nil)
@@ -39,6 +41,6 @@ A node that has been removed or declared lost exits with 3, and need not be star
 		},
 	}
 	path = nodeFileFlag(cmd)
-	cmd.AddCommand(newNodeDrainCommand(), newUndrainCommand("node"), newNodeRemoveCommand(), newNodeExportCommand(), newNodeBackupCommand())
+	cmd.AddCommand(newNodeDrainCommand(), newUndrainCommand("node"), newNodeRemoveCommand(), newNodeExportCommand(), newNodeBackupCommand(), newNodeRestoreCommand())
 	return cmd
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/driftdesk/driftdesk/internal/base/nodump"
 	"github.com/driftdesk/driftdesk/internal/base/release"
 	"github.com/driftdesk/driftdesk/internal/cli/portable"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu"
@@ -19,6 +20,7 @@ import (
 // Run carries out a command line, without the program's name, and returns its exit code.
 // Commands take the end of ctx as an interrupt.
 func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
+	nodump.Enforce()
 	root := newRootCommand()
 	root.SetFlagErrorFunc(suggestFlag)
 	prepare(root)

@@ -9,6 +9,7 @@ const (
 	exitRefused     = portable.ExitRefused
 	exitUnreachable = portable.ExitUnreachable
 	exitInterrupted = portable.ExitInterrupted
+	throughFlag     = portable.ThroughFlag
 	clientVariable  = portable.ClientVariable
 )
 
@@ -19,6 +20,7 @@ var (
 	remote       = portable.Remote
 	jsonFlag     = portable.JSONFlag
 	patienceFlag = portable.PatienceFlag
+	splitAddress = portable.SplitAddress
 	incomplete   = portable.Incomplete
 )
 

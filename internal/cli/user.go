@@ -3,10 +3,10 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
-	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
@@ -44,19 +44,16 @@ If a site does not answer, the command ends with code 4. The tokens end there as
 		}
 		var failure error
 		for _, d := range list.GetDesktops() {
-			answer, err := api.AssignDesktop(ctx, &apiv1.AssignDesktopRequest{Name: d.GetName(), Seen: d.GetRevision()})
-			if d.GetDeletion() != nil && connect.CodeOf(err) == connect.CodeNotFound { // as a site in protocol version 4 answers
-				show.Line(cmd.ErrOrStderr(), "deleted desktop %s keeps its user: repeat the command once site %s has been upgraded", d.GetName(), d.GetSite())
-			} else if failure = cmp.Or(failure, err); err == nil {
+			answer, err := api.AssignDesktop(ctx, &apiv1.AssignDesktopRequest{Name: d.GetName(), Nobody: true, Seen: d.GetRevision()})
+			if failure = cmp.Or(failure, err); err == nil {
 				printUser(out, answer.GetDesktop())
 			}
 		}
-		if failure != nil {
-			return failure
-		}
 		silent := slices.Concat(revoked.GetUnreachableSites(), list.GetUnreachableSites())
-		if missed := incomplete(slices.Compact(slices.Sorted(slices.Values(silent)))); missed != nil {
-			return fmt.Errorf("there was %w: the tokens end there once any other site gets through, and you must then repeat the command for its desktops", missed)
+		if missed := unheardRevocation("recorded", slices.Compact(slices.Sorted(slices.Values(silent))), "user remove "+user); missed != nil {
+			return errors.Join(failure, fmt.Errorf("%w; once every site answers, repeat the command for its desktops", missed))
+		} else if failure != nil {
+			return failure
 		}
 		if !revoked.GetRemoved() {
 			if err := errIfAnyIsLost(ctx, api, user); err != nil {
@@ -72,7 +69,7 @@ If a site does not answer, the command ends with code 4. The tokens end there as
 func recordRemoval(ctx context.Context, api *client.Client, user string) (revoked *apiv1.RevokeTokensResponse, err error) {
 	const tries = 3
 	for range tries {
-		if revoked, err = api.RevokeTokens(ctx, &apiv1.RevokeTokensRequest{User: user, Left: true}); !client.Overtaken(err) {
+		if revoked, err = api.RevokeTokens(ctx, &apiv1.RevokeTokensRequest{User: user, All: true, Left: true}); !client.Overtaken(err) {
 			break
 		}
 	}

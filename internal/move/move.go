@@ -49,6 +49,9 @@ type Config struct {
 	// Tethered reports whether a move to a site would now break a connection that a guest has opened. It does not block.
 	Tethered func(guestID string, to cluster.Site) bool
 
-	// Checking is called just before the receiver hashes the memory that it has loaded.
-	Checking func(*machine.Machine)
+	// MayMoveUnverified lets a desktop leave although its pause has no room to read all of its memory.
+	MayMoveUnverified bool
+
+	// Checking is called just before the receiver hashes the memory that it has loaded, and Verifying before the sender reads the paused one.
+	Checking, Verifying func(*machine.Machine)
 }

@@ -63,6 +63,7 @@ type node struct {
 	roster   *cluster.Roster // the book's
 	identity *pki.Identity
 	witness  *witness
+	keys     keys
 	drivers  map[string]guest.Driver
 	fail     context.CancelCauseFunc
 	started  time.Time
@@ -99,6 +100,7 @@ func Run(ctx context.Context, cfg config.Node, log *slog.Logger, hook Hook) erro
 
 func runOnce(ctx context.Context, cfg config.Node, log *slog.Logger, hook Hook) (err error) {
 	n := &node{cfg: cfg, log: log, hook: hook, started: time.Now(), boots: pace.NewBoots(pace.Bursts), disk: metrics.NewDisk(vfs.OS)}
+	defer func() { n.endGuestsIfOut(err) }()
 	if err := n.loadIdentity(); err != nil {
 		return err
 	}
@@ -107,6 +109,7 @@ func runOnce(ctx context.Context, cfg config.Node, log *slog.Logger, hook Hook) 
 		return err
 	}
 	defer unclaim()
+	n.checkKeys()
 	if n.witness, err = openWitness(cfg.DataDir, cfg.RunDir); err != nil {
 		return err
 	}
@@ -168,10 +171,10 @@ func (n *node) run(ctx context.Context) error {
 
 	n.drivers = map[string]guest.Driver{
 		standin.Command: standin.NewDriver(standin.Options{
-			Dir: filepath.Join(n.cfg.RunDir, "guests"), DiskSocket: diskSocket, Site: n.cfg.Name.Site(), Tracker: n.cfg.Tracker, Log: n.log,
+			Dir: filepath.Join(n.cfg.RunDir, standinFolder), DiskSocket: diskSocket, Site: n.cfg.Name.Site(), Tracker: n.cfg.Tracker, Log: n.log,
 		}),
 		qemu.Command: qemu.NewDriver(qemu.Options{
-			Dir: filepath.Join(n.cfg.RunDir, "qemu"), DiskSocket: diskSocket, OutwardSocket: outwardSocket, Node: n.cfg.Name,
+			Dir: filepath.Join(n.cfg.RunDir, qemuFolder), DiskSocket: diskSocket, OutwardSocket: outwardSocket, Node: n.cfg.Name,
 			Program: n.cfg.QEMU, Accelerator: n.cfg.QEMUAccel, Tracker: n.cfg.Tracker, Log: n.log,
 		}),
 	}
@@ -187,6 +190,7 @@ func (n *node) run(ctx context.Context) error {
 		}
 	})
 	defer n.machines.Close()
+	n.machines.Seals = func() bool { return n.site.Agent.State().Version >= ledger.Version6 } // from when no node can go back
 	if err = n.open(ctx); err == nil {
 		n.mail.exchange = n.newExchange(outwardSocket)
 		n.mail.gateway = n.newGateway(users)
@@ -199,7 +203,8 @@ func (n *node) run(ctx context.Context) error {
 	transfers := move.Config{
 		Self: n.cfg.Name, Roster: n.roster, Site: n.site, Transport: n.mail.transport, Depot: n.depot, Machines: n.machines, Presence: n.presence, Log: n.log,
 		Link: n.mail.link, Shelf: n.shelf, Express: n.mail.express, Checking: n.hook.checking, Scale: policy.Scale(n.cfg.TimeScale), Catalog: n.newCatalog(),
-		Tethered: func(string, cluster.Site) bool { return false },
+		Tethered:  func(string, cluster.Site) bool { return false },
+		Verifying: n.hook.verifying, MayMoveUnverified: n.cfg.MoveUnverified,
 	}
 	streams := session.NewStreams(transfers)
 	defer streams.Close()
@@ -221,6 +226,7 @@ func (n *node) run(ctx context.Context) error {
 	g.Go(func() error { return n.keepAddresses(ctx) })
 	g.Go(func() error { return n.watchSpace(ctx) })
 	g.Go(func() error { return n.keepRunFolder(ctx) })
+	g.Go(func() error { return n.vouchForKeys(ctx) })
 	g.Go(func() error { return n.watchGuests(ctx) })
 	g.Go(func() error { return n.watchLayers(ctx) })
 	g.Go(func() error { return n.watchDetours(ctx) })
@@ -251,11 +257,11 @@ func (n *node) run(ctx context.Context) error {
 	g.Go(func() error { return n.serveOutward(ctx, outward) })
 	g.Go(func() error {
 		return api.Serve(ctx, clients, api.Config{
-			Notes: filepath.Join(n.cfg.DataDir, "events"), RunDir: n.cfg.RunDir, Speaks: n.mail.transport.Speaks,
+			Notes: n.notes(), RunDir: n.cfg.RunDir, KeysDoubted: n.keys.doubted, Speaks: n.mail.transport.Speaks,
 			Site: n.site.At(loop.Low), Roster: n.roster, Members: n.mail.members, Identity: n.identity, Depot: n.depot, Guests: n.drivers, Log: n.log,
 			Progress: n.mover.Progress, FullHash: n.mover.FullHash, DryRun: dryrun.Forecaster{Config: transfers, Streams: streams, Read: n.mover.Read, FlowTo: n.mover.FlowTo}.Run, AttachDisk: disks.Attach, Uplink: n.mail.link.Settings,
 			Maintainer: n.maintainer, Monitor: monitor, DueWithin: n.cfg.DueWithin(), Scale: transfers.Scale, KeepDeleted: time.Duration(n.cfg.KeepDeleted),
-			Exchange: n.mail.exchange, Lags: n.mover.Lags, Usage: n.mover.Usage, Advance: n.mover.Advance, Holding: n.mail.receiver.Holding, UnsafeCopies: n.shelf.Unsafe, Load: n.mail.link.Load, Dial: n.mail.transport.DialAPI,
+			Immobile: n.immobile, Exchange: n.mail.exchange, Lags: n.mover.Lags, Usage: n.mover.Usage, Advance: n.mover.Advance, Holding: n.mail.receiver.Holding, UnsafeCopies: n.shelf.Unsafe, Load: n.mail.link.Load, Dial: n.mail.transport.DialAPI,
 		})
 	})
 	if _, err := daemon.SdNotify(true, daemon.SdNotifyReady); err != nil {
@@ -331,7 +337,7 @@ func (n *node) open(ctx context.Context) error {
 	n.site, n.depot = handle, depot.New(library, n.cfg.Name, n.roster, n.mail.transport, n.mail.link)
 	n.stock = depot.NewStock(n.depot, handle.Read, n.log)
 	n.maintainer = depot.NewMaintainer(n.depot, depot.Care{
-		Read: handle.Read, Aside: n.unlistedLayers, Intact: n.witness.intact,
+		Read: handle.Read, Aside: n.unlistedLayers,
 		ScrubEvery: time.Duration(n.cfg.ScrubEvery), CollectAfter: time.Duration(n.cfg.CollectAfter), Log: n.log,
 	})
 	return nil

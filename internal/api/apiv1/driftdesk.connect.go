@@ -5,12 +5,11 @@
 package apiv1
 
 import (
+	connect "connectrpc.com/connect"
 	context "context"
 	errors "errors"
 	http "net/http"
 	strings "strings"
-
-	connect "connectrpc.com/connect"
 )
 
 // This is a compile-time assertion to ensure that this generated file and the connect package are
@@ -130,6 +129,9 @@ const (
 	// DriftdeskServiceRestoreDesktopProcedure is the fully-qualified name of the DriftdeskService's
 	// RestoreDesktop RPC.
 	DriftdeskServiceRestoreDesktopProcedure = "/driftdesk.v1.DriftdeskService/RestoreDesktop"
+	// DriftdeskServiceChooseCopyProcedure is the fully-qualified name of the DriftdeskService's
+	// ChooseCopy RPC.
+	DriftdeskServiceChooseCopyProcedure = "/driftdesk.v1.DriftdeskService/ChooseCopy"
 	// DriftdeskServiceEraseDesktopProcedure is the fully-qualified name of the DriftdeskService's
 	// EraseDesktop RPC.
 	DriftdeskServiceEraseDesktopProcedure = "/driftdesk.v1.DriftdeskService/EraseDesktop"
@@ -267,12 +269,18 @@ const (
 	// DriftdeskServiceRecoverDesktopProcedure is the fully-qualified name of the DriftdeskService's
 	// RecoverDesktop RPC.
 	DriftdeskServiceRecoverDesktopProcedure = "/driftdesk.v1.DriftdeskService/RecoverDesktop"
+	// DriftdeskServicePlanCopyProcedure is the fully-qualified name of the DriftdeskService's PlanCopy
+	// RPC.
+	DriftdeskServicePlanCopyProcedure = "/driftdesk.v1.DriftdeskService/PlanCopy"
+	// DriftdeskServiceCopyCheckpointProcedure is the fully-qualified name of the DriftdeskService's
+	// CopyCheckpoint RPC.
+	DriftdeskServiceCopyCheckpointProcedure = "/driftdesk.v1.DriftdeskService/CopyCheckpoint"
 	// DriftdeskServiceRecoverSiteProcedure is the fully-qualified name of the DriftdeskService's
 	// RecoverSite RPC.
 	DriftdeskServiceRecoverSiteProcedure = "/driftdesk.v1.DriftdeskService/RecoverSite"
-	// DriftdeskServiceShareReadingsProcedure is the fully-qualified name of the DriftdeskService's
-	// ShareReadings RPC.
-	DriftdeskServiceShareReadingsProcedure = "/driftdesk.v1.DriftdeskService/ShareReadings"
+	// DriftdeskServiceConfirmRestoreProcedure is the fully-qualified name of the DriftdeskService's
+	// ConfirmRestore RPC.
+	DriftdeskServiceConfirmRestoreProcedure = "/driftdesk.v1.DriftdeskService/ConfirmRestore"
 	// ForecastServiceForecastRushProcedure is the fully-qualified name of the ForecastService's
 	// ForecastRush RPC.
 	ForecastServiceForecastRushProcedure = "/driftdesk.v1.ForecastService/ForecastRush"
@@ -341,6 +349,8 @@ type DriftdeskServiceClient interface {
 	DeleteDesktop(context.Context, *DeleteDesktopRequest) (*DeleteDesktopResponse, error)
 	// Brings a deleted desktop back, stopped. The tokens of its user's other desktops open it. If that name has a new user by now, it is nobody's.
 	RestoreDesktop(context.Context, *RestoreDesktopRequest) (*RestoreDesktopResponse, error)
+	// Says which copy goes on, of a desktop that restores have left at two sites. The other's disk is set aside.
+	ChooseCopy(context.Context, *ChooseCopyRequest) (*ChooseCopyResponse, error)
 	// Frees a deleted desktop's name, and has every copy erased. It refuses a desktop that has not been deleted.
 	EraseDesktop(context.Context, *EraseDesktopRequest) (*EraseDesktopResponse, error)
 	// Lists the desktops that can be restored, and the copies that wait to be erased.
@@ -436,10 +446,14 @@ type DriftdeskServiceClient interface {
 	ListLostDesktops(context.Context, *ListLostDesktopsRequest) (*ListLostDesktopsResponse, error)
 	// Boots a lost desktop from a checkpoint, in a new epoch. Its memory is lost, and so is all that it wrote after the checkpoint.
 	RecoverDesktop(context.Context, *RecoverDesktopRequest) (*RecoverDesktopResponse, error)
+	// Finds the checkpoints from which a desktop of a silent or lost site could be copied, and refuses a copy that could not be made now.
+	PlanCopy(context.Context, *PlanCopyRequest) (*PlanCopyResponse, error)
+	// Makes a private image of a checkpoint, which stays as it is. The caller creates the copy on that image, and then removes the image's name.
+	CopyCheckpoint(context.Context, *CopyCheckpointRequest) (*CopyCheckpointResponse, error)
 	// Lets this node's site go on without the nodes that it is waiting for.
 	RecoverSite(context.Context, *RecoverSiteRequest) (*RecoverSiteResponse, error)
-	// Has the nodes that answer remember what a command has shown of its plan, or returns what this one remembers.
-	ShareReadings(context.Context, *ShareReadingsRequest) (*ShareReadingsResponse, error)
+	// Says whether a site that has suspended its tokens was restored, which ends them, or was not, which lets them work again.
+	ConfirmRestore(context.Context, *ConfirmRestoreRequest) (*ConfirmRestoreResponse, error)
 }
 
 // NewDriftdeskServiceClient constructs a client for the driftdesk.v1.DriftdeskService service. By
@@ -643,6 +657,12 @@ func NewDriftdeskServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			httpClient,
 			baseURL+DriftdeskServiceRestoreDesktopProcedure,
 			connect.WithSchema(driftdeskServiceMethods.ByName("RestoreDesktop")),
+			connect.WithClientOptions(opts...),
+		),
+		chooseCopy: connect.NewClient[ChooseCopyRequest, ChooseCopyResponse](
+			httpClient,
+			baseURL+DriftdeskServiceChooseCopyProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("ChooseCopy")),
 			connect.WithClientOptions(opts...),
 		),
 		eraseDesktop: connect.NewClient[EraseDesktopRequest, EraseDesktopResponse](
@@ -921,16 +941,28 @@ func NewDriftdeskServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(driftdeskServiceMethods.ByName("RecoverDesktop")),
 			connect.WithClientOptions(opts...),
 		),
+		planCopy: connect.NewClient[PlanCopyRequest, PlanCopyResponse](
+			httpClient,
+			baseURL+DriftdeskServicePlanCopyProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("PlanCopy")),
+			connect.WithClientOptions(opts...),
+		),
+		copyCheckpoint: connect.NewClient[CopyCheckpointRequest, CopyCheckpointResponse](
+			httpClient,
+			baseURL+DriftdeskServiceCopyCheckpointProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("CopyCheckpoint")),
+			connect.WithClientOptions(opts...),
+		),
 		recoverSite: connect.NewClient[RecoverSiteRequest, RecoverSiteResponse](
 			httpClient,
 			baseURL+DriftdeskServiceRecoverSiteProcedure,
 			connect.WithSchema(driftdeskServiceMethods.ByName("RecoverSite")),
 			connect.WithClientOptions(opts...),
 		),
-		shareReadings: connect.NewClient[ShareReadingsRequest, ShareReadingsResponse](
+		confirmRestore: connect.NewClient[ConfirmRestoreRequest, ConfirmRestoreResponse](
 			httpClient,
-			baseURL+DriftdeskServiceShareReadingsProcedure,
-			connect.WithSchema(driftdeskServiceMethods.ByName("ShareReadings")),
+			baseURL+DriftdeskServiceConfirmRestoreProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("ConfirmRestore")),
 			connect.WithClientOptions(opts...),
 		),
 	}
@@ -970,6 +1002,7 @@ type driftdeskServiceClient struct {
 	setHardware       *connect.Client[SetHardwareRequest, SetHardwareResponse]
 	deleteDesktop     *connect.Client[DeleteDesktopRequest, DeleteDesktopResponse]
 	restoreDesktop    *connect.Client[RestoreDesktopRequest, RestoreDesktopResponse]
+	chooseCopy        *connect.Client[ChooseCopyRequest, ChooseCopyResponse]
 	eraseDesktop      *connect.Client[EraseDesktopRequest, EraseDesktopResponse]
 	listDeleted       *connect.Client[ListDeletedRequest, ListDeletedResponse]
 	setCommute        *connect.Client[SetCommuteRequest, SetCommuteResponse]
@@ -1016,8 +1049,10 @@ type driftdeskServiceClient struct {
 	recordSightings   *connect.Client[RecordSightingsRequest, RecordSightingsResponse]
 	listLostDesktops  *connect.Client[ListLostDesktopsRequest, ListLostDesktopsResponse]
 	recoverDesktop    *connect.Client[RecoverDesktopRequest, RecoverDesktopResponse]
+	planCopy          *connect.Client[PlanCopyRequest, PlanCopyResponse]
+	copyCheckpoint    *connect.Client[CopyCheckpointRequest, CopyCheckpointResponse]
 	recoverSite       *connect.Client[RecoverSiteRequest, RecoverSiteResponse]
-	shareReadings     *connect.Client[ShareReadingsRequest, ShareReadingsResponse]
+	confirmRestore    *connect.Client[ConfirmRestoreRequest, ConfirmRestoreResponse]
 }
 
 // Status calls driftdesk.v1.DriftdeskService.Status.
@@ -1290,6 +1325,15 @@ func (c *driftdeskServiceClient) DeleteDesktop(ctx context.Context, req *DeleteD
 // RestoreDesktop calls driftdesk.v1.DriftdeskService.RestoreDesktop.
 func (c *driftdeskServiceClient) RestoreDesktop(ctx context.Context, req *RestoreDesktopRequest) (*RestoreDesktopResponse, error) {
 	response, err := c.restoreDesktop.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ChooseCopy calls driftdesk.v1.DriftdeskService.ChooseCopy.
+func (c *driftdeskServiceClient) ChooseCopy(ctx context.Context, req *ChooseCopyRequest) (*ChooseCopyResponse, error) {
+	response, err := c.chooseCopy.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1698,6 +1742,24 @@ func (c *driftdeskServiceClient) RecoverDesktop(ctx context.Context, req *Recove
 	return nil, err
 }
 
+// PlanCopy calls driftdesk.v1.DriftdeskService.PlanCopy.
+func (c *driftdeskServiceClient) PlanCopy(ctx context.Context, req *PlanCopyRequest) (*PlanCopyResponse, error) {
+	response, err := c.planCopy.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CopyCheckpoint calls driftdesk.v1.DriftdeskService.CopyCheckpoint.
+func (c *driftdeskServiceClient) CopyCheckpoint(ctx context.Context, req *CopyCheckpointRequest) (*CopyCheckpointResponse, error) {
+	response, err := c.copyCheckpoint.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // RecoverSite calls driftdesk.v1.DriftdeskService.RecoverSite.
 func (c *driftdeskServiceClient) RecoverSite(ctx context.Context, req *RecoverSiteRequest) (*RecoverSiteResponse, error) {
 	response, err := c.recoverSite.CallUnary(ctx, connect.NewRequest(req))
@@ -1707,9 +1769,9 @@ func (c *driftdeskServiceClient) RecoverSite(ctx context.Context, req *RecoverSi
 	return nil, err
 }
 
-// ShareReadings calls driftdesk.v1.DriftdeskService.ShareReadings.
-func (c *driftdeskServiceClient) ShareReadings(ctx context.Context, req *ShareReadingsRequest) (*ShareReadingsResponse, error) {
-	response, err := c.shareReadings.CallUnary(ctx, connect.NewRequest(req))
+// ConfirmRestore calls driftdesk.v1.DriftdeskService.ConfirmRestore.
+func (c *driftdeskServiceClient) ConfirmRestore(ctx context.Context, req *ConfirmRestoreRequest) (*ConfirmRestoreResponse, error) {
+	response, err := c.confirmRestore.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1779,6 +1841,8 @@ type DriftdeskServiceHandler interface {
 	DeleteDesktop(context.Context, *DeleteDesktopRequest) (*DeleteDesktopResponse, error)
 	// Brings a deleted desktop back, stopped. The tokens of its user's other desktops open it. If that name has a new user by now, it is nobody's.
 	RestoreDesktop(context.Context, *RestoreDesktopRequest) (*RestoreDesktopResponse, error)
+	// Says which copy goes on, of a desktop that restores have left at two sites. The other's disk is set aside.
+	ChooseCopy(context.Context, *ChooseCopyRequest) (*ChooseCopyResponse, error)
 	// Frees a deleted desktop's name, and has every copy erased. It refuses a desktop that has not been deleted.
 	EraseDesktop(context.Context, *EraseDesktopRequest) (*EraseDesktopResponse, error)
 	// Lists the desktops that can be restored, and the copies that wait to be erased.
@@ -1874,10 +1938,14 @@ type DriftdeskServiceHandler interface {
 	ListLostDesktops(context.Context, *ListLostDesktopsRequest) (*ListLostDesktopsResponse, error)
 	// Boots a lost desktop from a checkpoint, in a new epoch. Its memory is lost, and so is all that it wrote after the checkpoint.
 	RecoverDesktop(context.Context, *RecoverDesktopRequest) (*RecoverDesktopResponse, error)
+	// Finds the checkpoints from which a desktop of a silent or lost site could be copied, and refuses a copy that could not be made now.
+	PlanCopy(context.Context, *PlanCopyRequest) (*PlanCopyResponse, error)
+	// Makes a private image of a checkpoint, which stays as it is. The caller creates the copy on that image, and then removes the image's name.
+	CopyCheckpoint(context.Context, *CopyCheckpointRequest) (*CopyCheckpointResponse, error)
 	// Lets this node's site go on without the nodes that it is waiting for.
 	RecoverSite(context.Context, *RecoverSiteRequest) (*RecoverSiteResponse, error)
-	// Has the nodes that answer remember what a command has shown of its plan, or returns what this one remembers.
-	ShareReadings(context.Context, *ShareReadingsRequest) (*ShareReadingsResponse, error)
+	// Says whether a site that has suspended its tokens was restored, which ends them, or was not, which lets them work again.
+	ConfirmRestore(context.Context, *ConfirmRestoreRequest) (*ConfirmRestoreResponse, error)
 }
 
 // NewDriftdeskServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -2077,6 +2145,12 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 		DriftdeskServiceRestoreDesktopProcedure,
 		svc.RestoreDesktop,
 		connect.WithSchema(driftdeskServiceMethods.ByName("RestoreDesktop")),
+		connect.WithHandlerOptions(opts...),
+	)
+	driftdeskServiceChooseCopyHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServiceChooseCopyProcedure,
+		svc.ChooseCopy,
+		connect.WithSchema(driftdeskServiceMethods.ByName("ChooseCopy")),
 		connect.WithHandlerOptions(opts...),
 	)
 	driftdeskServiceEraseDesktopHandler := connect.NewUnaryHandlerSimple(
@@ -2355,16 +2429,28 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 		connect.WithSchema(driftdeskServiceMethods.ByName("RecoverDesktop")),
 		connect.WithHandlerOptions(opts...),
 	)
+	driftdeskServicePlanCopyHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServicePlanCopyProcedure,
+		svc.PlanCopy,
+		connect.WithSchema(driftdeskServiceMethods.ByName("PlanCopy")),
+		connect.WithHandlerOptions(opts...),
+	)
+	driftdeskServiceCopyCheckpointHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServiceCopyCheckpointProcedure,
+		svc.CopyCheckpoint,
+		connect.WithSchema(driftdeskServiceMethods.ByName("CopyCheckpoint")),
+		connect.WithHandlerOptions(opts...),
+	)
 	driftdeskServiceRecoverSiteHandler := connect.NewUnaryHandlerSimple(
 		DriftdeskServiceRecoverSiteProcedure,
 		svc.RecoverSite,
 		connect.WithSchema(driftdeskServiceMethods.ByName("RecoverSite")),
 		connect.WithHandlerOptions(opts...),
 	)
-	driftdeskServiceShareReadingsHandler := connect.NewUnaryHandlerSimple(
-		DriftdeskServiceShareReadingsProcedure,
-		svc.ShareReadings,
-		connect.WithSchema(driftdeskServiceMethods.ByName("ShareReadings")),
+	driftdeskServiceConfirmRestoreHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServiceConfirmRestoreProcedure,
+		svc.ConfirmRestore,
+		connect.WithSchema(driftdeskServiceMethods.ByName("ConfirmRestore")),
 		connect.WithHandlerOptions(opts...),
 	)
 	return "/driftdesk.v1.DriftdeskService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -2433,6 +2519,8 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 			driftdeskServiceDeleteDesktopHandler.ServeHTTP(w, r)
 		case DriftdeskServiceRestoreDesktopProcedure:
 			driftdeskServiceRestoreDesktopHandler.ServeHTTP(w, r)
+		case DriftdeskServiceChooseCopyProcedure:
+			driftdeskServiceChooseCopyHandler.ServeHTTP(w, r)
 		case DriftdeskServiceEraseDesktopProcedure:
 			driftdeskServiceEraseDesktopHandler.ServeHTTP(w, r)
 		case DriftdeskServiceListDeletedProcedure:
@@ -2525,10 +2613,14 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 			driftdeskServiceListLostDesktopsHandler.ServeHTTP(w, r)
 		case DriftdeskServiceRecoverDesktopProcedure:
 			driftdeskServiceRecoverDesktopHandler.ServeHTTP(w, r)
+		case DriftdeskServicePlanCopyProcedure:
+			driftdeskServicePlanCopyHandler.ServeHTTP(w, r)
+		case DriftdeskServiceCopyCheckpointProcedure:
+			driftdeskServiceCopyCheckpointHandler.ServeHTTP(w, r)
 		case DriftdeskServiceRecoverSiteProcedure:
 			driftdeskServiceRecoverSiteHandler.ServeHTTP(w, r)
-		case DriftdeskServiceShareReadingsProcedure:
-			driftdeskServiceShareReadingsHandler.ServeHTTP(w, r)
+		case DriftdeskServiceConfirmRestoreProcedure:
+			driftdeskServiceConfirmRestoreHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -2664,6 +2756,10 @@ func (UnimplementedDriftdeskServiceHandler) DeleteDesktop(context.Context, *Dele
 
 func (UnimplementedDriftdeskServiceHandler) RestoreDesktop(context.Context, *RestoreDesktopRequest) (*RestoreDesktopResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.RestoreDesktop is not implemented"))
+}
+
+func (UnimplementedDriftdeskServiceHandler) ChooseCopy(context.Context, *ChooseCopyRequest) (*ChooseCopyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.ChooseCopy is not implemented"))
 }
 
 func (UnimplementedDriftdeskServiceHandler) EraseDesktop(context.Context, *EraseDesktopRequest) (*EraseDesktopResponse, error) {
@@ -2850,12 +2946,20 @@ func (UnimplementedDriftdeskServiceHandler) RecoverDesktop(context.Context, *Rec
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.RecoverDesktop is not implemented"))
 }
 
+func (UnimplementedDriftdeskServiceHandler) PlanCopy(context.Context, *PlanCopyRequest) (*PlanCopyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.PlanCopy is not implemented"))
+}
+
+func (UnimplementedDriftdeskServiceHandler) CopyCheckpoint(context.Context, *CopyCheckpointRequest) (*CopyCheckpointResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.CopyCheckpoint is not implemented"))
+}
+
 func (UnimplementedDriftdeskServiceHandler) RecoverSite(context.Context, *RecoverSiteRequest) (*RecoverSiteResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.RecoverSite is not implemented"))
 }
 
-func (UnimplementedDriftdeskServiceHandler) ShareReadings(context.Context, *ShareReadingsRequest) (*ShareReadingsResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.ShareReadings is not implemented"))
+func (UnimplementedDriftdeskServiceHandler) ConfirmRestore(context.Context, *ConfirmRestoreRequest) (*ConfirmRestoreResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.ConfirmRestore is not implemented"))
 }
 
 // ForecastServiceClient is a client for the driftdesk.v1.ForecastService service.

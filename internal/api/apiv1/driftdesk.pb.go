@@ -2035,8 +2035,10 @@ type RevokeCredentialsRequest struct {
 	// Empty for all that the operator has.
 	Id   string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	Seen string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
-	// In JSON, this must be set to leave id empty.
-	All           bool `protobuf:"varint,14,opt,name=all,proto3" json:"all,omitempty"`
+	// This must be set to leave id empty.
+	All bool `protobuf:"varint,14,opt,name=all,proto3" json:"all,omitempty"`
+	// Only the site of the node that takes the call refuses them. That needs no signer, and no revision.
+	HereOnly      bool `protobuf:"varint,340,opt,name=here_only,json=hereOnly,proto3" json:"here_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2095,6 +2097,13 @@ func (x *RevokeCredentialsRequest) GetSeen() string {
 func (x *RevokeCredentialsRequest) GetAll() bool {
 	if x != nil {
 		return x.All
+	}
+	return false
+}
+
+func (x *RevokeCredentialsRequest) GetHereOnly() bool {
+	if x != nil {
+		return x.HereOnly
 	}
 	return false
 }
@@ -2300,13 +2309,15 @@ type Desktop struct {
 	Firmware string `protobuf:"bytes,260,opt,name=firmware,proto3" json:"firmware,omitempty"`
 	// Of a qemu guest: x86-64-v2 or x86-64-v3.
 	Processor string `protobuf:"bytes,261,opt,name=processor,proto3" json:"processor,omitempty"`
+	// It is a virtual machine that may not connect outwards.
+	NoOutward bool `protobuf:"varint,330,opt,name=no_outward,json=noOutward,proto3" json:"no_outward,omitempty"`
 	// The first 8 bytes of the SHA-256 of the guest_args that it was created with, in hexadecimal.
 	GuestArgsDigest string `protobuf:"bytes,51,opt,name=guest_args_digest,json=guestArgsDigest,proto3" json:"guest_args_digest,omitempty"`
 	// It is stopped because its guest shut itself down, and not by an operator's order.
 	PoweredOff bool `protobuf:"varint,40,opt,name=powered_off,json=poweredOff,proto3" json:"powered_off,omitempty"`
 	// What its disk requests have waited for, if they have for seconds. It is then held.
 	DiskWaitsFor string `protobuf:"bytes,83,opt,name=disk_waits_for,json=diskWaitsFor,proto3" json:"disk_waits_for,omitempty"`
-	// Why it is held or recovering, as a clause such as "its process does not answer". Empty for the moment of a cutover.
+	// Why it is held or recovering, or runs and keeps its user out, as a clause such as "its process does not answer". Empty for the moment of a cutover.
 	Trouble string `protobuf:"bytes,220,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	// While its host is down, about when it will boot on another node unless that returns.
 	FailsOver *timestamppb.Timestamp `protobuf:"bytes,221,opt,name=fails_over,json=failsOver,proto3" json:"fails_over,omitempty"`
@@ -2575,6 +2586,13 @@ func (x *Desktop) GetProcessor() string {
 		return x.Processor
 	}
 	return ""
+}
+
+func (x *Desktop) GetNoOutward() bool {
+	if x != nil {
+		return x.NoOutward
+	}
+	return false
 }
 
 func (x *Desktop) GetGuestArgsDigest() string {
@@ -3074,7 +3092,7 @@ type Stall struct {
 	Length   *durationpb.Duration   `protobuf:"bytes,2,opt,name=length,proto3" json:"length,omitempty"`
 	Cause    string                 `protobuf:"bytes,3,opt,name=cause,proto3" json:"cause,omitempty"`
 	Rebooted bool                   `protobuf:"varint,4,opt,name=rebooted,proto3" json:"rebooted,omitempty"`
-	// Set if no node saw the stall begin, as in a power cut. It then lasted between length and this.
+	// Set if no node saw the stall begin, as in a power cut, or end. It then lasted between length and this.
 	LengthAtMost  *durationpb.Duration `protobuf:"bytes,5,opt,name=length_at_most,json=lengthAtMost,proto3" json:"length_at_most,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3204,10 +3222,12 @@ type Move struct {
 	// With CUTOVER: the source has not heard the outcome. The move may have arrived, and its destination may have said so.
 	InDoubt bool `protobuf:"varint,45,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	// The source's checksum stands for all of the memory, read with no trust in a tracker. The command line also sets it from GetFullHash.
-	FullyHashed   bool     `protobuf:"varint,46,opt,name=fully_hashed,json=fullyHashed,proto3" json:"fully_hashed,omitempty"`
-	Kind          MoveKind `protobuf:"varint,230,opt,name=kind,proto3,enum=driftdesk.v1.MoveKind" json:"kind,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FullyHashed bool     `protobuf:"varint,46,opt,name=fully_hashed,json=fullyHashed,proto3" json:"fully_hashed,omitempty"`
+	Kind        MoveKind `protobuf:"varint,230,opt,name=kind,proto3,enum=driftdesk.v1.MoveKind" json:"kind,omitempty"`
+	// It was ended by something other than its sender, which has not given its figures. So round and bytes_sent are unknown, and not zero.
+	FiguresUnknown bool `protobuf:"varint,300,opt,name=figures_unknown,json=figuresUnknown,proto3" json:"figures_unknown,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Move) Reset() {
@@ -3497,6 +3517,13 @@ func (x *Move) GetKind() MoveKind {
 		return x.Kind
 	}
 	return MoveKind_MOVE_KIND_UNSPECIFIED
+}
+
+func (x *Move) GetFiguresUnknown() bool {
+	if x != nil {
+		return x.FiguresUnknown
+	}
+	return false
 }
 
 // Where a move's time went. The three parts add up to what it took.
@@ -7727,7 +7754,7 @@ type PushImageRequest struct {
 	// Empty means every site.
 	Sites []string `protobuf:"bytes,3,rep,name=sites,proto3" json:"sites,omitempty"`
 	Seen  string   `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
-	// In JSON, this must be set to leave sites empty.
+	// This must be set to leave sites empty.
 	All           bool `protobuf:"varint,14,opt,name=all,proto3" json:"all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -7859,7 +7886,7 @@ type RemoveImageRequest struct {
 	// Erases its top layer at once, unless an image or a desktop uses that.
 	Erase bool   `protobuf:"varint,3,opt,name=erase,proto3" json:"erase,omitempty"`
 	Seen  string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
-	// In JSON, this must be set to leave site empty.
+	// This must be set to leave site empty.
 	All           bool `protobuf:"varint,14,opt,name=all,proto3" json:"all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -7989,8 +8016,10 @@ type FindImageRequest struct {
 	Site  string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
 	// A revision. If set, the call fails if the name has been given other layers since.
 	UnchangedSince string `protobuf:"bytes,3,opt,name=unchanged_since,json=unchangedSince,proto3" json:"unchanged_since,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In place of a name: the layers that private_layers and public_layers are to be chosen from.
+	Layers        []string `protobuf:"bytes,340,rep,name=layers,proto3" json:"layers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FindImageRequest) Reset() {
@@ -8044,12 +8073,22 @@ func (x *FindImageRequest) GetUnchangedSince() string {
 	return ""
 }
 
+func (x *FindImageRequest) GetLayers() []string {
+	if x != nil {
+		return x.Layers
+	}
+	return nil
+}
+
 type FindImageResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset if the site has no image of that name.
 	Image *Image `protobuf:"bytes,1,opt,name=image,proto3" json:"image,omitempty"`
 	// Set instead if the name has been removed since unchanged_since.
-	Removed       *Image `protobuf:"bytes,2,opt,name=removed,proto3" json:"removed,omitempty"`
+	Removed *Image `protobuf:"bytes,2,opt,name=removed,proto3" json:"removed,omitempty"`
+	// Those that the site knows as one user's disk, and as part of an image for all.
+	PrivateLayers []string `protobuf:"bytes,340,rep,name=private_layers,json=privateLayers,proto3" json:"private_layers,omitempty"`
+	PublicLayers  []string `protobuf:"bytes,341,rep,name=public_layers,json=publicLayers,proto3" json:"public_layers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8094,6 +8133,20 @@ func (x *FindImageResponse) GetImage() *Image {
 func (x *FindImageResponse) GetRemoved() *Image {
 	if x != nil {
 		return x.Removed
+	}
+	return nil
+}
+
+func (x *FindImageResponse) GetPrivateLayers() []string {
+	if x != nil {
+		return x.PrivateLayers
+	}
+	return nil
+}
+
+func (x *FindImageResponse) GetPublicLayers() []string {
+	if x != nil {
+		return x.PublicLayers
 	}
 	return nil
 }
@@ -8604,7 +8657,7 @@ type CreateDesktopRequest struct {
 	MemoryBytes uint64 `protobuf:"varint,5,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	// "qemu" or "standin". Empty means "qemu" if the image is bootable, and otherwise a stand-in that leaves the disk alone unless it is blank.
 	Guest string `protobuf:"bytes,6,opt,name=guest,proto3" json:"guest,omitempty"`
-	// In TOML: a virtual machine's cpus, ssh_keys, user_data, firmware and processor, or a stand-in's profile.
+	// In TOML: a virtual machine's cpus, ssh_keys, user_data, no_outward, firmware and processor, or a stand-in's profile.
 	GuestArgs string `protobuf:"bytes,7,opt,name=guest_args,json=guestArgs,proto3" json:"guest_args,omitempty"`
 	// As in AssignDesktop. Empty means nobody.
 	User string `protobuf:"bytes,8,opt,name=user,proto3" json:"user,omitempty"`
@@ -9006,13 +9059,9 @@ type ListDesktopsResponse struct {
 	// The name, user and epoch of those that have lately left a site, and where each went. Nodes tell each other.
 	Departed []*Desktop `protobuf:"bytes,6,rep,name=departed,proto3" json:"departed,omitempty"`
 	// The persons of that name who have turned out to be an earlier one. A person is a generation divided by 1000.
-	UserSequels map[uint64]uint64 `protobuf:"bytes,7,rep,name=user_sequels,json=userSequels,proto3" json:"user_sequels,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// With user and with_tokens: the sites that were lost before one of the user's desktops was deleted or taken away.
-	UserOutlivedSites []string `protobuf:"bytes,8,rep,name=user_outlived_sites,json=userOutlivedSites,proto3" json:"user_outlived_sites,omitempty"`
-	// With user and with_tokens: those of user_sites from which a standby can bring such a desktop back.
-	UserStandbySites []string `protobuf:"bytes,9,rep,name=user_standby_sites,json=userStandbySites,proto3" json:"user_standby_sites,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	UserSequels   map[uint64]uint64 `protobuf:"bytes,7,rep,name=user_sequels,json=userSequels,proto3" json:"user_sequels,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListDesktopsResponse) Reset() {
@@ -9090,20 +9139,6 @@ func (x *ListDesktopsResponse) GetDeparted() []*Desktop {
 func (x *ListDesktopsResponse) GetUserSequels() map[uint64]uint64 {
 	if x != nil {
 		return x.UserSequels
-	}
-	return nil
-}
-
-func (x *ListDesktopsResponse) GetUserOutlivedSites() []string {
-	if x != nil {
-		return x.UserOutlivedSites
-	}
-	return nil
-}
-
-func (x *ListDesktopsResponse) GetUserStandbySites() []string {
-	if x != nil {
-		return x.UserStandbySites
 	}
 	return nil
 }
@@ -9530,7 +9565,9 @@ type SetHardwareRequest struct {
 	// Rounded up to whole blocks of 4 KiB, and no less than it is.
 	DiskBytes uint64 `protobuf:"varint,4,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	// Only for a qemu guest.
-	Processor     string `protobuf:"bytes,5,opt,name=processor,proto3" json:"processor,omitempty"`
+	Processor string `protobuf:"bytes,5,opt,name=processor,proto3" json:"processor,omitempty"`
+	// Whether a qemu guest may connect outwards. Unset leaves that as it is.
+	Outward       *bool  `protobuf:"varint,330,opt,name=outward,proto3,oneof" json:"outward,omitempty"`
 	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -9601,6 +9638,13 @@ func (x *SetHardwareRequest) GetProcessor() string {
 	return ""
 }
 
+func (x *SetHardwareRequest) GetOutward() bool {
+	if x != nil && x.Outward != nil {
+		return *x.Outward
+	}
+	return false
+}
+
 func (x *SetHardwareRequest) GetSeen() string {
 	if x != nil {
 		return x.Seen
@@ -9657,8 +9701,10 @@ type DeleteDesktopRequest struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// How long from now it can be restored, also if it is deleted already. Zero erases it at once.
 	// Unset means the keep_deleted of its host, and leaves a deleted desktop as it is.
-	Keep          *durationpb.Duration `protobuf:"bytes,2,opt,name=keep,proto3" json:"keep,omitempty"`
-	Seen          string               `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	Keep *durationpb.Duration `protobuf:"bytes,2,opt,name=keep,proto3" json:"keep,omitempty"`
+	Seen string               `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	// Goes ahead although another site has a standby and none can record the order. The loss of this site would then undo it.
+	HereOnly      bool `protobuf:"varint,340,opt,name=here_only,json=hereOnly,proto3" json:"here_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -9712,6 +9758,13 @@ func (x *DeleteDesktopRequest) GetSeen() string {
 		return x.Seen
 	}
 	return ""
+}
+
+func (x *DeleteDesktopRequest) GetHereOnly() bool {
+	if x != nil {
+		return x.HereOnly
+	}
+	return false
 }
 
 type DeleteDesktopResponse struct {
@@ -9882,17 +9935,225 @@ func (x *RestoreDesktopResponse) GetNotice() string {
 	return ""
 }
 
+type ConfirmRestoreRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty means the site of the node that takes the call.
+	Site string `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	// It must be set.
+	Restored      *bool `protobuf:"varint,2,opt,name=restored,proto3,oneof" json:"restored,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmRestoreRequest) Reset() {
+	*x = ConfirmRestoreRequest{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmRestoreRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmRestoreRequest) ProtoMessage() {}
+
+func (x *ConfirmRestoreRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmRestoreRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmRestoreRequest) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{119}
+}
+
+func (x *ConfirmRestoreRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *ConfirmRestoreRequest) GetRestored() bool {
+	if x != nil && x.Restored != nil {
+		return *x.Restored
+	}
+	return false
+}
+
+type ConfirmRestoreResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many were suspended.
+	Tokens        int64 `protobuf:"varint,1,opt,name=tokens,proto3" json:"tokens,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmRestoreResponse) Reset() {
+	*x = ConfirmRestoreResponse{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmRestoreResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmRestoreResponse) ProtoMessage() {}
+
+func (x *ConfirmRestoreResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmRestoreResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmRestoreResponse) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{120}
+}
+
+func (x *ConfirmRestoreResponse) GetTokens() int64 {
+	if x != nil {
+		return x.Tokens
+	}
+	return 0
+}
+
+type ChooseCopyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Whose copy goes on. It may be a lost site, for which the desktop had left.
+	Site          string `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChooseCopyRequest) Reset() {
+	*x = ChooseCopyRequest{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChooseCopyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChooseCopyRequest) ProtoMessage() {}
+
+func (x *ChooseCopyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChooseCopyRequest.ProtoReflect.Descriptor instead.
+func (*ChooseCopyRequest) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{121}
+}
+
+func (x *ChooseCopyRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ChooseCopyRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+type ChooseCopyResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What the choice still waited for after some seconds, if anything. It stands until the chosen site restarts as a whole.
+	Waiting string `protobuf:"bytes,1,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	// The chosen site is lost, so RecoverDesktop must follow.
+	Recover       bool `protobuf:"varint,2,opt,name=recover,proto3" json:"recover,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChooseCopyResponse) Reset() {
+	*x = ChooseCopyResponse{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChooseCopyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChooseCopyResponse) ProtoMessage() {}
+
+func (x *ChooseCopyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChooseCopyResponse.ProtoReflect.Descriptor instead.
+func (*ChooseCopyResponse) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{122}
+}
+
+func (x *ChooseCopyResponse) GetWaiting() string {
+	if x != nil {
+		return x.Waiting
+	}
+	return ""
+}
+
+func (x *ChooseCopyResponse) GetRecover() bool {
+	if x != nil {
+		return x.Recover
+	}
+	return false
+}
+
 type EraseDesktopRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Seen          string                 `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Seen  string                 `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	// As in DeleteDesktopRequest.
+	HereOnly      bool `protobuf:"varint,340,opt,name=here_only,json=hereOnly,proto3" json:"here_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EraseDesktopRequest) Reset() {
 	*x = EraseDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9904,7 +10165,7 @@ func (x *EraseDesktopRequest) String() string {
 func (*EraseDesktopRequest) ProtoMessage() {}
 
 func (x *EraseDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9917,7 +10178,7 @@ func (x *EraseDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseDesktopRequest.ProtoReflect.Descriptor instead.
 func (*EraseDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{119}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{123}
 }
 
 func (x *EraseDesktopRequest) GetName() string {
@@ -9934,6 +10195,13 @@ func (x *EraseDesktopRequest) GetSeen() string {
 	return ""
 }
 
+func (x *EraseDesktopRequest) GetHereOnly() bool {
+	if x != nil {
+		return x.HereOnly
+	}
+	return false
+}
+
 type EraseDesktopResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The copies that were still left after a few seconds, if any. They go as soon as their nodes can be reached.
@@ -9946,7 +10214,7 @@ type EraseDesktopResponse struct {
 
 func (x *EraseDesktopResponse) Reset() {
 	*x = EraseDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9958,7 +10226,7 @@ func (x *EraseDesktopResponse) String() string {
 func (*EraseDesktopResponse) ProtoMessage() {}
 
 func (x *EraseDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9971,7 +10239,7 @@ func (x *EraseDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseDesktopResponse.ProtoReflect.Descriptor instead.
 func (*EraseDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{120}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{124}
 }
 
 func (x *EraseDesktopResponse) GetWaiting() *Erasure {
@@ -9998,7 +10266,7 @@ type ListDeletedRequest struct {
 
 func (x *ListDeletedRequest) Reset() {
 	*x = ListDeletedRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10010,7 +10278,7 @@ func (x *ListDeletedRequest) String() string {
 func (*ListDeletedRequest) ProtoMessage() {}
 
 func (x *ListDeletedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10023,7 +10291,7 @@ func (x *ListDeletedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeletedRequest.ProtoReflect.Descriptor instead.
 func (*ListDeletedRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{121}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{125}
 }
 
 func (x *ListDeletedRequest) GetSite() string {
@@ -10038,13 +10306,15 @@ type ListDeletedResponse struct {
 	Desktops         []*Desktop             `protobuf:"bytes,1,rep,name=desktops,proto3" json:"desktops,omitempty"`
 	Waiting          []*Erasure             `protobuf:"bytes,2,rep,name=waiting,proto3" json:"waiting,omitempty"`
 	UnreachableSites []string               `protobuf:"bytes,3,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// No erasure reaches some of these, such as one that a node cannot tell to be of an erased desktop.
+	SetAside      []*AsideCopy `protobuf:"bytes,300,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListDeletedResponse) Reset() {
 	*x = ListDeletedResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10056,7 +10326,7 @@ func (x *ListDeletedResponse) String() string {
 func (*ListDeletedResponse) ProtoMessage() {}
 
 func (x *ListDeletedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10069,7 +10339,7 @@ func (x *ListDeletedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeletedResponse.ProtoReflect.Descriptor instead.
 func (*ListDeletedResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{122}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{126}
 }
 
 func (x *ListDeletedResponse) GetDesktops() []*Desktop {
@@ -10093,6 +10363,84 @@ func (x *ListDeletedResponse) GetUnreachableSites() []string {
 	return nil
 }
 
+func (x *ListDeletedResponse) GetSetAside() []*AsideCopy {
+	if x != nil {
+		return x.SetAside
+	}
+	return nil
+}
+
+// A copy of a desktop's disk that a node has set aside, and that stays until its desktop is erased or an operator removes it.
+type AsideCopy struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Desktop string                 `protobuf:"bytes,1,opt,name=desktop,proto3" json:"desktop,omitempty"`
+	Node    string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	// damaged, unlisted, stale, later or namesake.
+	Doubt string `protobuf:"bytes,3,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	// Tells desktops of one name apart. The copy's folder is named DESKTOP.ID@DOUBT, and some numbers.
+	DesktopId     string `protobuf:"bytes,4,opt,name=desktop_id,json=desktopId,proto3" json:"desktop_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AsideCopy) Reset() {
+	*x = AsideCopy{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AsideCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AsideCopy) ProtoMessage() {}
+
+func (x *AsideCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AsideCopy.ProtoReflect.Descriptor instead.
+func (*AsideCopy) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{127}
+}
+
+func (x *AsideCopy) GetDesktop() string {
+	if x != nil {
+		return x.Desktop
+	}
+	return ""
+}
+
+func (x *AsideCopy) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *AsideCopy) GetDoubt() string {
+	if x != nil {
+		return x.Doubt
+	}
+	return ""
+}
+
+func (x *AsideCopy) GetDesktopId() string {
+	if x != nil {
+		return x.DesktopId
+	}
+	return ""
+}
+
 type SetCommuteRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -10110,7 +10458,7 @@ type SetCommuteRequest struct {
 
 func (x *SetCommuteRequest) Reset() {
 	*x = SetCommuteRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10122,7 +10470,7 @@ func (x *SetCommuteRequest) String() string {
 func (*SetCommuteRequest) ProtoMessage() {}
 
 func (x *SetCommuteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10135,7 +10483,7 @@ func (x *SetCommuteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCommuteRequest.ProtoReflect.Descriptor instead.
 func (*SetCommuteRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{123}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{128}
 }
 
 func (x *SetCommuteRequest) GetName() string {
@@ -10197,7 +10545,7 @@ type Weekdays struct {
 
 func (x *Weekdays) Reset() {
 	*x = Weekdays{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10209,7 +10557,7 @@ func (x *Weekdays) String() string {
 func (*Weekdays) ProtoMessage() {}
 
 func (x *Weekdays) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10222,7 +10570,7 @@ func (x *Weekdays) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Weekdays.ProtoReflect.Descriptor instead.
 func (*Weekdays) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{124}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{129}
 }
 
 func (x *Weekdays) GetDays() []uint32 {
@@ -10248,7 +10596,7 @@ type Outlook struct {
 
 func (x *Outlook) Reset() {
 	*x = Outlook{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10260,7 +10608,7 @@ func (x *Outlook) String() string {
 func (*Outlook) ProtoMessage() {}
 
 func (x *Outlook) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10273,7 +10621,7 @@ func (x *Outlook) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outlook.ProtoReflect.Descriptor instead.
 func (*Outlook) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{125}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{130}
 }
 
 func (x *Outlook) GetTrips() []*ExpectedTrip {
@@ -10316,7 +10664,7 @@ type ExpectedTrip struct {
 
 func (x *ExpectedTrip) Reset() {
 	*x = ExpectedTrip{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10328,7 +10676,7 @@ func (x *ExpectedTrip) String() string {
 func (*ExpectedTrip) ProtoMessage() {}
 
 func (x *ExpectedTrip) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10341,7 +10689,7 @@ func (x *ExpectedTrip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpectedTrip.ProtoReflect.Descriptor instead.
 func (*ExpectedTrip) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{126}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{131}
 }
 
 func (x *ExpectedTrip) GetTo() string {
@@ -10383,7 +10731,7 @@ type Booking struct {
 
 func (x *Booking) Reset() {
 	*x = Booking{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10395,7 +10743,7 @@ func (x *Booking) String() string {
 func (*Booking) ProtoMessage() {}
 
 func (x *Booking) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10408,7 +10756,7 @@ func (x *Booking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Booking.ProtoReflect.Descriptor instead.
 func (*Booking) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{127}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{132}
 }
 
 func (x *Booking) GetDate() string {
@@ -10467,7 +10815,7 @@ type BookRequest struct {
 
 func (x *BookRequest) Reset() {
 	*x = BookRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10479,7 +10827,7 @@ func (x *BookRequest) String() string {
 func (*BookRequest) ProtoMessage() {}
 
 func (x *BookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10492,7 +10840,7 @@ func (x *BookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookRequest.ProtoReflect.Descriptor instead.
 func (*BookRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{128}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{133}
 }
 
 func (x *BookRequest) GetName() string {
@@ -10533,7 +10881,7 @@ type BookResponse struct {
 
 func (x *BookResponse) Reset() {
 	*x = BookResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10545,7 +10893,7 @@ func (x *BookResponse) String() string {
 func (*BookResponse) ProtoMessage() {}
 
 func (x *BookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10558,7 +10906,7 @@ func (x *BookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookResponse.ProtoReflect.Descriptor instead.
 func (*BookResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{129}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{134}
 }
 
 func (x *BookResponse) GetBookings() []*Booking {
@@ -10578,7 +10926,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10590,7 +10938,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10603,7 +10951,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{130}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{135}
 }
 
 func (x *Span) GetFrom() *timestamppb.Timestamp {
@@ -10632,7 +10980,7 @@ type ExpectRebootRequest struct {
 
 func (x *ExpectRebootRequest) Reset() {
 	*x = ExpectRebootRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10644,7 +10992,7 @@ func (x *ExpectRebootRequest) String() string {
 func (*ExpectRebootRequest) ProtoMessage() {}
 
 func (x *ExpectRebootRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10657,7 +11005,7 @@ func (x *ExpectRebootRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpectRebootRequest.ProtoReflect.Descriptor instead.
 func (*ExpectRebootRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{131}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{136}
 }
 
 func (x *ExpectRebootRequest) GetName() string {
@@ -10689,7 +11037,7 @@ type ExpectRebootResponse struct {
 
 func (x *ExpectRebootResponse) Reset() {
 	*x = ExpectRebootResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10701,7 +11049,7 @@ func (x *ExpectRebootResponse) String() string {
 func (*ExpectRebootResponse) ProtoMessage() {}
 
 func (x *ExpectRebootResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10714,7 +11062,7 @@ func (x *ExpectRebootResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpectRebootResponse.ProtoReflect.Descriptor instead.
 func (*ExpectRebootResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{132}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{137}
 }
 
 type SetCommuteResponse struct {
@@ -10727,7 +11075,7 @@ type SetCommuteResponse struct {
 
 func (x *SetCommuteResponse) Reset() {
 	*x = SetCommuteResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10739,7 +11087,7 @@ func (x *SetCommuteResponse) String() string {
 func (*SetCommuteResponse) ProtoMessage() {}
 
 func (x *SetCommuteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10752,7 +11100,7 @@ func (x *SetCommuteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCommuteResponse.ProtoReflect.Descriptor instead.
 func (*SetCommuteResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{133}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{138}
 }
 
 func (x *SetCommuteResponse) GetUsualDays() *Weekdays {
@@ -10775,7 +11123,7 @@ type Readiness struct {
 
 func (x *Readiness) Reset() {
 	*x = Readiness{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10787,7 +11135,7 @@ func (x *Readiness) String() string {
 func (*Readiness) ProtoMessage() {}
 
 func (x *Readiness) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10800,7 +11148,7 @@ func (x *Readiness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness.ProtoReflect.Descriptor instead.
 func (*Readiness) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{134}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{139}
 }
 
 func (x *Readiness) GetTrips() []*Readiness_Trip {
@@ -10833,7 +11181,7 @@ type SiteSilent struct {
 
 func (x *SiteSilent) Reset() {
 	*x = SiteSilent{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10845,7 +11193,7 @@ func (x *SiteSilent) String() string {
 func (*SiteSilent) ProtoMessage() {}
 
 func (x *SiteSilent) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10858,7 +11206,44 @@ func (x *SiteSilent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteSilent.ProtoReflect.Descriptor instead.
 func (*SiteSilent) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{135}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{140}
+}
+
+// A detail of an UNAVAILABLE error: the desktop's site answers, and lets no user in for now. The message says why.
+type KeptOut struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeptOut) Reset() {
+	*x = KeptOut{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptOut) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptOut) ProtoMessage() {}
+
+func (x *KeptOut) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptOut.ProtoReflect.Descriptor instead.
+func (*KeptOut) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{141}
 }
 
 // A detail of the error with which a late order is refused.
@@ -10872,7 +11257,7 @@ type Overtaken struct {
 
 func (x *Overtaken) Reset() {
 	*x = Overtaken{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10884,7 +11269,7 @@ func (x *Overtaken) String() string {
 func (*Overtaken) ProtoMessage() {}
 
 func (x *Overtaken) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10897,7 +11282,7 @@ func (x *Overtaken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overtaken.ProtoReflect.Descriptor instead.
 func (*Overtaken) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{136}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{142}
 }
 
 func (x *Overtaken) GetRisks() []string {
@@ -10917,7 +11302,7 @@ type Challenge struct {
 
 func (x *Challenge) Reset() {
 	*x = Challenge{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10929,7 +11314,7 @@ func (x *Challenge) String() string {
 func (*Challenge) ProtoMessage() {}
 
 func (x *Challenge) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10942,7 +11327,7 @@ func (x *Challenge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Challenge.ProtoReflect.Descriptor instead.
 func (*Challenge) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{137}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{143}
 }
 
 func (x *Challenge) GetNonce() uint64 {
@@ -10969,7 +11354,7 @@ type GetRevisionRequest struct {
 
 func (x *GetRevisionRequest) Reset() {
 	*x = GetRevisionRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10981,7 +11366,7 @@ func (x *GetRevisionRequest) String() string {
 func (*GetRevisionRequest) ProtoMessage() {}
 
 func (x *GetRevisionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10994,7 +11379,7 @@ func (x *GetRevisionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRevisionRequest.ProtoReflect.Descriptor instead.
 func (*GetRevisionRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{138}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{144}
 }
 
 func (x *GetRevisionRequest) GetSubject() isGetRevisionRequest_Subject {
@@ -11113,7 +11498,7 @@ type GetRevisionResponse struct {
 
 func (x *GetRevisionResponse) Reset() {
 	*x = GetRevisionResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11125,7 +11510,7 @@ func (x *GetRevisionResponse) String() string {
 func (*GetRevisionResponse) ProtoMessage() {}
 
 func (x *GetRevisionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11138,7 +11523,7 @@ func (x *GetRevisionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRevisionResponse.ProtoReflect.Descriptor instead.
 func (*GetRevisionResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{139}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{145}
 }
 
 func (x *GetRevisionResponse) GetRevision() string {
@@ -11170,7 +11555,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11182,7 +11567,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11195,7 +11580,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{140}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{146}
 }
 
 func (x *Snapshot) GetId() string {
@@ -11277,7 +11662,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11289,7 +11674,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11302,7 +11687,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{141}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{147}
 }
 
 func (x *ListSnapshotsRequest) GetName() string {
@@ -11330,7 +11715,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11342,7 +11727,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11355,7 +11740,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{142}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{148}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -11413,7 +11798,7 @@ type TakeSnapshotRequest struct {
 
 func (x *TakeSnapshotRequest) Reset() {
 	*x = TakeSnapshotRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11425,7 +11810,7 @@ func (x *TakeSnapshotRequest) String() string {
 func (*TakeSnapshotRequest) ProtoMessage() {}
 
 func (x *TakeSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11438,7 +11823,7 @@ func (x *TakeSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*TakeSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{143}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{149}
 }
 
 func (x *TakeSnapshotRequest) GetRequestId() string {
@@ -11478,7 +11863,7 @@ type TakeSnapshotResponse struct {
 
 func (x *TakeSnapshotResponse) Reset() {
 	*x = TakeSnapshotResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11490,7 +11875,7 @@ func (x *TakeSnapshotResponse) String() string {
 func (*TakeSnapshotResponse) ProtoMessage() {}
 
 func (x *TakeSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11503,7 +11888,7 @@ func (x *TakeSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*TakeSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{144}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{150}
 }
 
 func (x *TakeSnapshotResponse) GetSnapshot() *Snapshot {
@@ -11524,7 +11909,7 @@ type DeleteSnapshotRequest struct {
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11536,7 +11921,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11549,7 +11934,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{145}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{151}
 }
 
 func (x *DeleteSnapshotRequest) GetName() string {
@@ -11583,7 +11968,7 @@ type DeleteSnapshotResponse struct {
 
 func (x *DeleteSnapshotResponse) Reset() {
 	*x = DeleteSnapshotResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11595,7 +11980,7 @@ func (x *DeleteSnapshotResponse) String() string {
 func (*DeleteSnapshotResponse) ProtoMessage() {}
 
 func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11608,7 +11993,7 @@ func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{146}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{152}
 }
 
 func (x *DeleteSnapshotResponse) GetUnreachableSites() []string {
@@ -11629,7 +12014,7 @@ type RollBackDesktopRequest struct {
 
 func (x *RollBackDesktopRequest) Reset() {
 	*x = RollBackDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11641,7 +12026,7 @@ func (x *RollBackDesktopRequest) String() string {
 func (*RollBackDesktopRequest) ProtoMessage() {}
 
 func (x *RollBackDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11654,7 +12039,7 @@ func (x *RollBackDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollBackDesktopRequest.ProtoReflect.Descriptor instead.
 func (*RollBackDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{147}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{153}
 }
 
 func (x *RollBackDesktopRequest) GetName() string {
@@ -11690,7 +12075,7 @@ type RollBackDesktopResponse struct {
 
 func (x *RollBackDesktopResponse) Reset() {
 	*x = RollBackDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11702,7 +12087,7 @@ func (x *RollBackDesktopResponse) String() string {
 func (*RollBackDesktopResponse) ProtoMessage() {}
 
 func (x *RollBackDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11715,7 +12100,7 @@ func (x *RollBackDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollBackDesktopResponse.ProtoReflect.Descriptor instead.
 func (*RollBackDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{148}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{154}
 }
 
 func (x *RollBackDesktopResponse) GetDesktop() *Desktop {
@@ -11755,7 +12140,7 @@ type CloneSnapshotRequest struct {
 
 func (x *CloneSnapshotRequest) Reset() {
 	*x = CloneSnapshotRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11767,7 +12152,7 @@ func (x *CloneSnapshotRequest) String() string {
 func (*CloneSnapshotRequest) ProtoMessage() {}
 
 func (x *CloneSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11780,7 +12165,7 @@ func (x *CloneSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloneSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CloneSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{149}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{155}
 }
 
 func (x *CloneSnapshotRequest) GetRequestId() string {
@@ -11834,7 +12219,7 @@ type CloneSnapshotResponse struct {
 
 func (x *CloneSnapshotResponse) Reset() {
 	*x = CloneSnapshotResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11846,7 +12231,7 @@ func (x *CloneSnapshotResponse) String() string {
 func (*CloneSnapshotResponse) ProtoMessage() {}
 
 func (x *CloneSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11859,7 +12244,7 @@ func (x *CloneSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloneSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*CloneSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{150}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{156}
 }
 
 func (x *CloneSnapshotResponse) GetDesktop() *Desktop {
@@ -11881,7 +12266,7 @@ type ExportDiskRequest struct {
 
 func (x *ExportDiskRequest) Reset() {
 	*x = ExportDiskRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11893,7 +12278,7 @@ func (x *ExportDiskRequest) String() string {
 func (*ExportDiskRequest) ProtoMessage() {}
 
 func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11906,7 +12291,7 @@ func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskRequest.ProtoReflect.Descriptor instead.
 func (*ExportDiskRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{151}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{157}
 }
 
 func (x *ExportDiskRequest) GetName() string {
@@ -11938,7 +12323,7 @@ type ExportDiskResponse struct {
 
 func (x *ExportDiskResponse) Reset() {
 	*x = ExportDiskResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11950,7 +12335,7 @@ func (x *ExportDiskResponse) String() string {
 func (*ExportDiskResponse) ProtoMessage() {}
 
 func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11963,7 +12348,7 @@ func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskResponse.ProtoReflect.Descriptor instead.
 func (*ExportDiskResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{152}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{158}
 }
 
 func (x *ExportDiskResponse) GetSizeBytes() uint64 {
@@ -12016,7 +12401,7 @@ type OpenDiskRequest struct {
 
 func (x *OpenDiskRequest) Reset() {
 	*x = OpenDiskRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12028,7 +12413,7 @@ func (x *OpenDiskRequest) String() string {
 func (*OpenDiskRequest) ProtoMessage() {}
 
 func (x *OpenDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12041,7 +12426,7 @@ func (x *OpenDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenDiskRequest.ProtoReflect.Descriptor instead.
 func (*OpenDiskRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{153}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{159}
 }
 
 func (x *OpenDiskRequest) GetName() string {
@@ -12083,7 +12468,7 @@ type OpenDiskResponse struct {
 
 func (x *OpenDiskResponse) Reset() {
 	*x = OpenDiskResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12095,7 +12480,7 @@ func (x *OpenDiskResponse) String() string {
 func (*OpenDiskResponse) ProtoMessage() {}
 
 func (x *OpenDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12108,7 +12493,7 @@ func (x *OpenDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenDiskResponse.ProtoReflect.Descriptor instead.
 func (*OpenDiskResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{154}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{160}
 }
 
 func (x *OpenDiskResponse) GetData() []byte {
@@ -12143,7 +12528,7 @@ type RequestMoveRequest struct {
 
 func (x *RequestMoveRequest) Reset() {
 	*x = RequestMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12155,7 +12540,7 @@ func (x *RequestMoveRequest) String() string {
 func (*RequestMoveRequest) ProtoMessage() {}
 
 func (x *RequestMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12168,7 +12553,7 @@ func (x *RequestMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestMoveRequest.ProtoReflect.Descriptor instead.
 func (*RequestMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{155}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{161}
 }
 
 func (x *RequestMoveRequest) GetId() string {
@@ -12222,7 +12607,7 @@ type RequestMoveResponse struct {
 
 func (x *RequestMoveResponse) Reset() {
 	*x = RequestMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12234,7 +12619,7 @@ func (x *RequestMoveResponse) String() string {
 func (*RequestMoveResponse) ProtoMessage() {}
 
 func (x *RequestMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12247,7 +12632,7 @@ func (x *RequestMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestMoveResponse.ProtoReflect.Descriptor instead.
 func (*RequestMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{156}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{162}
 }
 
 func (x *RequestMoveResponse) GetMove() *Move {
@@ -12268,7 +12653,7 @@ type WatchMoveRequest struct {
 
 func (x *WatchMoveRequest) Reset() {
 	*x = WatchMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12280,7 +12665,7 @@ func (x *WatchMoveRequest) String() string {
 func (*WatchMoveRequest) ProtoMessage() {}
 
 func (x *WatchMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12293,7 +12678,7 @@ func (x *WatchMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMoveRequest.ProtoReflect.Descriptor instead.
 func (*WatchMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{157}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{163}
 }
 
 func (x *WatchMoveRequest) GetName() string {
@@ -12319,7 +12704,7 @@ type WatchMoveResponse struct {
 
 func (x *WatchMoveResponse) Reset() {
 	*x = WatchMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12331,7 +12716,7 @@ func (x *WatchMoveResponse) String() string {
 func (*WatchMoveResponse) ProtoMessage() {}
 
 func (x *WatchMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12344,7 +12729,7 @@ func (x *WatchMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMoveResponse.ProtoReflect.Descriptor instead.
 func (*WatchMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{158}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{164}
 }
 
 func (x *WatchMoveResponse) GetMove() *Move {
@@ -12367,7 +12752,7 @@ type GetFullHashRequest struct {
 
 func (x *GetFullHashRequest) Reset() {
 	*x = GetFullHashRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12379,7 +12764,7 @@ func (x *GetFullHashRequest) String() string {
 func (*GetFullHashRequest) ProtoMessage() {}
 
 func (x *GetFullHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12392,7 +12777,7 @@ func (x *GetFullHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFullHashRequest.ProtoReflect.Descriptor instead.
 func (*GetFullHashRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{159}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{165}
 }
 
 func (x *GetFullHashRequest) GetName() string {
@@ -12428,7 +12813,7 @@ type GetFullHashResponse struct {
 
 func (x *GetFullHashResponse) Reset() {
 	*x = GetFullHashResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12440,7 +12825,7 @@ func (x *GetFullHashResponse) String() string {
 func (*GetFullHashResponse) ProtoMessage() {}
 
 func (x *GetFullHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12453,7 +12838,7 @@ func (x *GetFullHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFullHashResponse.ProtoReflect.Descriptor instead.
 func (*GetFullHashResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{160}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{166}
 }
 
 func (x *GetFullHashResponse) GetPending() bool {
@@ -12482,7 +12867,7 @@ type CancelMoveRequest struct {
 
 func (x *CancelMoveRequest) Reset() {
 	*x = CancelMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12494,7 +12879,7 @@ func (x *CancelMoveRequest) String() string {
 func (*CancelMoveRequest) ProtoMessage() {}
 
 func (x *CancelMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12507,7 +12892,7 @@ func (x *CancelMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMoveRequest.ProtoReflect.Descriptor instead.
 func (*CancelMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{161}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{167}
 }
 
 func (x *CancelMoveRequest) GetName() string {
@@ -12540,7 +12925,7 @@ type CancelMoveResponse struct {
 
 func (x *CancelMoveResponse) Reset() {
 	*x = CancelMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12552,7 +12937,7 @@ func (x *CancelMoveResponse) String() string {
 func (*CancelMoveResponse) ProtoMessage() {}
 
 func (x *CancelMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12565,7 +12950,7 @@ func (x *CancelMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMoveResponse.ProtoReflect.Descriptor instead.
 func (*CancelMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{162}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{168}
 }
 
 func (x *CancelMoveResponse) GetMove() *Move {
@@ -12589,7 +12974,7 @@ type PrepareMoveRequest struct {
 
 func (x *PrepareMoveRequest) Reset() {
 	*x = PrepareMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12601,7 +12986,7 @@ func (x *PrepareMoveRequest) String() string {
 func (*PrepareMoveRequest) ProtoMessage() {}
 
 func (x *PrepareMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12614,7 +12999,7 @@ func (x *PrepareMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareMoveRequest.ProtoReflect.Descriptor instead.
 func (*PrepareMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{163}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{169}
 }
 
 func (x *PrepareMoveRequest) GetName() string {
@@ -12653,7 +13038,7 @@ type PrepareMoveResponse struct {
 
 func (x *PrepareMoveResponse) Reset() {
 	*x = PrepareMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12665,7 +13050,7 @@ func (x *PrepareMoveResponse) String() string {
 func (*PrepareMoveResponse) ProtoMessage() {}
 
 func (x *PrepareMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12678,7 +13063,7 @@ func (x *PrepareMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareMoveResponse.ProtoReflect.Descriptor instead.
 func (*PrepareMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{164}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{170}
 }
 
 // A field that is not set stays as it is.
@@ -12702,7 +13087,7 @@ type SetUplinkRequest struct {
 
 func (x *SetUplinkRequest) Reset() {
 	*x = SetUplinkRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12714,7 +13099,7 @@ func (x *SetUplinkRequest) String() string {
 func (*SetUplinkRequest) ProtoMessage() {}
 
 func (x *SetUplinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12727,7 +13112,7 @@ func (x *SetUplinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUplinkRequest.ProtoReflect.Descriptor instead.
 func (*SetUplinkRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{165}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{171}
 }
 
 func (x *SetUplinkRequest) GetSite() string {
@@ -12794,7 +13179,7 @@ type SetUplinkResponse struct {
 
 func (x *SetUplinkResponse) Reset() {
 	*x = SetUplinkResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12806,7 +13191,7 @@ func (x *SetUplinkResponse) String() string {
 func (*SetUplinkResponse) ProtoMessage() {}
 
 func (x *SetUplinkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12819,7 +13204,7 @@ func (x *SetUplinkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUplinkResponse.ProtoReflect.Descriptor instead.
 func (*SetUplinkResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{166}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{172}
 }
 
 func (x *SetUplinkResponse) GetMoveAhead() bool {
@@ -12868,7 +13253,7 @@ type ForecastMoveRequest struct {
 
 func (x *ForecastMoveRequest) Reset() {
 	*x = ForecastMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12880,7 +13265,7 @@ func (x *ForecastMoveRequest) String() string {
 func (*ForecastMoveRequest) ProtoMessage() {}
 
 func (x *ForecastMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12893,7 +13278,7 @@ func (x *ForecastMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForecastMoveRequest.ProtoReflect.Descriptor instead.
 func (*ForecastMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{167}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{173}
 }
 
 func (x *ForecastMoveRequest) GetName() string {
@@ -12943,7 +13328,7 @@ type ForecastMoveResponse struct {
 
 func (x *ForecastMoveResponse) Reset() {
 	*x = ForecastMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12955,7 +13340,7 @@ func (x *ForecastMoveResponse) String() string {
 func (*ForecastMoveResponse) ProtoMessage() {}
 
 func (x *ForecastMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12968,7 +13353,7 @@ func (x *ForecastMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForecastMoveResponse.ProtoReflect.Descriptor instead.
 func (*ForecastMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{168}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{174}
 }
 
 func (x *ForecastMoveResponse) GetRefusal() string {
@@ -13106,7 +13491,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[175]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13118,7 +13503,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[175]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13131,7 +13516,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{169}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{175}
 }
 
 func (x *Drain) GetTarget() string {
@@ -13275,7 +13660,7 @@ type StartDrainRequest struct {
 
 func (x *StartDrainRequest) Reset() {
 	*x = StartDrainRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[176]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13287,7 +13672,7 @@ func (x *StartDrainRequest) String() string {
 func (*StartDrainRequest) ProtoMessage() {}
 
 func (x *StartDrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[176]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13300,7 +13685,7 @@ func (x *StartDrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDrainRequest.ProtoReflect.Descriptor instead.
 func (*StartDrainRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{170}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{176}
 }
 
 func (x *StartDrainRequest) GetTarget() string {
@@ -13340,7 +13725,7 @@ type StartDrainResponse struct {
 
 func (x *StartDrainResponse) Reset() {
 	*x = StartDrainResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[177]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13352,7 +13737,7 @@ func (x *StartDrainResponse) String() string {
 func (*StartDrainResponse) ProtoMessage() {}
 
 func (x *StartDrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[177]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13365,7 +13750,7 @@ func (x *StartDrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDrainResponse.ProtoReflect.Descriptor instead.
 func (*StartDrainResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{171}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{177}
 }
 
 func (x *StartDrainResponse) GetDrain() *Drain {
@@ -13386,7 +13771,7 @@ type EndDrainRequest struct {
 
 func (x *EndDrainRequest) Reset() {
 	*x = EndDrainRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[178]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13398,7 +13783,7 @@ func (x *EndDrainRequest) String() string {
 func (*EndDrainRequest) ProtoMessage() {}
 
 func (x *EndDrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[178]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13411,7 +13796,7 @@ func (x *EndDrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndDrainRequest.ProtoReflect.Descriptor instead.
 func (*EndDrainRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{172}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{178}
 }
 
 func (x *EndDrainRequest) GetTarget() string {
@@ -13436,7 +13821,7 @@ type EndDrainResponse struct {
 
 func (x *EndDrainResponse) Reset() {
 	*x = EndDrainResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[179]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13448,7 +13833,7 @@ func (x *EndDrainResponse) String() string {
 func (*EndDrainResponse) ProtoMessage() {}
 
 func (x *EndDrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[179]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13461,7 +13846,7 @@ func (x *EndDrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndDrainResponse.ProtoReflect.Descriptor instead.
 func (*EndDrainResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{173}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{179}
 }
 
 type ListDrainsRequest struct {
@@ -13476,7 +13861,7 @@ type ListDrainsRequest struct {
 
 func (x *ListDrainsRequest) Reset() {
 	*x = ListDrainsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[180]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13488,7 +13873,7 @@ func (x *ListDrainsRequest) String() string {
 func (*ListDrainsRequest) ProtoMessage() {}
 
 func (x *ListDrainsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[180]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13501,7 +13886,7 @@ func (x *ListDrainsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDrainsRequest.ProtoReflect.Descriptor instead.
 func (*ListDrainsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{174}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{180}
 }
 
 func (x *ListDrainsRequest) GetSite() string {
@@ -13536,7 +13921,7 @@ type ListDrainsResponse struct {
 
 func (x *ListDrainsResponse) Reset() {
 	*x = ListDrainsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[175]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[181]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13548,7 +13933,7 @@ func (x *ListDrainsResponse) String() string {
 func (*ListDrainsResponse) ProtoMessage() {}
 
 func (x *ListDrainsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[175]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[181]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13561,7 +13946,7 @@ func (x *ListDrainsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDrainsResponse.ProtoReflect.Descriptor instead.
 func (*ListDrainsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{175}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{181}
 }
 
 func (x *ListDrainsResponse) GetDrains() []*Drain {
@@ -13615,7 +14000,7 @@ type PauseMovesRequest struct {
 	// For other operators, and for users whose moves wait. At most 200 bytes.
 	Reason string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	Seen   string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
-	// In JSON, this must be set to leave site empty.
+	// This must be set to leave site empty.
 	All           bool `protobuf:"varint,14,opt,name=all,proto3" json:"all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -13623,7 +14008,7 @@ type PauseMovesRequest struct {
 
 func (x *PauseMovesRequest) Reset() {
 	*x = PauseMovesRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[176]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[182]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13635,7 +14020,7 @@ func (x *PauseMovesRequest) String() string {
 func (*PauseMovesRequest) ProtoMessage() {}
 
 func (x *PauseMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[176]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[182]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13648,7 +14033,7 @@ func (x *PauseMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseMovesRequest.ProtoReflect.Descriptor instead.
 func (*PauseMovesRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{176}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{182}
 }
 
 func (x *PauseMovesRequest) GetSite() string {
@@ -13697,7 +14082,7 @@ type PauseMovesResponse struct {
 
 func (x *PauseMovesResponse) Reset() {
 	*x = PauseMovesResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[177]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13709,7 +14094,7 @@ func (x *PauseMovesResponse) String() string {
 func (*PauseMovesResponse) ProtoMessage() {}
 
 func (x *PauseMovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[177]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13722,7 +14107,7 @@ func (x *PauseMovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseMovesResponse.ProtoReflect.Descriptor instead.
 func (*PauseMovesResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{177}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{183}
 }
 
 func (x *PauseMovesResponse) GetSites() []string {
@@ -13755,7 +14140,7 @@ type RecordPauseRequest struct {
 
 func (x *RecordPauseRequest) Reset() {
 	*x = RecordPauseRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[178]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13767,7 +14152,7 @@ func (x *RecordPauseRequest) String() string {
 func (*RecordPauseRequest) ProtoMessage() {}
 
 func (x *RecordPauseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[178]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13780,7 +14165,7 @@ func (x *RecordPauseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordPauseRequest.ProtoReflect.Descriptor instead.
 func (*RecordPauseRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{178}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{184}
 }
 
 func (x *RecordPauseRequest) GetSite() string {
@@ -13833,7 +14218,7 @@ type RecordPauseResponse struct {
 
 func (x *RecordPauseResponse) Reset() {
 	*x = RecordPauseResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[179]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13845,7 +14230,7 @@ func (x *RecordPauseResponse) String() string {
 func (*RecordPauseResponse) ProtoMessage() {}
 
 func (x *RecordPauseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[179]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13858,7 +14243,7 @@ func (x *RecordPauseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordPauseResponse.ProtoReflect.Descriptor instead.
 func (*RecordPauseResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{179}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{185}
 }
 
 type RebalanceSiteRequest struct {
@@ -13871,7 +14256,7 @@ type RebalanceSiteRequest struct {
 
 func (x *RebalanceSiteRequest) Reset() {
 	*x = RebalanceSiteRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[180]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13883,7 +14268,7 @@ func (x *RebalanceSiteRequest) String() string {
 func (*RebalanceSiteRequest) ProtoMessage() {}
 
 func (x *RebalanceSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[180]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13896,7 +14281,7 @@ func (x *RebalanceSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceSiteRequest.ProtoReflect.Descriptor instead.
 func (*RebalanceSiteRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{180}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{186}
 }
 
 func (x *RebalanceSiteRequest) GetSite() string {
@@ -13914,7 +14299,7 @@ type RebalanceSiteResponse struct {
 
 func (x *RebalanceSiteResponse) Reset() {
 	*x = RebalanceSiteResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[181]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[187]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13926,7 +14311,7 @@ func (x *RebalanceSiteResponse) String() string {
 func (*RebalanceSiteResponse) ProtoMessage() {}
 
 func (x *RebalanceSiteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[181]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[187]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13939,7 +14324,7 @@ func (x *RebalanceSiteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceSiteResponse.ProtoReflect.Descriptor instead.
 func (*RebalanceSiteResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{181}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{187}
 }
 
 type AssignDesktopRequest struct {
@@ -13952,7 +14337,7 @@ type AssignDesktopRequest struct {
 	// Hands over a running desktop with another user's session in its memory, which is otherwise refused.
 	KeepMemory bool   `protobuf:"varint,4,opt,name=keep_memory,json=keepMemory,proto3" json:"keep_memory,omitempty"`
 	Seen       string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
-	// In JSON, this must be set to leave user empty.
+	// This must be set to leave user empty.
 	Nobody        bool `protobuf:"varint,14,opt,name=nobody,proto3" json:"nobody,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -13960,7 +14345,7 @@ type AssignDesktopRequest struct {
 
 func (x *AssignDesktopRequest) Reset() {
 	*x = AssignDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[182]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[188]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13972,7 +14357,7 @@ func (x *AssignDesktopRequest) String() string {
 func (*AssignDesktopRequest) ProtoMessage() {}
 
 func (x *AssignDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[182]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[188]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13985,7 +14370,7 @@ func (x *AssignDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignDesktopRequest.ProtoReflect.Descriptor instead.
 func (*AssignDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{182}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{188}
 }
 
 func (x *AssignDesktopRequest) GetName() string {
@@ -14039,7 +14424,7 @@ type AssignDesktopResponse struct {
 
 func (x *AssignDesktopResponse) Reset() {
 	*x = AssignDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[189]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14051,7 +14436,7 @@ func (x *AssignDesktopResponse) String() string {
 func (*AssignDesktopResponse) ProtoMessage() {}
 
 func (x *AssignDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[189]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14064,7 +14449,7 @@ func (x *AssignDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignDesktopResponse.ProtoReflect.Descriptor instead.
 func (*AssignDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{183}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{189}
 }
 
 func (x *AssignDesktopResponse) GetDesktop() *Desktop {
@@ -14087,7 +14472,7 @@ type PinDesktopRequest struct {
 
 func (x *PinDesktopRequest) Reset() {
 	*x = PinDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[190]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14099,7 +14484,7 @@ func (x *PinDesktopRequest) String() string {
 func (*PinDesktopRequest) ProtoMessage() {}
 
 func (x *PinDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[190]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14112,7 +14497,7 @@ func (x *PinDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinDesktopRequest.ProtoReflect.Descriptor instead.
 func (*PinDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{184}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{190}
 }
 
 func (x *PinDesktopRequest) GetName() string {
@@ -14152,7 +14537,7 @@ type PinDesktopResponse struct {
 
 func (x *PinDesktopResponse) Reset() {
 	*x = PinDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[191]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14164,7 +14549,7 @@ func (x *PinDesktopResponse) String() string {
 func (*PinDesktopResponse) ProtoMessage() {}
 
 func (x *PinDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[191]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14177,7 +14562,7 @@ func (x *PinDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinDesktopResponse.ProtoReflect.Descriptor instead.
 func (*PinDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{185}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{191}
 }
 
 func (x *PinDesktopResponse) GetDesktop() *Desktop {
@@ -14201,15 +14586,17 @@ type IssueTokenRequest struct {
 	TellAll bool `protobuf:"varint,8,opt,name=tell_all,json=tellAll,proto3" json:"tell_all,omitempty"`
 	// Only with a name.
 	Seen string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
-	// In JSON, this must be set to leave name empty.
-	All           bool `protobuf:"varint,14,opt,name=all,proto3" json:"all,omitempty"`
+	// This must be set to leave name empty.
+	All bool `protobuf:"varint,14,opt,name=all,proto3" json:"all,omitempty"`
+	// The caller has not made the token, but has it from a desktop's list. So it needs the endorsement that it has there.
+	HandedOn      bool `protobuf:"varint,340,opt,name=handed_on,json=handedOn,proto3" json:"handed_on,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IssueTokenRequest) Reset() {
 	*x = IssueTokenRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14221,7 +14608,7 @@ func (x *IssueTokenRequest) String() string {
 func (*IssueTokenRequest) ProtoMessage() {}
 
 func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14234,7 +14621,7 @@ func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{186}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{192}
 }
 
 func (x *IssueTokenRequest) GetUser() string {
@@ -14293,6 +14680,13 @@ func (x *IssueTokenRequest) GetAll() bool {
 	return false
 }
 
+func (x *IssueTokenRequest) GetHandedOn() bool {
+	if x != nil {
+		return x.HandedOn
+	}
+	return false
+}
+
 type IssueTokenResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Token *Token                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
@@ -14310,7 +14704,7 @@ type IssueTokenResponse struct {
 
 func (x *IssueTokenResponse) Reset() {
 	*x = IssueTokenResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[187]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14322,7 +14716,7 @@ func (x *IssueTokenResponse) String() string {
 func (*IssueTokenResponse) ProtoMessage() {}
 
 func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[187]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14335,7 +14729,7 @@ func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenResponse.ProtoReflect.Descriptor instead.
 func (*IssueTokenResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{187}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{193}
 }
 
 func (x *IssueTokenResponse) GetToken() *Token {
@@ -14383,7 +14777,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[188]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[194]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14395,7 +14789,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[188]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[194]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14408,7 +14802,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{188}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{194}
 }
 
 func (x *ListTokensRequest) GetUser() string {
@@ -14428,7 +14822,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[189]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[195]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14440,7 +14834,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[189]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[195]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14453,7 +14847,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{189}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{195}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -14478,7 +14872,7 @@ type RevokeTokensRequest struct {
 	// With no token_id: the user has left, and their name means a newcomer from now on.
 	Left bool   `protobuf:"varint,3,opt,name=left,proto3" json:"left,omitempty"`
 	Seen string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
-	// In JSON, this must be set to leave token_id empty.
+	// This must be set to leave token_id empty.
 	All           bool `protobuf:"varint,14,opt,name=all,proto3" json:"all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -14486,7 +14880,7 @@ type RevokeTokensRequest struct {
 
 func (x *RevokeTokensRequest) Reset() {
 	*x = RevokeTokensRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[190]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[196]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14498,7 +14892,7 @@ func (x *RevokeTokensRequest) String() string {
 func (*RevokeTokensRequest) ProtoMessage() {}
 
 func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[190]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[196]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14511,7 +14905,7 @@ func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokensRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{190}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{196}
 }
 
 func (x *RevokeTokensRequest) GetUser() string {
@@ -14562,7 +14956,7 @@ type RevokeTokensResponse struct {
 
 func (x *RevokeTokensResponse) Reset() {
 	*x = RevokeTokensResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[191]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[197]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14574,7 +14968,7 @@ func (x *RevokeTokensResponse) String() string {
 func (*RevokeTokensResponse) ProtoMessage() {}
 
 func (x *RevokeTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[191]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[197]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14587,7 +14981,7 @@ func (x *RevokeTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokensResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{191}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{197}
 }
 
 func (x *RevokeTokensResponse) GetTokens() []*Token {
@@ -14633,7 +15027,7 @@ type RecordRevocationRequest struct {
 
 func (x *RecordRevocationRequest) Reset() {
 	*x = RecordRevocationRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[198]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14645,7 +15039,7 @@ func (x *RecordRevocationRequest) String() string {
 func (*RecordRevocationRequest) ProtoMessage() {}
 
 func (x *RecordRevocationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[198]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14658,7 +15052,7 @@ func (x *RecordRevocationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRevocationRequest.ProtoReflect.Descriptor instead.
 func (*RecordRevocationRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{192}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{198}
 }
 
 func (x *RecordRevocationRequest) GetSite() string {
@@ -14740,7 +15134,7 @@ type RecordRevocationResponse struct {
 
 func (x *RecordRevocationResponse) Reset() {
 	*x = RecordRevocationResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[199]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14752,7 +15146,7 @@ func (x *RecordRevocationResponse) String() string {
 func (*RecordRevocationResponse) ProtoMessage() {}
 
 func (x *RecordRevocationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[199]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14765,7 +15159,7 @@ func (x *RecordRevocationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRevocationResponse.ProtoReflect.Descriptor instead.
 func (*RecordRevocationResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{193}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{199}
 }
 
 func (x *RecordRevocationResponse) GetDesktops() []*Desktop {
@@ -14805,7 +15199,7 @@ type ListGatewaysRequest struct {
 
 func (x *ListGatewaysRequest) Reset() {
 	*x = ListGatewaysRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[194]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[200]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14817,7 +15211,7 @@ func (x *ListGatewaysRequest) String() string {
 func (*ListGatewaysRequest) ProtoMessage() {}
 
 func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[194]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[200]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14830,7 +15224,7 @@ func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysRequest.ProtoReflect.Descriptor instead.
 func (*ListGatewaysRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{194}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{200}
 }
 
 func (x *ListGatewaysRequest) GetName() string {
@@ -14849,7 +15243,7 @@ type ListGatewaysResponse struct {
 
 func (x *ListGatewaysResponse) Reset() {
 	*x = ListGatewaysResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[195]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[201]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14861,7 +15255,7 @@ func (x *ListGatewaysResponse) String() string {
 func (*ListGatewaysResponse) ProtoMessage() {}
 
 func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[195]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[201]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14874,7 +15268,7 @@ func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysResponse.ProtoReflect.Descriptor instead.
 func (*ListGatewaysResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{195}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{201}
 }
 
 func (x *ListGatewaysResponse) GetGateways() []*Gateway {
@@ -14898,7 +15292,7 @@ type Gateway struct {
 
 func (x *Gateway) Reset() {
 	*x = Gateway{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[196]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[202]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14910,7 +15304,7 @@ func (x *Gateway) String() string {
 func (*Gateway) ProtoMessage() {}
 
 func (x *Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[196]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[202]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14923,7 +15317,7 @@ func (x *Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gateway.ProtoReflect.Descriptor instead.
 func (*Gateway) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{196}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{202}
 }
 
 func (x *Gateway) GetNode() string {
@@ -14955,19 +15349,21 @@ type DeclareLostRequest struct {
 	Confirm bool `protobuf:"varint,2,opt,name=confirm,proto3" json:"confirm,omitempty"`
 	// For a node: its site's, from GetRevision. The order is refused if the node has been up since.
 	Seen string `protobuf:"bytes,3,opt,name=seen,proto3" json:"seen,omitempty"`
-	// Those of the plan that was read. The order is refused if it would give up more.
+	// Those of the plan that was read. The order is refused if it would give up more, or with none, more than it names itself.
 	AcceptedRisks []string `protobuf:"bytes,4,rep,name=accepted_risks,json=acceptedRisks,proto3" json:"accepted_risks,omitempty"`
 	// For a site, in a signed call: the admin's signature of the loss.
 	Proof []byte `protobuf:"bytes,14,opt,name=proof,proto3" json:"proof,omitempty"`
 	// For a site: the caller's word that it is off, and stays so. Recoveries wait for that where no lease can stop the site.
-	SwitchedOff   bool `protobuf:"varint,5,opt,name=switched_off,json=switchedOff,proto3" json:"switched_off,omitempty"`
+	SwitchedOff bool `protobuf:"varint,5,opt,name=switched_off,json=switchedOff,proto3" json:"switched_off,omitempty"`
+	// In place of accepted_risks: accepts the plan of the moment, whatever it gives up.
+	AnyPlan       bool `protobuf:"varint,340,opt,name=any_plan,json=anyPlan,proto3" json:"any_plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[197]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[203]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14979,7 +15375,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[197]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[203]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14992,7 +15388,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{197}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{203}
 }
 
 func (x *DeclareLostRequest) GetTarget() string {
@@ -15037,6 +15433,13 @@ func (x *DeclareLostRequest) GetSwitchedOff() bool {
 	return false
 }
 
+func (x *DeclareLostRequest) GetAnyPlan() bool {
+	if x != nil {
+		return x.AnyPlan
+	}
+	return false
+}
+
 type DeclareLostResponse struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Consequences     []string               `protobuf:"bytes,1,rep,name=consequences,proto3" json:"consequences,omitempty"`
@@ -15044,14 +15447,16 @@ type DeclareLostResponse struct {
 	// For a site: every desktop that some other site knows to be there, by name.
 	Desktops []*LostDesktop `protobuf:"bytes,3,rep,name=desktops,proto3" json:"desktops,omitempty"`
 	// What the order gives up, in no particular form, so that one plan can be compared with another.
-	Risks         []string `protobuf:"bytes,4,rep,name=risks,proto3" json:"risks,omitempty"`
+	Risks []string `protobuf:"bytes,4,rep,name=risks,proto3" json:"risks,omitempty"`
+	// The ID that '--plan' takes. Only the command sets it.
+	Plan          string `protobuf:"bytes,340,opt,name=plan,proto3" json:"plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeclareLostResponse) Reset() {
 	*x = DeclareLostResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[198]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[204]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15063,7 +15468,7 @@ func (x *DeclareLostResponse) String() string {
 func (*DeclareLostResponse) ProtoMessage() {}
 
 func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[198]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[204]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15076,7 +15481,7 @@ func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostResponse.ProtoReflect.Descriptor instead.
 func (*DeclareLostResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{198}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{204}
 }
 
 func (x *DeclareLostResponse) GetConsequences() []string {
@@ -15107,6 +15512,13 @@ func (x *DeclareLostResponse) GetRisks() []string {
 	return nil
 }
 
+func (x *DeclareLostResponse) GetPlan() string {
+	if x != nil {
+		return x.Plan
+	}
+	return ""
+}
+
 type LostDesktop struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -15133,7 +15545,7 @@ type LostDesktop struct {
 
 func (x *LostDesktop) Reset() {
 	*x = LostDesktop{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[199]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[205]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15145,7 +15557,7 @@ func (x *LostDesktop) String() string {
 func (*LostDesktop) ProtoMessage() {}
 
 func (x *LostDesktop) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[199]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[205]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15158,7 +15570,7 @@ func (x *LostDesktop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostDesktop.ProtoReflect.Descriptor instead.
 func (*LostDesktop) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{199}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{205}
 }
 
 func (x *LostDesktop) GetName() string {
@@ -15254,7 +15666,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[200]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[206]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15266,7 +15678,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[200]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[206]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15279,7 +15691,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{200}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{206}
 }
 
 func (x *Checkpoint) GetDesktop() string {
@@ -15354,7 +15766,7 @@ type ListCheckpointsRequest struct {
 
 func (x *ListCheckpointsRequest) Reset() {
 	*x = ListCheckpointsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[201]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[207]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15366,7 +15778,7 @@ func (x *ListCheckpointsRequest) String() string {
 func (*ListCheckpointsRequest) ProtoMessage() {}
 
 func (x *ListCheckpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[201]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[207]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15379,7 +15791,7 @@ func (x *ListCheckpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCheckpointsRequest.ProtoReflect.Descriptor instead.
 func (*ListCheckpointsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{201}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{207}
 }
 
 func (x *ListCheckpointsRequest) GetNames() []string {
@@ -15398,7 +15810,7 @@ type ListCheckpointsResponse struct {
 
 func (x *ListCheckpointsResponse) Reset() {
 	*x = ListCheckpointsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[202]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[208]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15410,7 +15822,7 @@ func (x *ListCheckpointsResponse) String() string {
 func (*ListCheckpointsResponse) ProtoMessage() {}
 
 func (x *ListCheckpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[202]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[208]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15423,7 +15835,7 @@ func (x *ListCheckpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCheckpointsResponse.ProtoReflect.Descriptor instead.
 func (*ListCheckpointsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{202}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{208}
 }
 
 func (x *ListCheckpointsResponse) GetCheckpoints() []*Checkpoint {
@@ -15443,7 +15855,7 @@ type ListLostDesktopsRequest struct {
 
 func (x *ListLostDesktopsRequest) Reset() {
 	*x = ListLostDesktopsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[203]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[209]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15455,7 +15867,7 @@ func (x *ListLostDesktopsRequest) String() string {
 func (*ListLostDesktopsRequest) ProtoMessage() {}
 
 func (x *ListLostDesktopsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[203]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[209]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15468,7 +15880,7 @@ func (x *ListLostDesktopsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLostDesktopsRequest.ProtoReflect.Descriptor instead.
 func (*ListLostDesktopsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{203}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{209}
 }
 
 func (x *ListLostDesktopsRequest) GetSite() string {
@@ -15484,14 +15896,16 @@ type ListLostDesktopsResponse struct {
 	Desktops         []*LostDesktop `protobuf:"bytes,1,rep,name=desktops,proto3" json:"desktops,omitempty"`
 	UnreachableSites []string       `protobuf:"bytes,2,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
 	// Those that have been declared lost.
-	LostSites     []string `protobuf:"bytes,3,rep,name=lost_sites,json=lostSites,proto3" json:"lost_sites,omitempty"`
+	LostSites []string `protobuf:"bytes,3,rep,name=lost_sites,json=lostSites,proto3" json:"lost_sites,omitempty"`
+	// Why no desktop can be recovered now or within about a minute, if none can, and what to do.
+	Refusal       string `protobuf:"bytes,330,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListLostDesktopsResponse) Reset() {
 	*x = ListLostDesktopsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[204]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[210]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15503,7 +15917,7 @@ func (x *ListLostDesktopsResponse) String() string {
 func (*ListLostDesktopsResponse) ProtoMessage() {}
 
 func (x *ListLostDesktopsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[204]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[210]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15516,7 +15930,7 @@ func (x *ListLostDesktopsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLostDesktopsResponse.ProtoReflect.Descriptor instead.
 func (*ListLostDesktopsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{204}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{210}
 }
 
 func (x *ListLostDesktopsResponse) GetDesktops() []*LostDesktop {
@@ -15540,6 +15954,13 @@ func (x *ListLostDesktopsResponse) GetLostSites() []string {
 	return nil
 }
 
+func (x *ListLostDesktopsResponse) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
 type RecoverDesktopRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As ListLostDesktops gave it. Its first checkpoint is used, or another with the same disk.
@@ -15554,7 +15975,7 @@ type RecoverDesktopRequest struct {
 
 func (x *RecoverDesktopRequest) Reset() {
 	*x = RecoverDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[205]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[211]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15566,7 +15987,7 @@ func (x *RecoverDesktopRequest) String() string {
 func (*RecoverDesktopRequest) ProtoMessage() {}
 
 func (x *RecoverDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[205]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[211]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15579,7 +16000,7 @@ func (x *RecoverDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverDesktopRequest.ProtoReflect.Descriptor instead.
 func (*RecoverDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{205}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{211}
 }
 
 func (x *RecoverDesktopRequest) GetDesktop() *LostDesktop {
@@ -15613,7 +16034,7 @@ type RecoverDesktopResponse struct {
 
 func (x *RecoverDesktopResponse) Reset() {
 	*x = RecoverDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[206]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[212]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15625,7 +16046,7 @@ func (x *RecoverDesktopResponse) String() string {
 func (*RecoverDesktopResponse) ProtoMessage() {}
 
 func (x *RecoverDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[206]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[212]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15638,7 +16059,7 @@ func (x *RecoverDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverDesktopResponse.ProtoReflect.Descriptor instead.
 func (*RecoverDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{206}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{212}
 }
 
 func (x *RecoverDesktopResponse) GetDesktop() *Desktop {
@@ -15648,18 +16069,225 @@ func (x *RecoverDesktopResponse) GetDesktop() *Desktop {
 	return nil
 }
 
+type PlanCopyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The copy's.
+	NewName       string `protobuf:"bytes,2,opt,name=new_name,json=newName,proto3" json:"new_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanCopyRequest) Reset() {
+	*x = PlanCopyRequest{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[213]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanCopyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanCopyRequest) ProtoMessage() {}
+
+func (x *PlanCopyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[213]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanCopyRequest.ProtoReflect.Descriptor instead.
+func (*PlanCopyRequest) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{213}
+}
+
+func (x *PlanCopyRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PlanCopyRequest) GetNewName() string {
+	if x != nil {
+		return x.NewName
+	}
+	return ""
+}
+
+type PlanCopyResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Desktop       *LostDesktop           `protobuf:"bytes,1,opt,name=desktop,proto3" json:"desktop,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanCopyResponse) Reset() {
+	*x = PlanCopyResponse{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[214]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanCopyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanCopyResponse) ProtoMessage() {}
+
+func (x *PlanCopyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[214]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanCopyResponse.ProtoReflect.Descriptor instead.
+func (*PlanCopyResponse) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{214}
+}
+
+func (x *PlanCopyResponse) GetDesktop() *LostDesktop {
+	if x != nil {
+		return x.Desktop
+	}
+	return nil
+}
+
+type CopyCheckpointRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One of those that PlanCopy gave.
+	Checkpoint *Checkpoint `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// Of the LostDesktop.
+	Id string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// The name of the image.
+	Image         string `protobuf:"bytes,3,opt,name=image,proto3" json:"image,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyCheckpointRequest) Reset() {
+	*x = CopyCheckpointRequest{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[215]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyCheckpointRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyCheckpointRequest) ProtoMessage() {}
+
+func (x *CopyCheckpointRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[215]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyCheckpointRequest.ProtoReflect.Descriptor instead.
+func (*CopyCheckpointRequest) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{215}
+}
+
+func (x *CopyCheckpointRequest) GetCheckpoint() *Checkpoint {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+func (x *CopyCheckpointRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *CopyCheckpointRequest) GetImage() string {
+	if x != nil {
+		return x.Image
+	}
+	return ""
+}
+
+type CopyCheckpointResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Lacks only the name and the request's ID. It has no user, and a virtual machine has no outward network.
+	Create        *CreateDesktopRequest `protobuf:"bytes,1,opt,name=create,proto3" json:"create,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyCheckpointResponse) Reset() {
+	*x = CopyCheckpointResponse{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[216]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyCheckpointResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyCheckpointResponse) ProtoMessage() {}
+
+func (x *CopyCheckpointResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[216]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyCheckpointResponse.ProtoReflect.Descriptor instead.
+func (*CopyCheckpointResponse) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{216}
+}
+
+func (x *CopyCheckpointResponse) GetCreate() *CreateDesktopRequest {
+	if x != nil {
+		return x.Create
+	}
+	return nil
+}
+
 // What 'desktop recover' makes of ListLostDesktops and RecoverDesktop.
 type Recoveries struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Recoveries       []*Recoveries_Recovery `protobuf:"bytes,1,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
 	UnreachableSites []string               `protobuf:"bytes,2,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The ID that '--plan' takes.
+	Plan          string `protobuf:"bytes,340,opt,name=plan,proto3" json:"plan,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Recoveries) Reset() {
 	*x = Recoveries{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[207]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[217]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15671,7 +16299,7 @@ func (x *Recoveries) String() string {
 func (*Recoveries) ProtoMessage() {}
 
 func (x *Recoveries) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[207]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[217]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15684,7 +16312,7 @@ func (x *Recoveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recoveries.ProtoReflect.Descriptor instead.
 func (*Recoveries) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{207}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{217}
 }
 
 func (x *Recoveries) GetRecoveries() []*Recoveries_Recovery {
@@ -15701,6 +16329,13 @@ func (x *Recoveries) GetUnreachableSites() []string {
 	return nil
 }
 
+func (x *Recoveries) GetPlan() string {
+	if x != nil {
+		return x.Plan
+	}
+	return ""
+}
+
 type RecordSightingsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
@@ -15711,7 +16346,7 @@ type RecordSightingsRequest struct {
 
 func (x *RecordSightingsRequest) Reset() {
 	*x = RecordSightingsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[208]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[218]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15723,7 +16358,7 @@ func (x *RecordSightingsRequest) String() string {
 func (*RecordSightingsRequest) ProtoMessage() {}
 
 func (x *RecordSightingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[208]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[218]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15736,7 +16371,7 @@ func (x *RecordSightingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordSightingsRequest.ProtoReflect.Descriptor instead.
 func (*RecordSightingsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{208}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{218}
 }
 
 func (x *RecordSightingsRequest) GetSite() string {
@@ -15761,7 +16396,7 @@ type RecordSightingsResponse struct {
 
 func (x *RecordSightingsResponse) Reset() {
 	*x = RecordSightingsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[209]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[219]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15773,7 +16408,7 @@ func (x *RecordSightingsResponse) String() string {
 func (*RecordSightingsResponse) ProtoMessage() {}
 
 func (x *RecordSightingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[209]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[219]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15786,7 +16421,7 @@ func (x *RecordSightingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordSightingsResponse.ProtoReflect.Descriptor instead.
 func (*RecordSightingsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{209}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{219}
 }
 
 // What one site knows of a name.
@@ -15806,7 +16441,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[210]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[220]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15818,7 +16453,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[210]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[220]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15831,7 +16466,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{210}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{220}
 }
 
 func (x *Sighting) GetDesktop() *LostDesktop {
@@ -15882,7 +16517,7 @@ type ListSightingsRequest struct {
 
 func (x *ListSightingsRequest) Reset() {
 	*x = ListSightingsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[211]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[221]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15894,7 +16529,7 @@ func (x *ListSightingsRequest) String() string {
 func (*ListSightingsRequest) ProtoMessage() {}
 
 func (x *ListSightingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[211]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[221]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15907,7 +16542,7 @@ func (x *ListSightingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSightingsRequest.ProtoReflect.Descriptor instead.
 func (*ListSightingsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{211}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{221}
 }
 
 func (x *ListSightingsRequest) GetSite() string {
@@ -15940,7 +16575,7 @@ type ListSightingsResponse struct {
 
 func (x *ListSightingsResponse) Reset() {
 	*x = ListSightingsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[212]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[222]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15952,7 +16587,7 @@ func (x *ListSightingsResponse) String() string {
 func (*ListSightingsResponse) ProtoMessage() {}
 
 func (x *ListSightingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[212]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[222]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15965,102 +16600,12 @@ func (x *ListSightingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSightingsResponse.ProtoReflect.Descriptor instead.
 func (*ListSightingsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{212}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{222}
 }
 
 func (x *ListSightingsResponse) GetSightings() []*Sighting {
 	if x != nil {
 		return x.Sightings
-	}
-	return nil
-}
-
-type ShareReadingsRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// What was shown, by order, both in the command's own words. An empty value forgets the order.
-	Readings      map[string]string `protobuf:"bytes,1,rep,name=readings,proto3" json:"readings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ShareReadingsRequest) Reset() {
-	*x = ShareReadingsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[213]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ShareReadingsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ShareReadingsRequest) ProtoMessage() {}
-
-func (x *ShareReadingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[213]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ShareReadingsRequest.ProtoReflect.Descriptor instead.
-func (*ShareReadingsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{213}
-}
-
-func (x *ShareReadingsRequest) GetReadings() map[string]string {
-	if x != nil {
-		return x.Readings
-	}
-	return nil
-}
-
-type ShareReadingsResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Only if the request had none.
-	Readings      map[string]string `protobuf:"bytes,1,rep,name=readings,proto3" json:"readings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ShareReadingsResponse) Reset() {
-	*x = ShareReadingsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[214]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ShareReadingsResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ShareReadingsResponse) ProtoMessage() {}
-
-func (x *ShareReadingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[214]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ShareReadingsResponse.ProtoReflect.Descriptor instead.
-func (*ShareReadingsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{214}
-}
-
-func (x *ShareReadingsResponse) GetReadings() map[string]string {
-	if x != nil {
-		return x.Readings
 	}
 	return nil
 }
@@ -16071,17 +16616,19 @@ type RecoverSiteRequest struct {
 	Confirm bool `protobuf:"varint,1,opt,name=confirm,proto3" json:"confirm,omitempty"`
 	// From GetRevision. The order is refused if it would give up more than the plan that this stands for.
 	Seen string `protobuf:"bytes,2,opt,name=seen,proto3" json:"seen,omitempty"`
-	// Those of the plan that was read. The order is refused if it would give up more.
+	// Those of the plan that was read. The order is refused if it would give up more, or with none, more than it names itself.
 	AcceptedRisks []string `protobuf:"bytes,3,rep,name=accepted_risks,json=acceptedRisks,proto3" json:"accepted_risks,omitempty"`
-	// Does nothing but end the wait for other sites that follows a restart of all the site's nodes.
-	NotRestored   bool `protobuf:"varint,4,opt,name=not_restored,json=notRestored,proto3" json:"not_restored,omitempty"`
+	// Only ends the waits for silent nodes and sites that follow a restart, on the caller's word that no disk was put back. A helpdesk may.
+	NotRestored bool `protobuf:"varint,4,opt,name=not_restored,json=notRestored,proto3" json:"not_restored,omitempty"`
+	// As in DeclareLostRequest.
+	AnyPlan       bool `protobuf:"varint,340,opt,name=any_plan,json=anyPlan,proto3" json:"any_plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoverSiteRequest) Reset() {
 	*x = RecoverSiteRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[215]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[223]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16093,7 +16640,7 @@ func (x *RecoverSiteRequest) String() string {
 func (*RecoverSiteRequest) ProtoMessage() {}
 
 func (x *RecoverSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[215]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[223]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16106,7 +16653,7 @@ func (x *RecoverSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverSiteRequest.ProtoReflect.Descriptor instead.
 func (*RecoverSiteRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{215}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{223}
 }
 
 func (x *RecoverSiteRequest) GetConfirm() bool {
@@ -16137,6 +16684,13 @@ func (x *RecoverSiteRequest) GetNotRestored() bool {
 	return false
 }
 
+func (x *RecoverSiteRequest) GetAnyPlan() bool {
+	if x != nil {
+		return x.AnyPlan
+	}
+	return false
+}
+
 type RecoverSiteResponse struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Consequences []string               `protobuf:"bytes,1,rep,name=consequences,proto3" json:"consequences,omitempty"`
@@ -16148,7 +16702,7 @@ type RecoverSiteResponse struct {
 
 func (x *RecoverSiteResponse) Reset() {
 	*x = RecoverSiteResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[216]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[224]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16160,7 +16714,7 @@ func (x *RecoverSiteResponse) String() string {
 func (*RecoverSiteResponse) ProtoMessage() {}
 
 func (x *RecoverSiteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[216]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[224]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16173,7 +16727,7 @@ func (x *RecoverSiteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverSiteResponse.ProtoReflect.Descriptor instead.
 func (*RecoverSiteResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{216}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{224}
 }
 
 func (x *RecoverSiteResponse) GetConsequences() []string {
@@ -16205,7 +16759,7 @@ type OffsiteReport_Entry struct {
 
 func (x *OffsiteReport_Entry) Reset() {
 	*x = OffsiteReport_Entry{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[217]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[225]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16217,7 +16771,7 @@ func (x *OffsiteReport_Entry) String() string {
 func (*OffsiteReport_Entry) ProtoMessage() {}
 
 func (x *OffsiteReport_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[217]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[225]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16286,7 +16840,7 @@ type ListLayersResponse_Holding struct {
 
 func (x *ListLayersResponse_Holding) Reset() {
 	*x = ListLayersResponse_Holding{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[221]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[229]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16298,7 +16852,7 @@ func (x *ListLayersResponse_Holding) String() string {
 func (*ListLayersResponse_Holding) ProtoMessage() {}
 
 func (x *ListLayersResponse_Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[221]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[229]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16343,7 +16897,7 @@ type ListLayersResponse_Use struct {
 
 func (x *ListLayersResponse_Use) Reset() {
 	*x = ListLayersResponse_Use{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[222]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[230]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16355,7 +16909,7 @@ func (x *ListLayersResponse_Use) String() string {
 func (*ListLayersResponse_Use) ProtoMessage() {}
 
 func (x *ListLayersResponse_Use) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[222]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[230]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16422,7 +16976,7 @@ type ImportImageRequest_Header struct {
 
 func (x *ImportImageRequest_Header) Reset() {
 	*x = ImportImageRequest_Header{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[223]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[231]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16434,7 +16988,7 @@ func (x *ImportImageRequest_Header) String() string {
 func (*ImportImageRequest_Header) ProtoMessage() {}
 
 func (x *ImportImageRequest_Header) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[223]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[231]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16497,7 +17051,7 @@ type ImportImageRequest_Extent struct {
 
 func (x *ImportImageRequest_Extent) Reset() {
 	*x = ImportImageRequest_Extent{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[224]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[232]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16509,7 +17063,7 @@ func (x *ImportImageRequest_Extent) String() string {
 func (*ImportImageRequest_Extent) ProtoMessage() {}
 
 func (x *ImportImageRequest_Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[224]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[232]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16558,7 +17112,7 @@ type Readiness_Trip struct {
 
 func (x *Readiness_Trip) Reset() {
 	*x = Readiness_Trip{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[227]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[235]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16570,7 +17124,7 @@ func (x *Readiness_Trip) String() string {
 func (*Readiness_Trip) ProtoMessage() {}
 
 func (x *Readiness_Trip) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[227]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[235]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16583,7 +17137,7 @@ func (x *Readiness_Trip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness_Trip.ProtoReflect.Descriptor instead.
 func (*Readiness_Trip) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{134, 0}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{139, 0}
 }
 
 func (x *Readiness_Trip) GetDesktop() string {
@@ -16654,7 +17208,7 @@ type Readiness_Site struct {
 
 func (x *Readiness_Site) Reset() {
 	*x = Readiness_Site{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[228]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[236]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16666,7 +17220,7 @@ func (x *Readiness_Site) String() string {
 func (*Readiness_Site) ProtoMessage() {}
 
 func (x *Readiness_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[228]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[236]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16679,7 +17233,7 @@ func (x *Readiness_Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness_Site.ProtoReflect.Descriptor instead.
 func (*Readiness_Site) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{134, 1}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{139, 1}
 }
 
 func (x *Readiness_Site) GetName() string {
@@ -16741,7 +17295,7 @@ type Readiness_Reason struct {
 
 func (x *Readiness_Reason) Reset() {
 	*x = Readiness_Reason{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[229]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[237]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16753,7 +17307,7 @@ func (x *Readiness_Reason) String() string {
 func (*Readiness_Reason) ProtoMessage() {}
 
 func (x *Readiness_Reason) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[229]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[237]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16766,7 +17320,7 @@ func (x *Readiness_Reason) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness_Reason.ProtoReflect.Descriptor instead.
 func (*Readiness_Reason) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{134, 2}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{139, 2}
 }
 
 func (x *Readiness_Reason) GetReason() string {
@@ -16796,7 +17350,7 @@ type Recoveries_Recovery struct {
 
 func (x *Recoveries_Recovery) Reset() {
 	*x = Recoveries_Recovery{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[232]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[240]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16808,7 +17362,7 @@ func (x *Recoveries_Recovery) String() string {
 func (*Recoveries_Recovery) ProtoMessage() {}
 
 func (x *Recoveries_Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[232]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[240]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16821,7 +17375,7 @@ func (x *Recoveries_Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recoveries_Recovery.ProtoReflect.Descriptor instead.
 func (*Recoveries_Recovery) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{207, 0}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{217, 0}
 }
 
 func (x *Recoveries_Recovery) GetLost() *LostDesktop {
@@ -16984,12 +17538,13 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\taddresses\x18\x03 \x03(\tR\taddresses\"\x18\n" +
 	"\x16ListCredentialsRequest\"U\n" +
 	"\x17ListCredentialsResponse\x12:\n" +
-	"\vcredentials\x18\x01 \x03(\v2\x18.driftdesk.v1.CredentialR\vcredentials\"l\n" +
+	"\vcredentials\x18\x01 \x03(\v2\x18.driftdesk.v1.CredentialR\vcredentials\"\x8a\x01\n" +
 	"\x18RevokeCredentialsRequest\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\x12\x10\n" +
-	"\x03all\x18\x0e \x01(\bR\x03all\"\xa3\x01\n" +
+	"\x03all\x18\x0e \x01(\bR\x03all\x12\x1c\n" +
+	"\there_only\x18\xd4\x02 \x01(\bR\bhereOnly\"\xa3\x01\n" +
 	"\x19RevokeCredentialsResponse\x12:\n" +
 	"\vcredentials\x18\x01 \x03(\v2\x18.driftdesk.v1.CredentialR\vcredentials\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x12\x1d\n" +
@@ -17002,7 +17557,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x16\n" +
 	"\x06pushed\x18\x05 \x01(\bR\x06pushed\x12\x18\n" +
-	"\aprivate\x18\x06 \x01(\bR\aprivate\"\xa9\r\n" +
+	"\aprivate\x18\x06 \x01(\bR\aprivate\"\xc9\r\n" +
 	"\aDesktop\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.driftdesk.v1.DesktopStateR\x05state\x12\x12\n" +
@@ -17040,7 +17595,9 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\bdeletion\x18  \x01(\v2\x16.driftdesk.v1.DeletionR\bdeletion\x12\x12\n" +
 	"\x04cpus\x182 \x01(\rR\x04cpus\x12\x1b\n" +
 	"\bfirmware\x18\x84\x02 \x01(\tR\bfirmware\x12\x1d\n" +
-	"\tprocessor\x18\x85\x02 \x01(\tR\tprocessor\x12*\n" +
+	"\tprocessor\x18\x85\x02 \x01(\tR\tprocessor\x12\x1e\n" +
+	"\n" +
+	"no_outward\x18\xca\x02 \x01(\bR\tnoOutward\x12*\n" +
 	"\x11guest_args_digest\x183 \x01(\tR\x0fguestArgsDigest\x12\x1f\n" +
 	"\vpowered_off\x18( \x01(\bR\n" +
 	"poweredOff\x12$\n" +
@@ -17095,7 +17652,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x06length\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06length\x12\x14\n" +
 	"\x05cause\x18\x03 \x01(\tR\x05cause\x12\x1a\n" +
 	"\brebooted\x18\x04 \x01(\bR\brebooted\x12?\n" +
-	"\x0elength_at_most\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\flengthAtMost\"\xb1\v\n" +
+	"\x0elength_at_most\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\flengthAtMost\"\xdb\v\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\adesktop\x18\x02 \x01(\tR\adesktop\x12\x12\n" +
@@ -17140,7 +17697,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\vpunctuality\x18+ \x01(\x0e2\x19.driftdesk.v1.PunctualityR\vpunctuality\x12\x19\n" +
 	"\bin_doubt\x18- \x01(\bR\ainDoubt\x12!\n" +
 	"\ffully_hashed\x18. \x01(\bR\vfullyHashed\x12+\n" +
-	"\x04kind\x18\xe6\x01 \x01(\x0e2\x16.driftdesk.v1.MoveKindR\x04kind\"\xd8\x01\n" +
+	"\x04kind\x18\xe6\x01 \x01(\x0e2\x16.driftdesk.v1.MoveKindR\x04kind\x12(\n" +
+	"\x0ffigures_unknown\x18\xac\x02 \x01(\bR\x0efiguresUnknown\"\xd8\x01\n" +
 	"\tTimeSpent\x121\n" +
 	"\x06queued\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x06queued\x123\n" +
 	"\asending\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\asending\x12-\n" +
@@ -17553,14 +18111,17 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x03all\x18\x0e \x01(\bR\x03all\"o\n" +
 	"\x13RemoveImageResponse\x12+\n" +
 	"\x06images\x18\x01 \x03(\v2\x13.driftdesk.v1.ImageR\x06images\x12+\n" +
-	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"c\n" +
+	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"|\n" +
 	"\x10FindImageRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12'\n" +
-	"\x0funchanged_since\x18\x03 \x01(\tR\x0eunchangedSince\"m\n" +
+	"\x0funchanged_since\x18\x03 \x01(\tR\x0eunchangedSince\x12\x17\n" +
+	"\x06layers\x18\xd4\x02 \x03(\tR\x06layers\"\xbb\x01\n" +
 	"\x11FindImageResponse\x12)\n" +
 	"\x05image\x18\x01 \x01(\v2\x13.driftdesk.v1.ImageR\x05image\x12-\n" +
-	"\aremoved\x18\x02 \x01(\v2\x13.driftdesk.v1.ImageR\aremoved\"\x95\x01\n" +
+	"\aremoved\x18\x02 \x01(\v2\x13.driftdesk.v1.ImageR\aremoved\x12&\n" +
+	"\x0eprivate_layers\x18\xd4\x02 \x03(\tR\rprivateLayers\x12$\n" +
+	"\rpublic_layers\x18\xd5\x02 \x03(\tR\fpublicLayers\"\x95\x01\n" +
 	"\x12RecordImageRequest\x12)\n" +
 	"\x05image\x18\x01 \x01(\v2\x13.driftdesk.v1.ImageR\x05image\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\bR\x06remove\x12\x14\n" +
@@ -17628,7 +18189,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"withTokens\x12\x14\n" +
 	"\x05brief\x18\x0f \x01(\bR\x05brief\x12\x1f\n" +
 	"\vknown_lists\x18\x10 \x03(\x06R\n" +
-	"knownLists\"\x85\x05\n" +
+	"knownLists\"\xb3\x04\n" +
 	"\x14ListDesktopsResponse\x121\n" +
 	"\bdesktops\x18\x01 \x03(\v2\x15.driftdesk.v1.DesktopR\bdesktops\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x12+\n" +
@@ -17637,15 +18198,14 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"user_sites\x18\x04 \x03(\v21.driftdesk.v1.ListDesktopsResponse.UserSitesEntryR\tuserSites\x12'\n" +
 	"\x0fuser_generation\x18\x05 \x01(\x04R\x0euserGeneration\x121\n" +
 	"\bdeparted\x18\x06 \x03(\v2\x15.driftdesk.v1.DesktopR\bdeparted\x12V\n" +
-	"\fuser_sequels\x18\a \x03(\v23.driftdesk.v1.ListDesktopsResponse.UserSequelsEntryR\vuserSequels\x12.\n" +
-	"\x13user_outlived_sites\x18\b \x03(\tR\x11userOutlivedSites\x12,\n" +
-	"\x12user_standby_sites\x18\t \x03(\tR\x10userStandbySites\x1a<\n" +
+	"\fuser_sequels\x18\a \x03(\v23.driftdesk.v1.ListDesktopsResponse.UserSequelsEntryR\vuserSequels\x1a<\n" +
 	"\x0eUserSitesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a>\n" +
 	"\x10UserSequelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"J\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\"J\n" +
 	"\x11GetDesktopRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fwith_deleted\x18\x02 \x01(\bR\vwithDeleted\"a\n" +
@@ -17668,21 +18228,25 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\atimeout\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\atimeout\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"F\n" +
 	"\x13StopDesktopResponse\x12/\n" +
-	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"\xb0\x01\n" +
+	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"\xdc\x01\n" +
 	"\x12SetHardwareRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fmemory_bytes\x18\x02 \x01(\x04R\vmemoryBytes\x12\x12\n" +
 	"\x04cpus\x18\x03 \x01(\rR\x04cpus\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\x04 \x01(\x04R\tdiskBytes\x12\x1c\n" +
-	"\tprocessor\x18\x05 \x01(\tR\tprocessor\x12\x12\n" +
-	"\x04seen\x18\x0f \x01(\tR\x04seen\"F\n" +
+	"\tprocessor\x18\x05 \x01(\tR\tprocessor\x12\x1e\n" +
+	"\aoutward\x18\xca\x02 \x01(\bH\x00R\aoutward\x88\x01\x01\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seenB\n" +
+	"\n" +
+	"\b_outward\"F\n" +
 	"\x13SetHardwareResponse\x12/\n" +
-	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"m\n" +
+	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"\x8b\x01\n" +
 	"\x14DeleteDesktopRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x04keep\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04keep\x12\x12\n" +
-	"\x04seen\x18\x0f \x01(\tR\x04seen\"\xa9\x01\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\x12\x1c\n" +
+	"\there_only\x18\xd4\x02 \x01(\bR\bhereOnly\"\xa9\x01\n" +
 	"\x15DeleteDesktopResponse\x122\n" +
 	"\bdeletion\x18\x01 \x01(\v2\x16.driftdesk.v1.DeletionR\bdeletion\x12/\n" +
 	"\awaiting\x18\x02 \x01(\v2\x15.driftdesk.v1.ErasureR\awaiting\x12+\n" +
@@ -17692,19 +18256,39 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"a\n" +
 	"\x16RestoreDesktopResponse\x12/\n" +
 	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\x12\x16\n" +
-	"\x06notice\x18\x02 \x01(\tR\x06notice\"=\n" +
+	"\x06notice\x18\x02 \x01(\tR\x06notice\"Y\n" +
+	"\x15ConfirmRestoreRequest\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1f\n" +
+	"\brestored\x18\x02 \x01(\bH\x00R\brestored\x88\x01\x01B\v\n" +
+	"\t_restored\"0\n" +
+	"\x16ConfirmRestoreResponse\x12\x16\n" +
+	"\x06tokens\x18\x01 \x01(\x03R\x06tokens\";\n" +
+	"\x11ChooseCopyRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\"H\n" +
+	"\x12ChooseCopyResponse\x12\x18\n" +
+	"\awaiting\x18\x01 \x01(\tR\awaiting\x12\x18\n" +
+	"\arecover\x18\x02 \x01(\bR\arecover\"[\n" +
 	"\x13EraseDesktopRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04seen\x18\x0f \x01(\tR\x04seen\"t\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\x12\x1c\n" +
+	"\there_only\x18\xd4\x02 \x01(\bR\bhereOnly\"t\n" +
 	"\x14EraseDesktopResponse\x12/\n" +
 	"\awaiting\x18\x01 \x01(\v2\x15.driftdesk.v1.ErasureR\awaiting\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"(\n" +
 	"\x12ListDeletedRequest\x12\x12\n" +
-	"\x04site\x18\x01 \x01(\tR\x04site\"\xa6\x01\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\"\xdd\x01\n" +
 	"\x13ListDeletedResponse\x121\n" +
 	"\bdesktops\x18\x01 \x03(\v2\x15.driftdesk.v1.DesktopR\bdesktops\x12/\n" +
 	"\awaiting\x18\x02 \x03(\v2\x15.driftdesk.v1.ErasureR\awaiting\x12+\n" +
-	"\x11unreachable_sites\x18\x03 \x03(\tR\x10unreachableSites\"\xa4\x02\n" +
+	"\x11unreachable_sites\x18\x03 \x03(\tR\x10unreachableSites\x125\n" +
+	"\tset_aside\x18\xac\x02 \x03(\v2\x17.driftdesk.v1.AsideCopyR\bsetAside\"n\n" +
+	"\tAsideCopy\x12\x18\n" +
+	"\adesktop\x18\x01 \x01(\tR\adesktop\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +
+	"\x05doubt\x18\x03 \x01(\tR\x05doubt\x12\x1d\n" +
+	"\n" +
+	"desktop_id\x18\x04 \x01(\tR\tdesktopId\"\xa4\x02\n" +
 	"\x11SetCommuteRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\thome_site\x18\x02 \x01(\tR\bhomeSite\x12\x1b\n" +
@@ -17777,7 +18361,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x1a\n" +
 	"\bdesktops\x18\x02 \x01(\rR\bdesktops\"\f\n" +
 	"\n" +
-	"SiteSilent\"!\n" +
+	"SiteSilent\"\t\n" +
+	"\aKeptOut\"!\n" +
 	"\tOvertaken\x12\x14\n" +
 	"\x05risks\x18\x01 \x03(\tR\x05risks\"!\n" +
 	"\tChallenge\x12\x14\n" +
@@ -18023,7 +18608,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"E\n" +
 	"\x12PinDesktopResponse\x12/\n" +
-	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"\xcd\x01\n" +
+	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"\xeb\x01\n" +
 	"\x11IssueTokenRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x19\n" +
 	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12\x12\n" +
@@ -18032,7 +18617,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\vendorsement\x18\f \x01(\fR\vendorsement\x12\x19\n" +
 	"\btell_all\x18\b \x01(\bR\atellAll\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\x12\x10\n" +
-	"\x03all\x18\x0e \x01(\bR\x03all\"\xab\x02\n" +
+	"\x03all\x18\x0e \x01(\bR\x03all\x12\x1c\n" +
+	"\thanded_on\x18\xd4\x02 \x01(\bR\bhandedOn\"\xab\x02\n" +
 	"\x12IssueTokenResponse\x12)\n" +
 	"\x05token\x18\x01 \x01(\v2\x13.driftdesk.v1.TokenR\x05token\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12+\n" +
@@ -18085,19 +18671,21 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\aGateway\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\fR\x03key\"\xba\x01\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\"\xd6\x01\n" +
 	"\x12DeclareLostRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x18\n" +
 	"\aconfirm\x18\x02 \x01(\bR\aconfirm\x12\x12\n" +
 	"\x04seen\x18\x03 \x01(\tR\x04seen\x12%\n" +
 	"\x0eaccepted_risks\x18\x04 \x03(\tR\racceptedRisks\x12\x14\n" +
 	"\x05proof\x18\x0e \x01(\fR\x05proof\x12!\n" +
-	"\fswitched_off\x18\x05 \x01(\bR\vswitchedOff\"\xb3\x01\n" +
+	"\fswitched_off\x18\x05 \x01(\bR\vswitchedOff\x12\x1a\n" +
+	"\bany_plan\x18\xd4\x02 \x01(\bR\aanyPlan\"\xc8\x01\n" +
 	"\x13DeclareLostResponse\x12\"\n" +
 	"\fconsequences\x18\x01 \x03(\tR\fconsequences\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x125\n" +
 	"\bdesktops\x18\x03 \x03(\v2\x19.driftdesk.v1.LostDesktopR\bdesktops\x12\x14\n" +
-	"\x05risks\x18\x04 \x03(\tR\x05risks\"\xc8\x02\n" +
+	"\x05risks\x18\x04 \x03(\tR\x05risks\x12\x13\n" +
+	"\x04plan\x18\xd4\x02 \x01(\tR\x04plan\"\xc8\x02\n" +
 	"\vLostDesktop\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
@@ -18127,25 +18715,40 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x17ListCheckpointsResponse\x12:\n" +
 	"\vcheckpoints\x18\x01 \x03(\v2\x18.driftdesk.v1.CheckpointR\vcheckpoints\"-\n" +
 	"\x17ListLostDesktopsRequest\x12\x12\n" +
-	"\x04site\x18\x01 \x01(\tR\x04site\"\x9d\x01\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\"\xb8\x01\n" +
 	"\x18ListLostDesktopsResponse\x125\n" +
 	"\bdesktops\x18\x01 \x03(\v2\x19.driftdesk.v1.LostDesktopR\bdesktops\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x12\x1d\n" +
 	"\n" +
-	"lost_sites\x18\x03 \x03(\tR\tlostSites\"\x85\x01\n" +
+	"lost_sites\x18\x03 \x03(\tR\tlostSites\x12\x19\n" +
+	"\arefusal\x18\xca\x02 \x01(\tR\arefusal\"\x85\x01\n" +
 	"\x15RecoverDesktopRequest\x123\n" +
 	"\adesktop\x18\x01 \x01(\v2\x19.driftdesk.v1.LostDesktopR\adesktop\x12\x18\n" +
 	"\adiscard\x18\x02 \x01(\bR\adiscard\x12\x1d\n" +
 	"\n" +
 	"only_sound\x18\t \x01(\bR\tonlySound\"I\n" +
 	"\x16RecoverDesktopResponse\x12/\n" +
-	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"\x9d\x02\n" +
+	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"@\n" +
+	"\x0fPlanCopyRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
+	"\bnew_name\x18\x02 \x01(\tR\anewName\"G\n" +
+	"\x10PlanCopyResponse\x123\n" +
+	"\adesktop\x18\x01 \x01(\v2\x19.driftdesk.v1.LostDesktopR\adesktop\"w\n" +
+	"\x15CopyCheckpointRequest\x128\n" +
+	"\n" +
+	"checkpoint\x18\x01 \x01(\v2\x18.driftdesk.v1.CheckpointR\n" +
+	"checkpoint\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
+	"\x05image\x18\x03 \x01(\tR\x05image\"T\n" +
+	"\x16CopyCheckpointResponse\x12:\n" +
+	"\x06create\x18\x01 \x01(\v2\".driftdesk.v1.CreateDesktopRequestR\x06create\"\xb2\x02\n" +
 	"\n" +
 	"Recoveries\x12A\n" +
 	"\n" +
 	"recoveries\x18\x01 \x03(\v2!.driftdesk.v1.Recoveries.RecoveryR\n" +
 	"recoveries\x12+\n" +
-	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x1a\x9e\x01\n" +
+	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x12\x13\n" +
+	"\x04plan\x18\xd4\x02 \x01(\tR\x04plan\x1a\x9e\x01\n" +
 	"\bRecovery\x12-\n" +
 	"\x04lost\x18\x01 \x01(\v2\x19.driftdesk.v1.LostDesktopR\x04lost\x12/\n" +
 	"\adesktop\x18\x02 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\x12\x1c\n" +
@@ -18166,22 +18769,13 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\bat_sites\x18\x02 \x03(\tR\aatSites\x12\x14\n" +
 	"\x05names\x18\x03 \x03(\tR\x05names\"M\n" +
 	"\x15ListSightingsResponse\x124\n" +
-	"\tsightings\x18\x01 \x03(\v2\x16.driftdesk.v1.SightingR\tsightings\"\xa1\x01\n" +
-	"\x14ShareReadingsRequest\x12L\n" +
-	"\breadings\x18\x01 \x03(\v20.driftdesk.v1.ShareReadingsRequest.ReadingsEntryR\breadings\x1a;\n" +
-	"\rReadingsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa3\x01\n" +
-	"\x15ShareReadingsResponse\x12M\n" +
-	"\breadings\x18\x01 \x03(\v21.driftdesk.v1.ShareReadingsResponse.ReadingsEntryR\breadings\x1a;\n" +
-	"\rReadingsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8c\x01\n" +
+	"\tsightings\x18\x01 \x03(\v2\x16.driftdesk.v1.SightingR\tsightings\"\xa8\x01\n" +
 	"\x12RecoverSiteRequest\x12\x18\n" +
 	"\aconfirm\x18\x01 \x01(\bR\aconfirm\x12\x12\n" +
 	"\x04seen\x18\x02 \x01(\tR\x04seen\x12%\n" +
 	"\x0eaccepted_risks\x18\x03 \x03(\tR\racceptedRisks\x12!\n" +
-	"\fnot_restored\x18\x04 \x01(\bR\vnotRestored\"O\n" +
+	"\fnot_restored\x18\x04 \x01(\bR\vnotRestored\x12\x1a\n" +
+	"\bany_plan\x18\xd4\x02 \x01(\bR\aanyPlan\"O\n" +
 	"\x13RecoverSiteResponse\x12\"\n" +
 	"\fconsequences\x18\x01 \x03(\tR\fconsequences\x12\x14\n" +
 	"\x05risks\x18\x02 \x03(\tR\x05risks*x\n" +
@@ -18242,7 +18836,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x0fMOVE_KIND_AHEAD\x10\x01\x12\x13\n" +
 	"\x0fMOVE_KIND_FOUND\x10\x02\x12\x18\n" +
 	"\x14MOVE_KIND_CORRECTION\x10\x03\x12\x15\n" +
-	"\x11MOVE_KIND_RETREAT\x10\x042\xbd5\n" +
+	"\x11MOVE_KIND_RETREAT\x10\x042\xb97\n" +
 	"\x10DriftdeskService\x12C\n" +
 	"\x06Status\x12\x1b.driftdesk.v1.StatusRequest\x1a\x1c.driftdesk.v1.StatusResponse\x12R\n" +
 	"\vGetRevision\x12 .driftdesk.v1.GetRevisionRequest\x1a!.driftdesk.v1.GetRevisionResponse\x12O\n" +
@@ -18282,7 +18876,9 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x0eRestartDesktop\x12#.driftdesk.v1.RestartDesktopRequest\x1a$.driftdesk.v1.RestartDesktopResponse\x12R\n" +
 	"\vSetHardware\x12 .driftdesk.v1.SetHardwareRequest\x1a!.driftdesk.v1.SetHardwareResponse\x12X\n" +
 	"\rDeleteDesktop\x12\".driftdesk.v1.DeleteDesktopRequest\x1a#.driftdesk.v1.DeleteDesktopResponse\x12[\n" +
-	"\x0eRestoreDesktop\x12#.driftdesk.v1.RestoreDesktopRequest\x1a$.driftdesk.v1.RestoreDesktopResponse\x12U\n" +
+	"\x0eRestoreDesktop\x12#.driftdesk.v1.RestoreDesktopRequest\x1a$.driftdesk.v1.RestoreDesktopResponse\x12O\n" +
+	"\n" +
+	"ChooseCopy\x12\x1f.driftdesk.v1.ChooseCopyRequest\x1a .driftdesk.v1.ChooseCopyResponse\x12U\n" +
 	"\fEraseDesktop\x12!.driftdesk.v1.EraseDesktopRequest\x1a\".driftdesk.v1.EraseDesktopResponse\x12R\n" +
 	"\vListDeleted\x12 .driftdesk.v1.ListDeletedRequest\x1a!.driftdesk.v1.ListDeletedResponse\x12O\n" +
 	"\n" +
@@ -18338,9 +18934,11 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x0fListCheckpoints\x12$.driftdesk.v1.ListCheckpointsRequest\x1a%.driftdesk.v1.ListCheckpointsResponse\x12^\n" +
 	"\x0fRecordSightings\x12$.driftdesk.v1.RecordSightingsRequest\x1a%.driftdesk.v1.RecordSightingsResponse\x12a\n" +
 	"\x10ListLostDesktops\x12%.driftdesk.v1.ListLostDesktopsRequest\x1a&.driftdesk.v1.ListLostDesktopsResponse\x12[\n" +
-	"\x0eRecoverDesktop\x12#.driftdesk.v1.RecoverDesktopRequest\x1a$.driftdesk.v1.RecoverDesktopResponse\x12R\n" +
-	"\vRecoverSite\x12 .driftdesk.v1.RecoverSiteRequest\x1a!.driftdesk.v1.RecoverSiteResponse\x12X\n" +
-	"\rShareReadings\x12\".driftdesk.v1.ShareReadingsRequest\x1a#.driftdesk.v1.ShareReadingsResponse2h\n" +
+	"\x0eRecoverDesktop\x12#.driftdesk.v1.RecoverDesktopRequest\x1a$.driftdesk.v1.RecoverDesktopResponse\x12I\n" +
+	"\bPlanCopy\x12\x1d.driftdesk.v1.PlanCopyRequest\x1a\x1e.driftdesk.v1.PlanCopyResponse\x12[\n" +
+	"\x0eCopyCheckpoint\x12#.driftdesk.v1.CopyCheckpointRequest\x1a$.driftdesk.v1.CopyCheckpointResponse\x12R\n" +
+	"\vRecoverSite\x12 .driftdesk.v1.RecoverSiteRequest\x1a!.driftdesk.v1.RecoverSiteResponse\x12[\n" +
+	"\x0eConfirmRestore\x12#.driftdesk.v1.ConfirmRestoreRequest\x1a$.driftdesk.v1.ConfirmRestoreResponse2h\n" +
 	"\x0fForecastService\x12U\n" +
 	"\fForecastRush\x12!.driftdesk.v1.ForecastRushRequest\x1a\".driftdesk.v1.ForecastRushResponseB3Z1github.com/driftdesk/driftdesk/internal/api/apiv1b\x06proto3"
 
@@ -18357,7 +18955,7 @@ func file_driftdesk_v1_driftdesk_proto_rawDescGZIP() []byte {
 }
 
 var file_driftdesk_v1_driftdesk_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_driftdesk_v1_driftdesk_proto_msgTypes = make([]protoimpl.MessageInfo, 235)
+var file_driftdesk_v1_driftdesk_proto_msgTypes = make([]protoimpl.MessageInfo, 241)
 var file_driftdesk_v1_driftdesk_proto_goTypes = []any{
 	(MemberState)(0),                   // 0: driftdesk.v1.MemberState
 	(DesktopState)(0),                  // 1: driftdesk.v1.DesktopState
@@ -18486,144 +19084,150 @@ var file_driftdesk_v1_driftdesk_proto_goTypes = []any{
 	(*DeleteDesktopResponse)(nil),      // 124: driftdesk.v1.DeleteDesktopResponse
 	(*RestoreDesktopRequest)(nil),      // 125: driftdesk.v1.RestoreDesktopRequest
 	(*RestoreDesktopResponse)(nil),     // 126: driftdesk.v1.RestoreDesktopResponse
-	(*EraseDesktopRequest)(nil),        // 127: driftdesk.v1.EraseDesktopRequest
-	(*EraseDesktopResponse)(nil),       // 128: driftdesk.v1.EraseDesktopResponse
-	(*ListDeletedRequest)(nil),         // 129: driftdesk.v1.ListDeletedRequest
-	(*ListDeletedResponse)(nil),        // 130: driftdesk.v1.ListDeletedResponse
-	(*SetCommuteRequest)(nil),          // 131: driftdesk.v1.SetCommuteRequest
-	(*Weekdays)(nil),                   // 132: driftdesk.v1.Weekdays
-	(*Outlook)(nil),                    // 133: driftdesk.v1.Outlook
-	(*ExpectedTrip)(nil),               // 134: driftdesk.v1.ExpectedTrip
-	(*Booking)(nil),                    // 135: driftdesk.v1.Booking
-	(*BookRequest)(nil),                // 136: driftdesk.v1.BookRequest
-	(*BookResponse)(nil),               // 137: driftdesk.v1.BookResponse
-	(*Span)(nil),                       // 138: driftdesk.v1.Span
-	(*ExpectRebootRequest)(nil),        // 139: driftdesk.v1.ExpectRebootRequest
-	(*ExpectRebootResponse)(nil),       // 140: driftdesk.v1.ExpectRebootResponse
-	(*SetCommuteResponse)(nil),         // 141: driftdesk.v1.SetCommuteResponse
-	(*Readiness)(nil),                  // 142: driftdesk.v1.Readiness
-	(*SiteSilent)(nil),                 // 143: driftdesk.v1.SiteSilent
-	(*Overtaken)(nil),                  // 144: driftdesk.v1.Overtaken
-	(*Challenge)(nil),                  // 145: driftdesk.v1.Challenge
-	(*GetRevisionRequest)(nil),         // 146: driftdesk.v1.GetRevisionRequest
-	(*GetRevisionResponse)(nil),        // 147: driftdesk.v1.GetRevisionResponse
-	(*Snapshot)(nil),                   // 148: driftdesk.v1.Snapshot
-	(*ListSnapshotsRequest)(nil),       // 149: driftdesk.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),      // 150: driftdesk.v1.ListSnapshotsResponse
-	(*TakeSnapshotRequest)(nil),        // 151: driftdesk.v1.TakeSnapshotRequest
-	(*TakeSnapshotResponse)(nil),       // 152: driftdesk.v1.TakeSnapshotResponse
-	(*DeleteSnapshotRequest)(nil),      // 153: driftdesk.v1.DeleteSnapshotRequest
-	(*DeleteSnapshotResponse)(nil),     // 154: driftdesk.v1.DeleteSnapshotResponse
-	(*RollBackDesktopRequest)(nil),     // 155: driftdesk.v1.RollBackDesktopRequest
-	(*RollBackDesktopResponse)(nil),    // 156: driftdesk.v1.RollBackDesktopResponse
-	(*CloneSnapshotRequest)(nil),       // 157: driftdesk.v1.CloneSnapshotRequest
-	(*CloneSnapshotResponse)(nil),      // 158: driftdesk.v1.CloneSnapshotResponse
-	(*ExportDiskRequest)(nil),          // 159: driftdesk.v1.ExportDiskRequest
-	(*ExportDiskResponse)(nil),         // 160: driftdesk.v1.ExportDiskResponse
-	(*OpenDiskRequest)(nil),            // 161: driftdesk.v1.OpenDiskRequest
-	(*OpenDiskResponse)(nil),           // 162: driftdesk.v1.OpenDiskResponse
-	(*RequestMoveRequest)(nil),         // 163: driftdesk.v1.RequestMoveRequest
-	(*RequestMoveResponse)(nil),        // 164: driftdesk.v1.RequestMoveResponse
-	(*WatchMoveRequest)(nil),           // 165: driftdesk.v1.WatchMoveRequest
-	(*WatchMoveResponse)(nil),          // 166: driftdesk.v1.WatchMoveResponse
-	(*GetFullHashRequest)(nil),         // 167: driftdesk.v1.GetFullHashRequest
-	(*GetFullHashResponse)(nil),        // 168: driftdesk.v1.GetFullHashResponse
-	(*CancelMoveRequest)(nil),          // 169: driftdesk.v1.CancelMoveRequest
-	(*CancelMoveResponse)(nil),         // 170: driftdesk.v1.CancelMoveResponse
-	(*PrepareMoveRequest)(nil),         // 171: driftdesk.v1.PrepareMoveRequest
-	(*PrepareMoveResponse)(nil),        // 172: driftdesk.v1.PrepareMoveResponse
-	(*SetUplinkRequest)(nil),           // 173: driftdesk.v1.SetUplinkRequest
-	(*SetUplinkResponse)(nil),          // 174: driftdesk.v1.SetUplinkResponse
-	(*ForecastMoveRequest)(nil),        // 175: driftdesk.v1.ForecastMoveRequest
-	(*ForecastMoveResponse)(nil),       // 176: driftdesk.v1.ForecastMoveResponse
-	(*Drain)(nil),                      // 177: driftdesk.v1.Drain
-	(*StartDrainRequest)(nil),          // 178: driftdesk.v1.StartDrainRequest
-	(*StartDrainResponse)(nil),         // 179: driftdesk.v1.StartDrainResponse
-	(*EndDrainRequest)(nil),            // 180: driftdesk.v1.EndDrainRequest
-	(*EndDrainResponse)(nil),           // 181: driftdesk.v1.EndDrainResponse
-	(*ListDrainsRequest)(nil),          // 182: driftdesk.v1.ListDrainsRequest
-	(*ListDrainsResponse)(nil),         // 183: driftdesk.v1.ListDrainsResponse
-	(*PauseMovesRequest)(nil),          // 184: driftdesk.v1.PauseMovesRequest
-	(*PauseMovesResponse)(nil),         // 185: driftdesk.v1.PauseMovesResponse
-	(*RecordPauseRequest)(nil),         // 186: driftdesk.v1.RecordPauseRequest
-	(*RecordPauseResponse)(nil),        // 187: driftdesk.v1.RecordPauseResponse
-	(*RebalanceSiteRequest)(nil),       // 188: driftdesk.v1.RebalanceSiteRequest
-	(*RebalanceSiteResponse)(nil),      // 189: driftdesk.v1.RebalanceSiteResponse
-	(*AssignDesktopRequest)(nil),       // 190: driftdesk.v1.AssignDesktopRequest
-	(*AssignDesktopResponse)(nil),      // 191: driftdesk.v1.AssignDesktopResponse
-	(*PinDesktopRequest)(nil),          // 192: driftdesk.v1.PinDesktopRequest
-	(*PinDesktopResponse)(nil),         // 193: driftdesk.v1.PinDesktopResponse
-	(*IssueTokenRequest)(nil),          // 194: driftdesk.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),         // 195: driftdesk.v1.IssueTokenResponse
-	(*ListTokensRequest)(nil),          // 196: driftdesk.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),         // 197: driftdesk.v1.ListTokensResponse
-	(*RevokeTokensRequest)(nil),        // 198: driftdesk.v1.RevokeTokensRequest
-	(*RevokeTokensResponse)(nil),       // 199: driftdesk.v1.RevokeTokensResponse
-	(*RecordRevocationRequest)(nil),    // 200: driftdesk.v1.RecordRevocationRequest
-	(*RecordRevocationResponse)(nil),   // 201: driftdesk.v1.RecordRevocationResponse
-	(*ListGatewaysRequest)(nil),        // 202: driftdesk.v1.ListGatewaysRequest
-	(*ListGatewaysResponse)(nil),       // 203: driftdesk.v1.ListGatewaysResponse
-	(*Gateway)(nil),                    // 204: driftdesk.v1.Gateway
-	(*DeclareLostRequest)(nil),         // 205: driftdesk.v1.DeclareLostRequest
-	(*DeclareLostResponse)(nil),        // 206: driftdesk.v1.DeclareLostResponse
-	(*LostDesktop)(nil),                // 207: driftdesk.v1.LostDesktop
-	(*Checkpoint)(nil),                 // 208: driftdesk.v1.Checkpoint
-	(*ListCheckpointsRequest)(nil),     // 209: driftdesk.v1.ListCheckpointsRequest
-	(*ListCheckpointsResponse)(nil),    // 210: driftdesk.v1.ListCheckpointsResponse
-	(*ListLostDesktopsRequest)(nil),    // 211: driftdesk.v1.ListLostDesktopsRequest
-	(*ListLostDesktopsResponse)(nil),   // 212: driftdesk.v1.ListLostDesktopsResponse
-	(*RecoverDesktopRequest)(nil),      // 213: driftdesk.v1.RecoverDesktopRequest
-	(*RecoverDesktopResponse)(nil),     // 214: driftdesk.v1.RecoverDesktopResponse
-	(*Recoveries)(nil),                 // 215: driftdesk.v1.Recoveries
-	(*RecordSightingsRequest)(nil),     // 216: driftdesk.v1.RecordSightingsRequest
-	(*RecordSightingsResponse)(nil),    // 217: driftdesk.v1.RecordSightingsResponse
-	(*Sighting)(nil),                   // 218: driftdesk.v1.Sighting
-	(*ListSightingsRequest)(nil),       // 219: driftdesk.v1.ListSightingsRequest
-	(*ListSightingsResponse)(nil),      // 220: driftdesk.v1.ListSightingsResponse
-	(*ShareReadingsRequest)(nil),       // 221: driftdesk.v1.ShareReadingsRequest
-	(*ShareReadingsResponse)(nil),      // 222: driftdesk.v1.ShareReadingsResponse
-	(*RecoverSiteRequest)(nil),         // 223: driftdesk.v1.RecoverSiteRequest
-	(*RecoverSiteResponse)(nil),        // 224: driftdesk.v1.RecoverSiteResponse
-	(*OffsiteReport_Entry)(nil),        // 225: driftdesk.v1.OffsiteReport.Entry
-	nil,                                // 226: driftdesk.v1.LinkLoad.FromSitesEntry
-	nil,                                // 227: driftdesk.v1.DesktopMeasures.LackingBytesEntry
-	nil,                                // 228: driftdesk.v1.ForecastRushRequest.LinkMbitEntry
-	(*ListLayersResponse_Holding)(nil), // 229: driftdesk.v1.ListLayersResponse.Holding
-	(*ListLayersResponse_Use)(nil),     // 230: driftdesk.v1.ListLayersResponse.Use
-	(*ImportImageRequest_Header)(nil),  // 231: driftdesk.v1.ImportImageRequest.Header
-	(*ImportImageRequest_Extent)(nil),  // 232: driftdesk.v1.ImportImageRequest.Extent
-	nil,                                // 233: driftdesk.v1.ListDesktopsResponse.UserSitesEntry
-	nil,                                // 234: driftdesk.v1.ListDesktopsResponse.UserSequelsEntry
-	(*Readiness_Trip)(nil),             // 235: driftdesk.v1.Readiness.Trip
-	(*Readiness_Site)(nil),             // 236: driftdesk.v1.Readiness.Site
-	(*Readiness_Reason)(nil),           // 237: driftdesk.v1.Readiness.Reason
-	nil,                                // 238: driftdesk.v1.IssueTokenResponse.RevisionsEntry
-	nil,                                // 239: driftdesk.v1.RecordRevocationRequest.EndorsementsEntry
-	(*Recoveries_Recovery)(nil),        // 240: driftdesk.v1.Recoveries.Recovery
-	nil,                                // 241: driftdesk.v1.ShareReadingsRequest.ReadingsEntry
-	nil,                                // 242: driftdesk.v1.ShareReadingsResponse.ReadingsEntry
-	(*durationpb.Duration)(nil),        // 243: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),      // 244: google.protobuf.Timestamp
+	(*ConfirmRestoreRequest)(nil),      // 127: driftdesk.v1.ConfirmRestoreRequest
+	(*ConfirmRestoreResponse)(nil),     // 128: driftdesk.v1.ConfirmRestoreResponse
+	(*ChooseCopyRequest)(nil),          // 129: driftdesk.v1.ChooseCopyRequest
+	(*ChooseCopyResponse)(nil),         // 130: driftdesk.v1.ChooseCopyResponse
+	(*EraseDesktopRequest)(nil),        // 131: driftdesk.v1.EraseDesktopRequest
+	(*EraseDesktopResponse)(nil),       // 132: driftdesk.v1.EraseDesktopResponse
+	(*ListDeletedRequest)(nil),         // 133: driftdesk.v1.ListDeletedRequest
+	(*ListDeletedResponse)(nil),        // 134: driftdesk.v1.ListDeletedResponse
+	(*AsideCopy)(nil),                  // 135: driftdesk.v1.AsideCopy
+	(*SetCommuteRequest)(nil),          // 136: driftdesk.v1.SetCommuteRequest
+	(*Weekdays)(nil),                   // 137: driftdesk.v1.Weekdays
+	(*Outlook)(nil),                    // 138: driftdesk.v1.Outlook
+	(*ExpectedTrip)(nil),               // 139: driftdesk.v1.ExpectedTrip
+	(*Booking)(nil),                    // 140: driftdesk.v1.Booking
+	(*BookRequest)(nil),                // 141: driftdesk.v1.BookRequest
+	(*BookResponse)(nil),               // 142: driftdesk.v1.BookResponse
+	(*Span)(nil),                       // 143: driftdesk.v1.Span
+	(*ExpectRebootRequest)(nil),        // 144: driftdesk.v1.ExpectRebootRequest
+	(*ExpectRebootResponse)(nil),       // 145: driftdesk.v1.ExpectRebootResponse
+	(*SetCommuteResponse)(nil),         // 146: driftdesk.v1.SetCommuteResponse
+	(*Readiness)(nil),                  // 147: driftdesk.v1.Readiness
+	(*SiteSilent)(nil),                 // 148: driftdesk.v1.SiteSilent
+	(*KeptOut)(nil),                    // 149: driftdesk.v1.KeptOut
+	(*Overtaken)(nil),                  // 150: driftdesk.v1.Overtaken
+	(*Challenge)(nil),                  // 151: driftdesk.v1.Challenge
+	(*GetRevisionRequest)(nil),         // 152: driftdesk.v1.GetRevisionRequest
+	(*GetRevisionResponse)(nil),        // 153: driftdesk.v1.GetRevisionResponse
+	(*Snapshot)(nil),                   // 154: driftdesk.v1.Snapshot
+	(*ListSnapshotsRequest)(nil),       // 155: driftdesk.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),      // 156: driftdesk.v1.ListSnapshotsResponse
+	(*TakeSnapshotRequest)(nil),        // 157: driftdesk.v1.TakeSnapshotRequest
+	(*TakeSnapshotResponse)(nil),       // 158: driftdesk.v1.TakeSnapshotResponse
+	(*DeleteSnapshotRequest)(nil),      // 159: driftdesk.v1.DeleteSnapshotRequest
+	(*DeleteSnapshotResponse)(nil),     // 160: driftdesk.v1.DeleteSnapshotResponse
+	(*RollBackDesktopRequest)(nil),     // 161: driftdesk.v1.RollBackDesktopRequest
+	(*RollBackDesktopResponse)(nil),    // 162: driftdesk.v1.RollBackDesktopResponse
+	(*CloneSnapshotRequest)(nil),       // 163: driftdesk.v1.CloneSnapshotRequest
+	(*CloneSnapshotResponse)(nil),      // 164: driftdesk.v1.CloneSnapshotResponse
+	(*ExportDiskRequest)(nil),          // 165: driftdesk.v1.ExportDiskRequest
+	(*ExportDiskResponse)(nil),         // 166: driftdesk.v1.ExportDiskResponse
+	(*OpenDiskRequest)(nil),            // 167: driftdesk.v1.OpenDiskRequest
+	(*OpenDiskResponse)(nil),           // 168: driftdesk.v1.OpenDiskResponse
+	(*RequestMoveRequest)(nil),         // 169: driftdesk.v1.RequestMoveRequest
+	(*RequestMoveResponse)(nil),        // 170: driftdesk.v1.RequestMoveResponse
+	(*WatchMoveRequest)(nil),           // 171: driftdesk.v1.WatchMoveRequest
+	(*WatchMoveResponse)(nil),          // 172: driftdesk.v1.WatchMoveResponse
+	(*GetFullHashRequest)(nil),         // 173: driftdesk.v1.GetFullHashRequest
+	(*GetFullHashResponse)(nil),        // 174: driftdesk.v1.GetFullHashResponse
+	(*CancelMoveRequest)(nil),          // 175: driftdesk.v1.CancelMoveRequest
+	(*CancelMoveResponse)(nil),         // 176: driftdesk.v1.CancelMoveResponse
+	(*PrepareMoveRequest)(nil),         // 177: driftdesk.v1.PrepareMoveRequest
+	(*PrepareMoveResponse)(nil),        // 178: driftdesk.v1.PrepareMoveResponse
+	(*SetUplinkRequest)(nil),           // 179: driftdesk.v1.SetUplinkRequest
+	(*SetUplinkResponse)(nil),          // 180: driftdesk.v1.SetUplinkResponse
+	(*ForecastMoveRequest)(nil),        // 181: driftdesk.v1.ForecastMoveRequest
+	(*ForecastMoveResponse)(nil),       // 182: driftdesk.v1.ForecastMoveResponse
+	(*Drain)(nil),                      // 183: driftdesk.v1.Drain
+	(*StartDrainRequest)(nil),          // 184: driftdesk.v1.StartDrainRequest
+	(*StartDrainResponse)(nil),         // 185: driftdesk.v1.StartDrainResponse
+	(*EndDrainRequest)(nil),            // 186: driftdesk.v1.EndDrainRequest
+	(*EndDrainResponse)(nil),           // 187: driftdesk.v1.EndDrainResponse
+	(*ListDrainsRequest)(nil),          // 188: driftdesk.v1.ListDrainsRequest
+	(*ListDrainsResponse)(nil),         // 189: driftdesk.v1.ListDrainsResponse
+	(*PauseMovesRequest)(nil),          // 190: driftdesk.v1.PauseMovesRequest
+	(*PauseMovesResponse)(nil),         // 191: driftdesk.v1.PauseMovesResponse
+	(*RecordPauseRequest)(nil),         // 192: driftdesk.v1.RecordPauseRequest
+	(*RecordPauseResponse)(nil),        // 193: driftdesk.v1.RecordPauseResponse
+	(*RebalanceSiteRequest)(nil),       // 194: driftdesk.v1.RebalanceSiteRequest
+	(*RebalanceSiteResponse)(nil),      // 195: driftdesk.v1.RebalanceSiteResponse
+	(*AssignDesktopRequest)(nil),       // 196: driftdesk.v1.AssignDesktopRequest
+	(*AssignDesktopResponse)(nil),      // 197: driftdesk.v1.AssignDesktopResponse
+	(*PinDesktopRequest)(nil),          // 198: driftdesk.v1.PinDesktopRequest
+	(*PinDesktopResponse)(nil),         // 199: driftdesk.v1.PinDesktopResponse
+	(*IssueTokenRequest)(nil),          // 200: driftdesk.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),         // 201: driftdesk.v1.IssueTokenResponse
+	(*ListTokensRequest)(nil),          // 202: driftdesk.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),         // 203: driftdesk.v1.ListTokensResponse
+	(*RevokeTokensRequest)(nil),        // 204: driftdesk.v1.RevokeTokensRequest
+	(*RevokeTokensResponse)(nil),       // 205: driftdesk.v1.RevokeTokensResponse
+	(*RecordRevocationRequest)(nil),    // 206: driftdesk.v1.RecordRevocationRequest
+	(*RecordRevocationResponse)(nil),   // 207: driftdesk.v1.RecordRevocationResponse
+	(*ListGatewaysRequest)(nil),        // 208: driftdesk.v1.ListGatewaysRequest
+	(*ListGatewaysResponse)(nil),       // 209: driftdesk.v1.ListGatewaysResponse
+	(*Gateway)(nil),                    // 210: driftdesk.v1.Gateway
+	(*DeclareLostRequest)(nil),         // 211: driftdesk.v1.DeclareLostRequest
+	(*DeclareLostResponse)(nil),        // 212: driftdesk.v1.DeclareLostResponse
+	(*LostDesktop)(nil),                // 213: driftdesk.v1.LostDesktop
+	(*Checkpoint)(nil),                 // 214: driftdesk.v1.Checkpoint
+	(*ListCheckpointsRequest)(nil),     // 215: driftdesk.v1.ListCheckpointsRequest
+	(*ListCheckpointsResponse)(nil),    // 216: driftdesk.v1.ListCheckpointsResponse
+	(*ListLostDesktopsRequest)(nil),    // 217: driftdesk.v1.ListLostDesktopsRequest
+	(*ListLostDesktopsResponse)(nil),   // 218: driftdesk.v1.ListLostDesktopsResponse
+	(*RecoverDesktopRequest)(nil),      // 219: driftdesk.v1.RecoverDesktopRequest
+	(*RecoverDesktopResponse)(nil),     // 220: driftdesk.v1.RecoverDesktopResponse
+	(*PlanCopyRequest)(nil),            // 221: driftdesk.v1.PlanCopyRequest
+	(*PlanCopyResponse)(nil),           // 222: driftdesk.v1.PlanCopyResponse
+	(*CopyCheckpointRequest)(nil),      // 223: driftdesk.v1.CopyCheckpointRequest
+	(*CopyCheckpointResponse)(nil),     // 224: driftdesk.v1.CopyCheckpointResponse
+	(*Recoveries)(nil),                 // 225: driftdesk.v1.Recoveries
+	(*RecordSightingsRequest)(nil),     // 226: driftdesk.v1.RecordSightingsRequest
+	(*RecordSightingsResponse)(nil),    // 227: driftdesk.v1.RecordSightingsResponse
+	(*Sighting)(nil),                   // 228: driftdesk.v1.Sighting
+	(*ListSightingsRequest)(nil),       // 229: driftdesk.v1.ListSightingsRequest
+	(*ListSightingsResponse)(nil),      // 230: driftdesk.v1.ListSightingsResponse
+	(*RecoverSiteRequest)(nil),         // 231: driftdesk.v1.RecoverSiteRequest
+	(*RecoverSiteResponse)(nil),        // 232: driftdesk.v1.RecoverSiteResponse
+	(*OffsiteReport_Entry)(nil),        // 233: driftdesk.v1.OffsiteReport.Entry
+	nil,                                // 234: driftdesk.v1.LinkLoad.FromSitesEntry
+	nil,                                // 235: driftdesk.v1.DesktopMeasures.LackingBytesEntry
+	nil,                                // 236: driftdesk.v1.ForecastRushRequest.LinkMbitEntry
+	(*ListLayersResponse_Holding)(nil), // 237: driftdesk.v1.ListLayersResponse.Holding
+	(*ListLayersResponse_Use)(nil),     // 238: driftdesk.v1.ListLayersResponse.Use
+	(*ImportImageRequest_Header)(nil),  // 239: driftdesk.v1.ImportImageRequest.Header
+	(*ImportImageRequest_Extent)(nil),  // 240: driftdesk.v1.ImportImageRequest.Extent
+	nil,                                // 241: driftdesk.v1.ListDesktopsResponse.UserSitesEntry
+	nil,                                // 242: driftdesk.v1.ListDesktopsResponse.UserSequelsEntry
+	(*Readiness_Trip)(nil),             // 243: driftdesk.v1.Readiness.Trip
+	(*Readiness_Site)(nil),             // 244: driftdesk.v1.Readiness.Site
+	(*Readiness_Reason)(nil),           // 245: driftdesk.v1.Readiness.Reason
+	nil,                                // 246: driftdesk.v1.IssueTokenResponse.RevisionsEntry
+	nil,                                // 247: driftdesk.v1.RecordRevocationRequest.EndorsementsEntry
+	(*Recoveries_Recovery)(nil),        // 248: driftdesk.v1.Recoveries.Recovery
+	(*durationpb.Duration)(nil),        // 249: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),      // 250: google.protobuf.Timestamp
 }
 var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	12,  // 0: driftdesk.v1.Site.nodes:type_name -> driftdesk.v1.Node
 	44,  // 1: driftdesk.v1.Site.out:type_name -> driftdesk.v1.LinkLoad
 	44,  // 2: driftdesk.v1.Site.in:type_name -> driftdesk.v1.LinkLoad
 	9,   // 3: driftdesk.v1.Site.offsite:type_name -> driftdesk.v1.OffsiteCopies
-	243, // 4: driftdesk.v1.OffsiteCopies.goal:type_name -> google.protobuf.Duration
-	243, // 5: driftdesk.v1.OffsiteCopies.oldest:type_name -> google.protobuf.Duration
-	244, // 6: driftdesk.v1.OffsiteCopy.as_of:type_name -> google.protobuf.Timestamp
-	244, // 7: driftdesk.v1.OffsiteCopy.none_since:type_name -> google.protobuf.Timestamp
-	225, // 8: driftdesk.v1.OffsiteReport.desktops:type_name -> driftdesk.v1.OffsiteReport.Entry
+	249, // 4: driftdesk.v1.OffsiteCopies.goal:type_name -> google.protobuf.Duration
+	249, // 5: driftdesk.v1.OffsiteCopies.oldest:type_name -> google.protobuf.Duration
+	250, // 6: driftdesk.v1.OffsiteCopy.as_of:type_name -> google.protobuf.Timestamp
+	250, // 7: driftdesk.v1.OffsiteCopy.none_since:type_name -> google.protobuf.Timestamp
+	233, // 8: driftdesk.v1.OffsiteReport.desktops:type_name -> driftdesk.v1.OffsiteReport.Entry
 	0,   // 9: driftdesk.v1.Member.state:type_name -> driftdesk.v1.MemberState
-	244, // 10: driftdesk.v1.Member.joined:type_name -> google.protobuf.Timestamp
+	250, // 10: driftdesk.v1.Member.joined:type_name -> google.protobuf.Timestamp
 	13,  // 11: driftdesk.v1.ListMembersResponse.members:type_name -> driftdesk.v1.Member
-	243, // 12: driftdesk.v1.InviteNodeRequest.life:type_name -> google.protobuf.Duration
-	244, // 13: driftdesk.v1.InviteNodeResponse.expires:type_name -> google.protobuf.Timestamp
+	249, // 12: driftdesk.v1.InviteNodeRequest.life:type_name -> google.protobuf.Duration
+	250, // 13: driftdesk.v1.InviteNodeResponse.expires:type_name -> google.protobuf.Timestamp
 	2,   // 14: driftdesk.v1.Credential.state:type_name -> driftdesk.v1.TokenState
-	244, // 15: driftdesk.v1.Credential.issued:type_name -> google.protobuf.Timestamp
-	244, // 16: driftdesk.v1.Credential.expires:type_name -> google.protobuf.Timestamp
-	244, // 17: driftdesk.v1.IssueCredentialRequest.expires:type_name -> google.protobuf.Timestamp
+	250, // 15: driftdesk.v1.Credential.issued:type_name -> google.protobuf.Timestamp
+	250, // 16: driftdesk.v1.Credential.expires:type_name -> google.protobuf.Timestamp
+	250, // 17: driftdesk.v1.IssueCredentialRequest.expires:type_name -> google.protobuf.Timestamp
 	24,  // 18: driftdesk.v1.IssueCredentialResponse.credential:type_name -> driftdesk.v1.Credential
 	24,  // 19: driftdesk.v1.ListCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
 	24,  // 20: driftdesk.v1.RevokeCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
@@ -18632,50 +19236,50 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	38,  // 23: driftdesk.v1.Desktop.stalls:type_name -> driftdesk.v1.Stall
 	37,  // 24: driftdesk.v1.Desktop.tokens:type_name -> driftdesk.v1.Token
 	36,  // 25: driftdesk.v1.Desktop.pin:type_name -> driftdesk.v1.Pin
-	243, // 26: driftdesk.v1.Desktop.leaves_home:type_name -> google.protobuf.Duration
-	243, // 27: driftdesk.v1.Desktop.leaves_work:type_name -> google.protobuf.Duration
-	132, // 28: driftdesk.v1.Desktop.usual_days:type_name -> driftdesk.v1.Weekdays
-	135, // 29: driftdesk.v1.Desktop.bookings:type_name -> driftdesk.v1.Booking
-	138, // 30: driftdesk.v1.Desktop.expected_reboot:type_name -> driftdesk.v1.Span
-	244, // 31: driftdesk.v1.Desktop.came_ahead:type_name -> google.protobuf.Timestamp
-	133, // 32: driftdesk.v1.Desktop.outlook:type_name -> driftdesk.v1.Outlook
+	249, // 26: driftdesk.v1.Desktop.leaves_home:type_name -> google.protobuf.Duration
+	249, // 27: driftdesk.v1.Desktop.leaves_work:type_name -> google.protobuf.Duration
+	137, // 28: driftdesk.v1.Desktop.usual_days:type_name -> driftdesk.v1.Weekdays
+	140, // 29: driftdesk.v1.Desktop.bookings:type_name -> driftdesk.v1.Booking
+	143, // 30: driftdesk.v1.Desktop.expected_reboot:type_name -> driftdesk.v1.Span
+	250, // 31: driftdesk.v1.Desktop.came_ahead:type_name -> google.protobuf.Timestamp
+	138, // 32: driftdesk.v1.Desktop.outlook:type_name -> driftdesk.v1.Outlook
 	34,  // 33: driftdesk.v1.Desktop.deletion:type_name -> driftdesk.v1.Deletion
-	244, // 34: driftdesk.v1.Desktop.fails_over:type_name -> google.protobuf.Timestamp
+	250, // 34: driftdesk.v1.Desktop.fails_over:type_name -> google.protobuf.Timestamp
 	33,  // 35: driftdesk.v1.Desktop.held_flows:type_name -> driftdesk.v1.HeldFlow
 	10,  // 36: driftdesk.v1.Desktop.offsite:type_name -> driftdesk.v1.OffsiteCopy
-	244, // 37: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
-	244, // 38: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
-	244, // 39: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
-	244, // 40: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
+	250, // 37: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
+	250, // 38: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
+	250, // 39: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
+	250, // 40: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
 	2,   // 41: driftdesk.v1.Token.state:type_name -> driftdesk.v1.TokenState
-	244, // 42: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
-	244, // 43: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
-	244, // 44: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
-	243, // 45: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
-	243, // 46: driftdesk.v1.Stall.length_at_most:type_name -> google.protobuf.Duration
+	250, // 42: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
+	250, // 43: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
+	250, // 44: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
+	249, // 45: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
+	249, // 46: driftdesk.v1.Stall.length_at_most:type_name -> google.protobuf.Duration
 	3,   // 47: driftdesk.v1.Move.state:type_name -> driftdesk.v1.MoveState
-	244, // 48: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
-	244, // 49: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
-	243, // 50: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
-	243, // 51: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
+	250, // 48: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
+	250, // 49: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
+	249, // 50: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
+	249, // 51: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
 	80,  // 52: driftdesk.v1.Move.source:type_name -> driftdesk.v1.Checksums
 	80,  // 53: driftdesk.v1.Move.destination:type_name -> driftdesk.v1.Checksums
-	243, // 54: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
+	249, // 54: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
 	41,  // 55: driftdesk.v1.Move.rounds:type_name -> driftdesk.v1.Round
 	38,  // 56: driftdesk.v1.Move.reboot:type_name -> driftdesk.v1.Stall
-	243, // 57: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
+	249, // 57: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
 	40,  // 58: driftdesk.v1.Move.time_spent:type_name -> driftdesk.v1.TimeSpent
 	4,   // 59: driftdesk.v1.Move.punctuality:type_name -> driftdesk.v1.Punctuality
 	7,   // 60: driftdesk.v1.Move.kind:type_name -> driftdesk.v1.MoveKind
-	243, // 61: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
-	243, // 62: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
-	243, // 63: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
-	243, // 64: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
+	249, // 61: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
+	249, // 62: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
+	249, // 63: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
+	249, // 64: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
 	8,   // 65: driftdesk.v1.ObserveSiteResponse.site:type_name -> driftdesk.v1.Site
 	44,  // 66: driftdesk.v1.ObserveSiteResponse.out:type_name -> driftdesk.v1.LinkLoad
 	44,  // 67: driftdesk.v1.ObserveSiteResponse.in:type_name -> driftdesk.v1.LinkLoad
 	39,  // 68: driftdesk.v1.ObserveSiteResponse.moves:type_name -> driftdesk.v1.Move
-	226, // 69: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
+	234, // 69: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
 	43,  // 70: driftdesk.v1.WatchSitesResponse.observations:type_name -> driftdesk.v1.ObserveSiteResponse
 	5,   // 71: driftdesk.v1.SearchDesktopsRequest.filter:type_name -> driftdesk.v1.DesktopFilter
 	49,  // 72: driftdesk.v1.SearchDesktopsResponse.desktops:type_name -> driftdesk.v1.DesktopSummary
@@ -18683,70 +19287,70 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	39,  // 74: driftdesk.v1.DesktopSummary.move:type_name -> driftdesk.v1.Move
 	34,  // 75: driftdesk.v1.DesktopSummary.deletion:type_name -> driftdesk.v1.Deletion
 	10,  // 76: driftdesk.v1.DesktopSummary.offsite:type_name -> driftdesk.v1.OffsiteCopy
-	244, // 77: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
-	244, // 78: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
+	250, // 77: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
+	250, // 78: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
 	39,  // 79: driftdesk.v1.ListMovesResponse.moves:type_name -> driftdesk.v1.Move
 	52,  // 80: driftdesk.v1.ListMovesResponse.traffic:type_name -> driftdesk.v1.Traffic
-	244, // 81: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
-	243, // 82: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
+	250, // 81: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
+	249, // 82: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
 	53,  // 83: driftdesk.v1.Traffic.in:type_name -> driftdesk.v1.LinkUse
 	53,  // 84: driftdesk.v1.Traffic.out:type_name -> driftdesk.v1.LinkUse
-	243, // 85: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
-	244, // 86: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
-	244, // 87: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
-	244, // 88: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
-	244, // 89: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
-	243, // 90: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
+	249, // 85: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
+	250, // 86: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
+	250, // 87: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
+	250, // 88: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
+	250, // 89: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
+	249, // 90: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
 	56,  // 91: driftdesk.v1.ReportRushResponse.total:type_name -> driftdesk.v1.MoveFigures
 	58,  // 92: driftdesk.v1.ReportRushResponse.links:type_name -> driftdesk.v1.LinkReport
 	39,  // 93: driftdesk.v1.ReportRushResponse.slowest:type_name -> driftdesk.v1.Move
-	244, // 94: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
-	243, // 95: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
+	250, // 94: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
+	249, // 95: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
 	57,  // 96: driftdesk.v1.MoveFigures.wait:type_name -> driftdesk.v1.Spread
 	57,  // 97: driftdesk.v1.MoveFigures.freeze:type_name -> driftdesk.v1.Spread
 	40,  // 98: driftdesk.v1.MoveFigures.time_spent:type_name -> driftdesk.v1.TimeSpent
-	243, // 99: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
-	243, // 100: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
-	243, // 101: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
+	249, // 99: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
+	249, // 100: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
+	249, // 101: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
 	56,  // 102: driftdesk.v1.LinkReport.moves:type_name -> driftdesk.v1.MoveFigures
 	53,  // 103: driftdesk.v1.LinkReport.use:type_name -> driftdesk.v1.LinkUse
-	244, // 104: driftdesk.v1.MeasureRushResponse.time:type_name -> google.protobuf.Timestamp
-	243, // 105: driftdesk.v1.MeasureRushResponse.due_within:type_name -> google.protobuf.Duration
+	250, // 104: driftdesk.v1.MeasureRushResponse.time:type_name -> google.protobuf.Timestamp
+	249, // 105: driftdesk.v1.MeasureRushResponse.due_within:type_name -> google.protobuf.Duration
 	62,  // 106: driftdesk.v1.MeasureRushResponse.sites:type_name -> driftdesk.v1.SiteMeasures
 	64,  // 107: driftdesk.v1.MeasureRushResponse.desktops:type_name -> driftdesk.v1.DesktopMeasures
 	61,  // 108: driftdesk.v1.MeasureRushResponse.slow_routes:type_name -> driftdesk.v1.SlowRoute
-	243, // 109: driftdesk.v1.SlowRoute.wait:type_name -> google.protobuf.Duration
+	249, // 109: driftdesk.v1.SlowRoute.wait:type_name -> google.protobuf.Duration
 	63,  // 110: driftdesk.v1.SiteMeasures.core_use:type_name -> driftdesk.v1.CoreUse
-	243, // 111: driftdesk.v1.SiteMeasures.move_cost:type_name -> google.protobuf.Duration
-	244, // 112: driftdesk.v1.CoreUse.start:type_name -> google.protobuf.Timestamp
-	243, // 113: driftdesk.v1.CoreUse.length:type_name -> google.protobuf.Duration
-	227, // 114: driftdesk.v1.DesktopMeasures.lacking_bytes:type_name -> driftdesk.v1.DesktopMeasures.LackingBytesEntry
-	243, // 115: driftdesk.v1.ForecastRushRequest.ahead:type_name -> google.protobuf.Duration
-	228, // 116: driftdesk.v1.ForecastRushRequest.link_mbit:type_name -> driftdesk.v1.ForecastRushRequest.LinkMbitEntry
+	249, // 111: driftdesk.v1.SiteMeasures.move_cost:type_name -> google.protobuf.Duration
+	250, // 112: driftdesk.v1.CoreUse.start:type_name -> google.protobuf.Timestamp
+	249, // 113: driftdesk.v1.CoreUse.length:type_name -> google.protobuf.Duration
+	235, // 114: driftdesk.v1.DesktopMeasures.lacking_bytes:type_name -> driftdesk.v1.DesktopMeasures.LackingBytesEntry
+	249, // 115: driftdesk.v1.ForecastRushRequest.ahead:type_name -> google.protobuf.Duration
+	236, // 116: driftdesk.v1.ForecastRushRequest.link_mbit:type_name -> driftdesk.v1.ForecastRushRequest.LinkMbitEntry
 	55,  // 117: driftdesk.v1.ForecastRushResponse.expected:type_name -> driftdesk.v1.ReportRushResponse
 	67,  // 118: driftdesk.v1.ForecastRushResponse.sites:type_name -> driftdesk.v1.SiteForecast
 	39,  // 119: driftdesk.v1.ForecastRushResponse.late:type_name -> driftdesk.v1.Move
 	68,  // 120: driftdesk.v1.SiteForecast.in:type_name -> driftdesk.v1.LinkDemand
 	68,  // 121: driftdesk.v1.SiteForecast.out:type_name -> driftdesk.v1.LinkDemand
-	244, // 122: driftdesk.v1.LinkDemand.by:type_name -> google.protobuf.Timestamp
+	250, // 122: driftdesk.v1.LinkDemand.by:type_name -> google.protobuf.Timestamp
 	72,  // 123: driftdesk.v1.ListStandbysResponse.standbys:type_name -> driftdesk.v1.Standby
 	71,  // 124: driftdesk.v1.ListStandbysResponse.content:type_name -> driftdesk.v1.StandbyContent
-	244, // 125: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
-	244, // 126: driftdesk.v1.Standby.disk_as_of:type_name -> google.protobuf.Timestamp
+	250, // 125: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
+	250, // 126: driftdesk.v1.Standby.disk_as_of:type_name -> google.protobuf.Timestamp
 	75,  // 127: driftdesk.v1.GetImageSkewResponse.images:type_name -> driftdesk.v1.ImageSkew
 	76,  // 128: driftdesk.v1.ImageSkew.sites:type_name -> driftdesk.v1.SiteSkew
 	77,  // 129: driftdesk.v1.SiteSkew.lacks:type_name -> driftdesk.v1.Lack
-	229, // 130: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
-	230, // 131: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
-	244, // 132: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
-	243, // 133: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
-	243, // 134: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
-	244, // 135: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
-	244, // 136: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
+	237, // 130: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
+	238, // 131: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
+	250, // 132: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
+	249, // 133: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
+	249, // 134: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
+	250, // 135: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
+	250, // 136: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
 	81,  // 137: driftdesk.v1.ListEventsResponse.events:type_name -> driftdesk.v1.Event
 	8,   // 138: driftdesk.v1.StatusResponse.sites:type_name -> driftdesk.v1.Site
-	231, // 139: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
-	232, // 140: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
+	239, // 139: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
+	240, // 140: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
 	31,  // 141: driftdesk.v1.ImportImageResponse.image:type_name -> driftdesk.v1.Image
 	31,  // 142: driftdesk.v1.StackImageResponse.image:type_name -> driftdesk.v1.Image
 	31,  // 143: driftdesk.v1.PushImageResponse.images:type_name -> driftdesk.v1.Image
@@ -18762,258 +19366,266 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	32,  // 153: driftdesk.v1.CreateDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	32,  // 154: driftdesk.v1.ListDesktopsResponse.desktops:type_name -> driftdesk.v1.Desktop
 	37,  // 155: driftdesk.v1.ListDesktopsResponse.tokens:type_name -> driftdesk.v1.Token
-	233, // 156: driftdesk.v1.ListDesktopsResponse.user_sites:type_name -> driftdesk.v1.ListDesktopsResponse.UserSitesEntry
+	241, // 156: driftdesk.v1.ListDesktopsResponse.user_sites:type_name -> driftdesk.v1.ListDesktopsResponse.UserSitesEntry
 	32,  // 157: driftdesk.v1.ListDesktopsResponse.departed:type_name -> driftdesk.v1.Desktop
-	234, // 158: driftdesk.v1.ListDesktopsResponse.user_sequels:type_name -> driftdesk.v1.ListDesktopsResponse.UserSequelsEntry
+	242, // 158: driftdesk.v1.ListDesktopsResponse.user_sequels:type_name -> driftdesk.v1.ListDesktopsResponse.UserSequelsEntry
 	32,  // 159: driftdesk.v1.GetDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	32,  // 160: driftdesk.v1.StartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	32,  // 161: driftdesk.v1.RestartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	243, // 162: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
+	249, // 162: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
 	32,  // 163: driftdesk.v1.StopDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	32,  // 164: driftdesk.v1.SetHardwareResponse.desktop:type_name -> driftdesk.v1.Desktop
-	243, // 165: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
+	249, // 165: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
 	34,  // 166: driftdesk.v1.DeleteDesktopResponse.deletion:type_name -> driftdesk.v1.Deletion
 	35,  // 167: driftdesk.v1.DeleteDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
 	32,  // 168: driftdesk.v1.RestoreDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	35,  // 169: driftdesk.v1.EraseDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
 	32,  // 170: driftdesk.v1.ListDeletedResponse.desktops:type_name -> driftdesk.v1.Desktop
 	35,  // 171: driftdesk.v1.ListDeletedResponse.waiting:type_name -> driftdesk.v1.Erasure
-	243, // 172: driftdesk.v1.SetCommuteRequest.leaves_home:type_name -> google.protobuf.Duration
-	243, // 173: driftdesk.v1.SetCommuteRequest.leaves_work:type_name -> google.protobuf.Duration
-	132, // 174: driftdesk.v1.SetCommuteRequest.usual_days:type_name -> driftdesk.v1.Weekdays
-	134, // 175: driftdesk.v1.Outlook.trips:type_name -> driftdesk.v1.ExpectedTrip
-	244, // 176: driftdesk.v1.Outlook.goes_ahead:type_name -> google.protobuf.Timestamp
-	244, // 177: driftdesk.v1.ExpectedTrip.time:type_name -> google.protobuf.Timestamp
-	244, // 178: driftdesk.v1.Booking.begins:type_name -> google.protobuf.Timestamp
-	244, // 179: driftdesk.v1.Booking.ends:type_name -> google.protobuf.Timestamp
-	135, // 180: driftdesk.v1.BookRequest.bookings:type_name -> driftdesk.v1.Booking
-	135, // 181: driftdesk.v1.BookResponse.bookings:type_name -> driftdesk.v1.Booking
-	244, // 182: driftdesk.v1.Span.from:type_name -> google.protobuf.Timestamp
-	244, // 183: driftdesk.v1.Span.until:type_name -> google.protobuf.Timestamp
-	138, // 184: driftdesk.v1.ExpectRebootRequest.reboot:type_name -> driftdesk.v1.Span
-	132, // 185: driftdesk.v1.SetCommuteResponse.usual_days:type_name -> driftdesk.v1.Weekdays
-	235, // 186: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
-	236, // 187: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
-	244, // 188: driftdesk.v1.Snapshot.taken:type_name -> google.protobuf.Timestamp
-	148, // 189: driftdesk.v1.ListSnapshotsResponse.snapshots:type_name -> driftdesk.v1.Snapshot
-	148, // 190: driftdesk.v1.TakeSnapshotResponse.snapshot:type_name -> driftdesk.v1.Snapshot
-	32,  // 191: driftdesk.v1.RollBackDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	148, // 192: driftdesk.v1.RollBackDesktopResponse.to:type_name -> driftdesk.v1.Snapshot
-	148, // 193: driftdesk.v1.RollBackDesktopResponse.undo:type_name -> driftdesk.v1.Snapshot
-	32,  // 194: driftdesk.v1.CloneSnapshotResponse.desktop:type_name -> driftdesk.v1.Desktop
-	243, // 195: driftdesk.v1.RequestMoveRequest.waited:type_name -> google.protobuf.Duration
-	39,  // 196: driftdesk.v1.RequestMoveResponse.move:type_name -> driftdesk.v1.Move
-	39,  // 197: driftdesk.v1.WatchMoveResponse.move:type_name -> driftdesk.v1.Move
-	39,  // 198: driftdesk.v1.CancelMoveResponse.move:type_name -> driftdesk.v1.Move
-	243, // 199: driftdesk.v1.SetUplinkRequest.offsite_goal:type_name -> google.protobuf.Duration
-	243, // 200: driftdesk.v1.SetUplinkResponse.offsite_goal:type_name -> google.protobuf.Duration
-	243, // 201: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
-	243, // 202: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
-	243, // 203: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
-	244, // 204: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
-	177, // 205: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
-	177, // 206: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
-	244, // 207: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
-	32,  // 208: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	32,  // 209: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	37,  // 210: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
-	238, // 211: driftdesk.v1.IssueTokenResponse.revisions:type_name -> driftdesk.v1.IssueTokenResponse.RevisionsEntry
-	37,  // 212: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	37,  // 213: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	244, // 214: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
-	243, // 215: driftdesk.v1.RecordRevocationRequest.sweep_age:type_name -> google.protobuf.Duration
-	239, // 216: driftdesk.v1.RecordRevocationRequest.endorsements:type_name -> driftdesk.v1.RecordRevocationRequest.EndorsementsEntry
-	32,  // 217: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
-	243, // 218: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
-	37,  // 219: driftdesk.v1.RecordRevocationResponse.tokens:type_name -> driftdesk.v1.Token
-	204, // 220: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
-	207, // 221: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	208, // 222: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	244, // 223: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
-	208, // 224: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	207, // 225: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	207, // 226: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
-	32,  // 227: driftdesk.v1.RecoverDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	240, // 228: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
-	218, // 229: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
-	207, // 230: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
-	218, // 231: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
-	241, // 232: driftdesk.v1.ShareReadingsRequest.readings:type_name -> driftdesk.v1.ShareReadingsRequest.ReadingsEntry
-	242, // 233: driftdesk.v1.ShareReadingsResponse.readings:type_name -> driftdesk.v1.ShareReadingsResponse.ReadingsEntry
-	10,  // 234: driftdesk.v1.OffsiteReport.Entry.offsite:type_name -> driftdesk.v1.OffsiteCopy
-	31,  // 235: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
-	72,  // 236: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
-	134, // 237: driftdesk.v1.Readiness.Trip.expected:type_name -> driftdesk.v1.ExpectedTrip
-	237, // 238: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
-	207, // 239: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
-	32,  // 240: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
-	84,  // 241: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
-	146, // 242: driftdesk.v1.DriftdeskService.GetRevision:input_type -> driftdesk.v1.GetRevisionRequest
-	82,  // 243: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
-	42,  // 244: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
-	45,  // 245: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
-	47,  // 246: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
-	50,  // 247: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
-	54,  // 248: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
-	59,  // 249: driftdesk.v1.DriftdeskService.MeasureRush:input_type -> driftdesk.v1.MeasureRushRequest
-	69,  // 250: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
-	73,  // 251: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
-	78,  // 252: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
-	86,  // 253: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
-	88,  // 254: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
-	90,  // 255: driftdesk.v1.DriftdeskService.InspectImage:input_type -> driftdesk.v1.InspectImageRequest
-	105, // 256: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
-	92,  // 257: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
-	94,  // 258: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
-	101, // 259: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
-	96,  // 260: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
-	98,  // 261: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
-	103, // 262: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
-	107, // 263: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
-	108, // 264: driftdesk.v1.DriftdeskService.HoldName:input_type -> driftdesk.v1.HoldNameRequest
-	111, // 265: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
-	113, // 266: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
-	115, // 267: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
-	119, // 268: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
-	117, // 269: driftdesk.v1.DriftdeskService.RestartDesktop:input_type -> driftdesk.v1.RestartDesktopRequest
-	121, // 270: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
-	123, // 271: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
-	125, // 272: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
-	127, // 273: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
-	129, // 274: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
-	131, // 275: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
-	136, // 276: driftdesk.v1.DriftdeskService.Book:input_type -> driftdesk.v1.BookRequest
-	139, // 277: driftdesk.v1.DriftdeskService.ExpectReboot:input_type -> driftdesk.v1.ExpectRebootRequest
-	159, // 278: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
-	161, // 279: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
-	149, // 280: driftdesk.v1.DriftdeskService.ListSnapshots:input_type -> driftdesk.v1.ListSnapshotsRequest
-	151, // 281: driftdesk.v1.DriftdeskService.TakeSnapshot:input_type -> driftdesk.v1.TakeSnapshotRequest
-	153, // 282: driftdesk.v1.DriftdeskService.DeleteSnapshot:input_type -> driftdesk.v1.DeleteSnapshotRequest
-	155, // 283: driftdesk.v1.DriftdeskService.RollBackDesktop:input_type -> driftdesk.v1.RollBackDesktopRequest
-	157, // 284: driftdesk.v1.DriftdeskService.CloneSnapshot:input_type -> driftdesk.v1.CloneSnapshotRequest
-	163, // 285: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
-	165, // 286: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
-	167, // 287: driftdesk.v1.DriftdeskService.GetFullHash:input_type -> driftdesk.v1.GetFullHashRequest
-	169, // 288: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
-	171, // 289: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
-	173, // 290: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
-	175, // 291: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
-	178, // 292: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
-	180, // 293: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
-	182, // 294: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
-	184, // 295: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
-	186, // 296: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
-	188, // 297: driftdesk.v1.DriftdeskService.RebalanceSite:input_type -> driftdesk.v1.RebalanceSiteRequest
-	190, // 298: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
-	192, // 299: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
-	194, // 300: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
-	196, // 301: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
-	198, // 302: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
-	200, // 303: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
-	202, // 304: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
-	14,  // 305: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
-	16,  // 306: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
-	18,  // 307: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
-	20,  // 308: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
-	22,  // 309: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
-	25,  // 310: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
-	27,  // 311: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
-	29,  // 312: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
-	205, // 313: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
-	219, // 314: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
-	209, // 315: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
-	216, // 316: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
-	211, // 317: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
-	213, // 318: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
-	223, // 319: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
-	221, // 320: driftdesk.v1.DriftdeskService.ShareReadings:input_type -> driftdesk.v1.ShareReadingsRequest
-	65,  // 321: driftdesk.v1.ForecastService.ForecastRush:input_type -> driftdesk.v1.ForecastRushRequest
-	85,  // 322: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
-	147, // 323: driftdesk.v1.DriftdeskService.GetRevision:output_type -> driftdesk.v1.GetRevisionResponse
-	83,  // 324: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
-	43,  // 325: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
-	46,  // 326: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
-	48,  // 327: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
-	51,  // 328: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
-	55,  // 329: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
-	60,  // 330: driftdesk.v1.DriftdeskService.MeasureRush:output_type -> driftdesk.v1.MeasureRushResponse
-	70,  // 331: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
-	74,  // 332: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
-	79,  // 333: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
-	87,  // 334: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
-	89,  // 335: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
-	91,  // 336: driftdesk.v1.DriftdeskService.InspectImage:output_type -> driftdesk.v1.InspectImageResponse
-	106, // 337: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
-	93,  // 338: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
-	95,  // 339: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
-	102, // 340: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
-	97,  // 341: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
-	99,  // 342: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
-	104, // 343: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
-	110, // 344: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
-	109, // 345: driftdesk.v1.DriftdeskService.HoldName:output_type -> driftdesk.v1.HoldNameResponse
-	112, // 346: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
-	114, // 347: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
-	116, // 348: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
-	120, // 349: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
-	118, // 350: driftdesk.v1.DriftdeskService.RestartDesktop:output_type -> driftdesk.v1.RestartDesktopResponse
-	122, // 351: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
-	124, // 352: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
-	126, // 353: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
-	128, // 354: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
-	130, // 355: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
-	141, // 356: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
-	137, // 357: driftdesk.v1.DriftdeskService.Book:output_type -> driftdesk.v1.BookResponse
-	140, // 358: driftdesk.v1.DriftdeskService.ExpectReboot:output_type -> driftdesk.v1.ExpectRebootResponse
-	160, // 359: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
-	162, // 360: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
-	150, // 361: driftdesk.v1.DriftdeskService.ListSnapshots:output_type -> driftdesk.v1.ListSnapshotsResponse
-	152, // 362: driftdesk.v1.DriftdeskService.TakeSnapshot:output_type -> driftdesk.v1.TakeSnapshotResponse
-	154, // 363: driftdesk.v1.DriftdeskService.DeleteSnapshot:output_type -> driftdesk.v1.DeleteSnapshotResponse
-	156, // 364: driftdesk.v1.DriftdeskService.RollBackDesktop:output_type -> driftdesk.v1.RollBackDesktopResponse
-	158, // 365: driftdesk.v1.DriftdeskService.CloneSnapshot:output_type -> driftdesk.v1.CloneSnapshotResponse
-	164, // 366: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
-	166, // 367: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
-	168, // 368: driftdesk.v1.DriftdeskService.GetFullHash:output_type -> driftdesk.v1.GetFullHashResponse
-	170, // 369: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
-	172, // 370: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
-	174, // 371: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
-	176, // 372: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
-	179, // 373: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
-	181, // 374: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
-	183, // 375: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
-	185, // 376: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
-	187, // 377: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
-	189, // 378: driftdesk.v1.DriftdeskService.RebalanceSite:output_type -> driftdesk.v1.RebalanceSiteResponse
-	191, // 379: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
-	193, // 380: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
-	195, // 381: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
-	197, // 382: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
-	199, // 383: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
-	201, // 384: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
-	203, // 385: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
-	15,  // 386: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
-	17,  // 387: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
-	19,  // 388: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
-	21,  // 389: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
-	23,  // 390: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
-	26,  // 391: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
-	28,  // 392: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
-	30,  // 393: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
-	206, // 394: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
-	220, // 395: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
-	210, // 396: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
-	217, // 397: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
-	212, // 398: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
-	214, // 399: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
-	224, // 400: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
-	222, // 401: driftdesk.v1.DriftdeskService.ShareReadings:output_type -> driftdesk.v1.ShareReadingsResponse
-	66,  // 402: driftdesk.v1.ForecastService.ForecastRush:output_type -> driftdesk.v1.ForecastRushResponse
-	322, // [322:403] is the sub-list for method output_type
-	241, // [241:322] is the sub-list for method input_type
-	241, // [241:241] is the sub-list for extension type_name
-	241, // [241:241] is the sub-list for extension extendee
-	0,   // [0:241] is the sub-list for field type_name
+	135, // 172: driftdesk.v1.ListDeletedResponse.set_aside:type_name -> driftdesk.v1.AsideCopy
+	249, // 173: driftdesk.v1.SetCommuteRequest.leaves_home:type_name -> google.protobuf.Duration
+	249, // 174: driftdesk.v1.SetCommuteRequest.leaves_work:type_name -> google.protobuf.Duration
+	137, // 175: driftdesk.v1.SetCommuteRequest.usual_days:type_name -> driftdesk.v1.Weekdays
+	139, // 176: driftdesk.v1.Outlook.trips:type_name -> driftdesk.v1.ExpectedTrip
+	250, // 177: driftdesk.v1.Outlook.goes_ahead:type_name -> google.protobuf.Timestamp
+	250, // 178: driftdesk.v1.ExpectedTrip.time:type_name -> google.protobuf.Timestamp
+	250, // 179: driftdesk.v1.Booking.begins:type_name -> google.protobuf.Timestamp
+	250, // 180: driftdesk.v1.Booking.ends:type_name -> google.protobuf.Timestamp
+	140, // 181: driftdesk.v1.BookRequest.bookings:type_name -> driftdesk.v1.Booking
+	140, // 182: driftdesk.v1.BookResponse.bookings:type_name -> driftdesk.v1.Booking
+	250, // 183: driftdesk.v1.Span.from:type_name -> google.protobuf.Timestamp
+	250, // 184: driftdesk.v1.Span.until:type_name -> google.protobuf.Timestamp
+	143, // 185: driftdesk.v1.ExpectRebootRequest.reboot:type_name -> driftdesk.v1.Span
+	137, // 186: driftdesk.v1.SetCommuteResponse.usual_days:type_name -> driftdesk.v1.Weekdays
+	243, // 187: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
+	244, // 188: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
+	250, // 189: driftdesk.v1.Snapshot.taken:type_name -> google.protobuf.Timestamp
+	154, // 190: driftdesk.v1.ListSnapshotsResponse.snapshots:type_name -> driftdesk.v1.Snapshot
+	154, // 191: driftdesk.v1.TakeSnapshotResponse.snapshot:type_name -> driftdesk.v1.Snapshot
+	32,  // 192: driftdesk.v1.RollBackDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	154, // 193: driftdesk.v1.RollBackDesktopResponse.to:type_name -> driftdesk.v1.Snapshot
+	154, // 194: driftdesk.v1.RollBackDesktopResponse.undo:type_name -> driftdesk.v1.Snapshot
+	32,  // 195: driftdesk.v1.CloneSnapshotResponse.desktop:type_name -> driftdesk.v1.Desktop
+	249, // 196: driftdesk.v1.RequestMoveRequest.waited:type_name -> google.protobuf.Duration
+	39,  // 197: driftdesk.v1.RequestMoveResponse.move:type_name -> driftdesk.v1.Move
+	39,  // 198: driftdesk.v1.WatchMoveResponse.move:type_name -> driftdesk.v1.Move
+	39,  // 199: driftdesk.v1.CancelMoveResponse.move:type_name -> driftdesk.v1.Move
+	249, // 200: driftdesk.v1.SetUplinkRequest.offsite_goal:type_name -> google.protobuf.Duration
+	249, // 201: driftdesk.v1.SetUplinkResponse.offsite_goal:type_name -> google.protobuf.Duration
+	249, // 202: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
+	249, // 203: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
+	249, // 204: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
+	250, // 205: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
+	183, // 206: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
+	183, // 207: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
+	250, // 208: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
+	32,  // 209: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	32,  // 210: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	37,  // 211: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
+	246, // 212: driftdesk.v1.IssueTokenResponse.revisions:type_name -> driftdesk.v1.IssueTokenResponse.RevisionsEntry
+	37,  // 213: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
+	37,  // 214: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
+	250, // 215: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
+	249, // 216: driftdesk.v1.RecordRevocationRequest.sweep_age:type_name -> google.protobuf.Duration
+	247, // 217: driftdesk.v1.RecordRevocationRequest.endorsements:type_name -> driftdesk.v1.RecordRevocationRequest.EndorsementsEntry
+	32,  // 218: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
+	249, // 219: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
+	37,  // 220: driftdesk.v1.RecordRevocationResponse.tokens:type_name -> driftdesk.v1.Token
+	210, // 221: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
+	213, // 222: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	214, // 223: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	250, // 224: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
+	214, // 225: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	213, // 226: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	213, // 227: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
+	32,  // 228: driftdesk.v1.RecoverDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	213, // 229: driftdesk.v1.PlanCopyResponse.desktop:type_name -> driftdesk.v1.LostDesktop
+	214, // 230: driftdesk.v1.CopyCheckpointRequest.checkpoint:type_name -> driftdesk.v1.Checkpoint
+	107, // 231: driftdesk.v1.CopyCheckpointResponse.create:type_name -> driftdesk.v1.CreateDesktopRequest
+	248, // 232: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
+	228, // 233: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
+	213, // 234: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
+	228, // 235: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
+	10,  // 236: driftdesk.v1.OffsiteReport.Entry.offsite:type_name -> driftdesk.v1.OffsiteCopy
+	31,  // 237: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
+	72,  // 238: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
+	139, // 239: driftdesk.v1.Readiness.Trip.expected:type_name -> driftdesk.v1.ExpectedTrip
+	245, // 240: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
+	213, // 241: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
+	32,  // 242: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
+	84,  // 243: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
+	152, // 244: driftdesk.v1.DriftdeskService.GetRevision:input_type -> driftdesk.v1.GetRevisionRequest
+	82,  // 245: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
+	42,  // 246: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
+	45,  // 247: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
+	47,  // 248: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
+	50,  // 249: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
+	54,  // 250: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
+	59,  // 251: driftdesk.v1.DriftdeskService.MeasureRush:input_type -> driftdesk.v1.MeasureRushRequest
+	69,  // 252: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
+	73,  // 253: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
+	78,  // 254: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
+	86,  // 255: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
+	88,  // 256: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
+	90,  // 257: driftdesk.v1.DriftdeskService.InspectImage:input_type -> driftdesk.v1.InspectImageRequest
+	105, // 258: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
+	92,  // 259: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
+	94,  // 260: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
+	101, // 261: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
+	96,  // 262: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
+	98,  // 263: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
+	103, // 264: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
+	107, // 265: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
+	108, // 266: driftdesk.v1.DriftdeskService.HoldName:input_type -> driftdesk.v1.HoldNameRequest
+	111, // 267: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
+	113, // 268: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
+	115, // 269: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
+	119, // 270: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
+	117, // 271: driftdesk.v1.DriftdeskService.RestartDesktop:input_type -> driftdesk.v1.RestartDesktopRequest
+	121, // 272: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
+	123, // 273: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
+	125, // 274: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
+	129, // 275: driftdesk.v1.DriftdeskService.ChooseCopy:input_type -> driftdesk.v1.ChooseCopyRequest
+	131, // 276: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
+	133, // 277: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
+	136, // 278: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
+	141, // 279: driftdesk.v1.DriftdeskService.Book:input_type -> driftdesk.v1.BookRequest
+	144, // 280: driftdesk.v1.DriftdeskService.ExpectReboot:input_type -> driftdesk.v1.ExpectRebootRequest
+	165, // 281: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
+	167, // 282: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
+	155, // 283: driftdesk.v1.DriftdeskService.ListSnapshots:input_type -> driftdesk.v1.ListSnapshotsRequest
+	157, // 284: driftdesk.v1.DriftdeskService.TakeSnapshot:input_type -> driftdesk.v1.TakeSnapshotRequest
+	159, // 285: driftdesk.v1.DriftdeskService.DeleteSnapshot:input_type -> driftdesk.v1.DeleteSnapshotRequest
+	161, // 286: driftdesk.v1.DriftdeskService.RollBackDesktop:input_type -> driftdesk.v1.RollBackDesktopRequest
+	163, // 287: driftdesk.v1.DriftdeskService.CloneSnapshot:input_type -> driftdesk.v1.CloneSnapshotRequest
+	169, // 288: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
+	171, // 289: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
+	173, // 290: driftdesk.v1.DriftdeskService.GetFullHash:input_type -> driftdesk.v1.GetFullHashRequest
+	175, // 291: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
+	177, // 292: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
+	179, // 293: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
+	181, // 294: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
+	184, // 295: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
+	186, // 296: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
+	188, // 297: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
+	190, // 298: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
+	192, // 299: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
+	194, // 300: driftdesk.v1.DriftdeskService.RebalanceSite:input_type -> driftdesk.v1.RebalanceSiteRequest
+	196, // 301: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
+	198, // 302: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
+	200, // 303: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
+	202, // 304: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
+	204, // 305: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
+	206, // 306: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
+	208, // 307: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
+	14,  // 308: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
+	16,  // 309: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
+	18,  // 310: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
+	20,  // 311: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
+	22,  // 312: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
+	25,  // 313: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
+	27,  // 314: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
+	29,  // 315: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
+	211, // 316: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
+	229, // 317: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
+	215, // 318: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
+	226, // 319: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
+	217, // 320: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
+	219, // 321: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
+	221, // 322: driftdesk.v1.DriftdeskService.PlanCopy:input_type -> driftdesk.v1.PlanCopyRequest
+	223, // 323: driftdesk.v1.DriftdeskService.CopyCheckpoint:input_type -> driftdesk.v1.CopyCheckpointRequest
+	231, // 324: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
+	127, // 325: driftdesk.v1.DriftdeskService.ConfirmRestore:input_type -> driftdesk.v1.ConfirmRestoreRequest
+	65,  // 326: driftdesk.v1.ForecastService.ForecastRush:input_type -> driftdesk.v1.ForecastRushRequest
+	85,  // 327: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
+	153, // 328: driftdesk.v1.DriftdeskService.GetRevision:output_type -> driftdesk.v1.GetRevisionResponse
+	83,  // 329: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
+	43,  // 330: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
+	46,  // 331: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
+	48,  // 332: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
+	51,  // 333: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
+	55,  // 334: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
+	60,  // 335: driftdesk.v1.DriftdeskService.MeasureRush:output_type -> driftdesk.v1.MeasureRushResponse
+	70,  // 336: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
+	74,  // 337: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
+	79,  // 338: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
+	87,  // 339: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
+	89,  // 340: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
+	91,  // 341: driftdesk.v1.DriftdeskService.InspectImage:output_type -> driftdesk.v1.InspectImageResponse
+	106, // 342: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
+	93,  // 343: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
+	95,  // 344: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
+	102, // 345: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
+	97,  // 346: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
+	99,  // 347: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
+	104, // 348: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
+	110, // 349: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
+	109, // 350: driftdesk.v1.DriftdeskService.HoldName:output_type -> driftdesk.v1.HoldNameResponse
+	112, // 351: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
+	114, // 352: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
+	116, // 353: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
+	120, // 354: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
+	118, // 355: driftdesk.v1.DriftdeskService.RestartDesktop:output_type -> driftdesk.v1.RestartDesktopResponse
+	122, // 356: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
+	124, // 357: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
+	126, // 358: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
+	130, // 359: driftdesk.v1.DriftdeskService.ChooseCopy:output_type -> driftdesk.v1.ChooseCopyResponse
+	132, // 360: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
+	134, // 361: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
+	146, // 362: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
+	142, // 363: driftdesk.v1.DriftdeskService.Book:output_type -> driftdesk.v1.BookResponse
+	145, // 364: driftdesk.v1.DriftdeskService.ExpectReboot:output_type -> driftdesk.v1.ExpectRebootResponse
+	166, // 365: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
+	168, // 366: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
+	156, // 367: driftdesk.v1.DriftdeskService.ListSnapshots:output_type -> driftdesk.v1.ListSnapshotsResponse
+	158, // 368: driftdesk.v1.DriftdeskService.TakeSnapshot:output_type -> driftdesk.v1.TakeSnapshotResponse
+	160, // 369: driftdesk.v1.DriftdeskService.DeleteSnapshot:output_type -> driftdesk.v1.DeleteSnapshotResponse
+	162, // 370: driftdesk.v1.DriftdeskService.RollBackDesktop:output_type -> driftdesk.v1.RollBackDesktopResponse
+	164, // 371: driftdesk.v1.DriftdeskService.CloneSnapshot:output_type -> driftdesk.v1.CloneSnapshotResponse
+	170, // 372: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
+	172, // 373: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
+	174, // 374: driftdesk.v1.DriftdeskService.GetFullHash:output_type -> driftdesk.v1.GetFullHashResponse
+	176, // 375: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
+	178, // 376: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
+	180, // 377: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
+	182, // 378: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
+	185, // 379: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
+	187, // 380: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
+	189, // 381: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
+	191, // 382: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
+	193, // 383: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
+	195, // 384: driftdesk.v1.DriftdeskService.RebalanceSite:output_type -> driftdesk.v1.RebalanceSiteResponse
+	197, // 385: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
+	199, // 386: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
+	201, // 387: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
+	203, // 388: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
+	205, // 389: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
+	207, // 390: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
+	209, // 391: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
+	15,  // 392: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
+	17,  // 393: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
+	19,  // 394: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
+	21,  // 395: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
+	23,  // 396: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
+	26,  // 397: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
+	28,  // 398: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
+	30,  // 399: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
+	212, // 400: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
+	230, // 401: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
+	216, // 402: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
+	227, // 403: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
+	218, // 404: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
+	220, // 405: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
+	222, // 406: driftdesk.v1.DriftdeskService.PlanCopy:output_type -> driftdesk.v1.PlanCopyResponse
+	224, // 407: driftdesk.v1.DriftdeskService.CopyCheckpoint:output_type -> driftdesk.v1.CopyCheckpointResponse
+	232, // 408: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
+	128, // 409: driftdesk.v1.DriftdeskService.ConfirmRestore:output_type -> driftdesk.v1.ConfirmRestoreResponse
+	66,  // 410: driftdesk.v1.ForecastService.ForecastRush:output_type -> driftdesk.v1.ForecastRushResponse
+	327, // [327:411] is the sub-list for method output_type
+	243, // [243:327] is the sub-list for method input_type
+	243, // [243:243] is the sub-list for extension type_name
+	243, // [243:243] is the sub-list for extension extendee
+	0,   // [0:243] is the sub-list for field type_name
 }
 
 func init() { file_driftdesk_v1_driftdesk_proto_init() }
@@ -19028,7 +19640,9 @@ func file_driftdesk_v1_driftdesk_proto_init() {
 		(*ImportImageRequest_Extent_)(nil),
 		(*ImportImageRequest_End)(nil),
 	}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[138].OneofWrappers = []any{
+	file_driftdesk_v1_driftdesk_proto_msgTypes[113].OneofWrappers = []any{}
+	file_driftdesk_v1_driftdesk_proto_msgTypes[119].OneofWrappers = []any{}
+	file_driftdesk_v1_driftdesk_proto_msgTypes[144].OneofWrappers = []any{
 		(*GetRevisionRequest_Site)(nil),
 		(*GetRevisionRequest_EverySite)(nil),
 		(*GetRevisionRequest_DesktopName)(nil),
@@ -19036,16 +19650,16 @@ func file_driftdesk_v1_driftdesk_proto_init() {
 		(*GetRevisionRequest_Roster)(nil),
 		(*GetRevisionRequest_Recovery)(nil),
 	}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[163].OneofWrappers = []any{}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[165].OneofWrappers = []any{}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[166].OneofWrappers = []any{}
+	file_driftdesk_v1_driftdesk_proto_msgTypes[169].OneofWrappers = []any{}
+	file_driftdesk_v1_driftdesk_proto_msgTypes[171].OneofWrappers = []any{}
+	file_driftdesk_v1_driftdesk_proto_msgTypes[172].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftdesk_v1_driftdesk_proto_rawDesc), len(file_driftdesk_v1_driftdesk_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   235,
+			NumMessages:   241,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -38,7 +38,6 @@ type Client struct {
 	patience  time.Duration
 	onSilence func(error) bool  // may be nil
 	via       map[string]string // for the client files that it makes
-	upgrade   upgrade
 }
 
 type options struct {
@@ -187,7 +186,7 @@ func (c *Client) repeat(ctx context.Context, attempt func(progressed func()) err
 			failingSince = time.Now()
 		}
 		failing := time.Since(failingSince)
-		if failing >= c.patience {
+		if failing >= c.patience || KeptOut(err) && ctx.Value(onlyAsking{}) != nil {
 			return err
 		}
 		if _, silent := detail[*apiv1.SiteSilent](err); silent && c.onSilence != nil && !c.onSilence(err) {

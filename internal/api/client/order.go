@@ -52,7 +52,12 @@ func Subject(order Order) *apiv1.GetRevisionRequest {
 			return nil
 		}
 		q.Subject = &apiv1.GetRevisionRequest_User{User: order.GetUser()}
-	case *apiv1.ReaddressNodeRequest, *apiv1.RevokeCredentialsRequest, *apiv1.IssueCredentialRequest:
+	case *apiv1.RevokeCredentialsRequest:
+		if order.GetHereOnly() {
+			return nil
+		}
+		q.Subject = &apiv1.GetRevisionRequest_Roster{Roster: true}
+	case *apiv1.ReaddressNodeRequest, *apiv1.IssueCredentialRequest:
 		q.Subject = &apiv1.GetRevisionRequest_Roster{Roster: true}
 	case *apiv1.RecoverSiteRequest:
 		if !order.GetConfirm() {
@@ -100,6 +105,9 @@ func Overtaken(err error) bool {
 	_, ok := detail[*apiv1.Overtaken](err)
 	return ok
 }
+
+// Unread stands for the accepted risks of an order whose giver has read no plan. A node of protocol version 5 would take none for any.
+var Unread = []string{"unread"}
 
 // PlanShown returns the risks of the plan that a refusal shows, if an order was refused because its plan had become worse.
 func PlanShown(err error) []string {

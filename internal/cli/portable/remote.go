@@ -1,7 +1,9 @@
 package portable
 
 import (
+	"net"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -12,6 +14,9 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/show"
 	"github.com/driftdesk/driftdesk/internal/net/config"
 )
+
+// ThroughFlag is for commands that must reach a site which has no WAN, since a client file lists the nodes of only a few sites.
+const ThroughFlag = "through"
 
 // Remote makes cmd a command that calls a cluster, with the flags that say how to reach it.
 func Remote(cmd *cobra.Command, run func(cmd *cobra.Command, api *client.Client, args []string) error) *cobra.Command {
@@ -34,9 +39,21 @@ func Remote(cmd *cobra.Command, run func(cmd *cobra.Command, api *client.Client,
 		if err != nil {
 			return err
 		}
+		if through, _ := cmd.Flags().GetString(ThroughFlag); through != "" { // empty without the flag
+			settings.API = []string{net.JoinHostPort(SplitAddress(through, config.DefaultAPIPort))}
+		}
 		return call(settings, args)
 	}
 	return cmd
+}
+
+// SplitAddress takes a host with or without a port.
+func SplitAddress(address string, otherwise int) (host, port string) {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return strings.Trim(address, "[]"), strconv.Itoa(otherwise)
+	}
+	return host, port
 }
 
 // onlyAsks reports whether a command changes nothing. For such a one, that a site is silent is an answer, and not worth waiting out.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/base/show"
 )
 
@@ -118,7 +119,7 @@ func Arrival(w io.Writer, m *apiv1.Move) {
 	}
 	show.Table(w, slices.Concat(rows, [][]string{
 		{"freeze", show.Duration(m.GetFreeze())},
-		{"sent", show.Bytes(m.GetBytesSent())},
+		{"sent", Sent(m)},
 	}, Saved(m.GetBytesSaved()), [][]string{
 		{"rounds", fmt.Sprint(m.GetRound())},
 		{"memory at source", source.GetMemory()},
@@ -179,4 +180,9 @@ func verdict(m *apiv1.Move) string {
 		return "match at the cutover, but the source has not confirmed that by a full hash"
 	}
 	return "match"
+}
+
+// Sent returns what a move has sent, or says that nobody knows.
+func Sent(m *apiv1.Move) string {
+	return prose.Either(m.GetFiguresUnknown(), "unknown", show.Bytes(m.GetBytesSent()))
 }

@@ -2,8 +2,13 @@ package copies
 
 import (
 	"cmp"
+	"errors"
+	"math"
+	"os"
 	"path"
 	"slices"
+	"syscall"
+	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/storage/mark"
@@ -19,23 +24,49 @@ func (h *Holding) Copied() bool {
 
 // copied reports whether a desktop's folder has an imprint that does not fit. It blocks.
 func copied(fs vfs.FS, dir string) bool {
-	name := path.Join(dir, imprintFile)
-	content, _ := vfs.ReadFile(fs, name)
-	return len(content) == mark.ImprintSize && slices.Max(content) != 0 && !mark.ReadImprint(content).Fits(fs, name)
+	has, fits := Imprinted(fs, dir)
+	return has && !fits
 }
 
-// imprint gives a desktop's folder an imprint that fits, unless it has one. It blocks.
-func imprint(fs vfs.FS, dir string) error {
+// Imprinted reports whether a folder has an imprint, and whether that fits. It blocks.
+func Imprinted(fs vfs.FS, dir string) (has, fits bool) {
 	name := path.Join(dir, imprintFile)
-	if content, _ := vfs.ReadFile(fs, name); len(content) == mark.ImprintSize && mark.ReadImprint(content).Fits(fs, name) {
+	content, _ := vfs.ReadFile(fs, name)
+	has = len(content) == mark.ImprintSize && slices.Max(content) != 0
+	return has, has && mark.ReadImprint(content).Fits(fs, name)
+}
+
+// Imprint gives a folder an imprint that fits, unless it has one. It blocks.
+func Imprint(fs vfs.FS, dir string) error {
+	if _, fits := Imprinted(fs, dir); fits {
 		return nil
 	}
-	f, err := fs.Create(name)
+	f, err := fs.Create(path.Join(dir, imprintFile))
 	if err != nil {
 		return err
 	}
 	defer f.Close()
 	return cmp.Or(mark.WriteImprint(f), f.Sync())
+}
+
+// SpoilImprint gives a folder an imprint that fits no file. It blocks.
+func SpoilImprint(fs vfs.FS, dir string) error {
+	return vfs.WriteFile(fs, path.Join(dir, imprintFile), mark.Imprint{File: math.MaxUint64, At: time.Unix(0, 0)}.Append(nil))
+}
+
+// MarkRestored makes each desktop's folder in a data folder count as a copy, until the ledger has listed it again. It blocks.
+func MarkRestored(fs vfs.FS, dataDir string) error {
+	desktops := path.Join(dataDir, desktopsFolder)
+	folders, err := fs.List(desktops)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	for _, folder := range folders {
+		if _, listing := fs.List(path.Join(desktops, folder)); err == nil && !errors.Is(listing, syscall.ENOTDIR) {
+			err = SpoilImprint(fs, path.Join(desktops, folder))
+		}
+	}
+	return err
 }
 
 // RenewImprints keeps a change of owner or of dates, while this daemon has the desktops' replicas open, from passing for a restore later.

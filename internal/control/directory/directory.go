@@ -25,7 +25,7 @@ type Port interface {
 // Revocations are those that a name sync carries beside the names. They are an access.Guard's.
 type Revocations interface {
 	// Syncing says that another site has begun a name sync, and whether it asks for them in that.
-	Syncing(site cluster.Site, asks bool)
+	Syncing(site cluster.Site)
 
 	// Answer returns those that another site asks for, and Recalled takes those that one has sent.
 	Answer(access.Recall) []ledger.Revocation
@@ -47,6 +47,8 @@ type Directory struct {
 	nameSync  nameSync
 	muster    muster
 	lodging   lodging
+	covers    covers
+	watch     *watch
 	leftovers leftovers
 }
 
@@ -56,6 +58,7 @@ func New(node *port.Node, p Port, standing *Standing, revocations Revocations) *
 	d.nameSync = nameSync{node: node, standing: standing, revocations: revocations, alarm: loop.NewAlarm(node.Loop, d.nameSync.repeat)}
 	d.muster = muster{node: node, alarm: loop.NewAlarm(node.Loop, d.muster.ask)}
 	d.lodging = lodging{node: node, alarm: loop.NewAlarm(node.Loop, d.lodging.repeat)}
+	d.covers, d.watch = covers{node: node}, newWatch(node)
 	d.leftovers = leftovers{node: node, alarm: loop.NewAlarm(node.Loop, d.leftovers.ask), awaited: -1, aside: map[Declare]bool{}, pending: map[Declare]bool{}}
 	return d
 }
@@ -65,6 +68,7 @@ func (d *Directory) Follow() {
 	d.nameSync.follow()
 	d.muster.follow()
 	d.lodging.follow()
+	d.covers.follow()
 	d.leftovers.follow()
 }
 
@@ -96,7 +100,7 @@ func (d *Directory) Receive(from cluster.Node, msg any) {
 		} else if msg.Search == d.muster.search {
 			d.muster.answered(from.Site(), msg)
 		} else if q := d.questions[msg.Name]; q != nil && q.twinSearch != 0 && q.twinSearch == msg.Search {
-			q.settleTwin(ledger.SettleTwin{By: from.Site(), Sighting: msg.Sighting, Exit: msg.Exit, Contests: msg.Contests})
+			q.heardOfTwin(from.Site(), msg)
 		} else if q != nil && q.pursuit != 0 && q.pursuit == msg.Search {
 			q.pursued(from.Site(), msg)
 		} else if q != nil {
@@ -115,9 +119,11 @@ func (d *Directory) Receive(from cluster.Node, msg any) {
 	case Proven:
 		d.standing.heardLost(msg.Site, from, msg.Proof)
 	case ListNames:
-		d.nameSync.asked(from, msg)
+		if d.nameSync.asked(from, msg); msg.Review != 0 {
+			d.lodging.noteEra(from.Site(), msg.Era)
+		}
 		if msg.After == "" && msg.View == d.node.State().Directory.View {
-			d.nameSync.revocations.Syncing(from.Site(), msg.Recall.Asks)
+			d.nameSync.revocations.Syncing(from.Site())
 		}
 	case Declare:
 		d.declared(from, msg)

@@ -31,8 +31,10 @@ type (
 		// Review, unless it is zero, asks for all names, for that round of a review (N4).
 		Review uint64 `cbor:",omitempty"`
 
-		// Recall asks for revocations too. A node of protocol version 3 sets none, and answers with none.
+		// Recall asks for revocations too.
 		Recall access.Recall `cbor:",omitzero"`
+
+		Era ledger.Era `cbor:",omitempty"` // the sender's
 	}
 
 	// NameList answers it. A roll of fewer than maxRoll is the last.
@@ -59,6 +61,7 @@ type nameSync struct {
 	began       clock.Time
 	progressed  clock.Time                 // when it began, or a part of a roll last came for the first time
 	parts       map[cluster.Site]*rollCall // nil while there is no name sync
+	trails      trails
 }
 
 type rollCall struct {
@@ -75,10 +78,10 @@ type rollCall struct {
 func (m *nameSync) follow() {
 	switch dir := m.node.State().Directory; {
 	case len(dir.Awaited) == 0:
-		m.parts = nil
+		m.parts, m.trails = nil, nil
 	case m.parts == nil || m.view != dir.View || m.round != dir.Review.Round:
 		m.view, m.round, m.began, m.parts = dir.View, dir.Review.Round, m.node.Now(), map[cluster.Site]*rollCall{}
-		m.progressed = m.began
+		m.progressed, m.trails = m.began, trails{}
 		m.alarm.In(0)
 	}
 }
@@ -91,7 +94,8 @@ func (m *nameSync) repeat() {
 		for _, site := range m.node.State().Directory.Awaited {
 			m.ask(site)
 		}
-		if m.node.Now().Sub(m.progressed) >= answersWithin && m.node.State().Corroborated() {
+		// An earlier version would count witnesses that may have been restored too.
+		if state := m.node.State(); m.node.Now().Sub(m.progressed) >= answersWithin && state.Version >= ledger.Version6 && state.Corroborated() {
 			port.ProposeOnce(m.node, ledger.Corroborate{}, nil)
 		}
 	}
@@ -103,7 +107,7 @@ func (m *nameSync) ask(site cluster.Site) {
 		m.parts[site] = &rollCall{}
 	}
 	if call := m.parts[site]; !call.proposing {
-		m.node.SendSite(site, m.node.Rand.IntN(1<<16), ListNames{m.view, call.after, m.node.State().Lost(), m.round, call.recall.Asking()})
+		m.node.SendSite(site, m.node.Rand.IntN(1<<16), ListNames{m.view, call.after, m.node.State().Lost(), m.round, call.recall.Asking(), m.node.State().Witnessing.Era})
 	}
 }
 
@@ -112,7 +116,7 @@ func (m *nameSync) asked(from cluster.Node, q ListNames) {
 		return
 	}
 	m.hearOfLosses(from, q.Lost)
-	answer := NameList{ListNames: ListNames{m.node.State().Directory.View, q.After, m.node.State().Lost(), q.Review, q.Recall}}
+	answer := NameList{ListNames: ListNames{m.node.State().Directory.View, q.After, m.node.State().Lost(), q.Review, q.Recall, m.node.State().Witnessing.Era}}
 	if q.View == answer.View && !m.node.State().Settling() && (q.Review == 0 || !m.node.State().Expecting(from.Site())) {
 		answer.Roll = m.node.State().Roll(from.Site(), q.After, maxRoll, q.Review != 0)
 		serials := m.node.State().Witnessing
@@ -172,7 +176,14 @@ func (m *nameSync) enrol(site cluster.Site, call *rollCall, part NameList) {
 	m.revocations.Recalled(revocations, part.Owed)
 	recall, recalled := call.recall.Next(revocations)
 	last := len(roll) < maxRoll && recalled
-	c := ledger.Enrol{Site: site, View: m.view, Roll: roll, Last: last && !call.busy, Review: m.round, Kept: part.Kept, Own: part.Own, Granting: !call.partial}
+	c := ledger.Enrol{Site: site, View: m.view, Roll: roll, Last: last && !call.busy, Review: m.round, Kept: part.Kept, Own: part.Own, Era: part.Era, Granting: !call.partial}
+	if state := m.node.State(); state.Version < ledger.Version6 { // whose older nodes would drop these
+		for i := range roll {
+			roll[i].Defers, roll[i].Leaving = false, 0
+		}
+	} else if m.trails.read(state, site, roll); c.Last && c.Review != 0 {
+		c.Leads = m.trails.leads(state, site)
+	}
 	if c.Review != 0 {
 		c.Unowned = m.node.State().Unowned(site, roll, call.after, len(roll) == maxRoll)
 		c.Roll = slices.DeleteFunc(append(m.node.State().Exhumed(part.Graves), roll...), func(seen ledger.Sighting) bool { return !m.node.State().Concerns(site, seen) })
@@ -184,6 +195,9 @@ func (m *nameSync) enrol(site cluster.Site, call *rollCall, part NameList) {
 		switch call.proposing = false; {
 		case err != nil && !busy, m.parts[site] != call:
 		case last:
+			if !busy {
+				m.trails.followed(c.Leads)
+			}
 			*call = rollCall{again: true}
 		default:
 			if call.recall, call.busy = recall, call.busy || busy; len(roll) > 0 {

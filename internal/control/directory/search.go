@@ -25,6 +25,7 @@ const (
 var (
 	ErrNotFound    = errors.New("does not exist")
 	ErrUnreachable = errors.New("cannot be reached")
+	ErrKeptOut     = errors.New("lets no user in until it has heard from the other sites, unless an admin there runs 'driftdesk site recover'")
 
 	// ErrRecoverable is the ErrNotFound of a desktop that is lost, and may yet come back.
 	ErrRecoverable = fmt.Errorf("%w unless it is recovered", ErrNotFound)
@@ -51,7 +52,9 @@ type (
 
 		// Twin, unless it is zero, is the epoch in which the seeker's site has a desktop of the name itself (N6).
 		Twin cluster.Epoch `cbor:",omitempty"`
-		Exit ledger.Exit   `cbor:",omitzero"` // by which that last left the site that is asked
+
+		// Yielding means that the seeker's copy is held and may yet give way by itself, so that it need not be recorded.
+		Yielding bool `cbor:",omitempty"`
 	}
 
 	// Located answers it. Node, and the token's Standing, are set by the site that owns the desktop.
@@ -62,6 +65,9 @@ type (
 		Node     cluster.Node    `cbor:",omitempty"`
 		Standing ledger.Standing `cbor:",omitempty"`
 		Hostless bool            `cbor:",omitempty"` // no node that is up has begun its epoch, so its disk may be lost
+
+		// KeptOut means that the desktop lists the token, and that its site cannot tell whether others have ended it (R13, N7).
+		KeptOut bool `cbor:",omitempty"`
 
 		// Held means that its site may have been restored, so that it may have setbacks which it does not know of yet (N5).
 		Held        bool               `cbor:",omitempty"`
@@ -78,7 +84,7 @@ type (
 		View      uint64 `cbor:",omitempty"`
 		Unsettled bool   `cbor:",omitempty"`
 
-		// Copyless means that the site is sure to have no standby. One in protocol version 4 never says so.
+		// Copyless means that the site is sure to have no standby.
 		Copyless bool `cbor:",omitempty"`
 
 		// Arriving means that it may yet come to the site from anywhere, by a cutover or a recovery (S5).
@@ -90,9 +96,9 @@ type (
 		// Grave is the erasure of the question's Copy, if the name has had another desktop since.
 		Grave ledger.Sighting `cbor:",omitzero"`
 
-		// Exit tells the site of a twin when this desktop last left it.
-		Exit     ledger.Exit `cbor:",omitzero"`
-		Contests bool        `cbor:",omitempty"` // as in ledger.SettleTwin
+		// Stance answers the site of a twin. Contests has one in protocol version 5 stop its copy, since this may run.
+		Stance   ledger.Stance `cbor:",omitzero"`
+		Contests bool          `cbor:",omitempty"`
 	}
 )
 
@@ -109,7 +115,12 @@ func (d *Directory) locate(q Locate) Located {
 		l.Final = !l.Exists && d.node.State().Grants(q.Name)
 		return l
 	}
-	if rec.Undecided(q.Token) || d.node.State().Suspends(rec, q.Token) || d.port.ShutsOut(rec, q.Token) { // so the search goes on, until a verdict or other sites' word has come
+	if twin, ok := d.node.State().UsableTwin(rec); ok { // so that everybody finds the copy that can be used
+		l.Sighting = twin
+		return l
+	}
+	l.KeptOut = d.node.State().Suspends(rec, q.Token) || d.port.ShutsOut(rec, q.Token)
+	if rec.Undecided(q.Token) || l.KeptOut { // so the search goes on, until a verdict or other sites' word has come
 		return l
 	}
 	l.Standing, l.Hostless = rec.Standing(q.Token), !d.node.State().Live(rec.Host) || rec.Revoked || !rec.Started
@@ -142,7 +153,9 @@ func (l Located) denies(q Locate) bool {
 
 func (d *Directory) answer(q Locate) {
 	l := d.locate(q)
-	l.Exit, l.Contests = d.exitFor(q)
+	if q.Twin != 0 && !d.answerTwin(q, &l) {
+		return
+	}
 	l.Grave = d.node.State().Desktop(q.Name).Grave(q.Copy)
 	if d.node.Send(q.Seeker, l); l.Exists && l.Site != d.node.Site() && l.Epoch > q.After {
 		q.After = l.Epoch
@@ -186,6 +199,9 @@ func (s *search) repeat() {
 	switch s.turn++; {
 	case s.directory.searches[s.query.Search] != s:
 		return
+	case s.turn > giveUpAfter && s.latest.KeptOut:
+		s.end(Located{}, fmt.Errorf("desktop %s %w, since its site, %s, %w", s.query.Name, ErrUnreachable, s.latest.Site, ErrKeptOut))
+		return
 	case s.turn > giveUpAfter && s.latest.Exists:
 		s.end(Located{}, fmt.Errorf("desktop %s was last seen at site %s, which %w", s.query.Name, s.latest.Site, ErrUnreachable))
 		return
@@ -224,7 +240,7 @@ func (s *search) answered(l Located) {
 		s.end(Located{}, &ErasedError{s.query.Name, l.ID})
 	case l.Final:
 		s.end(Located{}, fmt.Errorf("desktop %s %w", s.query.Name, ErrNotFound))
-	case l.Epoch > 0:
+	case l.Epoch > s.latest.Epoch || l.Epoch > 0 && !s.latest.KeptOut:
 		s.latest = l
 	}
 }

@@ -153,7 +153,7 @@ func (t *txn) removeSite(site cluster.Site) {
 		}) // it will never answer the review
 		t.setSites(slices.Concat(dir.Sites[:i], dir.Sites[i+1:]))
 		if dir.Departed = append(dir.Departed, site); dir.Review.Discredited() {
-			t.revokeUnwitnessed()
+			t.distrustUnwitnessed()
 		}
 		t.startNameSync()
 	}
@@ -192,13 +192,12 @@ func (s *State) Roll(site cluster.Site, after string, limit int, all bool) []Sig
 		seen := d.News()
 		seen.Claimed = all && d.Presence == Resident && d.Attempt == nil && (d.Unproven == 0 || !slices.Contains(s.Directory.Awaited, site)) && !d.saidToHaveLeft()
 		seen.Proven = seen.Claimed && s.Version >= Version5 && !d.Held && !s.Directory.Review.Wary && len(d.Twins) == 0
-		if seen.InUse = seen.Proven && d.InUse(); seen.InUse {
-			seen.Idle = d.Idle
+		seen.Defers = all && d.Presence == Resident && s.MayBeStale(d) && slices.Contains(s.Directory.Awaited, site)
+		if all && d.Presence == Resident && d.Attempt != nil {
+			seen.Leaving = d.Attempt.Epoch
 		}
 		if seen.Standby = all && s.HadStandby(d); d.Held {
 			seen.Epoch, seen.Deleted, seen.Sole = d.Unproven, false, false
-		} else if d.Presence == Resident && !s.Guarded() && s.speaks >= Version5 { // reviewUpgraded would take any later epoch for a lost one
-			seen.Epoch = cmp.Or(d.beforeReboot(seen.Epoch), seen.Epoch)
 		}
 		if roll = append(roll, seen); len(roll) == limit {
 			break
@@ -224,12 +223,16 @@ type Enrol struct {
 
 	// Kept is this ledger's serial as that site has it, and Own is that site's, which this ledger may have kept and lost.
 	Kept, Own Serial `cbor:",omitzero"`
+	Era       Era    `cbor:",omitempty"` // that site's
 
 	// Checkpoints are those of that site's that Challenges.
 	Checkpoints []Checkpointed `cbor:",omitempty"`
 
 	// Unowned is what State.Unowned makes of the part.
 	Unowned []Sighting `cbor:",omitempty"`
+
+	// Leads are where a resident's twin may have come since that site answered.
+	Leads []Sighting `cbor:",omitempty"`
 
 	// Granting means that the site had the last word on all the names of which it was the first registrar.
 	Granting bool `cbor:",omitempty"`
@@ -243,6 +246,7 @@ func (c Enrol) apply(t *txn) error {
 	if c.Review != 0 {
 		if take = t.weighAll; t.Version >= Version5 {
 			t.compareSerial(c.Kept)
+			t.compareEra(c.Site, c.Era)
 			t.weighCheckpoints(c.Checkpoints)
 			for _, seen := range c.Unowned {
 				t.placeElsewhere(seen)

@@ -61,12 +61,18 @@ func (s *State) Forgotten() bool { return s.forgotten > 0 }
 // ErrIfHeld says why no other site may be told of a desktop, or sent it, for now.
 func (s *State) ErrIfHeld(d *Desktop) error {
 	if !d.Held {
-		return nil
+		return s.ErrIfSuspended(d)
+	}
+	if err := s.errIfUnchosen(d); err != nil {
+		return err
 	}
 	awaited := s.Directory.Awaited
-	if s.Reclaims(d) {
+	switch {
+	case d.Rivalled:
+		awaited = []cluster.Site{d.Twins[0].Site}
+	case s.Reclaims(d):
 		awaited = []cluster.Site{s.Registrar(d.Name)}
-	} else if len(awaited) == 0 {
+	case len(awaited) == 0:
 		awaited = []cluster.Site{d.Rumour.Site}
 	}
 	return fmt.Errorf("site %s has restarted, and waits for %s to confirm that it still owns the desktop", s.Site, prose.Enumerate(awaited))
@@ -82,12 +88,12 @@ func (r Review) Discredited() bool { return r.Copied || r.Contradicted }
 func (s *State) MayBeStale(d *Desktop) bool {
 	r := s.Directory.Review
 	cleared := r.Excused || r.Vouched && len(s.awaited(d.Bound)) == 0
-	return d.Held && (!cleared || r.Discredited() || s.Version < Version5 || d.saidToHaveLeft())
+	return d.Held && (!cleared || r.Discredited() || s.Version < Version5 || d.inQuestion())
 }
 
 // Stilled reports whether a desktop that has started must stand still, with its memory, since it MayBeStale.
 func (s *State) Stilled(d *Desktop) bool {
-	return (s.Directory.Review.Partial || d.Lingering == d.Epoch || d.saidToHaveLeft()) && d.Started && !d.Stopped && s.MayBeStale(d)
+	return (s.Directory.Review.Partial || d.Lingering == d.Epoch || d.inQuestion()) && d.Started && !d.Stopped && s.MayBeStale(d)
 }
 
 // ErrIfMayBeStale says why a desktop that is due to run must wait for other sites, if it must.
@@ -99,19 +105,21 @@ func (s *State) ErrIfMayBeStale(d *Desktop) error {
 	case d.Provisional != nil:
 		return errProvisional
 	case d.Unmatched && len(d.Twins) > 0:
-		return fmt.Errorf("site %s may have the desktop too, and has yet to show which of the two is stale", d.Twins[0].Site)
-	case !s.Guarded() && s.speaks >= Version5 && len(s.Directory.Sites) > 1:
-		return fmt.Errorf("site %s has restarted, and must ask the others whether it still owns the desktop, but %w", s.Site, s.admits(Version5))
+		return d.errUnmatched()
 	}
 	return nil
 }
 
 // ErrIfDiskMayBeStale is ErrIfMayBeStale for a desktop's disk, which an operator can open while it is stopped too.
 func (s *State) ErrIfDiskMayBeStale(d *Desktop) error {
-	if d.Stopped && s.MayBeStale(d) {
+	switch {
+	case !d.Stopped:
+	case s.MayBeStale(d):
 		return s.ErrIfHeld(d)
-	} else if d.Stopped && d.Provisional != nil {
+	case d.Provisional != nil:
 		return errProvisional
+	case d.Unmatched && len(d.Twins) > 0:
+		return d.errUnmatched()
 	}
 	return s.ErrIfMayBeStale(d)
 }
@@ -152,12 +160,15 @@ func (s *State) TakesWord() bool {
 }
 
 // touchHeld has the hosts of held desktops look at them again.
-func (t *txn) touchHeld() { t.changed = append(t.changed, t.Holding()...) }
+func (t *txn) touchHeld() {
+	t.changed = append(t.changed, t.Holding()...)
+	t.editAll(func(d *Desktop) bool { return d.Stood != 0 && !t.MayBeStale(d) }, func(d *Desktop) { d.Stood = 0 })
+}
 
 // distrust follows a sign that the site was restored. Its files may only have been moved, so that is no proof, and no epoch is lifted.
 func (t *txn) distrust() {
 	t.reprieveAll(func(*Desktop) bool { return true })
-	t.revokeUnwitnessed()
+	t.distrustUnwitnessed()
 	if r := &t.Directory.Review; r.Round != 0 {
 		r.Copied, r.Vouched = true, false
 		t.editAll(func(d *Desktop) bool { return d.Unproven != 0 && !d.Held }, func(d *Desktop) { d.Held = true })
@@ -166,6 +177,7 @@ func (t *txn) distrust() {
 
 // suspect notes the epoch in which the ledger has each of its desktops, before it takes any other, and begins a review.
 func (t *txn) suspect() {
+	t.editAll(func(d *Desktop) bool { return len(d.Rivals) > 0 }, func(d *Desktop) { d.choose(false) }) // a choice may be from a backup
 	t.editAll(func(d *Desktop) bool { return !d.Assigned.IsZero() && d.UserUnproven == 0 }, func(d *Desktop) { d.UserUnproven = d.Unproven })
 	t.editAll(func(d *Desktop) bool { return d.Presence == Resident && !d.Held }, func(d *Desktop) {
 		if d.Unproven == 0 && d.UserUnproven == 0 {
@@ -174,6 +186,7 @@ func (t *txn) suspect() {
 		d.Unproven, d.Held = d.Sighting().Epoch, true
 	})
 	t.editAll(func(d *Desktop) bool { return len(t.Witnessing.Witnesses) > 0 && t.leavingFor(d) != "" }, t.withhold) // a copy of the ledger may go on from the same serial
+	t.beginEra()
 	r := &t.Directory.Review
 	r.Round, r.Vouched, r.Excused, r.Seeking = max(t.Index, r.Round+1), false, false, false
 	for _, name := range t.matching(t.misplaced) {
@@ -204,7 +217,6 @@ func (t *txn) reviewRestarted(partial bool) {
 	t.editAll(func(d *Desktop) bool { return slices.Contains(failingOver, d.Name) }, t.repeatFailover)
 	t.editAll(func(d *Desktop) bool { return t.Version >= Version5 && d.Held && d.Started }, func(d *Desktop) { d.Lingering = d.Epoch })
 	t.noteUnwitnessed()
-	t.noteRevived()
 	t.reprieveAll(func(*Desktop) bool { return len(t.Directory.Sites) == 1 }) // no other site can tell a restore from a power cut
 	t.startNameSync()
 }
@@ -308,10 +320,10 @@ func (c Outdated) apply(t *txn) error {
 // Concerns reports whether a sighting from a site's answer to a review is worth a place in the ledger.
 func (s *State) Concerns(by cluster.Site, seen Sighting) bool {
 	d := s.Desktop(seen.Name)
-	if _, missing := s.Directory.Review.Missing[seen.Name]; missing || d.Unproven != 0 && seen.Epoch > d.Unproven || s.rivals(by, seen) || s.undead(by, seen) || s.forgotStandby(by, seen) {
+	if _, missing := s.Directory.Review.Missing[seen.Name]; missing || d.Unproven != 0 && seen.Epoch > d.Unproven || s.doubles(by, seen) || s.doublesArrival(by, seen) || s.rivals(by, seen) || s.undead(by, seen) || s.forgotStandby(by, seen) {
 		return true
 	}
-	return s.forgotHandover(seen) || s.missedHandover(seen) || seen.Epoch > d.Epoch && (d.Presence != Unknown || seen.Site == s.Site || slices.Contains(s.Registrars(seen.Name), s.Site))
+	return s.forgotHandover(seen) || s.missedHandover(seen) || s.unheardLoss(by, seen) || seen.Epoch > d.Epoch && (d.Presence != Unknown || seen.Site == s.Site || slices.Contains(s.Registrars(seen.Name), s.Site))
 }
 
 func (t *txn) weighAll(c Enrol) (err error) {
@@ -320,6 +332,11 @@ func (t *txn) weighAll(c Enrol) (err error) {
 			err = fmt.Errorf("desktop %s is %w", seen.Name, ErrBusy)
 		} else if t.forgotStandby(c.Site, seen) {
 			t.recallStandby(c.Site, seen.Name)
+		}
+	}
+	for _, seen := range c.Leads {
+		if t.doubles(seen.Site, seen) && !t.noteDouble(seen) {
+			err = fmt.Errorf("desktop %s is %w", seen.Name, ErrBusy)
 		}
 	}
 	return err
@@ -355,6 +372,15 @@ func (t *txn) weigh(by cluster.Site, seen Sighting) bool {
 		return false
 	case d.Attempt != nil && d.Presence == Away && same && here && seen.Epoch == d.Attempt.Epoch: // it did arrive, whatever restored replicas may say
 		return false
+	case t.unheardLoss(by, seen):
+		r := &t.Directory.Review
+		_, missing := r.Missing[seen.Name]
+		seen.Epoch, r.Again = d.Epoch+1, r.Again || !missing
+		r.miss(seen)
+	case t.doublesArrival(by, seen):
+		return false
+	case t.doubles(by, seen):
+		return t.noteDouble(seen)
 	case t.rivals(by, seen):
 		return NoteTwin{seen}.apply(t) == nil
 	case t.undead(by, seen):
@@ -417,6 +443,10 @@ func (t *txn) overrule(seen Sighting) {
 
 // surrender gives up a desktop that had left, or ended, in entries that were lost. Its nodes set its disk aside, unless it was erased here.
 func (t *txn) surrender(seen Sighting) {
+	t.surrenderFor(seen, fmt.Sprintf("this site's copy was stale, since site %s had the name in epoch %d", seen.Site, seen.Epoch))
+}
+
+func (t *txn) surrenderFor(seen Sighting, cause string) {
 	old := t.Desktop(seen.Name)
 	if seen.Deleted && seen.Site != t.Site {
 		seen.ID = "" // it may have been a stale twin that was erased
@@ -428,7 +458,7 @@ func (t *txn) surrender(seen Sighting) {
 		t.letGo(d, seen)
 		return nil
 	})
-	t.note(Event{Action: "desktop.surrendered", Subject: seen.Name, Detail: fmt.Sprintf("this site's copy was stale, since site %s had the name in epoch %d", seen.Site, seen.Epoch)})
+	t.note(Event{Action: "desktop.surrendered", Subject: seen.Name, Detail: cause})
 	if t.compare(seen); old.saidToHaveLeft() && old.Rumour.Epoch > seen.Epoch {
 		t.placeElsewhere(old.Rumour)
 	}
@@ -454,7 +484,7 @@ func (t *txn) reviewed() {
 		missing, owned := r.Missing, r.Owned
 		*r = Review{}
 		t.editAll(func(d *Desktop) bool {
-			return (d.Unproven != 0 || d.UserUnproven != 0 || !d.Assigned.IsZero()) && !d.saidToHaveLeft()
+			return (d.Unproven != 0 || d.UserUnproven != 0 || !d.Assigned.IsZero()) && !d.inQuestion()
 		}, t.prove)
 		for _, name := range slices.Sorted(maps.Keys(missing)) {
 			t.account(missing[name], owned[name])

@@ -55,10 +55,13 @@ type State struct {
 	Events    Events `cbor:"-"`
 
 	Witnessing Witnessing `cbor:",omitzero"`
+	Suspicion  Suspicion  `cbor:",omitzero"`
 
 	Users     Users                              `cbor:",omitempty"`
 	OwedUsers map[cluster.Site]map[string]uint64 `cbor:",omitempty"` // the entry since which each record is owed to each registrar
 	Reissued  map[pki.TokenID]uint64             `cbor:",omitempty"` // the entry that issued each token, if that was during a review
+
+	Barred Barred `cbor:",omitempty"`
 
 	Leavers []Leaver `cbor:",omitempty"` // the latest, oldest first
 
@@ -86,7 +89,8 @@ type State struct {
 
 	LossProofs map[cluster.Site]cluster.Proof `cbor:",omitempty"` // of those of LostSites that have one
 
-	SiteLeases SiteLeases `cbor:",omitzero"`
+	SiteLeases SiteLeases     `cbor:",omitzero"`
+	Silent     []cluster.Site `cbor:",omitempty"` // see NoteSilence; replaced, never changed
 
 	Marks map[setting]mark `cbor:",omitempty"` // of the latest order for each
 
@@ -106,8 +110,6 @@ type State struct {
 	speaks int // the version of this daemon
 
 	justIssued []pki.TokenID // by the latest entry
-
-	revived revived
 
 	// Derived from Desktops and Claims.
 	loads   map[cluster.Node]Load

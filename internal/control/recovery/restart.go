@@ -14,6 +14,7 @@ import (
 type Survey struct {
 	ledger.Restart
 	Survivors []cluster.Node
+	Blank     []cluster.Node // the voters among those that have lost their ledgers
 
 	// Present holds the survivors in their present incarnations, which State may not know of yet.
 	Present map[cluster.Member]bool
@@ -123,11 +124,13 @@ func (p *Plan) SayCheckpoints(known Sightings, desktops []*ledger.Desktop) {
 	}
 }
 
+const nothingAwaited = "none: the site waits for no other to confirm its ledger"
+
 // PlanVouch says what it does to end the wait for a review's answers (N5), and whether there is any such wait.
 func PlanVouch(state *ledger.State) (p Plan, waits bool, _ error) {
 	review := state.Directory.Review
 	if p = newPlan(); !state.Unconfirmed() && len(state.Holding()) == 0 {
-		p.Say("none: the site waits for no other to confirm its ledger")
+		p.Say(nothingAwaited)
 		return p, false, nil
 	}
 	switch {
@@ -138,12 +141,7 @@ func PlanVouch(state *ledger.State) (p Plan, waits bool, _ error) {
 	}
 	p.Risks.Add("review", review.Round)
 	silent := prose.Enumerate(state.Directory.Awaited)
-	if state.Version >= ledger.Version5 {
-		p.Say("desktops boot, and their users are let in, though %s has not answered since the site restarted; none can leave yet", silent)
-		p.Say("if the site's ledger has gone back after all, a desktop that had since moved to %s runs twice until that answers, as may those of a site that was declared lost since, and ended tokens work until then", silent)
-		return p, true, nil
-	}
-	p.Say("desktops may leave the site, and names are granted, though %s has not answered since the site restarted", silent)
-	p.Say("if the site's disks were restored from a backup after all, a desktop that had since moved to %s may come to run twice for good", silent)
+	p.Say("desktops boot, and their users are let in, though %s has not answered since the site restarted; none can leave yet", silent)
+	p.Say("if the site's ledger has gone back after all, a desktop that had since moved to %s runs twice until that answers, as may those of a site that was declared lost since, and ended tokens work until then", silent)
 	return p, true, nil
 }

@@ -109,7 +109,8 @@ func Open(cfg Config) (*Agent, error) {
 	a.uplink.Store(new(ledger.Uplink))
 	a.copying, a.tidying = replica.Throttle{Loop: cfg.Loop, Rest: cfg.Rest, Cutover: a.anyCutover}, replica.Throttle{Loop: cfg.Loop, Rest: cfg.Rest}
 	a.failureDetector.a = a
-	a.siteLeases, a.grantor = sitelease.NewHolder(a.node, siteLeasePort{a}, cfg.SiteLease), sitelease.NewGrantor(a.node, siteLeasePort{a}, cfg.SiteLease)
+	a.siteLeases = sitelease.NewHolder(a.node, siteLeasePort{a}, cfg.SiteLease)
+	a.grantor = sitelease.NewGrantor(a.siteLeases)
 	a.orderRunner, a.balancer = newOrderRunner(a), newBalancer(a)
 	a.voucher = vouch.New(a.node, a.Votes, a.refresh)
 	a.guard, a.chimes = access.New(a.node, guardPort{a}, access.Config{Outbox: a.outbox, FS: cfg.SpillFS, AgesPath: path.Join(cfg.MarkDir, "ages")}), chimes{}
@@ -141,7 +142,7 @@ func Open(cfg Config) (*Agent, error) {
 	if a.shelf, err = snapshots.Open(a.node, shelfPort{a}, snapshots.Config{FS: cfg.FS, Dir: cfg.Dir, Folders: a.folders, Schedule: cfg.Schedule, Ship: cfg.Ship, Speaks: cfg.Speaks}); err != nil {
 		return nil, err
 	}
-	a.ran, a.logbook = lastRan(cfg), logbook.Open(a.node, cfg.LedgerFS, cfg.Dir, logbook.Host{Steady: a.steadyTime, Filled: a.filled, Reminded: a.reminded, Speaks: cfg.Speaks})
+	a.ran, a.logbook = lastRan(cfg), logbook.Open(a.node, cfg.LedgerFS, cfg.Dir, logbook.Host{Steady: a.steadyTime, Filled: a.filled, Reminded: a.reminded})
 	a.member, err = consensus.Open(consensus.Config{
 		Self: cfg.Self.Node, Cluster: cfg.Cluster, Site: a.group(), Loop: cmp.Or(cfg.LeaseLoop, cfg.Loop), Rand: cfg.Rand, Log: cfg.Log, Send: a.Send,
 		FS: cfg.LedgerFS, Path: LedgerPath(cfg.Dir), Machine: a.ledger, Scratch: func() consensus.Machine { return a.scratch() }, Intact: cfg.Intact, SnapshotEvery: cfg.SnapshotEvery,
@@ -164,6 +165,9 @@ func (a *Agent) Start() {
 	a.vitals = startVitals(a)
 	a.member.Start()
 	a.siteLeases.Start()
+	if len(a.cfg.Adopted) > 0 { // it gets no lease from nodes that are too old to talk to
+		a.cfg.Loop.After(consensus.Lease, func() { a.refusesToStart() })
+	}
 }
 
 // Close closes the agent's files, once the loop has stopped. Desktops go on running while their leases last.
@@ -230,7 +234,7 @@ func (a *Agent) changed(names []string) {
 	case a.joined != 0 && joined != a.joined:
 		a.quit(errors.New("another daemon has joined the site under this node's name"))
 		return
-	case joined == 0 || a.standing.Retired():
+	case joined == 0 || a.standing.Retired() || a.ledger.Outdated():
 		return
 	case a.joined == 0:
 		a.joined = joined

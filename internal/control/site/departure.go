@@ -43,6 +43,7 @@ type Departure struct {
 
 	unproposed *ledger.Open // while the move waits for its witnesses
 	noting     bool         // that the destination has accepted
+	prepared   func()       // takes that in, once the attempt is witnessed
 
 	frozen   bool
 	pausedAt clock.Time
@@ -116,16 +117,16 @@ func (p *Departure) propose() {
 	})
 }
 
-// receive takes a message of the attempt. PREPARED from another site counts once this one's ledger has it (M3).
+// receive takes a message of the attempt. PREPARED from another site counts once this one's ledger has it (M3), and the attempt is witnessed (W2).
 func (p *Departure) receive(from cluster.Member, msg handoff.Message) {
 	a := p.d.agent
-	if prepared, _ := msg.(handoff.Prepared); !prepared.Records || from.Node.Site() == a.site() || a.ledger.Version < ledger.Version5 {
+	if prepared, _ := msg.(handoff.Prepared); !prepared.Records || from.Node.Site() == a.site() {
 		p.source.Receive(a.now(), from, msg)
 	} else if came := a.now(); !p.noting {
 		p.noting = true
 		a.Propose(ledger.NoteAccepted{Name: p.d.name, Epoch: p.epoch}, func(err error) {
 			if p.noting = err == nil; p.noting && p.d.departure == p {
-				p.source.Receive(came, from, msg)
+				p.prepared = func() { p.source.Receive(came, from, msg) }
 				p.d.reconcile()
 			}
 		})
@@ -189,7 +190,7 @@ func (p *Departure) syncDrain() {
 		p.drained = nil
 		r := d.held.Replica()
 		done(r.Tree(), nil)
-		if a := d.record.Attempt; a != nil && !a.Inbound() && d.agent.ledger.Version >= ledger.Version5 {
+		if a := d.record.Attempt; a != nil && !a.Inbound() {
 			c := d.record.Checkpoint(r.Tree().Root(), d.agent.cfg.Loop.Wall().Add(-d.agent.now().Sub(p.pausedAt)))
 			c.Disk.At = d.record.Reached(r.Held())
 			p.noteDisk(ledger.NotePause{Name: d.name, Epoch: p.epoch, Checkpoint: c})
@@ -219,6 +220,15 @@ func (p *Departure) level(w *replica.Writer) bool {
 		spared := m.Node != a.To && d.agent.ledger.Ailing(m.Node) && !d.agent.ledger.Ailing(self.Node)
 		return m != self && !spared && !w.Level(m)
 	})
+}
+
+// Vouch says that all of the paused memory has been read and is as it was sent, or that the desktop may leave without that.
+// It is never released before (M5).
+func (p *Departure) Vouch() {
+	if p.d.departure == p && p.source != nil {
+		p.source.Vouch(p.d.agent.now())
+		p.d.reconcile()
+	}
 }
 
 // Abandon gives the attempt up, unless ownership may already have passed.
@@ -251,8 +261,7 @@ func (d *desktop) syncDeparture() {
 		return
 	}
 	if a := rec.Attempt; p.source == nil && a != nil && a.From == d.agent.cfg.Self {
-		prepare := handoff.Prepare{ID: handoff.ID{Desktop: d.name, Epoch: a.Epoch}, DesktopID: rec.Spec.ID, Stopped: rec.Stopped, History: rec.History}
-		prepare.Pairs = d.agent.ledger.Guarded()
+		prepare := handoff.Prepare{ID: handoff.ID{Desktop: d.name, Epoch: a.Epoch}, DesktopID: rec.Spec.ID, Stopped: rec.Stopped, History: rec.History, Pairs: true}
 		p.epoch, p.source = a.Epoch, handoff.NewSource(d.agent.now(), sourcePort{p}, a.To, prepare)
 		if p.reason != "" {
 			p.source.Abandon(p.reason)
@@ -265,6 +274,10 @@ func (d *desktop) syncDeparture() {
 			p.source.Abandon("the desktop stopped running at the source")
 		} else if d.agent.steadiness.ending && !p.frozen {
 			p.source.Abandon(d.agent.Steady().Error())
+		}
+		if prepared := p.prepared; prepared != nil && rec.Unwitnessed == 0 {
+			p.prepared = nil
+			prepared()
 		}
 		p.syncDrain()
 		d.wake(p.source.Tick(d.agent.now()))

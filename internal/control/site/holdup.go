@@ -70,7 +70,7 @@ func (d *desktop) waitsFor() string {
 func (a *Agent) followHoldups() {
 	var held []string
 	for name, d := range a.desktops {
-		if d.record.HostedBy(a.cfg.Self) && (d.waitsFor() != "" || d.heldSince != 0 || d.shunnedSince != 0 || d.record.HeldUp() != "" ||
+		if d.record.HostedBy(a.cfg.Self) && (d.waitsFor() != "" || d.heldSince != 0 || d.shunnedSince != 0 || d.unleased() || d.record.HeldUp() != "" ||
 			d.guestTrouble() != "" || d.troubledSince != 0 || d.record.GuestTrouble() != "" || d.record.CrashLoop() != "" || a.ledger.Draining(a.cfg.Self.Node)) {
 			held = append(held, name)
 		}
@@ -84,10 +84,9 @@ func (a *Agent) followHoldups() {
 	}
 }
 
-// guestTrouble is empty in a ledger that is too old to record it.
 func (d *desktop) guestTrouble() string {
 	switch {
-	case d.record.Stopped || d.agent.ledger.Version < ledger.Version4:
+	case d.record.Stopped:
 	case d.machine != nil:
 		return d.machine.Trouble()
 	case d.record.Started && d.agent.cfg.Stragglers.mayBe(d.name):

@@ -77,7 +77,7 @@ func (w *failureDetector) leased() {
 
 func (w *failureDetector) beat() {
 	a := w.a
-	beat, up := Heartbeat{Joined: a.joined, Sick: a.sick(), Lapse: w.lapse()}, a.ledger.Live(a.cfg.Self)
+	beat, up := Heartbeat{Joined: a.ledger.Joined(), Sick: a.sick(), Lapse: w.lapse()}, a.ledger.Live(a.cfg.Self)
 	for _, node := range a.cfg.Roster.Nodes(a.site()) {
 		if node == a.member.Leader() || !up {
 			a.Send(node, beat)
@@ -144,7 +144,7 @@ func (w *failureDetector) judge(node cluster.Node) {
 	p.judging = true
 	a.cfg.Log.Warn("a node's health has changed", "node", node, "health", health, "silent", silent)
 	away := w.away(node)
-	a.Propose(ledger.SetHealth{Node: node, Joined: p.joined, Health: health, Silent: max(silent, away), Unseen: away > 0, Term: w.term}, func(error) { p.judging = false })
+	a.Propose(ledger.SetHealth{Node: node, Joined: p.joined, Health: health, Silent: max(silent, away), Unseen: away > 0 || !p.answered, Term: w.term}, func(error) { p.judging = false })
 }
 
 func (w *failureDetector) lapse() time.Duration {

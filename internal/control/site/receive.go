@@ -49,6 +49,7 @@ func (a *Agent) Receive(from cluster.Member, msg any) {
 		a.logbook.Receive(from, msg)
 	case directory.NotLost:
 		a.standing.Answered(msg)
+		a.directory.Heard(from.Node.Site())
 		a.siteLeases.Receive(from.Node, msg)
 		a.grantor.Answered(from.Node, msg)
 	case sitelease.Ask, sitelease.Held:
@@ -60,7 +61,7 @@ func (a *Agent) Receive(from cluster.Member, msg any) {
 			a.member.Receive(from.Node, msg)
 		}
 	default:
-		if a.joined != 0 {
+		if _, beat := msg.(Heartbeat); a.joined != 0 || beat && a.awaitsUpgrade() {
 			a.dispatch(from, local, msg)
 		}
 	}

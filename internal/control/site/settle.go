@@ -32,8 +32,13 @@ func (e *task) settle(leading bool) {
 		s.hurried = a.Index < e.agent.joined && (a.From.Node == e.agent.cfg.Self.Node || a.To == e.agent.cfg.Self.Node)
 	}
 	id := handoff.ID{Desktop: e.name, Epoch: a.Epoch}
-	switch {
-	case !leading && !s.hurried:
+	// The source's other replicas ask too, a little later, since the leader may be the one node that has lost its way there.
+	seconds := !a.Inbound() && !e.agent.ledger.Stranded(e.record) && slices.Contains(e.record.Replicas, e.agent.cfg.Self)
+	switch late := s.due.Add(handoff.SettleAfter / 2); {
+	case !leading && !s.hurried && !seconds:
+		return
+	case !leading && !s.hurried && e.agent.now() < late:
+		e.alarm.By(late)
 		return
 	case e.agent.now() < s.due && !s.hurried && !a.Revoked && !e.record.Revoked:
 		e.alarm.By(s.due)
@@ -112,7 +117,7 @@ func (e *task) tally() {
 func (e *task) believesNoes() bool {
 	a, state := e.record.Attempt, e.agent.ledger.State
 	listed := count(a.Replicas, func(m cluster.Member) bool { return m.Incarnation != 0 && slices.Contains(e.settlement.noes, m) })
-	if listed >= len(a.Replicas)-1 || e.record.Leave.Epoch == a.Epoch || state.Version < ledger.Version5 {
+	if listed >= len(a.Replicas)-1 || e.record.Leave.Epoch == a.Epoch {
 		return true
 	}
 	e.readReplicas()
@@ -150,7 +155,7 @@ func (a *Agent) judged(from cluster.Node, v handoff.Verdict) {
 	switch {
 	case !rec.LeavingFor(from.Site()) || rec.Attempt.Epoch != v.Epoch:
 		confirm(nil)
-	case !v.Unknown || a.ledger.Version < ledger.Version5:
+	case !v.Unknown:
 		port.ProposeOnce(a.node, ledger.Close{Name: v.Desktop, Epoch: v.Epoch, Moved: v.Moved, Highest: v.Highest}, confirm)
 	case unknown.IsNews(rec):
 		port.ProposeOnce(a.node, unknown, nil)

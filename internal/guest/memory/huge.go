@@ -110,7 +110,7 @@ func (r *Region) openWindow() (*window, error) {
 	}
 	w := &window{reserved[-uintptr(unsafe.Pointer(&reserved[0]))%hugeSize:][:size:size], reserved}
 	if err := control(r.file, func(fd int) error {
-		_, err := unix.MmapPtr(fd, 0, unsafe.Pointer(&w.bytes[0]), uintptr(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_FIXED)
+		_, err := unix.MmapPtr(fd, 0, unsafe.Pointer(&w.bytes[0]), uintptr(size), r.protection(), unix.MAP_SHARED|unix.MAP_FIXED)
 		return err
 	}); err != nil {
 		return nil, errors.Join(fmt.Errorf("map memory: %w", err), w.close())

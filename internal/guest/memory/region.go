@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -31,6 +32,8 @@ type mapped struct {
 	viewing sync.RWMutex // read-held while view is in use
 	view    *window      // made on first use
 	holds   int          // that are open
+
+	sealed atomic.Bool
 }
 
 func regionOf(f *os.File, size int64) *Region {
@@ -48,7 +51,7 @@ func Create(size int64) (*Region, error) {
 	}
 	f := os.NewFile(uintptr(fd), "memory")
 	if err = f.Truncate(size); err == nil {
-		_, err = unix.FcntlInt(uintptr(fd), unix.F_ADD_SEALS, sizeSeals|unix.F_SEAL_SEAL)
+		_, err = unix.FcntlInt(uintptr(fd), unix.F_ADD_SEALS, sizeSeals)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("size memory: %w", err), f.Close())
@@ -70,7 +73,9 @@ func Open(f *os.File) (*Region, error) {
 	if err := page.CheckMemorySize(info.Size()); err != nil {
 		return nil, err
 	}
-	return regionOf(f, info.Size()), nil
+	r := regionOf(f, info.Size())
+	r.sealed.Store(seals&unix.F_SEAL_FUTURE_WRITE != 0)
+	return r, nil
 }
 
 // Dup returns another hold on the same memory. The two share this process's mapping of it, which is dear to make and to undo.
@@ -159,6 +164,9 @@ func (r *Region) Read(first page.Number, dst []byte) error {
 
 // Write copies whole pages from src.
 func (r *Region) Write(first page.Number, src []byte) error {
+	if r.sealed.Load() {
+		return ErrSealed
+	}
 	return r.access(first, len(src), func(run []byte) { copy(run, src) })
 }
 
@@ -166,6 +174,9 @@ func (r *Region) Write(first page.Number, src []byte) error {
 func (r *Region) Zero(first page.Number, count int) error {
 	if err := r.checkRun(first, count*page.Size); err != nil || count == 0 {
 		return err
+	}
+	if r.sealed.Load() {
+		return ErrSealed
 	}
 	if count < hugePages && r.huge.has(first) {
 		return r.access(first, count*page.Size, func(run []byte) { clear(run) })

@@ -76,6 +76,7 @@ func newRig(t *testing.T, more ...cluster.Node) *rig {
 				return r.found.Load().(cluster.Node), nil
 			},
 			Roster: r.roster.Load, Heard: func(time.Time, presence.Sign) {},
+			Visited: func(string, pki.TokenID, cluster.Node) {},
 			Identify: func(token string) (id pki.TokenID, err error) {
 				if pki.IsUserToken(token) {
 					return pki.IdentifyUserToken(token)

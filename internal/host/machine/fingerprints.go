@@ -19,10 +19,14 @@ type fingerprints struct {
 	pages []atomic.Uint64
 }
 
+func newFingerprints(pages int) *fingerprints {
+	return &fingerprints{rand.Uint64(), make([]atomic.Uint64, pages)}
+}
+
 // fingerprints returns the machine's, which take memory only from their first use.
 func (m *Machine) fingerprints() *fingerprints {
 	if m.prints.Load() == nil {
-		m.prints.CompareAndSwap(nil, &fingerprints{rand.Uint64(), make([]atomic.Uint64, m.Memory().Pages())})
+		m.prints.CompareAndSwap(nil, newFingerprints(m.Memory().Pages()))
 	}
 	return m.prints.Load()
 }

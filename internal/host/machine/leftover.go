@@ -74,11 +74,11 @@ func (left *leftover) suits(c guest.Config) bool {
 }
 
 // Follow puts pages that the desktop's standby is given, with the hashes just made of them, into any leftover of it.
-// That costs less than to read, unpack and hash them again at its return, when a user is waiting.
+// That costs less than to read, unpack and hash them again at its return, when a user is waiting. A sealed leftover takes none.
 func (l *Leftovers) Follow(desktop string, spec ledger.Spec, numbers []page.Number, hashes []page.Hash, content []byte) {
 	l.mu.Lock()
 	left := l.held[desktop]
-	if !left.suits(configOf(desktop, spec)) {
+	if !left.suits(configOf(desktop, spec)) || left.region.Sealed() {
 		l.mu.Unlock()
 		return
 	}

@@ -17,10 +17,11 @@ func TestOnlyTheSameDesktopInheritsMemoryAndOnlyFromAProcessThatHasEnded(t *test
 	namesake, grown := alice, alice
 	namesake.ID, grown.MemoryBytes = "second", 2*leastLeftover
 	for name, c := range map[string]struct {
-		spec                                 ledger.Spec
-		lives, unreviewed, dropped, inherits bool
+		spec                                         ledger.Spec
+		lives, unreviewed, dropped, sealed, inherits bool
 	}{
 		"a return": {spec: alice, inherits: true}, "a namesake": {spec: namesake}, "another size": {spec: grown},
+		"a sealed memory":       {spec: alice, sealed: true, inherits: true},
 		"the old process lives": {spec: alice, lives: true}, "no preloading": {spec: alice, unreviewed: true}, "no room": {spec: alice, dropped: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -36,6 +37,9 @@ func TestOnlyTheSameDesktopInheritsMemoryAndOnlyFromAProcessThatHasEnded(t *test
 			require.NoError(t, err)
 			require.NoError(t, pool.Leftovers.Keep(old))
 			require.NoError(t, old.Memory().Write(2, bytes.Repeat([]byte{8}, page.Size))) // as it ends
+			if c.sealed {
+				require.NoError(t, old.Memory().Seal())
+			}
 			if !c.lives {
 				close(old.Guest.(*puppet).done)
 			}
@@ -67,7 +71,13 @@ func TestOnlyTheSameDesktopInheritsMemoryAndOnlyFromAProcessThatHasEnded(t *test
 			if c.inherits {
 				want = model{1: 7, 2: 8, 3: 9}
 			}
+			if c.sealed {
+				want = model{1: 7, 2: 8}
+			}
 			require.Equal(t, want.root(), next.Tree().Root())
+			writable, err := next.Memory().Map()
+			require.NoError(t, err, "the new process must be able to write its memory")
+			require.NoError(t, writable.Close())
 		})
 	}
 }

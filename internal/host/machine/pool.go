@@ -17,7 +17,11 @@ import (
 type Pool struct {
 	Leftovers Leftovers
 
+	// Seals is asked by Machine.Resume whether to seal the memory. A daemon of protocol version 5 could not map it afterwards.
+	Seals func() bool
+
 	stragglers guest.Stragglers // that Adopt has left
+	reach      reach
 
 	drivers map[string]guest.Driver
 	log     *slog.Logger
@@ -103,7 +107,14 @@ func (p *Pool) Receive(ctx context.Context, name string, spec ledger.Spec, boote
 		return p.create(ctx, spec, c)
 	}
 	defer left.free()
-	c.Memory = left.region
+	if c.Memory = left.region; left.region.Sealed() { // it is copied only now, when the node has promised the desktop its room
+		fresh, err := left.region.Unsealed()
+		if err != nil {
+			return nil, err
+		}
+		defer fresh.Close()
+		c.Memory = fresh
+	}
 	m, err := p.create(ctx, spec, c)
 	if err == nil {
 		m.prints.Store(left.prints)
@@ -134,7 +145,7 @@ func configOf(name string, spec ledger.Spec) guest.Config {
 }
 
 func (p *Pool) add(g guest.Guest) *Machine {
-	m, c := &Machine{Guest: g}, g.Config()
+	m, c := &Machine{Guest: g, pool: p}, g.Config()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.machines[c.ID] = m

@@ -18,8 +18,10 @@ type reader interface {
 	Read(first page.Number, dst []byte) error
 }
 
-// Audit returns the hashes of the memory as it is, trusting no tracker. It reads every page, and hashes those that fail their fingerprints.
-func (m *Machine) Audit() (*hashtree.Tree, error) { return m.sweep(m.Memory(), m.likely()) }
+// Audit hashes the whole memory as it is, trusting no tracker, no fingerprint and no earlier hash.
+func (m *Machine) Audit() (*hashtree.Tree, error) {
+	return m.sweep(m.Memory(), hashtree.New(m.Memory().Pages()))
+}
 
 // sweep reads the whole memory, and returns the likely tree with whatever that has wrong put right.
 func (m *Machine) sweep(r reader, likely *hashtree.Tree) (*hashtree.Tree, error) {

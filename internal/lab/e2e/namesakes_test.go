@@ -21,7 +21,7 @@ func TestARecoveredDesktopIsNotGivenToItsUsersNamesake(t *testing.T) {
 	move(old.desktop, south)
 	old.checkpointed(north, began)
 	w.hit(w.KillDaemon, w.Nodes(south)...)
-	w.must("site", "declare-lost", "south", "--yes")
+	w.must("site", "declare-lost", "south", "--switched-off", "--yes", "--any-plan")
 	w.alarm(north, "lost with their site.*old")
 	found, err := w.api.SearchDesktops(w.soon(), &apiv1.SearchDesktopsRequest{Query: "old", Filter: apiv1.DesktopFilter_DESKTOP_FILTER_TROUBLED})
 	require.NoError(t, err)
@@ -29,7 +29,24 @@ func TestARecoveredDesktopIsNotGivenToItsUsersNamesake(t *testing.T) {
 	require.Contains(t, found.GetDesktops()[0].GetTrouble(), "desktop recover")
 	w.must("user", "remove", "sam")
 	w.give("sam", "next", north)
-	require.Contains(t, w.must("desktop", "recover", "old", "--yes"), "belongs to nobody")
+	require.Contains(t, w.must("desktop", "recover", "old", "--yes", "--any-plan"), "belongs to nobody")
+	require.Contains(t, w.must("token", "issue", "sam", "--out", w.dir+"/sam.toml"), "opens next until")
+}
+
+func TestANewUserBehindACutSharesNothingWithTheLastOfTheirName(t *testing.T) {
+	w := onLoopback(t)
+	w.give("sam", "old", south)
+	leaver, _ := w.issue("sam", desk)
+	here, create := w.on("north/1"), []string{"desktop", "create", "next", "--user", "sam", "--site", "north", "--image", "base", "--workload", "off", "--memory", "1MiB"}
+	require.Contains(t, here.fails(refused, append(create, "--new-user")...), "has desktop old")
+	w.idle("next")
+	revive, assign := w.hit(w.KillDaemon, w.Nodes(south)...), []string{"desktop", "assign", "next", "--user", "sam"}
+	require.Contains(t, here.fails(refused, assign...), "--new-user")
+	here.must(append(assign, "--new-user")...)
+	revive()
+	w.whole()
+	require.Eventually(t, func() bool { return leaver.run("desktop", "show", "old").code == refused }, time.Minute, 100*time.Millisecond)
+	leaver.fails(refused, "desktop", "show", "next")
 	require.Contains(t, w.must("token", "issue", "sam", "--out", w.dir+"/sam.toml"), "opens next until")
 }
 
@@ -98,7 +115,7 @@ func TestADesktopGetsItsUserThoughItsCreatorHangsUp(t *testing.T) {
 func TestALateRemovalSaysThatItIsNotDone(t *testing.T) {
 	w := onLoopback(t)
 	w.give("sam", "desk", north)
-	late := heldUp(w, w.api.RevokeTokens, &apiv1.RevokeTokensRequest{User: "sam", Left: true})
+	late := heldUp(w, w.api.RevokeTokens, &apiv1.RevokeTokensRequest{User: "sam", Left: true, All: true})
 	time.Sleep(3 * time.Second) // which makes it late
 	require.ErrorContains(t, late(), "is not removed")
 	for range 2 {

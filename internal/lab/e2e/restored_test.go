@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
@@ -43,7 +44,7 @@ func TestASiteThatIsRestoredFromABackupDefersToTheOthers(t *testing.T) {
 	require.NotRegexp(t, "leaver|erased", w.must("desktop", "list", "--site", "north"))
 	leaver.compare()
 	require.Contains(t, w.fails(refused, "desktop", "create", "visitor", "--image", "base", "--site", "north", "--memory", "1MiB"), "desktop recover visitor")
-	require.Regexp(t, "visitor +running", w.must("desktop", "recover", "visitor", "--yes"))
+	require.Regexp(t, "visitor +running", w.must("desktop", "recover", "visitor", "--yes", "--any-plan"))
 	visitor.open(visitor.want).compare()
 }
 
@@ -56,8 +57,7 @@ func TestAMoveThatWaitsForARestartedSitesReviewSaysSo(t *testing.T) {
 	}
 	d := w.idle(name)
 	w.whole()
-	comeBack := w.hit(w.Kill, w.Nodes(south)...)
-	w.hit(w.Kill, w.Nodes(north)...)()
+	comeBack := w.restartBeside(south, w.Nodes(north)...)
 	w.eventually(func(c *assert.CollectT) {
 		got := w.on(desk).run("move", name, string(west), "--dry-run")
 		assert.Contains(c, got.stdout+got.stderr, "to confirm that it still owns the desktop")
@@ -70,10 +70,13 @@ func TestAnOperatorBootsARestartedSitesDesktopsWhileAnotherIsOff(t *testing.T) {
 	w := onLoopback(t)
 	d := w.idle(newName())
 	w.whole()
-	comeBack := w.hit(w.Kill, w.Nodes(south)...)
-	w.hit(w.Kill, w.Nodes(north)...)()
+	comeBack := w.restartBeside(south, w.Nodes(north)...)
 	w.alarm(north, "site recover north --not-restored")
 	w.listed("waits for south to confirm")
+	troubled, err := w.api.SearchDesktops(w.soon(), &apiv1.SearchDesktopsRequest{Site: "north", Filter: apiv1.DesktopFilter_DESKTOP_FILTER_TROUBLED})
+	require.NoError(t, err)
+	require.Len(t, troubled.GetDesktops(), 1)
+	require.Contains(t, troubled.GetDesktops()[0].GetTrouble(), "site recover north --not-restored")
 	require.Contains(t, w.must("site", "recover", "north", "--not-restored"), "though south has not answered")
 	w.hit(w.Kill, w.Nodes(north)...)()
 	w.alarm(north, "site recover north --not-restored")
@@ -89,8 +92,7 @@ func TestEveryNodeListsADesktopThatStandsStillForAReviewAsHeld(t *testing.T) {
 	w := onLoopback(t)
 	host := cluster.Node(w.idle(newName()).show().GetHost())
 	w.whole()
-	w.hit(w.Kill, w.Nodes(south)...)
-	w.hit(w.Kill, slices.DeleteFunc(slices.Clone(w.Nodes(north)), func(n cluster.Node) bool { return n == host })...)()
+	w.restartBeside(south, slices.DeleteFunc(slices.Clone(w.Nodes(north)), func(n cluster.Node) bool { return n == host })...)
 	w.alarm(north, "these stand still")
 	w.alarm(north, "most of the site's voters have restarted together")
 	for _, node := range w.Nodes(north) {
@@ -98,6 +100,14 @@ func TestEveryNodeListsADesktopThatStandsStillForAReviewAsHeld(t *testing.T) {
 			assert.Regexp(c, "held .*waits for south", w.on(node).run("desktop", "list", "--site", "north", "--retry-for", "0s").stdout)
 		})
 	}
+}
+
+// restartBeside reboots nodes as a site goes off. They go first, so that theirs cannot have made the third site its only witness.
+func (w *world) restartBeside(off cluster.Site, nodes ...cluster.Node) (comeBack heal) {
+	restart := w.hit(w.Kill, nodes...)
+	comeBack = w.hit(w.Kill, w.Nodes(off)...)
+	restart()
+	return comeBack
 }
 
 // listed waits until the list of north's desktops has the text.
@@ -150,11 +160,11 @@ func TestADiscardErasesNoDiskThatIsSetAside(t *testing.T) {
 	w.eventually(func(c *assert.CollectT) {
 		assert.Contains(c, w.on(w.Nodes(north)[0]).run("site", "recover", "north", "--retry-for", "0s").stdout, "north/1, north/2 and north/3 have no ledger")
 	})
-	w.must("site", "recover", "north", "--yes")
+	w.must("site", "recover", "north", "--yes", "--any-plan")
 	w.eventually(func(c *assert.CollectT) {
 		assert.Contains(c, w.on(desk).run("desktop", "recover", "alice").stdout, "set aside on north/1, north/2, north/3")
 	})
-	require.Contains(t, w.on(desk).run("desktop", "recover", "alice", "--discard", "--yes").stdout, "may be its latest")
+	require.Contains(t, w.on(desk).run("desktop", "recover", "alice", "--discard", "--yes", "--any-plan").stdout, "may be its latest")
 
 	for _, node := range w.Nodes(north) {
 		folders := w.list(node, "aside")
@@ -162,7 +172,7 @@ func TestADiscardErasesNoDiskThatIsSetAside(t *testing.T) {
 		require.NoError(t, os.RemoveAll(folders[0]))
 	}
 	w.eventually(func(c *assert.CollectT) {
-		assert.Regexp(c, "alice +discarded", w.on(desk).run("desktop", "recover", "alice", "--discard", "--yes").stdout)
+		assert.Regexp(c, "alice +discarded", w.on(desk).run("desktop", "recover", "alice", "--discard", "--yes", "--any-plan").stdout)
 	})
 }
 

@@ -208,6 +208,8 @@ func TestANodeGoesBackToTheLastReleaseUntilItsSiteIsUpgraded(t *testing.T) {
 
 // The two cannot run side by side.
 func TestAClusterOfAReleaseBeforeTheLastIsUpgradedAllAtOnce(t *testing.T) {
+	t.Parallel()
+	t.Run("044f7a6", func(t *testing.T) { upgradeAllAtOnce(t, "044f7a6") })
 	t.Run("bd0bd81", func(t *testing.T) { upgradeAllAtOnce(t, "bd0bd81") })
 	t.Run("cf2d4c0", func(t *testing.T) { // whose admins have no keys yet
 		w := upgradeAllAtOnce(t, "cf2d4c0")
@@ -218,11 +220,14 @@ func TestAClusterOfAReleaseBeforeTheLastIsUpgradedAllAtOnce(t *testing.T) {
 }
 
 func upgradeAllAtOnce(t *testing.T, release string) *world {
-	w, install := onOldBinary(t, releaseBinary(t, "testdata/release/"+release+".tar.gz"))
+	old := releaseBinary(t, "testdata/release/"+release+".tar.gz")
+	w, install := onOldBinary(t, old)
 	disk := w.idle("bob").open(baseImage(baseKey))
 	disk.scribble()
-	ada := filepath.Join(w.dir, earlierAdmin)
-	w.must("operator", "issue", "ada", "--role", "admin", "--out", ada)
+	issue := w.on(desk).command(w.soon(), "operator", "issue", "ada", "--role", "admin", "--out", filepath.Join(w.dir, earlierAdmin))
+	issue.Path = old // which alone can make such a credential
+	issued := finish(t, issue, w.on(desk).start)
+	require.Zero(t, issued.code, issued.stderr)
 	install()
 	w.hit(w.Kill, w.Nodes("")...)()
 	w.whole()

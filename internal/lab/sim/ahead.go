@@ -17,7 +17,7 @@ type refresh struct {
 	checkpoint ledger.Checkpoint
 }
 
-// copyAhead has the desktop's host try once to give a site a checkpoint.
+// copyAhead has the desktop's host try once to give a site a checkpoint. One that must wait for witnesses is sent at the first two tries after they have covered it.
 func (d *desktop) copyAhead(to cluster.Site) { d.sendCheckpoint(to, false) }
 
 // copyDisk is copyAhead by the sender of the disk alone. That goes on beside a move and after a deletion, and has the copy's age recorded.
@@ -28,7 +28,7 @@ func (d *desktop) sendCheckpoint(to cluster.Site, diskOnly bool) {
 	if n == nil || !n.serving() || n.site == to {
 		return
 	}
-	host := n.daemon
+	host, way := n.daemon, aheadTo{d, to}
 	host.post(func() {
 		rec, r := host.agent.State().Desktop(d.name), host.agent.Replica(d.name)
 		switch {
@@ -39,6 +39,8 @@ func (d *desktop) sendCheckpoint(to cluster.Site, diskOnly bool) {
 			host.agent.Propose(ledger.SpreadDisk{Name: d.name, Site: to}, nil)
 		case !slices.Contains(rec.Standbys, to):
 			host.agent.Spread(d.name, to, func(error) {})
+		case host.covering[way] != nil:
+			host.covering[way]()
 		default:
 			disk, err := read(r)
 			tree := r.Store().Tree() // which lacks the writes that are only staged
@@ -46,10 +48,39 @@ func (d *desktop) sendCheckpoint(to cluster.Site, diskOnly bool) {
 				c := host.agent.Copies().Moment(d.name, host.Wall())
 				c.Root = tree.Root()
 				host.agent.Snapshots().Checkpointing(d.name)
-				keep := ledger.Keep{Sighting: rec.Sighting(), Spec: rec.Spec, DiskOnly: diskOnly}
-				for _, keeper := range d.w.roster.Nodes(to) {
-					host.send(keeper, refresh{keep, disk, c})
+				host.sendCovered(way, refresh{ledger.Keep{Sighting: rec.Sighting(), Spec: rec.Spec, DiskOnly: diskOnly}, disk, c})
+			}
+		}
+	})
+}
+
+type aheadTo struct {
+	d    *desktop
+	site cluster.Site
+}
+
+func (d *daemon) sendCovered(way aheadTo, m refresh) {
+	send := func() {
+		for _, keeper := range way.d.w.roster.Nodes(way.site) {
+			d.send(keeper, m)
+		}
+	}
+	if !d.agent.Directory().HasWitnesses() {
+		send()
+		return
+	}
+	if d.covering == nil {
+		d.covering = map[aheadTo]func(){}
+	}
+	d.covering[way] = func() {}
+	d.agent.Directory().Cover(func(covered bool) {
+		if delete(d.covering, way); covered {
+			tries := 0
+			d.covering[way] = func() {
+				if tries++; tries == 2 { // the first may only find a keeper
+					delete(d.covering, way)
 				}
+				send()
 			}
 		}
 	})

@@ -8,7 +8,6 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // missWrite moves the desktop to b, and returns what its source will find.
@@ -81,15 +80,6 @@ func TestAMismatchEndsWithItsDesktop(t *testing.T) {
 	})
 }
 
-func TestAMismatchRebootsADesktopAtASiteInVersion3(t *testing.T) {
-	playOn(t, config{sites: []int{3, 3, 3}, failoverAfter: shortFailover, version: ledger.GuardedSince}, *plays, func(s stage) {
-		found := s.missWrite()
-		require.Equal(s, ledger.GuardedSince, s.node("b/1").daemon.agent.State().Version)
-		require.Equal(s, 1, s.report(found, func() {}))
-		require.NotNil(s, s.record("b/1").Mismatched(time.Time{}))
-	})
-}
-
 func TestAMoveIsUnverifiedUntilItsSourceHasAMatchWhereverTheDesktopGoes(t *testing.T) {
 	play(t, func(s stage) {
 		d, audited := s.node("a/1").daemon, func() {}
@@ -147,18 +137,4 @@ func TestAMatchOutlivesItsSourcesDaemons(t *testing.T) {
 		asks.stop()
 		s.until("the move is verified", 2*soon, func() bool { return s.record("b/1").Move(move.MoveID).Verified })
 	})
-}
-
-func TestADesktopWritesNothingWhileItsMemoryIsUnverified(t *testing.T) {
-	var unverified []ledger.Move
-	require.NoError(t, staged(config{sites: []int{3, 3}, failoverAfter: time.Minute}, func(s stage) {
-		s.unchecked = true
-		answers := lose[site.Matched](s)
-		s.d.move("b/1")
-		s.runsOn("b/1", soon)
-		s.keepsWriting(soon)
-		unverified = s.record("b/1").UnverifiedMoves()
-		answers.stop()
-	})(0, nil))
-	openbug.Shows(t, "wrong-memory-runs-on", func(t openbug.T) { require.Empty(t, unverified) })
 }

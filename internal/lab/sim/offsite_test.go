@@ -24,7 +24,7 @@ func (s stage) renews() time.Time {
 }
 
 func TestADeletedDesktopGetsAnOffsiteCopyAndIsRecoveredAsDeleted(t *testing.T) {
-	playPast(t, realDays, threeSites, func(s stage) {
+	playPast(t, realDays, threeOfThree, func(s stage) {
 		require.NoError(s, s.wait(s.d.trash(week)))
 		shown := s.renews()
 		require.True(s, s.record("b/1").DiskOnly)
@@ -37,7 +37,7 @@ func TestADeletedDesktopGetsAnOffsiteCopyAndIsRecoveredAsDeleted(t *testing.T) {
 }
 
 func TestACopyFromAfterARestoreIsNotRecoveredAsDeleted(t *testing.T) {
-	playPast(t, realDays, threeSites, func(s stage) {
+	playPast(t, realDays, threeOfThree, func(s stage) {
 		s.renews()
 		require.NoError(s, s.wait(s.d.trash(week)))
 		s.renews()

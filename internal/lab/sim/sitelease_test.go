@@ -61,8 +61,12 @@ func TestTwoLostSitesOfFourDoNotKeepEachOtherRunning(t *testing.T) {
 			s.command(site, ledger.LoseSite{Site: "b"})
 			s.command(site, ledger.LoseSite{Site: "d"})
 		}
+		s.run(shortSiteLease + soon)
+		s.staysStopped(soon)
 		s.command("a", ledger.SwitchedOff{Site: "b"}) // which is untrue, and only breaks the tie
 		s.command("a", ledger.SwitchedOff{Site: "d"})
+		s.until("both are fenced", 3*soon, func() bool { return !s.state("c").LostMayRun() })
+		s.command("c", ledger.WaiveSiteLease{})
 		d.recoverAt("c")
 		d.recovered()
 		s.rest()
@@ -232,19 +236,6 @@ func TestASiteTakesNoDesktopThatItCouldNotRun(t *testing.T) {
 		s.keepsWriting(soon)
 		s.runsOn("a", 0)
 		grants.stop()
-		s.dropsStandbys()
-	})
-}
-
-func TestSitesOfTheLastReleasePauseNoDesktopOfAnUpgradedOne(t *testing.T) {
-	cfg := leasing(3)
-	cfg.version = ledger.Version4
-	playOn(t, cfg, *plays, func(s stage) {
-		s.tour("b")
-		s.upgrades(s.site("b")...)
-		s.run(2 * shortSiteLease)
-		s.keepsWriting(time.Second)
-		s.neverRebooted()
 		s.dropsStandbys()
 	})
 }

@@ -20,8 +20,8 @@ import (
 )
 
 var (
-	threeSites = []int{3, 3, 3}
-	realDays   = snapshots.Schedule{Every: time.Hour, Day: 24 * time.Hour, Hourly: 24, Daily: 7, Weekly: 4}
+	threeOfThree = []int{3, 3, 3}
+	realDays     = snapshots.Schedule{Every: time.Hour, Day: 24 * time.Hour, Hourly: 24, Daily: 7, Weekly: 4}
 )
 
 func TestSnapshotsInAStormReadBackAndNoneGoesBeforeItsTime(t *testing.T) {
@@ -69,7 +69,7 @@ func TestSnapshotsInAStormReadBackAndNoneGoesBeforeItsTime(t *testing.T) {
 }
 
 func TestARollbackCanBeUndone(t *testing.T) {
-	playPast(t, realDays, threeSites, func(s stage) {
+	playPast(t, realDays, threeOfThree, func(s stage) {
 		first := s.snapshot()
 		s.keepsWriting(time.Second)
 		undo := s.rollsBack(first)
@@ -82,7 +82,7 @@ func TestARollbackCanBeUndone(t *testing.T) {
 
 func TestAnotherHostFinishesARollback(t *testing.T) {
 	for _, at := range []ledger.RollbackStage{ledger.Saving, ledger.Rewriting} {
-		playPast(t, realDays, threeSites, func(s stage) {
+		playPast(t, realDays, threeOfThree, func(s stage) {
 			first := s.snapshot()
 			s.keepsWriting(time.Second)
 			s.stormy = true
@@ -101,7 +101,7 @@ func TestAnotherHostFinishesARollback(t *testing.T) {
 }
 
 func TestARollbackThatCouldNotBeUndoneIsAbandoned(t *testing.T) {
-	playPast(t, realDays, threeSites, func(s stage) {
+	playPast(t, realDays, threeOfThree, func(s stage) {
 		first := s.snapshot()
 		s.keepsWriting(time.Second)
 		defer s.net.listen(func(p packet) bool { _, order := p.msg.(snapshots.Order); return order })()
@@ -113,7 +113,7 @@ func TestARollbackThatCouldNotBeUndoneIsAbandoned(t *testing.T) {
 }
 
 func TestASnapshotHasTheWritesThatOnlyThePeersHadSynced(t *testing.T) {
-	playPast(t, realDays, threeSites, func(s stage) {
+	playPast(t, realDays, threeOfThree, func(s stage) {
 		slow := s.node("a/1").slowDisk(time.Minute)
 		s.keepsWriting(time.Second)
 		s.after(300*time.Millisecond, slow.heal)
@@ -134,7 +134,7 @@ func (s stage) countParts() *int {
 }
 
 func TestHistoryStaysWhereItIsUntilARollbackNeedsIt(t *testing.T) {
-	playPast(t, realDays, threeSites, func(s stage) {
+	playPast(t, realDays, threeOfThree, func(s stage) {
 		first := s.snapshot()
 		s.keepsWriting(time.Second)
 		second := s.snapshot()
@@ -150,7 +150,7 @@ func TestHistoryStaysWhereItIsUntilARollbackNeedsIt(t *testing.T) {
 
 func TestASnapshotThatIsTakenWithACheckpointCrossesALinkThatIsNeverIdle(t *testing.T) {
 	slowDays := snapshots.Schedule{Every: 10 * time.Second, Day: time.Hour, Hourly: 24}
-	playPast(t, slowDays, threeSites, func(s stage) {
+	playPast(t, slowDays, threeOfThree, func(s stage) {
 		s.snapshot()
 		s.historyIsSafe()
 		defer s.net.listen(func(p packet) bool {
@@ -182,7 +182,7 @@ func TestHistoryOutlivesItsStandbysAndThenLeavesTheirSites(t *testing.T) {
 
 func TestHistorySurvivesTheLossOfEitherSite(t *testing.T) {
 	for _, lost := range []cluster.Site{"a", "b"} {
-		playPast(t, quickDays, threeSites, func(s stage) {
+		playPast(t, quickDays, threeOfThree, func(s stage) {
 			first := s.snapshot()
 			s.keepsWriting(5 * time.Second)
 			s.historyIsSafe()
@@ -245,7 +245,7 @@ func (s stage) outlives(lost cluster.Site) {
 }
 
 func TestOnlyASnapshotWhoseWritesARecoveryHasLostIsAStray(t *testing.T) {
-	playPast(t, realDays, threeSites, func(s stage) {
+	playPast(t, realDays, threeOfThree, func(s stage) {
 		first := s.snapshot()
 		s.powerCut("a", func(*node) {})
 		s.rest()
@@ -264,7 +264,7 @@ func TestOnlyASnapshotWhoseWritesARecoveryHasLostIsAStray(t *testing.T) {
 }
 
 func TestASnapshotThatItsDesktopLeavesBehindStillGetsASecondSite(t *testing.T) {
-	playPast(t, realDays, threeSites, func(s stage) {
+	playPast(t, realDays, threeOfThree, func(s stage) {
 		first := s.snapshot()
 		s.run(soon)
 		s.tour("b")
@@ -273,7 +273,7 @@ func TestASnapshotThatItsDesktopLeavesBehindStillGetsASecondSite(t *testing.T) {
 }
 
 func TestADeletedSnapshotDoesNotComeBackWithASiteThatWasAway(t *testing.T) {
-	playPast(t, realDays, threeSites, func(s stage) {
+	playPast(t, realDays, threeOfThree, func(s stage) {
 		first := s.snapshot()
 		s.historyIsSafe()
 		away := s.cut("b", "", bothWays)
@@ -286,7 +286,7 @@ func TestADeletedSnapshotDoesNotComeBackWithASiteThatWasAway(t *testing.T) {
 }
 
 func TestARollbackReplacesASnapshotThatHasRotted(t *testing.T) {
-	playPast(t, realDays, threeSites, func(s stage) {
+	playPast(t, realDays, threeOfThree, func(s stage) {
 		s.keepsWriting(time.Second)
 		first := s.snapshot()
 		i := slices.IndexFunc(first.content, func(b store.Block) bool { return len(b.Data) > 0 })
@@ -299,7 +299,7 @@ func TestARollbackReplacesASnapshotThatHasRotted(t *testing.T) {
 }
 
 func TestAnUnchangedDesktopGetsNoSnapshotsAndLosesNone(t *testing.T) {
-	playPast(t, quickDays, threeSites, func(s stage) {
+	playPast(t, quickDays, threeOfThree, func(s stage) {
 		s.keepsWriting(2 * quickDays.Day)
 		s.d.idle = true
 		s.run(2 * quickDays.Every)
@@ -325,7 +325,7 @@ func TestAnUnchangedDesktopGetsNoSnapshotsAndLosesNone(t *testing.T) {
 }
 
 func TestANodeThatIsShortOfSpaceThinsOnlyItsOwnCopies(t *testing.T) {
-	playPast(t, realDays, threeSites, func(s stage) {
+	playPast(t, realDays, threeOfThree, func(s stage) {
 		var taken []*knownSnapshot
 		for range 3 {
 			taken = append(taken, s.snapshot())
@@ -347,7 +347,7 @@ func TestANodeThatIsShortOfSpaceThinsOnlyItsOwnCopies(t *testing.T) {
 
 func TestSnapshotsThatNeverLeftALostSiteHaveDisplacedNoneElsewhere(t *testing.T) {
 	threeHours := snapshots.Schedule{Every: 2 * time.Second, Day: 24 * time.Hour, Hourly: 3}
-	playPast(t, threeHours, threeSites, func(s stage) {
+	playPast(t, threeHours, threeOfThree, func(s stage) {
 		s.keepsWriting(5 * threeHours.Every)
 		s.historyIsSafe()
 		cancel := s.net.listen(func(p packet) bool { // as on a full link
@@ -377,7 +377,7 @@ func (s stage) hasFree(n *node, free int64) {
 }
 
 func TestANodeThatHasThinnedToItsMarginGoesOnWithNewSnapshots(t *testing.T) {
-	playPast(t, realDays, threeSites, func(s stage) {
+	playPast(t, realDays, threeOfThree, func(s stage) {
 		first, n := s.snapshot(), s.node("b/2")
 		for range 2 {
 			s.keepsWriting(time.Second)
@@ -395,7 +395,7 @@ func TestANodeThatHasThinnedToItsMarginGoesOnWithNewSnapshots(t *testing.T) {
 }
 
 func TestTheScheduleGoesOnAboveTheMargin(t *testing.T) {
-	playPast(t, quickDays, threeSites, func(s stage) {
+	playPast(t, quickDays, threeOfThree, func(s stage) {
 		s.hasFree(s.node("a/1"), margin+1<<20)
 		before := len(s.d.past.snapshots)
 		s.keepsWriting(4 * quickDays.Every)
@@ -406,7 +406,7 @@ func TestTheScheduleGoesOnAboveTheMargin(t *testing.T) {
 }
 
 func TestASnapshotThatWouldEatIntoTheMarginIsNotFetched(t *testing.T) {
-	playPast(t, realDays, threeSites, func(s stage) {
+	playPast(t, realDays, threeOfThree, func(s stage) {
 		s.snapshot()
 		s.historyIsSafe()
 		for _, n := range s.site("b") {
@@ -467,7 +467,7 @@ func TestALostDesktopThatHasOnlySnapshotsCanBeDiscarded(t *testing.T) {
 }
 
 func TestARollbackKeepsTheLinkBusyWhileItWaitsForAPart(t *testing.T) {
-	playPast(t, realDays, threeSites, func(s stage) {
+	playPast(t, realDays, threeOfThree, func(s stage) {
 		s.keepsWriting(soon)
 		first := s.snapshot()
 		s.historyIsSafe()

@@ -36,6 +36,22 @@ func TestASiteThatAnswersLateCannotInventAToken(t *testing.T) {
 	})
 }
 
+func TestANodeInventsNoTokenInTheYearAfterAnUpgrade(t *testing.T) {
+	playOnce(t, func(s stage) {
+		s.afterAnUpgrade(true)
+		_, invented := pki.NewBearerToken(wall(s.now).Add(week))
+		lose[access.AskTokens](s)
+		s.command("a", ledger.SetUser{Name: s.d.name, User: "ann", Unasked: []cluster.Site{"c"}})
+		s.run(soon)
+		d, question := s.node("a/1").daemon, access.AskTokens{Name: s.d.name, User: "ann", Epoch: s.record("a/1").Epoch}
+		d.post(func() {
+			d.agent.Access().Receive("c/1", access.TokenList{AskTokens: question, Tokens: []ledger.Token{{ID: invented}}})
+		})
+		s.until("the answer is taken", soon, func() bool { return len(s.record("a/1").Unasked) == 0 })
+		require.Equal(s, ledger.Stranger, s.record("a/1").Standing(invented))
+	})
+}
+
 // A signingOffice is a cluster in which every operator can sign.
 type signingOffice struct {
 	stage
@@ -164,6 +180,7 @@ func TestOneNodeLetsNobodyIntoItsOwnSitesDesktops(t *testing.T) {
 		s.annsToken()
 		_, invented := pki.NewUserToken(wall(s.now).Add(week))
 		s.command("a", ledger.AddToken{Name: s.d.name, User: "ann", ID: invented})
+		s.run(time.Second) // so that a/1 has the entry too
 		standing = s.record("a/1").Standing(invented)
 	})(0, nil))
 	openbug.Shows(t, "stolen-node-writes-own-ledger", func(t openbug.T) { require.Equal(t, ledger.Stranger, standing) })

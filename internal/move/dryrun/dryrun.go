@@ -11,6 +11,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
+	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/move"
@@ -270,8 +271,7 @@ func (r *run) study(ctx context.Context) error {
 	if err := r.rescan(); err != nil {
 		return err
 	}
-	took, err := r.source.Guest().Check(ctx, false)
-	if p.Size, p.Check = r.source.Record.Spec.MemoryBytes, took; err != nil {
+	if err := r.rehearse(ctx); err != nil {
 		return err
 	}
 	bytes, err := r.price(ctx, protocol.Disk, written, source.NoSplices)
@@ -292,4 +292,19 @@ func (r *run) rescan() (slow error) {
 		}
 	}
 	return protocol.Refuse("%v", slow)
+}
+
+// rehearse times the check of the memory. It tries again while that would not fit, as a move would.
+func (r *run) rehearse(ctx context.Context) (err error) {
+	const tries = 3
+	c, guest := &r.prediction.Checks, r.source.Guest()
+	if guest.Small() {
+		return nil
+	}
+	defer pace.Wide()()
+	c.Waivable = r.source.MayLeaveUnverified()
+	for try := 0; try < tries && err == nil && (try == 0 || c.Took > policy.LongestCheck/2); try++ {
+		c.Took, err = guest.Rehearse(ctx)
+	}
+	return err
 }

@@ -142,10 +142,10 @@ type (
 	}
 
 	// Offer lists the published layers that batches may refer to, in place of the last list. It comes before a welcome or
-	// a peek's reply, and at any time after. A layer that it drops can still be read. It is new in protocol version 4.
+	// a peek's reply, and at any time after. A layer that it drops can still be read. It is new in protocol version 6.
 	Offer struct{ Layers []LayerID }
 
-	// Working says that an answer will take longer, as while a layer is fetched or cores are short. Before protocol version 4 it may come only before a welcome.
+	// Working says that an answer will take longer, as while a layer is fetched or cores are short.
 	Working struct{}
 
 	// Redirect ends the session.

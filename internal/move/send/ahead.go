@@ -76,6 +76,9 @@ func (t *transfer) deliver(ctx, turn context.Context, need policy.Need, next tim
 		return err
 	}
 	t.want(policy.Need{Class: policy.AheadClass, Worth: need.Worth, Spare: need.Spare})
+	if err := t.sendCovered(turn); err != nil {
+		return err
+	}
 	if t.session.Part() {
 		s.refresh.Confirmed(time.Now())
 	}

@@ -4,8 +4,10 @@ import (
 	"context"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/move/protocol"
 	"github.com/driftdesk/driftdesk/internal/policy"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
@@ -33,6 +35,7 @@ const mostAtOneMoment = 64 << 20 / page.Size
 // It holds up no write: like an export, it sends what differs until one reading has it all.
 func (t *transfer) checkpoint(ctx context.Context) error {
 	s := t.sender
+	t.uncovered = nil
 	blocks, spare := s.mirror.BlocksLacking(), s.checkpoints.Spare(time.Now())
 	readings, limit := 1, spare+1
 	switch {
@@ -71,16 +74,26 @@ func (t *transfer) sendMoment(ctx context.Context, limit int, partly bool) (made
 			return false, err
 		}
 	}
-	last := protocol.Step{Checkpoint: checkpoint}
-	last.Durable = checkpoint != nil && t.goal.duty.on() && (t.renewing || s.cover.awaits(s.to.site, checkpoint.At))
+	if made = checkpoint != nil; made && s.mustCover(checkpoint) {
+		if t.uncovered, checkpoint = checkpoint, nil; len(blocks) == 0 {
+			return true, nil
+		}
+	}
+	return made, t.sendLast(ctx, blocks, checkpoint)
+}
+
+// sendLast sends the last blocks of a reading, with its checkpoint if it has one. An off-site copy goes on record once that is durable.
+func (t *transfer) sendLast(ctx context.Context, blocks []store.Block, c *ledger.Checkpoint) error {
+	s, last := t.sender, protocol.Step{Checkpoint: c}
+	last.Durable = c != nil && t.goal.duty.on() && (t.renewing || s.cover.awaits(s.to.site, c.At))
 	if err := t.sendBlocks(ctx, blocks, last); err != nil || !last.Durable {
-		return checkpoint != nil, err
+		return err
 	}
 	if err := t.session.Settle(); err != nil {
-		return false, err
+		return err
 	}
-	s.cover.made(s.to.site, checkpoint.At)
-	return true, nil
+	s.cover.made(s.to.site, c.At)
+	return nil
 }
 
 // sendBlocks adds them to a step, and waits until that has been written.
@@ -111,4 +124,32 @@ func (t *transfer) sendBlocks(ctx context.Context, blocks []store.Block, st prot
 		return err
 	}
 	return t.session.Flush(ctx)
+}
+
+// mustCover reports whether a restore of this site to before the checkpoint could pass its witnesses unnoticed (W2).
+func (s *sender) mustCover(c *ledger.Checkpoint) (must bool) {
+	if c.Disk.At != s.covered {
+		s.mover.cfg.Site.Do(func() { must = s.mover.cfg.Site.Agent.Directory().HasWitnesses() })
+	}
+	return must
+}
+
+// sendCovered sends the checkpoint that waits, if any, once the witnesses have covered it. The link is left to others meanwhile.
+func (t *transfer) sendCovered(ctx context.Context) error {
+	s, c := t.sender, t.uncovered
+	if t.uncovered = nil; c == nil {
+		return nil
+	}
+	site := s.mover.cfg.Site
+	covered, err := loop.Await(ctx, site.Real, func(done func(bool, error)) {
+		site.Agent.Directory().Cover(func(covered bool) { done(covered, nil) })
+	})
+	if !covered {
+		if t.renewing {
+			s.cover.tried()
+		}
+		return err
+	}
+	s.covered = c.Disk.At
+	return t.sendLast(ctx, nil, c)
 }

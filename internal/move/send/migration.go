@@ -26,7 +26,7 @@ type migration struct {
 	busy     time.Duration // with the last sprint
 	scan     time.Duration // that the last took
 	sealed   machine.Seal  // at the last pause
-	checked  bool          // all of the memory was read in it
+	checked  bool          // it reads all of the memory
 	checker  *checker      // while it is driven
 }
 
@@ -60,8 +60,8 @@ func (m *migration) run(ctx, turn context.Context) error {
 	defer full.settle(nil)
 	defer s.mover.auditing(s.source.Record.Name)()
 	m.checker = &checker{first: make(chan struct{})}
-	defer m.checker.running.Wait()
-	if err := m.drive(ctx); err != nil {
+	err := m.drive(ctx)
+	if m.checker.close(); err != nil {
 		return err
 	}
 	t.flow.Want(policy.Need{Class: policy.CutoverClass}, t.goal.since) // for the numbers of the last steps
@@ -151,7 +151,15 @@ func (m *migration) act(stopGauge func()) error {
 	if m.attempt != nil && chans.Closed(m.attempt.live.Done()) {
 		return nil
 	}
+	endTurn := func() {}
+	if prepared {
+		endTurn, prepared = m.turn()
+	}
+	defer endTurn()
 	action, err := m.policy.Next(time.Now(), prepared, m.transfer.session.Settled())
+	if action != policy.Pause {
+		endTurn()
+	}
 	switch {
 	case err != nil:
 		return protocol.Refuse("%v", err)
@@ -161,7 +169,7 @@ func (m *migration) act(stopGauge func()) error {
 	case action == policy.SendSprint:
 		return m.sprint()
 	case action == policy.Pause:
-		return m.freeze()
+		return m.freeze(endTurn)
 	case m.policy.Short(): // it is no runaway, and the gauge's scans would cost as much as its rounds
 		stopGauge()
 	}
@@ -211,7 +219,7 @@ func (m *migration) round() error {
 	}
 	m.startChecks()
 	awaited := m.awaited()
-	if awaited == nil && !m.policy.Loaded {
+	if awaited == nil && !m.policy.Loaded && m.policy.ShortOfCores() == nil {
 		return context.Cause(ctx)
 	}
 	select {
@@ -230,10 +238,11 @@ func (m *migration) observe() error {
 		return err
 	}
 	m.startChecks()
-	m.policy.Checked(t.sender.source.Record.Spec.MemoryBytes, time.Duration(m.checker.took.Load()))
 	o := m.outlook(path)
+	o.Checks = m.checks()
 	m.policy.Observe(o)
 	t.sender.tracker.update(func(p *Progress) {
+		m.explainWait(p)
 		if p.BytesLeft = int64(o.Pages) * page.Size; m.policy.Brief() { // until then, the gauge knows better
 			p.Freeze = m.policy.Freeze()
 		}
@@ -243,11 +252,10 @@ func (m *migration) observe() error {
 
 func (m *migration) outlook(path policy.Path) policy.Outlook {
 	t := m.transfer
-	queued := t.flow.Queued()
 	o := policy.Outlook{
 		At: t.plan.made, Pages: t.plan.lacking, Bytes: t.plan.bytes() + t.plan.spliced + t.plan.later, Path: path, Link: t.flow.Status(), Busy: m.busy,
 		Loaded: m.awaited() == nil,
-		Early:  !t.loading, Scan: m.scan, Queued: queued.Near + queued.Far,
+		Early:  !t.loading, Scan: m.scan, Queued: t.flow.Queued().Total(),
 	}
 	o.Echo, o.Answered = t.session.Echo()
 	return o

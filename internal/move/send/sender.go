@@ -16,6 +16,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/move/session"
 	"github.com/driftdesk/driftdesk/internal/move/source"
 	"github.com/driftdesk/driftdesk/internal/policy"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
 // errReplan ends a wait, because the goal has changed or it is time to look at the desktop again.
@@ -53,9 +54,10 @@ type sender struct {
 	shortfall   policy.Shortfall
 	detour      policy.Detour
 	checkpoints policy.Checkpoints
-	looked      time.Time     // when its latest transfer began
-	renewalNext bool          // the off-site copy bids at the next look, since a refresh may outbid it at every one
-	unanswered  time.Duration // by the guest's emulator, in the transfers before this one
+	looked      time.Time      // when its latest transfer began
+	renewalNext bool           // the off-site copy bids at the next look, since a refresh may outbid it at every one
+	covered     store.Position // of the last checkpoint that the site's witnesses have covered
+	unanswered  time.Duration  // by the guest's emulator, in the transfers before this one
 
 	mu       sync.Mutex
 	goal     goal
@@ -182,6 +184,9 @@ func (s *sender) failed(g goal, err error) time.Duration {
 		}
 		return wait
 	}
+	if s.to.site != s.mover.cfg.Self.Site() {
+		s.retries.Unheard(time.Now(), s.mover.cfg.Transport.WANSilence())
+	}
 	wait, giveUp := s.retries.Move(time.Now(), failure, sent)
 	stuck := !r.Copying && s.detour.Due(time.Now(), sent)
 	if giveUp || g.roams && stuck { // if the ledger is busy, the move is tried again and ends later
@@ -197,7 +202,7 @@ func (s *sender) failed(g goal, err error) time.Duration {
 	if failure == policy.Broken {
 		s.log.Info("a transfer broke off, and will be tried again", "error", err)
 	}
-	s.tracker.broke(err.Error(), failure == policy.Held)
+	s.tracker.broke(err.Error())
 	return wait - time.Since(s.looked) // one that has waited in vain for an answer would rest through the end of a cut
 }
 

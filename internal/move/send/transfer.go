@@ -32,8 +32,9 @@ type transfer struct {
 	replicas   []cluster.Node // at the receiver
 	loading    bool           // the receiver has been asked to load the memory
 
-	levelling bool // its only work is a checkpoint
-	renewing  bool // and that is the off-site copy's
+	levelling bool               // its only work is a checkpoint
+	renewing  bool               // and that is the off-site copy's
+	uncovered *ledger.Checkpoint // whose blocks have been sent, and which waits for the site's witnesses
 
 	plan  plan
 	spent [protocol.Volumes]tally
@@ -200,6 +201,10 @@ func (s *sender) pricesHold() bool {
 // announce tells the ledger of a site before anything is sent there.
 func (t *transfer) announce(ctx context.Context) error {
 	cfg, name, site := t.sender.mover.cfg, t.sender.source.Record.Name, t.sender.to.site
+	var outdated error
+	if cfg.Site.Do(func() { outdated = cfg.Site.Agent.ErrIfOutdated(site) }); outdated != nil {
+		return protocol.Refuse("%v", outdated)
+	}
 	if site == cfg.Self.Site() || slices.Contains(cfg.Site.Record(name).Standbys, site) {
 		return nil
 	}

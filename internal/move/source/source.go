@@ -127,6 +127,13 @@ func (s *Source) Close() {
 // Guest returns the desktop's process, or nil if it is stopped.
 func (s *Source) Guest() *machine.Machine { return s.guest }
 
+// MayLeaveUnverified reports whether the desktop may move although no pause has room to read all of its memory.
+func (s *Source) MayLeaveUnverified() bool {
+	may := s.cfg.MayMoveUnverified
+	s.cfg.Site.Read(func(state *ledger.State) { may = may || state.Rescues(state.Desktop(s.Record.Name)) })
+	return may
+}
+
 // Hurry says whether a move is near its end, when the same pages are sent again and again.
 func (s *Source) Hurry(on bool) {
 	if m := s.shadow.memory.Load(); m != nil {
@@ -137,19 +144,18 @@ func (s *Source) Hurry(on bool) {
 // Hello returns the start of a session's first frame.
 func (s *Source) Hello(on cluster.Node, worth float64) protocol.Hello {
 	r := s.Record
-	var pairs bool
 	var standbys []cluster.Site
 	s.cfg.Site.Do(func() {
 		state := s.cfg.Site.Agent.State()
 		if now := state.Desktop(r.Name); now.Presence == ledger.Resident && now.Epoch == r.Epoch && !now.Held {
 			r = now // a sighting can rise within an epoch, and a site that has heard the new one refuses the old
 		}
-		pairs, standbys = state.Guarded(), state.Desktop(r.Name).Standbys
+		standbys = state.Desktop(r.Name).Standbys
 	})
 	if s.diskOnly {
 		return protocol.Hello{DiskOnly: true, Sighting: r.Sighting(), Spec: r.Spec, Stopped: true, On: on, Worth: worth, Size: s.overlay.Store().Bytes()}
 	}
-	h := protocol.Hello{Pairs: pairs, Standbys: standbys, Sighting: r.Sighting(), Spec: r.Spec, Stopped: r.Stopped, On: on, Worth: worth, Size: s.overlay.Store().Bytes() + r.Spec.MemoryBytes/4}
+	h := protocol.Hello{Pairs: true, Standbys: standbys, Sighting: r.Sighting(), Spec: r.Spec, Stopped: r.Stopped, On: on, Worth: worth, Size: s.overlay.Store().Bytes() + r.Spec.MemoryBytes/4}
 	if s.guest != nil {
 		h.Accelerator = s.guest.Config().Accelerator
 	}

@@ -22,6 +22,7 @@ const (
 	DefaultPort       = 7400
 	DefaultAPIPort    = 7401
 	DefaultUplinkMbit = 100
+	DefaultSiteLease  = 7 * 24 * time.Hour
 
 	identityDir  = "identity"
 	authorityDir = "authority"
@@ -83,6 +84,11 @@ type Node struct {
 	// may then lack the room for another failure. Turn it on to choose the time yourself, with 'site rebalance'. See journal/rebalancing.md.
 	NoRebalance bool `toml:"no_rebalance,omitempty"`
 
+	// MoveUnverified lets a desktop leave this node although no pause has room to read all of its memory. That gains the moves of desktops
+	// that are too large for the node's cores, which read 5 to 20 GB/s each. It is off because such a desktop runs for seconds before its memory is known to be right.
+	// Turn it on where 'doctor' says that desktops are too large, and they must move all the same. See journal/checking-memory.md.
+	MoveUnverified bool `toml:"move_unverified,omitempty"`
+
 	// SharedLayers are read-only folders of base layers. A node neither fetches nor stores a layer that is in one; the gain was not measured.
 	// There are none by default, since Driftdesk needs no shared storage and cannot mend such a folder.
 	// Name one where nodes share a machine or a read-only volume. journal/image-layers.md has the layers' design, and nothing on this setting.
@@ -121,7 +127,7 @@ func Defaults() (Node, error) {
 		APIListen:     fmt.Sprint(":", DefaultAPIPort),
 		Identity:      identityDir,
 		FailoverAfter: Duration(30 * time.Second),
-		SiteLease:     Duration(time.Minute),
+		SiteLease:     Duration(DefaultSiteLease),
 		Memory:        min(memory, MemoryLimit()) / 5 * 4,
 		UplinkMbit:    DefaultUplinkMbit,
 		ScrubEvery:    Duration(7 * 24 * time.Hour),

@@ -65,6 +65,7 @@ type Session struct {
 	woke       atomic.Int64          // the clock.Time of the latest start
 	silent     atomic.Pointer[error] // why the desktop does not answer, once that has been told
 	refusal    atomic.Pointer[error] // the API's, if that ended the Session
+	browsed    atomic.Bool           // Serve has had a client of the web service
 }
 
 // Open returns once a gateway has accepted the token. The desktop need not be running, and is started if its guest has powered off. ctx bounds only the call.
@@ -75,6 +76,7 @@ func Open(ctx context.Context, cfg Config) (_ *Session, err error) {
 	if cfg.Interval = cmp.Or(cfg.Interval, DefaultInterval); cfg.Dial == nil {
 		cfg.Dial = cfg.Settings.Dial
 	}
+	cfg.Settings.API = cfg.addresses()
 	s := &Session{cfg: cfg, api: client.New(cfg.Settings, client.WithDialer(cfg.Dial))}
 	defer func() {
 		if err != nil {

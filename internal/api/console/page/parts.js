@@ -23,6 +23,9 @@ export const toneOf = word => tones[word] ?? 'idle'
 export const badge = (text, tone = tones[text]) => h('span.badge', { class: tone }, text)
 
 /** @param {{state?: string, trouble?: string}} d */
+export const troubleOf = d => `${word(d.state) === 'running' ? 'It runs, but' : 'It is not running:'} ${d.trouble}.`
+
+/** @param {{state?: string, trouble?: string}} d */
 export const stateBadge = d => badge(word(d.state), d.trouble ? 'bad' : undefined)
 
 /** @param {Child} title @param {Child} aside @param {Child[]} body */
@@ -72,7 +75,7 @@ export const segments = (labels, chosen, choose) =>
 
 /** @param {string} site empty for all @param {(site: string) => void} choose */
 export const siteChoice = (site, choose) => h('select', { 'aria-label': 'Site', onchange: event => choose(event.target.value) },
-  ['', ...cluster.sites.map(k => k.site.name)].map(value => h('option', { value, selected: value === site }, value || 'Every site')))
+  ['', ...cluster.sites.map(k => k.site.name)].map(value => h('option', { 'data-key': value, value, selected: value === site }, value || 'Every site')))
 
 const typingPause = 120
 let typing = 0
