@@ -54,6 +54,12 @@ func (s *State) Grants(name string) bool {
 	return rank(name, slices.Concat(dir.Departed, []cluster.Site{s.Site}))[0] == s.Site && !slices.Contains(dir.Departed, s.Desktop(name).Site)
 }
 
+// Bequeathed reports whether the name's first registrar has been lost since this site's last name sync, so that its next one may not grant it yet.
+func (s *State) Bequeathed(name string) bool {
+	dir := s.Directory
+	return len(dir.Departed) > 0 && slices.Contains(dir.Departed, rank(name, slices.Concat(dir.Departed, dir.Sites))[0])
+}
+
 // Granting reports whether Grants holds for every name of which this site is, or was until a site was added, the first registrar.
 func (s *State) Granting() bool {
 	return s.Directory.Founded && len(s.Directory.Departed) == 0 && !s.Unconfirmed()

@@ -21,15 +21,17 @@ func PlanCopy(state *ledger.State, known Sightings, name, as string) (Lost, erro
 	case len(lost[0].Checkpoints) == 0:
 		return Lost{}, refuse("no node that answers has a checkpoint of desktop %s", name)
 	}
-	silent := func(name string) bool { return slices.Contains(known.Unreachable, state.Registrar(name)) }
+	silent := func(name string) bool {
+		return slices.Contains(known.Unreachable, state.Registrar(name)) || state.Bequeathed(name)
+	}
 	if !silent(as) {
 		return lost[0], nil
 	}
 	var free []string
-	for i := 1; len(free) < 2 && i < 100; i++ {
+	for i := 1; len(free) < 2 && i < 1000; i++ {
 		if other := fmt.Sprint(as, i); !silent(other) {
 			free = append(free, other)
 		}
 	}
-	return Lost{}, refuse("only site %s can grant the name %s, and it is silent: choose another (sites that answer grant %s)", state.Registrar(as), as, prose.Enumerate(free))
+	return Lost{}, refuse("the name %s cannot be granted without a site that is silent: choose another (sites that answer grant %s)", as, prose.Enumerate(free))
 }

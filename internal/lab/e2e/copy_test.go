@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/lab/testbed"
 )
 
 const threeWays = "--switched-off.*--as NEW.*wait for its lease"
@@ -90,4 +92,23 @@ func TestAFalseWordLeavesTheOldCopysWritesForExport(t *testing.T) {
 	file := filepath.Join(w.dir, "alice.raw")
 	w.must("node", "export", w.list(host, "desktops")[0], file)
 	require.Equal(t, alice.want, w.read(file))
+}
+
+func TestALostSitesDesktopIsCopiedWhileAnotherSiteIsSilent(t *testing.T) {
+	const east = "east"
+	w := newWorld(t, testbed.Options{Sites: append(threeSites(), testbed.Site{Name: east, Nodes: 3}), Loopback: true})
+	alice, began := w.idle("alice"), time.Now()
+	move(alice, south)
+	alice.checkpointed(north, began)
+	w.hit(w.Kill, slices.Concat(w.Nodes(south), w.Nodes(east))...)
+	w.fails(unreachable, "site", "declare-lost", "south", "--switched-off", "--yes", "--any-plan")
+
+	name := "spare"
+	registrar := func(sites ...cluster.Site) cluster.Site {
+		return (&ledger.State{Directory: ledger.Directory{Sites: sites}}).Registrar(name)
+	}
+	for registrar(north, south, west, east) != south || registrar(north, west, east) == east {
+		name += "x"
+	}
+	require.NotEqual(t, name, w.copyOf("alice", name), "the lost site's names wait for the silent one")
 }
