@@ -50,7 +50,8 @@ A site that is put back on 7abad894 from old backups forgets the long leases. No
 
 ## Playing a week
 
-The scripts skip most of each day: every machine stands still while its clock goes on. `-whole-days` plays every second.
+The scripts skip most of each day: every machine stands still while its clock goes on. `-whole-days` plays every second. One run of that was stopped after 45 minutes on busy cores, without a result.
+On real processes, a move that was asked for in a cut of 11 minutes 40 s arrived 1.5 s after its end.
 
 ## The copy
 
