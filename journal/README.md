@@ -618,6 +618,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [one-user-fills-gateway](bugs/one-user-fills-gateway.md) | One user could fill a gateway |
 | [one-writer-starves-boots](bugs/one-writer-starves-boots.md) | One writer starved a node's boots |
 | [only-site-restore-revives-tokens](bugs/only-site-restore-revives-tokens.md) | A restore of a cluster's only site revived revoked tokens |
+| [restore-of-every-site-revives-tokens](bugs/restore-of-every-site-revives-tokens.md) | A restore of all of several sites revives revoked tokens |
 | [orphan-nobody-can-decide](bugs/orphan-nobody-can-decide.md) | An alarm named lost desktops that were running |
 | [others-reading-widens-yes](bugs/others-reading-widens-yes.md) | One operator's look at a plan widened another's `--yes` |
 | [out-of-reach-lists-healthy](bugs/out-of-reach-lists-healthy.md) | A search listed desktops at a dead site that had left it |

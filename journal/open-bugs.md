@@ -5,8 +5,6 @@ The [README](../README.md#known-issues) has those with a test.
 | Bug | Why it has none |
 |---|---|
 | [kvm-unguarded](bugs/kvm-unguarded.md) | KVM is allowed, and has never been run. No test can show what fails under it, since no machine that runs the tests has it |
-| [first-site-restore-ends-tokens-elsewhere](bugs/first-site-restore-ends-tokens-elsewhere.md) | A site that is restored from when it was the only one can revoke tokens of desktops that now run elsewhere. Its test is not written yet |
-| [push-publishes-private-import](bugs/push-publishes-private-import.md) | `image stack` still takes an imported disk's layer by its hash. Its test is not written yet |
 
 ## Seen once, and not explained
 
@@ -15,6 +13,8 @@ The [README](../README.md#known-issues) has those with a test.
 - Under random faults, two stops were listed 0.6 and 1.4 s too short, and on crowded cores one move arrived 66 s after the last fault.
 - A reboot of 9.1 s was listed as 7.5 s, and a slow reader of a guest's port stalled for 18 s and was reset. Both were at 044f7a6.
 - `TestElectionTakesUnderASecond` fails for about one seed in 400 when the leader is cut off inwards. `TestRandomRestoresLoseNoLaterCheckpoint` once had a site that was not back in 30 s, on a tree that was never merged.
+- At seeds outside CI's, `TestAWaitForTheNewHostsLeaseCountsInTheReportedFreeze` fails in about 6% of plays, as it did at 7abad894: the desktop runs where the script expects it to stand still. `TestARebootAfterAQuickWipe…` lists a stop 0.3 s too long in about 1%, and `TestAWaitForOtherSitesIsListed…` fails as often.
+- An admin's `disk serve` at one site stalled for 4 to 14 s when another site lost power. Users there saw nothing.
 - `node remove` of a node whose disk hung once waited for over a minute.
 - On a machine with two to five times as much work as cores, `TestCancelInEveryStateTwiceAndRacingTheRelease` had no cancel that won its race of 20 ms, and `TestACrowdOfRequestsArrivesAndRebootsNobody` had a freeze of 591 ms. That build still paused on busy cores.
 - In one run of five, on crowded cores, `status` hung in an emulated cluster whose clock had been two months ahead, also after its daemons' restart.
