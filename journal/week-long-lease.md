@@ -65,3 +65,7 @@ On real processes, a move that was asked for in a cut of 11 minutes 40 s arrived
 - **The lack of a network is in the guest's settings,** and not in the ledger's `Spec`. A site of 7abad894 would drop an unknown field of that, and let the guest out after a move. It refuses an unknown setting.
 - **The copy has no user.** A token opens every desktop that its user is given later, so the old name would have brought the old tokens along. A user of the copy's name might be somebody else.
 - **The new name needs its registrar,** which is the silent site for one name in as many as there are sites. That site may grant the same name meanwhile, so the command refuses it and suggests others.
+
+The audit's long cut ran once at full length, on three shared cores: five minutes, a host killed after 100 s, and a minute of flapping. The three desktops of that host stopped for 5.1 s, with a `failover_after` of 3 s. No reply or disk request of the other four took over 500 ms.
+An earlier run of one minute had two waits of 660 and 760 ms, at a moment when every desktop on two nodes slowed together. I took that for a compiler on the same cores, and did not confirm it.
+The waiting move is that of a desktop with no user, since a link that goes down between READY and RELEASE holds a desktop until it is back (C4).
