@@ -27,13 +27,13 @@ import (
 
 // parts lists the changes that a node may ask of another in its own words, each with the signed calls that allow it.
 var parts = map[string][]string{
-	apiv1.DriftdeskServiceHoldNameProcedure:         {apiv1.DriftdeskServiceCreateDesktopProcedure, apiv1.DriftdeskServiceAssignDesktopProcedure, apiv1.DriftdeskServiceImportImageProcedure, apiv1.DriftdeskServiceStackImageProcedure},
+	apiv1.DriftdeskServiceHoldNameProcedure:         {apiv1.DriftdeskServiceCreateDesktopProcedure, apiv1.DriftdeskServiceAssignDesktopProcedure, apiv1.DriftdeskServiceImportImageProcedure, apiv1.DriftdeskServiceStackImageProcedure, apiv1.DriftdeskServiceCloneSnapshotProcedure},
 	apiv1.DriftdeskServiceRecordImageProcedure:      {apiv1.DriftdeskServicePushImageProcedure, apiv1.DriftdeskServiceRemoveImageProcedure},
 	apiv1.DriftdeskServiceRecordPauseProcedure:      {apiv1.DriftdeskServicePauseMovesProcedure},
 	apiv1.DriftdeskServiceRecordRevocationProcedure: {apiv1.DriftdeskServiceRevokeTokensProcedure},
 	apiv1.DriftdeskServiceRecordSightingsProcedure:  {apiv1.DriftdeskServiceDeclareLostProcedure},
 	apiv1.DriftdeskServiceRecoverDesktopProcedure:   {apiv1.DriftdeskServiceRecoverDesktopProcedure},
-	apiv1.DriftdeskServiceStackImageProcedure:       {apiv1.DriftdeskServiceImportImageProcedure, apiv1.DriftdeskServiceStackImageProcedure, apiv1.DriftdeskServiceCopyCheckpointProcedure},
+	apiv1.DriftdeskServiceStackImageProcedure:       {apiv1.DriftdeskServiceImportImageProcedure, apiv1.DriftdeskServiceStackImageProcedure, apiv1.DriftdeskServiceCopyCheckpointProcedure, apiv1.DriftdeskServiceCloneSnapshotProcedure},
 	apiv1.DriftdeskServiceVerifyLayersProcedure:     {apiv1.DriftdeskServiceVerifyImageProcedure},
 }
 

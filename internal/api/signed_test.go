@@ -134,3 +134,15 @@ func TestANodesChallengeIsNotLostToAnothersSilence(t *testing.T) {
 	})
 	require.True(t, client.IsChallenge(err))
 }
+
+func TestASignedCloneLetsNodesFetchOnlyItsOwnLayers(t *testing.T) {
+	q := &apiv1.CloneSnapshotRequest{Source: "old", Snapshot: "s", Name: "new"}
+	c := caller{signed: &pki.Call{Procedure: apiv1.DriftdeskServiceCloneSnapshotProcedure, About: digest.About(q)}, via: []cluster.Node{"a/1"}, fetch: true}
+	stack := func(name string) error {
+		return c.checkRequest(apiv1.DriftdeskServiceStackImageProcedure, &apiv1.StackImageRequest{Name: name})
+	}
+	require.NoError(t, stack("new"))
+	require.Error(t, stack("other"))
+	c.fetch = false
+	require.Error(t, stack("new"), "it names no image")
+}

@@ -16,6 +16,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/snapshots"
@@ -173,19 +174,16 @@ func (s *server) clone(ctx context.Context, id string, q *apiv1.CloneSnapshotReq
 		parent = parent[:len(parent)-1]
 	}
 	defer s.Depot.Hold(old.Layers...)()
-	importer, err := s.Depot.Import(spec.DiskBytes, parent)
+	defer s.uploading(spec.Image)()
+	errands := s.newErrands()
+	defer errands.end()
+	var err error
+	spec.Layers, err = s.store(ctx, errands, spec.Image, ledger.Image{Size: spec.DiskBytes, Private: true},
+		func() ([]page.Hash, error) { return parent, nil }, func(write func(int64, []byte) error) error { return from.Export(ctx, write) })
 	if err != nil {
 		return err
 	}
-	defer importer.Abort()
-	if err := from.Export(ctx, importer.Write); err != nil {
-		return err
-	}
-	if spec.Layers, err = importer.Commit(); err != nil {
-		return fmt.Errorf("store the layer on %s: %w", s.self, err)
-	}
-	defer s.Depot.Hold(spec.Layers...)()
-	if err := s.spread(ctx, &apiv1.StackImageRequest{Name: spec.Image, Layers: texts(spec.Layers)}); err != nil {
+	if err := s.spread(ctx, &apiv1.StackImageRequest{Name: q.GetName(), Layers: texts(spec.Layers)}); err != nil { // the name that the caller has signed
 		return err
 	}
 	return s.create(ctx, ctx.Err, spec, &apiv1.CreateDesktopRequest{Name: q.GetName(), User: q.GetUser(), Seen: q.GetSeen()})

@@ -78,7 +78,7 @@ func (s *server) listingOf(ctx context.Context, d *ledger.Desktop, found *snapsh
 				out.By = ""
 			}
 		}
-		if !l.user || snap.User == d.User {
+		if !l.user || snap.IsOf(d) {
 			l.shown = append(l.shown, out)
 		}
 	}
@@ -288,6 +288,13 @@ func (s *server) prepareRollback(ctx context.Context, q *apiv1.RollBackDesktopRe
 	}
 	if err != nil {
 		return nil, err
+	}
+	l, err := s.listSnapshots(ctx, v.Name)
+	if err != nil {
+		return nil, err
+	}
+	if err := l.ErrIfNoUndo(v.Desktop, l.user); err != nil {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
 	to, err := s.bringSnapshot(ctx, v.Name, q.GetSnapshot())
 	if err == nil && int64(to.GetDiskBytes()) > v.Spec.DiskBytes {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
@@ -17,7 +18,7 @@ import (
 func (c *Client) Export(ctx context.Context, q *apiv1.ExportDiskRequest, begin func(head *apiv1.ExportDiskResponse) (io.WriterAt, error)) error {
 	const forgiven = 3 // tries that had begun, and after which the client's patience is whole again
 	var begun int
-	first, err := c.GetDesktop(ctx, &apiv1.GetDesktopRequest{Name: q.GetName()})
+	same, err := c.sameDisk(ctx, q.GetName())
 	if err != nil {
 		return err
 	}
@@ -32,7 +33,7 @@ func (c *Client) Export(ctx context.Context, q *apiv1.ExportDiskRequest, begin f
 		if !stream.Receive() {
 			return cmp.Or(stream.Err(), errors.New("the node sent no disk"))
 		}
-		if _, err := c.Again(ctx, first); err != nil { // a desktop that still has the name had it when the stream began
+		if err := same(ctx, stream.Msg()); err != nil {
 			return err
 		}
 		if begun++; begun <= forgiven {
@@ -52,4 +53,22 @@ func (c *Client) Export(ctx context.Context, q *apiv1.ExportDiskRequest, begin f
 		}
 		return cmp.Or(err, stream.Err())
 	})
+}
+
+// sameDisk returns a check that each try of an export is of the disk that the first was. A snapshot is known by its content, since its desktop may be out of reach.
+func (c *Client) sameDisk(ctx context.Context, name string) (func(context.Context, *apiv1.ExportDiskResponse) error, error) {
+	if strings.Contains(name, "@") {
+		var content string
+		return func(_ context.Context, head *apiv1.ExportDiskResponse) error {
+			if content = cmp.Or(content, head.GetContent()); content != head.GetContent() {
+				return fmt.Errorf("the name %s has passed to another snapshot during the export", name)
+			}
+			return nil
+		}, nil
+	}
+	first, err := c.GetDesktop(ctx, &apiv1.GetDesktopRequest{Name: name})
+	return func(ctx context.Context, _ *apiv1.ExportDiskResponse) error {
+		_, err := c.Again(ctx, first) // a desktop that still has the name had it when the stream began
+		return err
+	}, err
 }

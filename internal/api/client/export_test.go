@@ -54,3 +54,37 @@ func TestAnExportStartsAgainOnlyOnItsOwnDesktop(t *testing.T) {
 		}
 	}
 }
+
+// A snapshotExporter knows no desktop. It breaks its first export off, and then has the later content.
+type snapshotExporter struct {
+	apiv1.UnimplementedDriftdeskServiceHandler
+	later string
+	tries atomic.Int32
+}
+
+func (e *snapshotExporter) ExportDisk(_ context.Context, _ *apiv1.ExportDiskRequest, out *connect.ServerStream[apiv1.ExportDiskResponse]) error {
+	if e.tries.Add(1) > 1 {
+		return out.Send(&apiv1.ExportDiskResponse{SizeBytes: 4096, Content: e.later})
+	}
+	if err := out.Send(&apiv1.ExportDiskResponse{SizeBytes: 4096, Content: "first"}); err != nil {
+		return err
+	}
+	return connect.NewError(connect.CodeUnavailable, errors.New("the export broke off"))
+}
+
+func TestAnExportOfASnapshotNeedsNoDesktopAndStartsAgainOnlyOnTheSameContent(t *testing.T) {
+	for later, same := range map[string]bool{"first": true, "other": false} {
+		c := apitest.NewCluster(t)
+		c.Add("a/n1", &snapshotExporter{later: later})
+		api := client.New(c.Settings)
+		t.Cleanup(api.Close)
+		err := api.Export(t.Context(), &apiv1.ExportDiskRequest{Name: "pc7@monday"}, func(*apiv1.ExportDiskResponse) (io.WriterAt, error) {
+			return io.NewOffsetWriter(nil, 0), nil
+		})
+		if same {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, "another snapshot")
+		}
+	}
+}

@@ -63,7 +63,7 @@ func About(request proto.Message) string {
 		return q.GetImage().GetName()
 	case *apiv1.ImportImageRequest:
 		return q.GetHeader().GetName()
-	case *apiv1.PushImageRequest, *apiv1.RemoveImageRequest, *apiv1.StackImageRequest:
+	case *apiv1.PushImageRequest, *apiv1.RemoveImageRequest, *apiv1.StackImageRequest, *apiv1.CloneSnapshotRequest:
 		return q.(interface{ GetName() string }).GetName()
 	case *apiv1.CopyCheckpointRequest:
 		return q.GetImage()

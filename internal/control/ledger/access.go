@@ -163,6 +163,8 @@ func (t *txn) setUser(d *Desktop, c SetUser) {
 		t.changeUser(d, c.User)
 		d.Generation = c.Generation
 		t.handOver(d)
+	} else if d.User != "" && !d.Tenant().Is(c.User, c.Generation) {
+		d.forgetUser()
 	}
 	t.setTenancy(d, c.Generation, c.Lapsed)
 	if d.Earlier, d.Intended = c.Earlier, ""; t.Version >= Version5 {
@@ -183,7 +185,7 @@ func (t *txn) setUser(d *Desktop, c SetUser) {
 
 func (t *txn) changeUser(d *Desktop, user string) {
 	if d.User != "" {
-		d.Uses, d.Bookings, d.Seat, d.Awaits = nil, nil, Seat{}, false
+		d.forgetUser()
 	}
 	was := d.Tenant()
 	if d.Access = (Access{User: user, Pin: d.Pin}); t.Version >= Version5 {

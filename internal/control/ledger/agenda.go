@@ -32,6 +32,9 @@ type Agenda struct {
 // A Seat is a use that the encoder leaves out while it is zero, which it never does with an array.
 type Seat struct{ Use travel.Use }
 
+// forgetUser takes out where one person has been and will be, as the desktop passes from them.
+func (a *Agenda) forgetUser() { a.Uses, a.Bookings, a.Seat, a.Awaits = nil, nil, Seat{}, false }
+
 // withoutAgenda takes out what a node of an earlier version would drop.
 func (h *History) withoutAgenda() {
 	h.Agenda, h.Commute.Days = Agenda{}, 0

@@ -161,3 +161,15 @@ func TestBookingsAreMadeTogetherOrNotAtAllAndEndWithTheirUser(t *testing.T) {
 	require.Empty(t, f.Desktop("ann").Bookings)
 	require.Empty(t, f.Desktop("ann").Uses)
 }
+
+func TestBookingsStayWithAPersonAndNotWithTheirName(t *testing.T) {
+	for generation, kept := range map[uint64]bool{1: true, PerPerson: false} {
+		f := goingAhead(t)
+		f.issue(0)
+		require.NoError(t, f.at(0, Book{Name: "ann", Made: []travel.Booking{travel.BookingOf("b", noon, noon.AddDate(0, 0, 1))}}))
+		f.do(connects("ann", 1, "a", 0))
+		f.do(SetUser{Name: "ann", User: f.Desktop("ann").User, Generation: generation})
+		d := f.Desktop("ann")
+		require.Equal(t, [2]bool{kept, kept}, [2]bool{len(d.Bookings) > 0, len(d.Uses) > 0})
+	}
+}

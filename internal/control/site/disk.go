@@ -96,9 +96,7 @@ func (d *desktop) syncDisk() {
 		switch {
 		case r.epoch != d.owned() && !d.mayHold(r.epoch):
 			w = nil
-		case r.epoch != d.owned() || w == nil || w.Term() != d.opened || d.writesBlocked() || !d.agent.Current() || d.cutOff() || d.stilled():
-			return
-		case d.agent.ledger.ErrIfDiskMayBeStale(d.record) != nil: // N5
+		case r.epoch != d.owned() || !d.diskAnswers():
 			return
 		}
 		d.disk.held = d.disk.held[1:]
@@ -107,6 +105,13 @@ func (d *desktop) syncDisk() {
 	if w := d.writer(); w != nil && !w.Drained() && d.departure != nil && d.departure.frozen {
 		w.Advance() // writes that wait for this node's disk may now be spilled
 	}
+}
+
+// diskAnswers reports whether the disk may be read and written now (M3, R10, N5).
+func (d *desktop) diskAnswers() bool {
+	w := d.writer()
+	return w != nil && w.Term() == d.opened && !d.writesBlocked() && d.agent.Current() && !d.cutOff() && !d.stilled() &&
+		d.agent.ledger.ErrIfDiskMayBeStale(d.record) == nil
 }
 
 // writesBlocked reports whether the disk must stay as it was at the pause (M3).

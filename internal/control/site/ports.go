@@ -63,7 +63,7 @@ func (p shelfPort) Find(name string, done func(cluster.Node, error)) { p.a.direc
 
 func (p shelfPort) Writer(name string) *replica.Writer {
 	d := p.a.desktops[name]
-	if d == nil || !p.a.Current() || !d.record.HostedBy(p.a.cfg.Self) || d.record.Attempt != nil || d.writer() == nil || d.writer().Term() != d.opened {
+	if d == nil || !d.record.HostedBy(p.a.cfg.Self) || d.record.Attempt != nil || !d.diskAnswers() {
 		return nil
 	}
 	return d.writer()

@@ -9,9 +9,18 @@ import (
 
 // Spread has the ledger list a site among a desktop's standbys, unless the desktop would then stand still (R10).
 func (a *Agent) Spread(name string, to cluster.Site, done func(error)) {
+	a.spread(ledger.Spread{Name: name, Site: to}, to, done)
+}
+
+// SpreadDisk is Spread for an off-site copy.
+func (a *Agent) SpreadDisk(name string, to cluster.Site, done func(error)) {
+	a.spread(ledger.SpreadDisk{Name: name, Site: to}, to, done)
+}
+
+func (a *Agent) spread(c ledger.Command, to cluster.Site, done func(error)) {
 	if !a.siteLeases.Sustains(to) {
 		done(fmt.Errorf("site %s gets its lease neither from site %s nor from most sites, so a copy there would pause the desktop: see 'driftdesk status'", a.site(), to))
 		return
 	}
-	a.Propose(ledger.Spread{Name: name, Site: to}, done)
+	a.Propose(c, done)
 }

@@ -1,6 +1,7 @@
 package snapshots
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -21,6 +22,17 @@ const (
 	// RollbackPatience is how long a host keeps a desktop stopped for a snapshot that it cannot get. It then leaves the disk as it was.
 	RollbackPatience = time.Minute
 )
+
+// ErrTooManyUndos refuses a rollback whose undo there is no place for.
+var ErrTooManyUndos = fmt.Errorf("keeps the disks from before %d rollbacks, which is the most: first delete an undo snapshot that is not needed", MostUndos)
+
+// ErrIfNoUndo says why the desktop's user, or else an operator, may begin no rollback now.
+func (c *Catalog) ErrIfNoUndo(d *ledger.Desktop, byUser bool) error {
+	if !d.RollingBack() && c.count(Undo, byUser, d) >= MostUndos {
+		return fmt.Errorf("desktop %s %w", d.Name, ErrTooManyUndos)
+	}
+	return nil
+}
 
 // A rollback is one writer's part in the one that the ledger has. Each stage can be done again, so any later host carries on.
 type rollback struct {

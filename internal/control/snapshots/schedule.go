@@ -15,7 +15,8 @@ const (
 	// MostNamed is how many named snapshots a desktop may have from its user, and how many from operators.
 	MostNamed = 32
 
-	keptUndos = 8 // likewise
+	// MostUndos is the same for those that rollbacks keep. None is dropped to make room, since each may be the only copy of some work.
+	MostUndos = 32
 )
 
 // A Schedule says which snapshots are taken unasked, and for how long they are kept. The zero one takes none and thins none.
@@ -82,15 +83,13 @@ func (s Schedule) Tiers(desktopID string, all []Snapshot) map[ID]Tier {
 
 // Spent returns the snapshots whose time is up. As for any copy, only an ancestor may go (R8): of the present disk, or of a stray that stays.
 func (s Schedule) Spent(desktopID string, all []Snapshot, of ledger.Lineage) (spent []ID) {
-	tiers, undos, strays := s.Tiers(desktopID, all), map[bool]int{}, map[lineage.ID]bool{}
+	tiers, strays := s.Tiers(desktopID, all), map[lineage.ID]bool{}
 	for _, snap := range all {
-		if snap.Kind == Undo {
-			undos[snap.By.User]++
-		}
 		switch {
-		case snap.Kind != Named && snap.Stray(of) && !strays[snap.Branch]:
-			strays[snap.Branch] = snap.Kind == Scheduled // a user may delete any other
-		case snap.Kind == Scheduled && tiers[snap.ID] == 0, snap.Kind == Undo && undos[snap.By.User] > keptUndos:
+		case snap.Kind != Scheduled:
+		case snap.Stray(of) && !strays[snap.Branch]:
+			strays[snap.Branch] = true
+		case tiers[snap.ID] == 0:
 			spent = append(spent, snap.ID)
 		}
 	}

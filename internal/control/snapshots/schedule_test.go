@@ -92,7 +92,7 @@ func TestAUsersSnapshotsCrowdOutNoOthers(t *testing.T) {
 		p.add(Snapshot{Kind: Undo, At: now, By: ledger.Actor{User: true}})
 	}
 	p.add(Snapshot{Kind: Named, At: now, By: ledger.Actor{User: true}})
-	require.Equal(t, others, p.all[keptUndos+1:])
+	require.Equal(t, others, p.all[50+1:])
 
 	var order []string
 	tiers := usual.Tiers("d", p.all)
@@ -116,4 +116,22 @@ func TestNoScheduleThinsNothing(t *testing.T) {
 	var p past
 	p.hours(monday, 60*24)
 	assert.Empty(t, Schedule{}.Spent("d", p.all, nil))
+}
+
+func TestARollbackIsRefusedRatherThanDropAnUndo(t *testing.T) {
+	var p past
+	sam := &ledger.Desktop{Name: "d"}
+	sam.User = "sam"
+	undo := Snapshot{Kind: Undo, At: monday, User: "sam", By: ledger.Actor{User: true}}
+	for range MostUndos {
+		require.NoError(t, (&Catalog{Snapshots: p.all}).ErrIfNoUndo(sam, true))
+		p.add(undo)
+	}
+	p.hours(monday, 60*24)
+	require.True(t, p.has(1), "only the first has the user's latest work")
+	full := &Catalog{Snapshots: p.all}
+	require.ErrorIs(t, full.ErrIfNoUndo(sam, true), ErrTooManyUndos)
+	require.NoError(t, full.ErrIfNoUndo(sam, false), "a user's rollbacks hold up no operator's")
+	sam.Generation = ledger.PerPerson
+	require.NoError(t, full.ErrIfNoUndo(sam, true), "nor a namesake's")
 }

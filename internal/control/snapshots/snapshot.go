@@ -53,6 +53,13 @@ type Snapshot struct {
 	// Branch and Position are its place in the disk's lineage.
 	Branch   lineage.ID     `cbor:"10,keyasint"`
 	Position store.Position `cbor:"11,keyasint"`
+
+	Generation uint64 `cbor:"12,keyasint,omitempty"` // of User
+}
+
+// IsOf reports whether the snapshot is from the time of the desktop's present user, and not of another person who had that name.
+func (s Snapshot) IsOf(d *ledger.Desktop) bool {
+	return ledger.Tenant{User: s.User, Generation: s.Generation}.Is(d.User, d.Generation)
 }
 
 // NewestFirst is the order of every list of snapshots.

@@ -53,16 +53,13 @@ func (s *Shelf) Take(name string, snap Snapshot, done func(error)) {
 		done(err)
 	}
 	c.list(func(found *Catalog) {
-		snap.Kind, snap.User = Named, c.record().User
-		alike := slices.DeleteFunc(slices.Clone(found.Snapshots), func(other Snapshot) bool {
-			return other.Kind != Named || other.By.User != snap.By.User || snap.By.User && other.User != snap.User
-		})
+		snap.Kind = Named
 		switch _, taken := found.Find(snap.ID); {
 		case taken || slices.Contains(found.deleted, snap.ID):
 			end(nil)
 		case slices.ContainsFunc(found.Snapshots, func(other Snapshot) bool { return other.Name == snap.Name }):
 			end(fmt.Errorf("desktop %s %w", name, ErrNameTaken))
-		case len(alike) >= MostNamed:
+		case found.count(Named, snap.By.User, c.record()) >= MostNamed:
 			end(fmt.Errorf("desktop %s %w", name, ErrTooMany))
 		case s.space.cramped():
 			end(fmt.Errorf("node %s %w", s.node.Self.Node, ErrNoRoom))
@@ -71,6 +68,16 @@ func (s *Shelf) Take(name string, snap Snapshot, done func(error)) {
 			c.take(snap, end)
 		}
 	})
+}
+
+// count returns how many snapshots of a kind are from a desktop's present user, or else from operators.
+func (c *Catalog) count(kind Kind, byUser bool, d *ledger.Desktop) (count int) {
+	for _, s := range c.Snapshots {
+		if s.Kind == kind && s.By.User == byUser && (!byUser || s.IsOf(d)) {
+			count++
+		}
+	}
+	return count
 }
 
 // Checkpointing says that the disk of a desktop which this node hosts has just been read for a checkpoint at another site.
@@ -142,7 +149,7 @@ func (c *curator) lacks(found *Catalog, slot int64) bool {
 	}
 	last, r := found.Snapshots[i], c.cfg.Folders.Replica(c.Name)
 	taken, _ := c.cfg.Schedule.slot(c.ID, last.At)
-	return taken != slot && (r == nil || !r.Holds(last.Root) || last.User != c.record().User)
+	return taken != slot && (r == nil || !r.Holds(last.Root) || !last.IsOf(c.record()))
 }
 
 // A take holds up no write. It views the store once that has all that was acknowledged before it began,
@@ -194,6 +201,7 @@ func (t *take) look() {
 func (t *take) keep() {
 	rec, a, snap := t.record(), t.newAlbum(t.Desktop), t.snap
 	snap.User, snap.Serial, snap.Root, snap.DiskBytes = rec.User, snap.At.Unix(), t.view.Tree.Root(), rec.Spec.DiskBytes
+	snap.Generation = rec.Generation
 	snap.Branch, snap.Position = rec.Lineage.Tip(), rec.Reached(t.view.Stamp.Position)
 	if len(t.catalog.Snapshots) > 0 {
 		snap.Serial = max(snap.Serial, t.catalog.Snapshots[0].Serial+1)

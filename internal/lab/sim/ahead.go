@@ -36,7 +36,7 @@ func (d *desktop) sendCheckpoint(to cluster.Site, diskOnly bool) {
 		case rec.Held || rec.RollingBack() || !rec.Started:
 		case diskOnly && rec.Attempt != nil, !diskOnly && (rec.Pending() != nil || rec.Deletion != nil):
 		case !slices.Contains(rec.Standbys, to) && diskOnly:
-			host.agent.Propose(ledger.SpreadDisk{Name: d.name, Site: to}, nil)
+			host.agent.SpreadDisk(d.name, to, func(error) {})
 		case !slices.Contains(rec.Standbys, to):
 			host.agent.Spread(d.name, to, func(error) {})
 		case host.covering[way] != nil:

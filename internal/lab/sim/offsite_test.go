@@ -76,3 +76,28 @@ func TestAnOffsiteCopyInAStormIsAsYoungAsItsLedgerSays(t *testing.T) {
 		s.comesBack()
 	})
 }
+
+func TestAnOffsiteCopyPausesNothingInACut(t *testing.T) {
+	for _, sites := range []int{2, 3} {
+		playOn(t, weekly(sites), *plays, func(s stage) {
+			s.renews()
+			cut := s.cut("a", "", bothWays)
+			s.skips(6 * day)
+			s.keepsWriting(soon)
+			cut.heal()
+			s.dropsStandbys()
+		})
+	}
+}
+
+func TestNoOffsiteCopyIsBegunThatWouldPauseItsDesktop(t *testing.T) {
+	playOn(t, leasing(2), *plays, func(s stage) {
+		cut := s.cut("a", "", bothWays)
+		s.run(2 * shortSiteLease)
+		s.d.copyDisk("b")
+		s.run(soon)
+		require.Empty(s, s.d.record.Standbys)
+		s.keepsWriting(soon)
+		cut.heal()
+	})
+}

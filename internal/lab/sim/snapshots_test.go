@@ -487,3 +487,27 @@ func TestARollbackKeepsTheLinkBusyWhileItWaitsForAPart(t *testing.T) {
 		require.Greater(s, most, 1)
 	})
 }
+
+func TestASiteWhoseLeaseHasRunOutNeitherTakesASnapshotNorRollsBack(t *testing.T) {
+	cfg := leasing(3)
+	cfg.schedule = realDays
+	playOn(t, cfg, *plays, func(s stage) {
+		s.net.listen(s.noteMoment)
+		s.watchSnapshots(map[copyOf]bool{})
+		first := s.snapshot()
+		s.keepsWriting(time.Second)
+		s.renews()
+		s.stormy = true
+		s.cut("a", "", bothWays)
+		s.run(2 * shortSiteLease)
+		var refusal error
+		s.d.askForSnapshot(func(err error) { refusal = err })
+		s.run(2 * soon)
+		require.ErrorIs(s, refusal, snapshots.ErrUnsteady)
+		s.d.rollBack(first)
+		s.run(2 * soon)
+		require.Equal(s, ledger.Saving, s.d.record.Rollback.Stage)
+		s.hasRolledBack()
+		s.dropsStandbys()
+	})
+}

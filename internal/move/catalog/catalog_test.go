@@ -185,11 +185,22 @@ func TestDamageCostsOnlyBytes(t *testing.T) {
 	}
 }
 
+func TestALookupInASketchNeedsNoDisk(t *testing.T) {
+	patch := noise(0, patchPages)
+	sender, receiver, name := bothList(t, DefaultBudget, patch)
+	before := sender.sendsTo(receiver).share(t, patch[7:])
+	require.Less(t, before, 0.5)
+	require.NoError(t, os.Truncate(sketchPath(sender.cfg.Dir, name), 0))
+	require.InDelta(t, before, sender.sendsTo(receiver).share(t, patch[7:]), 0.001)
+}
+
 func TestADamagedSketchCostsOnlyBytes(t *testing.T) {
 	patch := noise(0, patchPages)
 	sender, receiver, name := bothList(t, DefaultBudget, patch)
 	for _, file := range [][]byte{noise(1, bucketsOf(patchPages))[:bucketsOf(patchPages)*bucketSize], nil} {
 		require.NoError(t, os.WriteFile(sketchPath(sender.cfg.Dir, name), file, 0o600))
+		sender.sketches.Delete(name) // as at a restart
+		require.Equal(t, file == nil, sender.loadSketch((*sender.entries.Load())[0]) != nil)
 		require.Greater(t, sender.sendsTo(receiver).share(t, patch[7:]), 0.9)
 		require.Less(t, sender.sendsTo(receiver).share(t, patch), 0.01)
 	}

@@ -4,12 +4,10 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"math/bits"
 	"os"
-	"runtime"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/page"
@@ -47,7 +45,7 @@ var (
 
 // A sketch says where in a layer some content may be, at any offset. Nothing in it is trusted.
 type sketch struct {
-	table []byte // mapped
+	table []byte // its layer's share of the file
 }
 
 func bucketsOf(blocks int) int { return min(blocks*wholeTable/keptPart+1, mostBuckets) }
@@ -107,8 +105,8 @@ func draw(ctx context.Context, file *layer.File) ([]byte, error) {
 	return table, nil
 }
 
-// openSketch reads nothing. The garbage collector releases the mapping.
-func openSketch(path string, blocks int) (*sketch, error) {
+// readSketch reads the first buckets of a sketch into RAM. A mapping would let a hung disk stop the whole daemon.
+func readSketch(path string, blocks, buckets int) (*sketch, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -118,36 +116,26 @@ func openSketch(path string, blocks int) (*sketch, error) {
 	if info, err := file.Stat(); err != nil || info.Size() != int64(size) {
 		return nil, fmt.Errorf("%s is not a sketch of %d bytes", path, size)
 	}
-	table, err := unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ, unix.MAP_SHARED)
-	if err != nil {
-		return nil, fmt.Errorf("map %s: %w", path, err)
+	table := make([]byte, buckets*bucketSize)
+	if _, err := io.ReadFull(file, table); err != nil {
+		return nil, fmt.Errorf("read %s: %w", path, err)
 	}
-	s := &sketch{table}
-	runtime.AddCleanup(s, func(m []byte) { _ = unix.Munmap(m) }, table)
-	return s, nil
+	return &sketch{table}, nil
 }
 
-// hints appends the blocks of the layer that may have the anchors. A nil sketch has none, nor has one that is truncated or unreadable.
-func (s *sketch) hints(before []codec.Hint, e *entry, anchors codec.Anchors) (hints []codec.Hint) {
-	if hints = before; s == nil {
+// hints appends the blocks of the layer that may have the anchors. A nil sketch has none.
+func (s *sketch) hints(hints []codec.Hint, e *entry, anchors codec.Anchors) []codec.Hint {
+	if s == nil {
 		return hints
 	}
-	_ = layer.Guard(func() error {
-		for _, a := range anchors {
-			if cell := cellOf(s.table[:e.share*bucketSize], e.file.Blocks(), a.Hash); cell != nil && le.Uint32(cell[4:]) != 0 {
-				hints = append(hints, codec.Hint{At: a.At, From: codec.Ref{Source: e.source, Number: page.Number(le.Uint32(cell[4:]) - 1)}})
-			}
+	for _, a := range anchors {
+		if cell := cellOf(s.table, e.file.Blocks(), a.Hash); cell != nil && le.Uint32(cell[4:]) != 0 {
+			hints = append(hints, codec.Hint{At: a.At, From: codec.Ref{Source: e.source, Number: page.Number(le.Uint32(cell[4:]) - 1)}})
 		}
-		return nil
-	})
-	runtime.KeepAlive(s)
+	}
 	return hints
 }
 
-func (s *sketch) deflated() (has bool) {
-	if s != nil {
-		_ = layer.Guard(func() error { has = le.Uint64(s.table) == hasDeflated; return nil })
-		runtime.KeepAlive(s)
-	}
-	return has
+func (s *sketch) deflated() bool {
+	return s != nil && len(s.table) > 0 && le.Uint64(s.table) == hasDeflated
 }

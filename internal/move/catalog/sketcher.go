@@ -51,12 +51,12 @@ func (c *Catalog) sketchOf(name page.Hash) *sketch {
 }
 
 func (c *Catalog) loadSketch(e entry) error {
-	if c.sketchOf(e.name) != nil {
+	if s := c.sketchOf(e.name); s != nil && len(s.table) == e.share*bucketSize {
 		return nil
 	}
-	s, err := openSketch(sketchPath(c.cfg.Dir, e.name), e.file.Blocks())
+	s, err := readSketch(sketchPath(c.cfg.Dir, e.name), e.file.Blocks(), e.share)
 	for i := 0; i < len(c.cfg.Shared) && err != nil; i++ {
-		s, err = openSketch(sketchPath(c.cfg.Shared[i], e.name), e.file.Blocks())
+		s, err = readSketch(sketchPath(c.cfg.Shared[i], e.name), e.file.Blocks(), e.share)
 	}
 	if err == nil {
 		c.sketches.Store(e.name, s)

@@ -208,10 +208,11 @@ func (t *transfer) announce(ctx context.Context) error {
 	if site == cfg.Self.Site() || slices.Contains(cfg.Site.Record(name).Standbys, site) {
 		return nil
 	}
+	spread := cfg.Site.Agent.Spread
 	if t.sender.to.diskOnly {
-		return cfg.Site.Apply(ctx, ledger.SpreadDisk{Name: name, Site: site})
+		spread = cfg.Site.Agent.SpreadDisk
 	}
-	return cfg.Site.Wait(ctx, func(done func(error)) { cfg.Site.Agent.Spread(name, site, done) })
+	return cfg.Site.Wait(ctx, func(done func(error)) { spread(name, site, done) })
 }
 
 // want tells the schedulers what the transfer needs, besides what is already encoded.
