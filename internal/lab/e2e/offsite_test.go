@@ -102,9 +102,9 @@ func (w *world) loseBusyNorth(desktops int) map[string]*apiv1.Recoveries_Recover
 	writing.Wait()
 
 	ordered := time.Now()
-	w.must("site", "declare-lost", "north", "--yes")
+	w.must("site", "declare-lost", "north", "--switched-off", "--yes", "--any-plan")
 	declared, recovered := time.Now(), map[string]*apiv1.Recoveries_Recovery{}
-	for _, r := range decode(w.on(desk), new(apiv1.Recoveries), "desktop", "recover", "--yes").GetRecoveries() {
+	for _, r := range decode(w.on(desk), new(apiv1.Recoveries), "desktop", "recover", "--yes", "--any-plan").GetRecoveries() {
 		recovered[r.GetLost().GetName()] = r
 	}
 	t.Logf("declaring the loss took %v, and recovering %d desktops %v", declared.Sub(ordered), len(recovered), time.Since(declared))

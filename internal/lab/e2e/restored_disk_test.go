@@ -26,5 +26,5 @@ func TestAnOpenDiskOutlivesAPowerCutAndEndsAtARestoreInPlace(t *testing.T) {
 	open.scribble()
 
 	copyOffline(".backup", ".img")
-	require.ErrorContains(t, open.device.WriteAt(w.soon(), []byte("onto an older disk"), 0), "has been restored or recovered")
+	require.ErrorContains(t, open.device.WriteAt(w.soon(), []byte("onto an older disk"), 0), "has been restored, recovered or rolled back")
 }

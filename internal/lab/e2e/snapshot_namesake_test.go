@@ -1,4 +1,4 @@
-//go:build external
+//go:build long || external
 
 package e2e
 

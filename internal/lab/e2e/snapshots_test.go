@@ -191,11 +191,11 @@ func TestSnapshots(t *testing.T) {
 			require.NoError(w.t, err)
 		}
 		m.readsAs("s0", disks[0])
-		w.must("site", "declare-lost", "north", "--yes")
+		w.must("site", "declare-lost", "north", "--switched-off", "--yes", "--any-plan")
 		require.Regexp(w.t, `s1 .* south.*\ss0 .* south`, w.must("snapshot", "list", "eve"))
 		w.must("snapshot", "clone", "eve", "s0", "fay")
 		w.desktop("fay").open(disks[0]).compare()
-		w.must("desktop", "recover", "eve", "--yes")
+		w.must("desktop", "recover", "eve", "--yes", "--any-plan")
 		m.rollBack(w.on(desk), "s1", disks[1])
 	})
 }

@@ -116,18 +116,11 @@ func everyProcedureRefuses(w *world) {
 			}()
 		}
 	}
-	listed := false
 	for range 2 * service.Methods().Len() {
 		answer := <-answers
-		if answer[0] == "ListOwnDesktops" && strings.Contains(answer[1], `"anns"`) && !listed { // and so not for the invented token too
-			listed = true
-			require.NotContains(w.t, answer[1], "bob")
-			continue
-		}
 		require.Contains(w.t, answer[1], `"permission_denied"`, answer[0])
 		require.NotRegexp(w.t, "north|south|west", answer[1], answer[0])
 	}
-	require.True(w.t, listed)
 }
 
 func limitsTravel(w *world) {

@@ -199,6 +199,7 @@ func TestHistorySurvivesTheLossOfEitherSite(t *testing.T) {
 			}
 			judge()
 			s.loseSite(lost)
+			s.writeOffNodes(slices.DeleteFunc(s.site(lost), func(n *node) bool { return !n.on })...) // or an order could go to its copy, which stands still
 			s.rest()
 			s.rollsBack(first)
 		})
