@@ -6837,10 +6837,6 @@ components:
           type: boolean
           title: erase
           description: As in RemoveImageRequest.
-        lend:
-          type: boolean
-          title: lend
-          description: Only tells the site that the image is being pushed from there. One of protocol version 3 takes this for a push.
         seen:
           type: string
           title: seen

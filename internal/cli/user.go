@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -17,7 +18,7 @@ import (
 
 func newUserCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "user", Short: "Remove users"}
-	cmd.AddCommand(newUserRemoveCommand())
+	cmd.AddCommand(newUserRemoveCommand(), newUserBulkRemoveCommand())
 	return cmd
 }
 
@@ -32,37 +33,40 @@ If a site does not answer, the command ends with code 4. The tokens end there as
 		Args:    takes("USER"),
 	}
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
-		ctx, out, user := cmd.Context(), cmd.OutOrStdout(), args[0]
-		revoked, err := recordRemoval(ctx, api, user)
-		if err != nil {
-			return err
-		}
-		printRevoked(out, revoked.GetTokens())
-		list, err := api.ListDesktops(ctx, &apiv1.ListDesktopsRequest{User: user, WithDeleted: true})
-		if err != nil {
-			return err
-		}
-		var failure error
-		for _, d := range list.GetDesktops() {
-			answer, err := api.AssignDesktop(ctx, &apiv1.AssignDesktopRequest{Name: d.GetName(), Nobody: true, Seen: d.GetRevision()})
-			if failure = cmp.Or(failure, err); err == nil {
-				printUser(out, answer.GetDesktop())
-			}
-		}
-		silent := slices.Concat(revoked.GetUnreachableSites(), list.GetUnreachableSites())
-		if missed := unheardRevocation("recorded", slices.Compact(slices.Sorted(slices.Values(silent))), "user remove "+user); missed != nil {
-			return errors.Join(failure, fmt.Errorf("%w; once every site answers, repeat the command for its desktops", missed))
-		} else if failure != nil {
-			return failure
-		}
-		if !revoked.GetRemoved() {
-			if err := errIfAnyIsLost(ctx, api, user); err != nil {
-				return err
-			}
-		}
-		show.Line(out, "user %s is removed", user)
-		return nil
+		return removeUser(cmd.Context(), api, cmd.OutOrStdout(), args[0])
 	})
+}
+
+func removeUser(ctx context.Context, api *client.Client, out io.Writer, user string) error {
+	revoked, err := recordRemoval(ctx, api, user)
+	if err != nil {
+		return err
+	}
+	printRevoked(out, revoked.GetTokens())
+	list, err := api.ListDesktops(ctx, &apiv1.ListDesktopsRequest{User: user, WithDeleted: true})
+	if err != nil {
+		return err
+	}
+	var failure error
+	for _, d := range list.GetDesktops() {
+		answer, err := api.AssignDesktop(ctx, &apiv1.AssignDesktopRequest{Name: d.GetName(), Nobody: true, Seen: d.GetRevision()})
+		if failure = cmp.Or(failure, err); err == nil {
+			printUser(out, answer.GetDesktop())
+		}
+	}
+	silent := slices.Concat(revoked.GetUnreachableSites(), list.GetUnreachableSites())
+	if missed := unheardRevocation("recorded", slices.Compact(slices.Sorted(slices.Values(silent))), "user remove "+user); missed != nil {
+		return errors.Join(failure, fmt.Errorf("%w; once every site answers, repeat the command for its desktops", missed))
+	} else if failure != nil {
+		return failure
+	}
+	if !revoked.GetRemoved() {
+		if err := errIfAnyIsLost(ctx, api, user); err != nil {
+			return err
+		}
+	}
+	show.Line(out, "user %s is removed", user)
+	return nil
 }
 
 // recordRemoval gives its order afresh if it was held up, since the operator is still waiting for it.

@@ -8157,9 +8157,7 @@ type RecordImageRequest struct {
 	// Takes the name away from the image's site, in place of pushing the image there.
 	Remove bool `protobuf:"varint,2,opt,name=remove,proto3" json:"remove,omitempty"`
 	// As in RemoveImageRequest.
-	Erase bool `protobuf:"varint,3,opt,name=erase,proto3" json:"erase,omitempty"`
-	// Only tells the site that the image is being pushed from there. One of protocol version 3 takes this for a push.
-	Lend          bool   `protobuf:"varint,4,opt,name=lend,proto3" json:"lend,omitempty"`
+	Erase         bool   `protobuf:"varint,3,opt,name=erase,proto3" json:"erase,omitempty"`
 	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -8212,13 +8210,6 @@ func (x *RecordImageRequest) GetRemove() bool {
 func (x *RecordImageRequest) GetErase() bool {
 	if x != nil {
 		return x.Erase
-	}
-	return false
-}
-
-func (x *RecordImageRequest) GetLend() bool {
-	if x != nil {
-		return x.Lend
 	}
 	return false
 }
@@ -18121,12 +18112,11 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x05image\x18\x01 \x01(\v2\x13.driftdesk.v1.ImageR\x05image\x12-\n" +
 	"\aremoved\x18\x02 \x01(\v2\x13.driftdesk.v1.ImageR\aremoved\x12&\n" +
 	"\x0eprivate_layers\x18\xd4\x02 \x03(\tR\rprivateLayers\x12$\n" +
-	"\rpublic_layers\x18\xd5\x02 \x03(\tR\fpublicLayers\"\x95\x01\n" +
+	"\rpublic_layers\x18\xd5\x02 \x03(\tR\fpublicLayers\"\x81\x01\n" +
 	"\x12RecordImageRequest\x12)\n" +
 	"\x05image\x18\x01 \x01(\v2\x13.driftdesk.v1.ImageR\x05image\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\bR\x06remove\x12\x14\n" +
 	"\x05erase\x18\x03 \x01(\bR\x05erase\x12\x12\n" +
-	"\x04lend\x18\x04 \x01(\bR\x04lend\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"\x15\n" +
 	"\x13RecordImageResponse\"\x9f\x01\n" +
 	"\n" +

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -28,41 +27,6 @@ func (c NameImage) apply(t *txn) error {
 	}
 	t.Images[c.Name] = c.Image
 	return nil
-}
-
-// Lend records that other sites are about to be told to fetch an image that this one has.
-type Lend struct{ Layers []page.Hash }
-
-func (Lend) needs() int { return Version6 }
-
-func (c Lend) apply(t *txn) error {
-	if len(c.Layers) == 0 {
-		return errors.New("an image has at least one layer")
-	}
-	t.lend(c.Layers)
-	return nil
-}
-
-func (t *txn) lend(layers []page.Hash) {
-	for _, layer := range layers {
-		if !slices.Contains(t.LentLayers, layer) {
-			t.LentLayers = append(t.LentLayers, layer)
-		}
-	}
-}
-
-// lendAll follows the upgrade from a version that recorded no pushes.
-func (t *txn) lendAll() {
-	layers, _ := t.Rollout()
-	for _, w := range t.Withdrawals {
-		layers = append(layers, w.Image.Layers...)
-	}
-	t.lend(layers)
-}
-
-// Lent reports whether a site that does not answer may be counting on this one for the layer.
-func (s *State) Lent(layer page.Hash) bool {
-	return s.Version < Version6 || slices.Contains(s.LentLayers, layer)
 }
 
 // ForgetImage takes a name away, and ends the image's rollout at this site. Desktops that exist keep their layers.

@@ -96,7 +96,6 @@ type State struct {
 
 	Erasures map[string]Erasure `cbor:",omitempty"` // whose slices are replaced, never changed
 
-	LentLayers   []page.Hash `cbor:",omitempty"` // that have been pushed from this site
 	ErasedLayers []page.Hash `cbor:",omitempty"` // the latest private ones, which a restored data folder may bring back
 
 	ReplacedLayers []page.Hash `cbor:",omitempty"` // the latest of images that were replaced, which only collection removes

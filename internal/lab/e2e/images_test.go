@@ -265,12 +265,7 @@ func TestLayersAreCollectedOnlyWhenNothingNeedsThem(t *testing.T) {
 	})
 	w.each("a silent site", func(w *world) {
 		layer := w.imports(north, "doubtful", noise(mib/16))
-		w.must("image", "push", "doubtful", "--site", "south")
-		w.heldAt(layer, north, south)
-		w.must("image", "rm", "doubtful", "--site", "south")
-		w.heldAt(layer, north)
 		wake := w.hit(w.KillDaemon, w.Nodes(south)...)
-		w.collects(north) // one that was never pushed
 		w.must("image", "rm", "doubtful", "--site", "north")
 		w.eventually(func(c *assert.CollectT) { assert.Regexp(c, "keeping unused layers.* site=south", w.log("north/1")) })
 		w.heldAt(layer, north)

@@ -10,8 +10,8 @@ import (
 )
 
 func TestARestoredSiteGivesUpTheStandbyOfADeletedDesktop(t *testing.T) {
-	playOn(t, config{sites: []int{3, 3}, failoverAfter: shortFailover, keepStandbys: true}, *plays, func(s stage) {
-		s.tour("b", "a")
+	playOn(t, config{sites: []int{3, 3, 3}, failoverAfter: shortFailover, keepStandbys: true}, *plays, func(s stage) {
+		s.tour("b", "c", "a") // so that the off-site copy is at c
 		s.run(soon)
 		require.Len(s, s.copies("b"), 3)
 		backups := s.backups()
@@ -19,6 +19,29 @@ func TestARestoredSiteGivesUpTheStandbyOfADeletedDesktop(t *testing.T) {
 		s.until("the standby has gone", soon, func() bool { return len(s.copies("b")) == 0 })
 		s.run(soon)
 		s.powerCut("b", func(n *node) { n.fs = backups[n] })
+		s.run(4 * soon)
+		require.Empty(s, s.copies("b"))
+		s.d.erase()
+	})
+}
+
+func TestARestoredSiteKeepsOnlyTheOffsiteDiskOfADeletedDesktopAndOnlyUntilItsErasure(t *testing.T) {
+	playOn(t, config{sites: []int{3, 3}, failoverAfter: shortFailover, keepStandbys: true}, *plays, func(s stage) {
+		s.tour("b", "a")
+		s.run(soon)
+		first, second := s.backups(), s.backups()
+		require.NoError(s, s.wait(s.d.trash(week)))
+		s.until("the memory has gone", soon, func() bool { return s.record("b/1").DiskOnly })
+		s.run(soon)
+		s.powerCut("b", func(n *node) { n.fs = first[n] })
+		s.run(4 * soon)
+		require.Len(s, s.copies("b"), 3)
+		require.True(s, s.record("b/1").DiskOnly)
+
+		require.NoError(s, s.wait(s.d.erase()))
+		s.until("the disk has gone", soon, func() bool { return len(s.copies("b")) == 0 })
+		s.run(soon)
+		s.powerCut("b", func(n *node) { n.fs = second[n] })
 		s.run(4 * soon)
 		require.Empty(s, s.copies("b"))
 	})
