@@ -15,6 +15,9 @@ import (
 
 const maxRoll = 128 // sightings in one message
 
+// While more sites than this are awaited, each is asked less often, so that a node's repeats have a bound.
+const fewSites = 8
+
 // answersWithin is how long a review waits for more answers, before the witnesses' word will do.
 // The others may know of a revocation or a checkpoint that no witness has heard of.
 const answersWithin = 2 * time.Second
@@ -99,7 +102,7 @@ func (m *nameSync) repeat() {
 			port.ProposeOnce(m.node, ledger.Corroborate{}, nil)
 		}
 	}
-	m.alarm.In(port.BackOff(m.node.Now().Sub(m.began)))
+	m.alarm.In(max(port.BackOff(m.node.Now().Sub(m.began)), port.Repeat*time.Duration(len(m.node.State().Directory.Awaited))/fewSites))
 }
 
 func (m *nameSync) ask(site cluster.Site) {
