@@ -91,6 +91,11 @@ func TestABackupThatIsRefusedLeavesTheFolderEmpty(t *testing.T) {
 	for length := 0; length < len(archive); length += 256 {
 		refuses(nodes[0], archive[:length], "damaged")
 	}
+	// A copy that is interrupted after it has set its file's size ends in zeros, which between two entries look like the end.
+	for _, name := range []string{"owner", witnessFile} {
+		start := bytes.Index(archive, []byte(name+"\x00"))
+		refuses(nodes[0], append(archive[:start:start], make([]byte, len(archive)-start)...), "damaged")
+	}
 }
 
 func TestASnapshotIsAnnouncedInPlace(t *testing.T) {

@@ -24,13 +24,25 @@ func Unpack(ctx context.Context, r io.Reader, dir string) error {
 		case errors.Is(err, io.EOF) && tape.ranOut: // the reader takes a cut between two entries for the end
 			return io.ErrUnexpectedEOF
 		case errors.Is(err, io.EOF):
-			return nil
+			return errIfMore(tape)
 		case err != nil:
 			return err
 		}
 		if err := extract(root, header, archive); err != nil {
 			return fmt.Errorf("%.200q: %w", header.Name, err)
 		}
+	}
+}
+
+// errIfMore refuses bytes after the end, which Archive never writes. The reader takes any zeros for the end, such as those of an interrupted copy.
+func errIfMore(r io.Reader) error {
+	switch _, err := io.ReadFull(r, make([]byte, 1)); {
+	case err == nil:
+		return errors.New("it goes on after an end mark, so zeros may have replaced a part of it")
+	case errors.Is(err, io.EOF):
+		return nil
+	default:
+		return err
 	}
 }
 
