@@ -141,10 +141,34 @@ const maxRecounts = 3
 
 // latest sorts desktops by name, and keeps the highest epoch of each.
 func latest(desktops []*apiv1.Desktop) []*apiv1.Desktop {
+	desktops = withoutHeldTwins(desktops, func(*apiv1.Desktop) bool { return false })
 	slices.SortStableFunc(desktops, func(a, b *apiv1.Desktop) int {
 		return cmp.Or(cmp.Compare(a.GetName(), b.GetName()), cmp.Compare(b.GetEpoch(), a.GetEpoch()))
 	})
 	return slices.CompactFunc(desktops, func(a, b *apiv1.Desktop) bool { return a.GetName() == b.GetName() })
+}
+
+type listed interface {
+	GetName() string
+	GetSite() string
+	GetHeldForTwin() bool
+}
+
+// withoutHeldTwins drops each held copy whose usable twin is listed by its own site. The held one often has the higher epoch.
+func withoutHeldTwins[D listed](desktops []D, hearsay func(D) bool) []D {
+	if !slices.ContainsFunc(desktops, D.GetHeldForTwin) {
+		return desktops
+	}
+	usableAt := map[string]string{}
+	for _, d := range desktops {
+		if !d.GetHeldForTwin() && !hearsay(d) {
+			usableAt[d.GetName()] = d.GetSite()
+		}
+	}
+	return slices.DeleteFunc(desktops, func(d D) bool {
+		site, ok := usableAt[d.GetName()]
+		return d.GetHeldForTwin() && ok && site != d.GetSite()
+	})
 }
 
 func matcher(q *apiv1.ListDesktopsRequest) func(wanted, name string) bool {

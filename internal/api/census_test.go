@@ -66,3 +66,18 @@ func TestAListDoesNotSayThatADesktopRunsWhileItsLedgerRecordsNothing(t *testing.
 	v.Started = true
 	require.Equal(t, apiv1.DesktopState_DESKTOP_STATE_UNKNOWN, v.state())
 }
+
+func TestListsShowTheTwinThatCanBeUsed(t *testing.T) {
+	usable, held := &apiv1.Desktop{Name: "ann", Site: "a", Epoch: 3}, &apiv1.Desktop{Name: "ann", Site: "b", Epoch: 4, HeldForTwin: true}
+	require.Equal(t, []*apiv1.Desktop{usable}, latest([]*apiv1.Desktop{held, usable}))
+	require.Equal(t, []*apiv1.Desktop{held}, latest([]*apiv1.Desktop{held, {Name: "ann", Site: "b", Epoch: 3}}), "an earlier round's account is no twin")
+
+	shown := func(other *apiv1.DesktopSummary) string {
+		rows := []*apiv1.DesktopSummary{{Name: "ann", Site: "b", Epoch: 4, HeldForTwin: true}, other}
+		page := mergePages([]*apiv1.SearchDesktopsResponse{{Desktops: rows}}, 10)
+		require.Len(t, page.GetDesktops(), 1)
+		return page.GetDesktops()[0].GetSite()
+	}
+	require.Equal(t, "a", shown(&apiv1.DesktopSummary{Name: "ann", Site: "a", Epoch: 3}))
+	require.Equal(t, "b", shown(&apiv1.DesktopSummary{Name: "ann", Site: "a", Epoch: 3, Hearsay: true}))
+}

@@ -74,7 +74,7 @@ func (v view) describe(p send.Progress) *apiv1.Desktop {
 		MemoryBytes: uint64(v.Spec.MemoryBytes), DiskBytes: uint64(v.Spec.DiskBytes), Image: v.Spec.Image, Layers: texts(v.Spec.Layers), Guest: v.Spec.Guest,
 		User: v.User, HomeSite: string(v.Commute.Home), WorkSite: string(v.Commute.Work),
 		LeavesHome: describeTimeOfDay(v.Commute.LeavesHome), LeavesWork: describeTimeOfDay(v.Commute.LeavesWork), Deletion: describeDeletion(v.Deletion),
-		PoweredOff: v.PoweredOff, DiskWaitsFor: v.HeldUp(), Trouble: v.trouble(),
+		PoweredOff: v.PoweredOff, DiskWaitsFor: v.HeldUp(), Trouble: v.trouble(), HeldForTwin: v.twinned,
 		Revision: describedRevision(v.Desktop), UserGeneration: v.Generation, EarlierUserGeneration: v.Earlier, UserLapsed: v.Lapsed, IntendedUser: v.Intended,
 	}
 	d.GuestAtFault = d.GetTrouble() != "" && d.GetTrouble() == v.GuestTrouble()

@@ -143,7 +143,7 @@ func (s *server) searchHere(ctx context.Context, q *apiv1.SearchDesktopsRequest)
 		if answer.Desktops = append(answer.Desktops, d); !d.GetHearsay() {
 			d.State, d.Host, d.User, d.Image, d.MemoryBytes = v.state(), string(v.Host.Node), v.User, v.Spec.Image, uint64(v.Spec.MemoryBytes)
 			d.StandbySites, d.Move, d.Degraded, d.Pinned = texts(standbySites(v.Desktop, lost)), s.outline(v), page[i].degraded, v.Pin != nil
-			d.Deletion, d.Trouble = describeDeletion(v.Deletion), v.trouble()
+			d.Deletion, d.Trouble, d.HeldForTwin = describeDeletion(v.Deletion), v.trouble(), v.twinned
 		} else if slices.Contains(lost, v.Site) {
 			d.Trouble = "its site was lost: see 'driftdesk desktop recover'"
 		}
@@ -228,6 +228,7 @@ func mergePages(pages []*apiv1.SearchDesktopsResponse, limit int) *apiv1.SearchD
 	for _, page := range pages {
 		all.Desktops, all.Matches, all.More = append(all.Desktops, page.GetDesktops()...), all.GetMatches()+page.GetMatches(), all.GetMore() || page.GetMore()
 	}
+	all.Desktops = withoutHeldTwins(all.Desktops, (*apiv1.DesktopSummary).GetHearsay)
 	slices.SortFunc(all.Desktops, func(a, b *apiv1.DesktopSummary) int {
 		return cmp.Or(cmp.Compare(a.GetName(), b.GetName()), cmp.Compare(b.GetEpoch(), a.GetEpoch()), cmp.Compare(b.GetState(), a.GetState()))
 	})

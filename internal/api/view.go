@@ -30,10 +30,12 @@ type view struct {
 	stuck    bool  // the ledger may lack its host's latest word
 	lost     []cluster.Site
 	keptOut  bool // see site.Agent.ShutsOut
+	twinned  bool // see ledger.State.UsableTwin
 }
 
 func (s *server) viewOf(state *ledger.State, d *ledger.Desktop) view {
-	return view{d, state.Live(d.Host), failsOver(state, d, s.Site.Agent.FailoverAfter()), s.Site.Agent.InDoubt(d.Name, verdictWithin), s.Site.Agent.Hosting(d.Name), s.DueWithin, s.Scale, errIfUnproven(state, d), false, state.Lost(), s.Site.Agent.ShutsOut(d)}
+	_, twinned := state.UsableTwin(d)
+	return view{d, state.Live(d.Host), failsOver(state, d, s.Site.Agent.FailoverAfter()), s.Site.Agent.InDoubt(d.Name, verdictWithin), s.Site.Agent.Hosting(d.Name), s.DueWithin, s.Scale, errIfUnproven(state, d), false, state.Lost(), s.Site.Agent.ShutsOut(d), twinned}
 }
 
 // HeldUp falls back on the host's own word, since the ledger may be waiting for the same disks as the desktop.

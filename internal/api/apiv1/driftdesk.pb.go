@@ -1990,7 +1990,9 @@ type Desktop struct {
 	// Its trouble is its guest's own, which a reboot would end.
 	GuestAtFault bool `protobuf:"varint,245,opt,name=guest_at_fault,json=guestAtFault,proto3" json:"guest_at_fault,omitempty"`
 	// The guest's outward flows that other nodes hold. Only GetDesktop gives them.
-	HeldFlows     []*HeldFlow `protobuf:"bytes,280,rep,name=held_flows,json=heldFlows,proto3" json:"held_flows,omitempty"`
+	HeldFlows []*HeldFlow `protobuf:"bytes,280,rep,name=held_flows,json=heldFlows,proto3" json:"held_flows,omitempty"`
+	// Restores have left it at two sites, and only the other copy can be used. A list that has both shows that one.
+	HeldForTwin   bool `protobuf:"varint,310,opt,name=held_for_twin,json=heldForTwin,proto3" json:"held_for_twin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2282,6 +2284,13 @@ func (x *Desktop) GetHeldFlows() []*HeldFlow {
 		return x.HeldFlows
 	}
 	return nil
+}
+
+func (x *Desktop) GetHeldForTwin() bool {
+	if x != nil {
+		return x.HeldForTwin
+	}
+	return false
 }
 
 // A HeldFlow still leaves from the node at which a guest opened it.
@@ -3757,7 +3766,9 @@ type DesktopSummary struct {
 	Pinned   bool      `protobuf:"varint,13,opt,name=pinned,proto3" json:"pinned,omitempty"`
 	Deletion *Deletion `protobuf:"bytes,14,opt,name=deletion,proto3" json:"deletion,omitempty"`
 	// As in Desktop.
-	Trouble       string `protobuf:"bytes,220,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	Trouble string `protobuf:"bytes,220,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	// As in Desktop.
+	HeldForTwin   bool `protobuf:"varint,310,opt,name=held_for_twin,json=heldForTwin,proto3" json:"held_for_twin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3895,6 +3906,13 @@ func (x *DesktopSummary) GetTrouble() string {
 		return x.Trouble
 	}
 	return ""
+}
+
+func (x *DesktopSummary) GetHeldForTwin() bool {
+	if x != nil {
+		return x.HeldForTwin
+	}
+	return false
 }
 
 // A field that is not set matches every move.
@@ -15215,7 +15233,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x16\n" +
 	"\x06pushed\x18\x05 \x01(\bR\x06pushed\x12\x18\n" +
-	"\aprivate\x18\x06 \x01(\bR\aprivate\"\xbf\n" +
+	"\aprivate\x18\x06 \x01(\bR\aprivate\"\xe4\n" +
 	"\n" +
 	"\aDesktop\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
@@ -15263,7 +15281,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x17earlier_user_generation\x18\xf7\x01 \x01(\x04R\x15earlierUserGeneration\x12%\n" +
 	"\x0eguest_at_fault\x18\xf5\x01 \x01(\bR\fguestAtFault\x126\n" +
 	"\n" +
-	"held_flows\x18\x98\x02 \x03(\v2\x16.driftdesk.v1.HeldFlowR\theldFlows\"i\n" +
+	"held_flows\x18\x98\x02 \x03(\v2\x16.driftdesk.v1.HeldFlowR\theldFlows\x12#\n" +
+	"\rheld_for_twin\x18\xb6\x02 \x01(\bR\vheldForTwin\"i\n" +
 	"\bHeldFlow\x12\x1a\n" +
 	"\bprotocol\x18\x01 \x01(\tR\bprotocol\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x1d\n" +
@@ -15393,7 +15412,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\bdesktops\x18\x01 \x03(\v2\x1c.driftdesk.v1.DesktopSummaryR\bdesktops\x12\x18\n" +
 	"\amatches\x18\x02 \x01(\rR\amatches\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12+\n" +
-	"\x11unreachable_sites\x18\x04 \x03(\tR\x10unreachableSites\"\xcb\x03\n" +
+	"\x11unreachable_sites\x18\x04 \x03(\tR\x10unreachableSites\"\xf0\x03\n" +
 	"\x0eDesktopSummary\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x14\n" +
@@ -15410,7 +15429,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\bdegraded\x18\f \x01(\bR\bdegraded\x12\x16\n" +
 	"\x06pinned\x18\r \x01(\bR\x06pinned\x122\n" +
 	"\bdeletion\x18\x0e \x01(\v2\x16.driftdesk.v1.DeletionR\bdeletion\x12\x19\n" +
-	"\atrouble\x18\xdc\x01 \x01(\tR\atrouble\"\xf6\x02\n" +
+	"\atrouble\x18\xdc\x01 \x01(\tR\atrouble\x12#\n" +
+	"\rheld_for_twin\x18\xb6\x02 \x01(\bR\vheldForTwin\"\xf6\x02\n" +
 	"\x10ListMovesRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\adesktop\x18\x02 \x01(\tR\adesktop\x12\x12\n" +
