@@ -32,6 +32,7 @@ var codes = []struct {
 	{ledger.ErrDeleted, connect.CodeNotFound},
 	{ledger.ErrContested, connect.CodeFailedPrecondition},
 	{ledger.ErrUnchosen, connect.CodeFailedPrecondition},
+	{ledger.ErrDisputed, connect.CodeFailedPrecondition},
 	{ledger.ErrSuspected, connect.CodeFailedPrecondition},
 	{ledger.ErrNoRival, connect.CodeFailedPrecondition},
 	{ledger.ErrNotDeleted, connect.CodeFailedPrecondition},

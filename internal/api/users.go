@@ -31,7 +31,7 @@ func (s *server) AssignDesktop(ctx context.Context, q *apiv1.AssignDesktopReques
 		}
 		c, _, err := s.assignment(ctx, q)
 		c.Vacant = !q.GetKeepMemory()
-		if err = cmp.Or(err, s.errIfOccupied(ctx, q, c)); err != nil {
+		if err = cmp.Or(err, s.Site.Record(q.GetName()).ErrIfDisputed(), s.errIfOccupied(ctx, q, c)); err != nil {
 			return nil, err
 		}
 		if err := s.errIfNoneWouldHear(ctx, c); err != nil {

@@ -94,7 +94,8 @@ func (s *State) CheckToken(self cluster.Node, name string, id pki.TokenID, now t
 		return nil
 	}
 	d := s.Desktop(name)
-	access, hosted := &d.Access, d.InUse() && d.Host.Node == self
+	_, elsewhere := s.UsableTwin(d) // whose own host checks its tokens
+	access, hosted := &d.Access, d.InUse() && d.Host.Node == self && !elsewhere
 	if a := d.Attempt; a.Inbound() && d.Presence != Resident { // it may run here before the attempt is closed
 		access, hosted = &a.History.Access, a.To == self
 	}

@@ -320,5 +320,16 @@ func (s *State) errIfUnchosen(d *Desktop) error {
 	return nil
 }
 
+// ErrDisputed is ErrIfDisputed's.
+var ErrDisputed = errors.New("keeps its user until an operator chooses")
+
+// ErrIfDisputed refuses to give one copy to another user, since a choice of the other would undo that and let the last user in again.
+func (d *Desktop) ErrIfDisputed() error {
+	if i := slices.IndexFunc(d.Rivals, func(r Rival) bool { return !r.Loses }); i >= 0 {
+		return fmt.Errorf("desktop %s %w, since site %s has it too: see 'driftdesk desktop choose', or shut its user out with 'driftdesk token revoke'", d.Name, ErrDisputed, d.Rivals[i].Site)
+	}
+	return nil
+}
+
 // ErrUnchosen refuses what would take a choice between two copies from the operator.
 var ErrUnchosen = errors.New("is held until an operator chooses")

@@ -317,6 +317,22 @@ func TestErasingOneTwinCostsTheOtherNothing(t *testing.T) {
 	})
 }
 
+func TestATwinThatIsHeldKeepsNobodyFromTheOtherAndNeitherIsAssigned(t *testing.T) {
+	play(t, func(s stage) {
+		redo, _ := s.undoesMoves("b")
+		s.works("a")
+		redo()
+		s.disputed("b", "a")
+		token := s.issueAtA()
+		for _, n := range s.site("b") {
+			require.NoError(s, n.daemon.agent.Access().CheckToken(s.d.name, token, 1), "the gateway of %s", n)
+		}
+		require.ErrorIs(s, s.record("a/1").ErrIfDisputed(), ledger.ErrDisputed)
+		s.chooses("a", "b")
+		require.NoError(s, s.record("a/1").ErrIfDisputed())
+	})
+}
+
 // A lineal is the model of one site's copy: the spells of work that its disk has.
 type lineal struct {
 	spells []int
