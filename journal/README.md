@@ -107,6 +107,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [lineage](lineage.md) | Telling a copy of the past from one that a restore undid |
 | [without-proof](without-proof.md) | What a node does with a mere sign of a restore |
 | [twins](twins.md) | Why a desktop that restores have left at two sites waits for an operator |
+| [restores-by-the-runbook](restores-by-the-runbook.md) | What held and what broke when the runbooks for restores and power cuts were followed on real daemons |
 | [layer-copies](layer-copies.md) | Who knows where the layers are |
 | [witnesses](witnesses.md) | Whom a restarted site must ask |
 | [site-lease](site-lease.md) | Stopping a site that is declared lost, and the lease's length |
