@@ -13,7 +13,7 @@ The disks were a tmpfs, so a power cut lost no unsynced write. "In place" means 
 | A site restored twice from one backup, after desktops had left and come | Those that had left kept all their work. One that had come was recovered from its checkpoint |
 | Two of three sites restored twice, to different times | One process for each desktop. Later checkpoints were set aside, and exported whole |
 | An only site, and both answers to `site confirm` | Tokens worked again, or ended |
-| Twins, chosen plainly, after a drain, just after a move was ordered, after a move to the held copy's site was ordered, with the other site lost, both ways across a cut, and after a power cut of all with `--not-restored` | No look found two processes. The disk that lost was set aside with all its work, unless its site was lost |
+| Twins, chosen plainly, after a drain, just after a move was ordered, in a cutover whose destination was then cut off, after a move to the held copy's site was ordered, with the other site lost, both ways across a cut, and after a power cut of all with `--not-restored` | No look found two that ran. The disk that lost was set aside with all its work, unless its site was lost |
 | `token revoke` between twins, and then a choice of the held one | The token stayed revoked |
 | A power cut with a node that stays off, with one of three sites silent, with a move to a silent site pending, and with no WAN | No write was lost, and no user at another site waited |
 | A rolling upgrade of two sites from 7abad894 under writes and 62 moves, with a pause half-way and a host's crash | Every move arrived, and only the crashed host's desktop rebooted |
@@ -30,7 +30,8 @@ The disks were a tmpfs, so a power cut lost no unsynced write. "In place" means 
 
 ## Left as it is
 
-- An assignment that is made after a twin's site has compared ledgers, and before the other has recorded the twin, is not refused. That is a few round trips, unless the WAN fails just then. This was not reproduced.
+- An assignment from before the twins were known is still undone by a choice of the other copy: [choice-undoes-assignment](bugs/choice-undoes-assignment.md).
+- `user remove` between twins revokes the tokens, and is then refused like an assignment. It must be repeated after the choice.
 - After a choice, a third restore that brought back a true ancestor asked the operator again. That is safe.
 - The plan of `site recover --not-restored` lists a held twin among the desktops that boot. It stays held.
 - `site confirm --restored` after `--not-restored` ends no token, says "0", and exits with 0.
