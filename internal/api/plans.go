@@ -44,8 +44,8 @@ func errIfUnaccepted(p *recovery.Plan, q consent, named recovery.Risks) error {
 }
 
 func refusePlan(p *recovery.Plan, why error) error {
-	return detailed(connect.CodeFailedPrecondition, fmt.Errorf("%w, so nothing was done; to accept the plan as it is now, repeat the command:\n  - %s",
-		why, strings.Join(p.Consequences, "\n  - ")), &apiv1.Overtaken{Risks: p.Risks.List()})
+	return detailed(connect.CodeFailedPrecondition, fmt.Errorf("%w, so nothing was done; to accept the plan as it is now, repeat the command: %s",
+		why, strings.Join(p.Consequences, "; ")), &apiv1.Overtaken{Risks: p.Risks.List()})
 }
 
 // applyNow is apply for an order that must not wait for a quorum to return. A leader that has just lost its own would keep the entry, so a barrier goes first.

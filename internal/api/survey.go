@@ -31,7 +31,7 @@ func (s *server) survey(ctx context.Context, status *apiv1.Site) {
 	status.Alarms = append(status.Alarms, s.lookupAlarm()...)
 }
 
-const onWord = ", with --not-restored if no disk has been put back"
+const onWord = ", with --not-restored if no disk has been put back and nobody has declared the site lost"
 
 // surveyLedger is called on the loop.
 func (s *server) surveyLedger(status *apiv1.Site, silent silence) {

@@ -62,7 +62,7 @@ Without --yes, it only says what would happen. With --yes, it gives up no more t
 	}
 	given := consentFlags(cmd)
 	cmd.Flags().String(throughFlag, "", "call the node at `HOST[:PORT]`, in place of those in the client file, as on the LAN of a site that is cut off")
-	notRestored := cmd.Flags().Bool("not-restored", false, "after a power cut, give your word that no disk was put back, and go on without silent nodes and sites; a helpdesk may")
+	notRestored := cmd.Flags().Bool("not-restored", false, "after a power cut, give your word that no disk was put back and that the site has not been declared lost, and go on without silent nodes and sites; a helpdesk may")
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
 		api, node, err := api.At(cmd.Context(), args[0])
 		if err != nil {

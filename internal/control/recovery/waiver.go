@@ -17,7 +17,7 @@ func (p *Plan) Waive(state *ledger.State, cutOff, shutsOut func(*ledger.Desktop)
 	found := prose.Findings{}
 	for name, d := range state.Desktops {
 		if d.Presence == ledger.Resident && cutOff(d) {
-			found.Add("these go on without word from the other sites, and run twice if those declare this one lost and recover them", name)
+			found.Add("these go on without word from the other sites, and run twice if those have declared this one lost and recovered them, or ever do", name)
 		}
 		if shutsOut(d) {
 			found.Add("these let their users in without word from the other sites, even by tokens that those have revoked", name)

@@ -7,8 +7,8 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
-// An operator's word that no disk has been put back ends each wait that follows a power cut, and gives up nothing if it is true.
-// So it needs no admin, and does nothing that would lose data all the same.
+// An operator's word that no disk has been put back, and that the site has not been declared lost, ends each wait that follows a power cut.
+// It gives up nothing if it is true, so it needs no admin, and does nothing that would lose data all the same.
 
 const riskWord = "word"
 
@@ -33,7 +33,10 @@ func PlanRestartOnWord(r *Survey) Plan {
 		p.Risks.Add(riskWord, node)
 	}
 	p.Say("the site goes on without %s, which may return later; desktops boot and their users are let in, even if no other site answers", prose.Enumerate(r.Silent))
-	p.Say("nothing is lost unless a disk of %s has been put back; in that case acknowledged writes may be, desktops that had moved away may run twice, and ended tokens may work", prose.Enumerate(r.Survivors))
+	p.Say("if a disk of %s has been put back, acknowledged writes may be lost, desktops that had moved away may run twice, and ended tokens may work", prose.Enumerate(r.Survivors))
+	if len(r.State.Directory.Sites) > 1 {
+		p.Say("until other sites answer, tokens that they have revoked work here, and desktops run twice if they have declared this site lost and recovered them, or ever do")
+	}
 	return p
 }
 
