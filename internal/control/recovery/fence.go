@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
@@ -17,6 +18,11 @@ func Ways(site, wait string) string {
 		"or boot a copy under another name, with 'driftdesk desktop recover NAME --as NEW'; or %s", site, wait)
 }
 
+// tooMany reports whether no wait would fence some lost sites. Those that are off count too, while any may be on (R12).
+func tooMany(unfenced, left []cluster.Site) bool {
+	return len(unfenced) > 1 && len(unfenced) >= len(left)
+}
+
 // ErrIfLostMayRun refuses a recovery until every lost site is fenced (R12). left is how long this site's own leases to them may still run.
 func ErrIfLostMayRun(state *ledger.State, left time.Duration) error {
 	on := state.Contenders()
@@ -26,7 +32,7 @@ func ErrIfLostMayRun(state *ledger.State, left time.Duration) error {
 		return refuse("no lost desktop is recovered or resumed until every site that is left has heard of the loss, and answered: see 'driftdesk status'")
 	}
 	wait := "wait until every other site has answered that its lease has run out: see 'driftdesk status'"
-	if state.SiteLeases.Unfenced {
+	if state.SiteLeases.Unfenced || tooMany(state.SiteLeases.Running, state.Directory.Sites) {
 		wait = "leave it, since no wait stops lost sites that are as many as the others that they know of"
 	} else if left > 0 {
 		wait = "wait for its lease to run out, which takes up to " + prose.Length(left)

@@ -113,7 +113,7 @@ func PlanSiteLoss(state *ledger.State, lost cluster.Site, off bool) (p Plan, ref
 	switch waits := "none of its desktops boots elsewhere until its lease has run out, or you say with --switched-off that it is off"; {
 	case off || slices.Contains(state.SiteLeases.Off, lost):
 		p.Say("%s must be switched off and stay off, and so must any site that was added while it was cut off, or its desktops may run twice", lost)
-	case len(unfenced) > 1 && len(unfenced) >= len(left) && !state.LostSites[lost]:
+	case tooMany(unfenced, left) && !state.LostSites[lost]:
 		refusal = refuse("%s are at least half of the sites, so they may be running on without the rest, and no wait would change that: switch them off, "+
 			"and declare each lost with --switched-off; or leave them as they are, and boot copies with 'driftdesk desktop recover NAME --as NEW'", prose.Enumerate(unfenced))
 		p.Say("it is refused as it stands, since %v", refusal)
