@@ -112,6 +112,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [witnesses](witnesses.md) | Whom a restarted site must ask |
 | [site-lease](site-lease.md) | Stopping a site that is declared lost, and the lease's length |
 | [week-long-lease](week-long-lease.md) | Working on for seven days with no WAN, and recovery under that lease |
+| [cuts-tested](cuts-tested.md) | That lease and the rules for orders, tested from the manual |
 | [outliving-a-restart](outliving-a-restart.md) | Whose word a restarted site may take, and which waits after a power cut can end |
 | [assumptions](assumptions.md) | Eight bugs that no design removes, checked again |
 | [logbooks](logbooks.md) | Telling disks that went back from a power cut |
@@ -715,6 +716,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [restart-on-slow-disk-stalls](bugs/restart-on-slow-disk-stalls.md) | A restart on one slow disk stalled writes for five syncs |
 | [restart-says-copy-went-back](bugs/restart-says-copy-went-back.md) | A plain restart was reported as a copy that had gone back |
 | [restart-waits-for-torn-tail](bugs/restart-waits-for-torn-tail.md) | A daemon's restart on a slow disk stalled a desktop in a cutover, or with a torn tail |
+| [restarted-daemons-lose-site-lease](bugs/restarted-daemons-lose-site-lease.md) | A site that is cut off stops if all its daemons restart together |
 | [restarts-erase-last-checkpoint](bugs/restarts-erase-last-checkpoint.md) | Restarting a standby's nodes in turn erased its last checkpoint |
 | [restore-after-site-removal-revives-tokens](bugs/restore-after-site-removal-revives-tokens.md) | An only site revived tokens if its backup had a second site |
 | [restore-forgets-newcomer](bugs/restore-forgets-newcomer.md) | A leaver's restored desktop went to the newcomer |
