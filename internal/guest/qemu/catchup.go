@@ -100,6 +100,10 @@ func (v *supervisor) rest() {
 func (v *supervisor) step() {
 	c, d := &v.catchUp, v.catchUp.dial()
 	var err error
+	if !v.qemu.paused() {
+		v.time.lost = 0 // until its next loss
+		return
+	}
 	if !d.found() {
 		if err = v.qemu.save(&v.reserve.devices); err == nil {
 			saved, _ := clocksIn(v.reserve.devices.skeleton[:v.reserve.devices.length])
@@ -112,4 +116,10 @@ func (v *supervisor) step() {
 	if c.threads = threadsOf(v.qemu.cmd.Process.Pid); err != nil {
 		c.dial = func() *dial { return nil }
 	}
+}
+
+// paused reports whether a stop has stopped the machine's clocks. It succeeds too on one that has suspended itself, whose clocks may run on.
+func (e *emulator) paused() bool {
+	var machine struct{ Status string }
+	return e.monitor.Execute("query-status", nil, &machine) == nil && machine.Status == "paused"
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/guest/process"
+	"github.com/driftdesk/driftdesk/internal/guest/qemu/qmp"
 )
 
 var uptimes = regexp.MustCompile(`up (\d+\.\d+) `)
@@ -68,4 +69,34 @@ func TestOneMoveMakesUpALongLoss(t *testing.T) {
 		next.Resume()
 		next.comesToLag(before - loss)
 	}
+}
+
+// The monitor's stop succeeds on a machine that has suspended itself, and may leave its clocks running. Their words then mean something else.
+func TestNoStepIsWrittenIntoAMachineWhoseClocksRun(t *testing.T) {
+	t.Parallel()
+	v, monitor := watched(t, "")
+	d := openDial(v.emulators()[0])
+	require.NotNil(t, d)
+	defer d.memory.Close()
+	words := func() []byte {
+		variable := make([]byte, d.size)
+		_, err := d.memory.ReadAt(variable, d.from)
+		require.NoError(t, err)
+		return variable[8:] // the first is the last reading of the cycles
+	}
+	lapse := func() {
+		v.Lease(clock.Now().Add(2 * restAhead))
+		time.Sleep(restAhead + 2*leastLoss)
+		v.Lease(clock.Now().Add(time.Hour))
+		time.Sleep(2 * leastLoss)
+	}
+	time.Sleep(settleFor)
+	lapse() // whose steps find the clocks
+
+	const suspendToRAM = "o /h 0x604 0x2400" // as a guest could, though its firmware offers no such state
+	require.NoError(t, monitor.Execute("human-monitor-command", qmp.Args{"command-line": suspendToRAM}, nil))
+	require.NoError(t, monitor.Await("SUSPEND", func(qmp.Event) bool { return true }))
+	before := words()
+	lapse()
+	require.Equal(t, before, words())
 }

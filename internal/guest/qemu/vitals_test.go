@@ -54,16 +54,24 @@ func TestAMachineThatCannotGoOnEndsWithTheReason(t *testing.T) {
 	require.ErrorContains(t, v.AwaitPowerOff(t.Context()), "QEMU halted the machine for good, in the state shutdown")
 }
 
+// emulators returns the process IDs of the guest's QEMU.
+func (v vm) emulators() (pids []int) {
+	all, err := procfs.AllProcs()
+	require.NoError(v, err)
+	for _, p := range all { // any of which may end meanwhile
+		dir, _ := p.Cwd()
+		if program, _ := p.Executable(); dir == filepath.Join(v.driver.options.Dir, v.Config().ID) && filepath.Base(program) == "qemu-system-x86_64" {
+			pids = append(pids, p.PID)
+		}
+	}
+	return pids
+}
+
 func TestAQEMUThatHangsIsReportedUntilItAnswers(t *testing.T) {
 	v, _ := watched(t, "")
 	signal := func(s syscall.Signal) {
-		all, err := procfs.AllProcs()
-		require.NoError(t, err)
-		for _, p := range all { // any of which may end meanwhile
-			dir, _ := p.Cwd()
-			if program, _ := p.Executable(); dir == filepath.Join(v.driver.options.Dir, v.Config().ID) && filepath.Base(program) == "qemu-system-x86_64" {
-				require.NoError(t, syscall.Kill(p.PID, s))
-			}
+		for _, pid := range v.emulators() {
+			require.NoError(t, syscall.Kill(pid, s))
 		}
 	}
 	signal(syscall.SIGSTOP)
