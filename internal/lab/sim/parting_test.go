@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/consensus"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
@@ -53,6 +54,20 @@ func TestASourceKeepsACheckpointThoughItsHostDoesNotHearTheVerdict(t *testing.T)
 			})
 		})
 	}
+}
+
+func TestASourceKeepsACheckpointThoughItsHostEndsBeforeItsLedgerHasHeardOfThePause(t *testing.T) {
+	showsOn(t, withStandbys, "source-crash-leaves-no-checkpoint", "site a has its checkpoint", func(s stage, early bool) {
+		host := s.d.last.node
+		entries := lose[consensus.Raft](s, from(host.name), func(packet) bool { return early && s.d.running() == nil })
+		pause, verdicts := s.leavesInDoubt()
+		host.crash()
+		entries.stop()
+		verdicts.stop()
+		s.keeps(pause, 2)
+		s.heal()
+		s.dropsStandbys()
+	})
 }
 
 func TestADesktopThatWasDeletedWhileItsSourceWasInDoubtIsRecoveredAsDeleted(t *testing.T) {
