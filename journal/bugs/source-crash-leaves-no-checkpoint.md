@@ -13,4 +13,4 @@
 **Test.** `TestASourceKeepsACheckpointThoughItsHostDoesNotHearTheVerdict`.
 
 **What 7abad894 left.** A source in version 4. A ledger below protocol version 5 now [only replays and upgrades](../old-ledgers.md), so that case is gone. `TestAnOldLedgerRunsNothingAndRefusesEveryOrder` shows the refusal.
-A power cut before the entry is committed still leaves that standby without a checkpoint until the next copy to it, and `desktop show` lists none. That has no test.
+A power cut before the entry is committed still leaves that standby without a checkpoint until the next copy to it, and `desktop show` lists none. That is still open, and `TestASourceKeepsACheckpointThoughItsHostEndsBeforeItsLedgerHasHeardOfThePause` shows it.

@@ -19,7 +19,7 @@
 | Write the two words that a load would | Chosen |
 
 **Fix.** An emulated machine is stopped through the monitor 100 ms before the signal. Once it has lost half a second, for any reason, the supervisor stops it, adds up to 2 s to both clocks in QEMU's memory, and resumes it, until they are right.
-Writing into another program is the part to distrust. It is done only while the machine is stopped, only inside the exported variable `timers_state`, and only to words that were seen to equal what a save had just written. If that variable is missing, the machine is not stopped ahead of the signal either.
+Writing into another program is the part to distrust. It is done only while the monitor calls the machine paused, only inside the exported variable `timers_state`, and only to words that were seen to equal what a save had just written. If that variable is missing, the machine is not stopped ahead of the signal either.
 
 - The step was 15 s. Linux may be idle for 19.1 s of the 21.5 s, which leaves 2 s.
 - The next step waits until QEMU's threads are idle or have had 25 ms of a core, so a starved guest meets no two as one.
