@@ -1,6 +1,7 @@
 package send
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,7 +30,7 @@ type checker struct {
 
 	narrow func() // ends pace.Wide, from the first rehearsal on
 
-	waited bool // for cores, which the move's progress gives as its reason
+	reason string // why the move waits for cores, if it does
 }
 
 // rehearses reports whether the move needs a checker.
@@ -87,15 +88,14 @@ func (m *migration) checks() policy.Checks {
 	return c
 }
 
-// explainWait puts a wait for cores into the move's progress.
-func (m *migration) explainWait(p *Progress) {
-	short := m.policy.ShortOfCores()
+// explainWait puts a wait for cores into the move's progress. It keeps the first figures, since a watcher prints each new reason.
+func (c *checker) explainWait(p *Progress, short error) {
 	if short != nil {
-		p.Reason = "it waits for cores: " + short.Error()
-	} else if m.checker.waited {
-		p.Reason = ""
+		c.reason = cmp.Or(c.reason, "it waits for cores: "+short.Error())
+		p.Reason = c.reason
+	} else if c.reason != "" {
+		c.reason, p.Reason = "", ""
 	}
-	m.checker.waited = short != nil
 }
 
 // awaited returns a channel that must be closed before an attempt may be opened, or nil if none is left.

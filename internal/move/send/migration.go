@@ -236,7 +236,7 @@ func (m *migration) observe() error {
 	o.Checks = m.checks()
 	m.policy.Observe(o)
 	t.sender.tracker.update(func(p *Progress) {
-		m.explainWait(p)
+		m.checker.explainWait(p, m.policy.ShortOfCores())
 		if p.BytesLeft = int64(o.Pages) * page.Size; m.policy.Brief() { // until then, the gauge knows better
 			p.Freeze = m.policy.Freeze()
 		}
