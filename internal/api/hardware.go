@@ -28,7 +28,7 @@ func (s *server) SetHardware(ctx context.Context, q *apiv1.SetHardwareRequest) (
 			err = s.change(ctx, q, set)
 		}
 		d, err := s.describeAfter(v.Name, err)
-		return &apiv1.SetHardwareResponse{Desktop: d}, err
+		return &apiv1.SetHardwareResponse{Desktop: d, Notice: s.Immobile(int64(d.GetMemoryBytes()))}, err
 	})
 }
 

@@ -8946,8 +8946,10 @@ func (x *SetHardwareRequest) GetSeen() string {
 }
 
 type SetHardwareResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Desktop       *Desktop               `protobuf:"bytes,1,opt,name=desktop,proto3" json:"desktop,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Desktop *Desktop               `protobuf:"bytes,1,opt,name=desktop,proto3" json:"desktop,omitempty"`
+	// What the caller may not expect of a desktop with so much memory.
+	Notice        string `protobuf:"bytes,350,opt,name=notice,proto3" json:"notice,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8987,6 +8989,13 @@ func (x *SetHardwareResponse) GetDesktop() *Desktop {
 		return x.Desktop
 	}
 	return nil
+}
+
+func (x *SetHardwareResponse) GetNotice() string {
+	if x != nil {
+		return x.Notice
+	}
+	return ""
 }
 
 type DeleteDesktopRequest struct {
@@ -15873,9 +15882,10 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\aoutward\x18\xca\x02 \x01(\bH\x00R\aoutward\x88\x01\x01\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seenB\n" +
 	"\n" +
-	"\b_outward\"F\n" +
+	"\b_outward\"_\n" +
 	"\x13SetHardwareResponse\x12/\n" +
-	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"\x8b\x01\n" +
+	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\x12\x17\n" +
+	"\x06notice\x18\xde\x02 \x01(\tR\x06notice\"\x8b\x01\n" +
 	"\x14DeleteDesktopRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x04keep\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04keep\x12\x12\n" +

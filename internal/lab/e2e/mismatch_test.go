@@ -122,6 +122,14 @@ func TestAMoveWhoseChecksAreLateGoesOnlyWhereAnOperatorAllowsIt(t *testing.T) {
 	require.Zero(t, d.reboots())
 }
 
+func TestADesktopThatIsGrownBeyondItsHostsCoresIsWarnedOf(t *testing.T) {
+	w := onLoopback(t)
+	w.idle("alice")
+	w.must("desktop", "stop", "alice")
+	require.Empty(t, w.on(desk).run("desktop", "set", "alice", "--memory", "16MiB").stderr)
+	require.Contains(t, w.on(desk).run("desktop", "set", "alice", "--memory", "256GiB").stderr, "its moves will be refused while it runs")
+}
+
 // The write comes after the pause's check, and so stands for one in a pause that has none.
 func TestAMoveWhoseTrackerMissedAWriteSaysSo(t *testing.T) {
 	w := onLoopback(t)
