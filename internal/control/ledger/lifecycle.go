@@ -166,7 +166,7 @@ type Reboot struct {
 	Name  string
 	Epoch cluster.Epoch
 	Cause string
-	Since time.Time `cbor:",omitzero"` // when the host last held its lease, if the process ended while no daemon ran
+	Since time.Time `cbor:",omitzero"` // when the host last held its lease, if the process ended without one
 }
 
 func (c Reboot) apply(t *txn) error {

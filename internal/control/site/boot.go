@@ -73,7 +73,7 @@ func (d *desktop) syncBoot() {
 	case needsProcess && mayHaveRun && d.agent.cfg.Stragglers.mayBe(d.name):
 	case needsProcess && mayHaveRun:
 		d.noteExit()
-		reboot := ledger.Reboot{Name: d.name, Epoch: rec.Epoch, Cause: "its process ended"}
+		reboot := ledger.Reboot{Name: d.name, Epoch: rec.Epoch, Cause: "its process ended", Since: d.stood}
 		if rec.Term.Index < d.agent.joined && !d.adopted {
 			reboot.Since = d.agent.stopped
 		}

@@ -21,6 +21,7 @@ type host struct {
 	retireBy clock.Time
 	pausedBy clock.Time // about when an earlier daemon paused machine, if one did
 	resumed  clock.Time // when this daemon last resumed it
+	stood    time.Time  // since when the last process had lacked a lease, if it ended without one
 	adopted  bool       // an earlier daemon left it a process
 	lapse    string     // why its lease ended, if it has been stilled ever since
 	onLease  func()     // is called once the node has a lease again, or the process has ended
@@ -141,7 +142,7 @@ func (d *desktop) noteLapse(cause string) {
 
 // bind gives a process its epoch and lease. It stays paused.
 func (d *desktop) bind(m guest.Control, epoch cluster.Epoch) {
-	d.machine, d.pausedBy = m, 0
+	d.machine, d.pausedBy, d.stood = m, 0, time.Time{}
 	m.SetEpoch(epoch)
 	m.Lease(max(d.leaseOf(m), min(d.agent.lease, d.agent.now()))) // a wait for other sites counts from now
 }
@@ -173,6 +174,9 @@ func (d *desktop) syncMachine() {
 	switch m := d.machine; {
 	case m == nil:
 	case m.Exited():
+		if a := d.agent; d.leaseEnded() && a.lease != 0 { // no renewal will record that stop
+			d.stood = a.cfg.Loop.Wall().Add(a.lease.Sub(a.now()))
+		}
 		d.machine = nil
 	case !d.mayKeep(m):
 		m.Lease(0)

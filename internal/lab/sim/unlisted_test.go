@@ -103,3 +103,23 @@ func TestTheStopOfADeadLeadersDesktopIsListedWithBoundsThatHold(t *testing.T) {
 		require.LessOrEqual(s, stall.Ended.Add(-stall.Length-stall.Slack).Sub(died), 100*time.Millisecond)
 	})
 }
+
+func TestAStopIsListedThoughItsProcessEndsWhileItsDaemonIsPaused(t *testing.T) {
+	eitherWay(t, config{sites: []int{3}, failoverAfter: time.Minute}, func(s stage, ends bool) {
+		s.stormy = true
+		paused := s.node("a/1").pauseDaemon()
+		if s.run(4 * soon); ends {
+			s.d.last.crash()
+		}
+		s.run(time.Second)
+		paused.heal()
+		s.run(soon)
+		s.rest()
+		var longest time.Duration
+		for _, stall := range s.record("a/1").Stalls {
+			longest = max(longest, stall.Length)
+		}
+		require.Greater(s, longest, 3*soon)
+		require.Less(s, longest, 5*soon)
+	})
+}
