@@ -193,8 +193,10 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [final-check](final-check.md) | The last audit of this release, four excuses that were too wide, and what it does not reach |
 | [promises-at-cf2d4c0](promises-at-cf2d4c0.md) | The list against which the promises are checked |
 | [promise-check](promise-check.md) | What those checks found |
-| [promises-in-version-4](promises-in-version-4.md) | The list as it now stands, and how each row was reached |
+| [promises-in-version-4](promises-in-version-4.md) | The list in that version, and how each row was reached |
 | [promise-check-in-version-4](promise-check-in-version-4.md) | What that check found, and which tests have changed |
+| [promises-in-version-6](promises-in-version-6.md) | The list as it now stands, with the result for each row |
+| [promise-check-in-version-6](promise-check-in-version-6.md) | The check of the long lease, twins and the check of the memory, on crowded cores |
 | [costs-of-the-fixes](costs-of-the-fixes.md) | Writes and freezes, before and after |
 | [tests-without-their-fixes](tests-without-their-fixes.md) | Undoing each fix, to see that its test fails |
 | [tests-read-again](tests-read-again.md) | Which tests of 044f7a6 have changed, and which had become weaker |
