@@ -14,3 +14,16 @@ That also takes a lost first READY out of the figure. The clock is now read just
 
 **Turned down.** RELEASE also says how long the pause has lasted, but it can wait at a stalled host, so going by it would understate the freeze.
 The kernel's times of sending and receipt would settle it, but would have to pass through the transport, relays and the simulation. The audit's limit is as it was.
+
+## Two stops of the source
+
+**Found by** the audit again, in a whole run of CI on a crowded machine. A move reported 399 ms, and its desktop had stopped for 232 to 245. The source's daemon was being stopped for 150 ms at a time.
+
+**Cause.** Each bound is slack by the time for which its message waited at the source. A daemon that is stopped three quarters of the time is often stopped as PREPARED comes and again as READY comes, and then both are slack by a whole stop.
+The audit's limit and its stops are both 150 ms, so it fails only when both messages come just as a stop begins. The simulation shows the same excess in every seed.
+
+**The fix.** The new host repeats PREPARED every 50 ms until the last delta has come, with its age. The repeats queue up at a stopped source, and the last of them dates the pause to within 50 ms. That costs one or two small datagrams a move. A new host that runs 7abad894 sends none, and the figure is then as before.
+
+**Turned down.** Giving READY's repeats their age. The source releases on the first that it reads, so the tighter bound would race the resume. Loosening the audit would have left the figure wrong.
+
+**Test.** `TestTwoStopsOfTheSourceCountOnceInTheReportedFreeze`, which passes 100 seeds, and fails all of them without the fix.

@@ -64,6 +64,7 @@ type Destination struct {
 	unsealed []cluster.Member // the peers that have not confirmed it
 	unopened []cluster.Member // the peers that have not logged OPEN
 	accepted clock.Time       // no PREPARED left sooner
+	remind   clock.Time       // when PREPARED is next repeated
 	frozeAt  clock.Time       // estimated
 	repeat   repeater
 
@@ -75,8 +76,13 @@ type Destination struct {
 // NewDestination takes up an attempt that this daemon accepted.
 func NewDestination(now clock.Time, port DestinationPort, id ID, source cluster.Node, replicas []cluster.Member, paired bool) *Destination {
 	d := &Destination{port: port, id: id, source: source, replicas: replicas, paired: paired, accepted: now}
-	port.Send(source, Prepared{ID: id, Replicas: replicas, Paired: paired})
+	d.sendPrepared(now)
 	return d
+}
+
+func (d *Destination) sendPrepared(now clock.Time) {
+	d.remind = now.Add(datingRepeat)
+	d.port.Send(d.source, Prepared{ID: d.id, Replicas: d.replicas, Paired: d.paired, Since: now.Sub(d.accepted)})
 }
 
 // Verified says that memory matches the source's checksum, and gives the source's checksum of the disk.
@@ -107,7 +113,7 @@ func (d *Destination) Receive(now clock.Time, from cluster.Member, msg Message) 
 		if d.phase == declined {
 			d.port.Send(d.source, Decline{ID: d.id, Reason: d.reason})
 		} else {
-			d.port.Send(d.source, Prepared{ID: d.id, Replicas: d.replicas, Paired: d.paired})
+			d.sendPrepared(now)
 		}
 	case Sealed:
 		if d.phase == sealing && slices.Contains(d.unsealed, from) && (len(d.unsealed) == len(d.replicas)-1 || !d.port.Spared(from)) {
@@ -153,6 +159,12 @@ func (d *Destination) Logged(clock.Time) {
 
 // Tick does what is due. It must also be called when the lease or the replica changes.
 func (d *Destination) Tick(now clock.Time) clock.Time {
+	if d.phase == receiving && d.remind <= d.accepted.Add(SettleAfter) {
+		if now >= d.remind {
+			d.sendPrepared(now)
+		}
+		return d.remind
+	}
 	if d.phase == sealing && d.sealed(now) && d.port.LeaseEnd().Sub(now) >= MinLease { // M4
 		d.phase = ready
 		d.repeat.start(now)

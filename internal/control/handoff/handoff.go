@@ -46,6 +46,9 @@ const (
 	quickRepeat   = 10 * time.Millisecond
 	prepareRepeat = 40 * time.Millisecond
 	slowRepeat    = 100 * time.Millisecond
+
+	// datingRepeat is the most by which a stop of the source's daemon lengthens the freeze that is reported.
+	datingRepeat = 50 * time.Millisecond
 )
 
 // Never is what Tick returns when only a message or a call can bring more to do.
@@ -85,6 +88,10 @@ type (
 		Replicas []cluster.Member
 		Paired   bool `cbor:",omitempty"`
 		Records  bool `cbor:",omitempty"` // the destination's ledger keeps STAYED too (S3)
+
+		// Since is how long ago the destination took the attempt up. The message is repeated until the last delta has come,
+		// so that a source which stood still as the first arrived can date its pause from a later one.
+		Since time.Duration `cbor:",omitempty"`
 	}
 
 	// Decline says that READY will not come.
@@ -119,7 +126,7 @@ type (
 		// Lead is the most that the desktop had been paused when the first READY left.
 		Lead time.Duration
 
-		// Notice is the least time by which the first PREPARED left before the pause.
+		// Notice is the least time by which the destination took the attempt up before the pause.
 		Notice time.Duration
 	}
 

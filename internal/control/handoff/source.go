@@ -50,7 +50,7 @@ type Source struct {
 	awaited  []cluster.Member // the peers that have not said NO
 	paired   bool
 	deadline clock.Time
-	answered clock.Time // when PREPARED came
+	answered clock.Time // the soonest that the first PREPARED could have come, going by all that have
 	pausedAt clock.Time
 	trip     time.Duration // the least round trip to the destination
 	lead     time.Duration // of Release
@@ -61,7 +61,7 @@ type Source struct {
 
 // NewSource begins an attempt towards the given host.
 func NewSource(now clock.Time, port SourcePort, to cluster.Node, prepare Prepare) *Source {
-	s := &Source{port: port, prepare: prepare, to: to, deadline: now.Add(SettleAfter / 2)}
+	s := &Source{port: port, prepare: prepare, to: to, answered: Never, deadline: now.Add(SettleAfter / 2)}
 	s.repeat.start(now)
 	return s
 }
@@ -96,9 +96,10 @@ func (s *Source) stay(reason string, highest cluster.Epoch) {
 func (s *Source) Receive(now clock.Time, from cluster.Member, msg Message) {
 	switch msg := msg.(type) {
 	case Prepared:
+		s.Date(now, from, msg)
 		if s.phase == preparing && len(msg.Replicas) > 1 && msg.Replicas[0] == from && from.Node == s.to {
 			s.phase, s.replicas, s.awaited = prepared, msg.Replicas, slices.Clone(msg.Replicas[1:])
-			s.paired, s.answered, s.deadline = msg.Paired, now, s.repeat.first.Add(SettleAfter-MaxFreeze)
+			s.paired, s.deadline = msg.Paired, s.repeat.first.Add(SettleAfter-MaxFreeze)
 			s.port.Prepared(msg.Replicas)
 		}
 	case Decline:
@@ -118,6 +119,13 @@ func (s *Source) Receive(now clock.Time, from cluster.Member, msg Message) {
 				s.stay(fmt.Sprintf("%s did not take the desktop when it was released", s.to), 0)
 			}
 		}
+	}
+}
+
+// Date takes only the time from a PREPARED, which may not count yet.
+func (s *Source) Date(now clock.Time, from cluster.Member, msg Prepared) {
+	if from.Node == s.to {
+		s.answered = min(s.answered, now.Add(-msg.Since))
 	}
 }
 

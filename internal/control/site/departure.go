@@ -122,7 +122,9 @@ func (p *Departure) receive(from cluster.Member, msg handoff.Message) {
 	a := p.d.agent
 	if prepared, _ := msg.(handoff.Prepared); !prepared.Records || from.Node.Site() == a.site() {
 		p.source.Receive(a.now(), from, msg)
-	} else if came := a.now(); !p.noting {
+	} else if came := a.now(); p.noting {
+		p.source.Date(came, from, prepared)
+	} else {
 		p.noting = true
 		a.Propose(ledger.NoteAccepted{Name: p.d.name, Epoch: p.epoch}, func(err error) {
 			if p.noting = err == nil; p.noting && p.d.departure == p {

@@ -220,6 +220,27 @@ func TestAStopToSaveDevicesCountsInTheReportedFreeze(t *testing.T) {
 	})
 }
 
+func TestTwoStopsOfTheSourceCountOnceInTheReportedFreeze(t *testing.T) {
+	play(t, func(s stage) {
+		stand := func() {
+			stop := s.node("a/1").pauseDaemon()
+			s.run(150 * time.Millisecond)
+			stop.heal()
+		}
+		s.atStep(handoff.Prepared{}, "b/1")
+		stand()
+		epoch := next[handoff.Ready](s).Epoch
+		stand()
+		s.runsOn("b/1", soon)
+		s.rest()
+		told := s.record("b/1").Move("").Report.Freeze
+		require.Less(s, told, s.d.longest+70*time.Millisecond)
+		if s.record("b/1").Epoch == epoch { // or else the longest stop was that of an abandoned attempt
+			require.GreaterOrEqual(s, told, s.d.longest-10*time.Millisecond)
+		}
+	})
+}
+
 // A daemon that has stood still resumes the desktop at once, but it runs only with the next lease.
 func TestAWaitForTheNewHostsLeaseCountsInTheReportedFreeze(t *testing.T) {
 	for _, warmsUp := range []bool{false, true} {
