@@ -28,6 +28,10 @@ func (n *node) anyNeighbour() *node {
 // impairedRound moves a desktop to and fro while one node is off the WAN, has lost a neighbour or is being repaired.
 // Each move must arrive. A cut counts as no fault at any node, so it excuses no stop and no reboot.
 func (w *world) impairedRound() {
+	// A node that is still on probation from an earlier round would be a second impairment, beside which no move pauses.
+	w.until("no node is ailing", time.Minute, func() bool {
+		return !slices.ContainsFunc(w.present(), func(n *node) bool { return n.serving() && n.daemon.agent.State().Ailing(n.name) })
+	})
 	d := w.named(names[0])
 	if d == nil || d.running() == nil {
 		return
