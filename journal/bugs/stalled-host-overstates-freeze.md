@@ -22,7 +22,7 @@ The kernel's times of sending and receipt would settle it, but would have to pas
 **Cause.** Each bound is slack by the time for which its message waited at the source. A daemon that is stopped three quarters of the time is often stopped as PREPARED comes and again as READY comes, and then both are slack by a whole stop.
 The audit's limit and its stops are both 150 ms, so it fails only when both messages come just as a stop begins. The simulation shows the same excess in every seed.
 
-**The fix.** The new host repeats PREPARED every 50 ms until the last delta has come, with its age. The repeats queue up at a stopped source, and the last of them dates the pause to within 50 ms. That costs one or two small datagrams a move. A new host that runs 7abad894 sends none, and the figure is then as before.
+**The fix.** The new host repeats PREPARED every 50 ms until the last delta has come, with its age. The repeats queue up at a stopped source, and the last of them dates the pause to within 50 ms. That costs one small datagram for each 50 ms of that wait, which is at most 2 s. A new host that runs 7abad894 sends none, and the figure is then as before.
 
 **Turned down.** Giving READY's repeats their age. The source releases on the first that it reads, so the tighter bound would race the resume. Loosening the audit would have left the figure wrong.
 

@@ -317,10 +317,10 @@ func TestTrap13PowerCut(t *testing.T) {
 	}
 }
 
-// The poll races RELEASE. Memory survives either verdict.
+// The poll races RELEASE. Memory survives either verdict. RELEASE wins one play in ten, so it takes many to be sure of both.
 func TestTrap14PollMeetsRelease(t *testing.T) {
 	var moved, stayed atomic.Bool
-	playOn(t, config{sites: []int{3, 3, 3}, failoverAfter: shortFailover}, max(*plays, 24), func(s stage) {
+	playOn(t, config{sites: []int{3, 3, 3}, failoverAfter: shortFailover}, max(*plays, 120), func(s stage) {
 		s.stormy = true
 		release, poll := lose[handoff.Release](s), lose[handoff.Poll](s)
 		s.d.move("b/1")
