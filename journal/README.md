@@ -107,10 +107,12 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [lineage](lineage.md) | Telling a copy of the past from one that a restore undid |
 | [without-proof](without-proof.md) | What a node does with a mere sign of a restore |
 | [twins](twins.md) | Why a desktop that restores have left at two sites waits for an operator |
+| [restores-by-the-runbook](restores-by-the-runbook.md) | What held and what broke when the runbooks for restores and power cuts were followed on real daemons |
 | [layer-copies](layer-copies.md) | Who knows where the layers are |
 | [witnesses](witnesses.md) | Whom a restarted site must ask |
 | [site-lease](site-lease.md) | Stopping a site that is declared lost, and the lease's length |
 | [week-long-lease](week-long-lease.md) | Working on for seven days with no WAN, and recovery under that lease |
+| [cuts-tested](cuts-tested.md) | That lease and the rules for orders, tested from the manual |
 | [outliving-a-restart](outliving-a-restart.md) | Whose word a restarted site may take, and which waits after a power cut can end |
 | [assumptions](assumptions.md) | Eight bugs that no design removes, checked again |
 | [logbooks](logbooks.md) | Telling disks that went back from a power cut |
@@ -191,12 +193,15 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [final-check](final-check.md) | The last audit of this release, four excuses that were too wide, and what it does not reach |
 | [promises-at-cf2d4c0](promises-at-cf2d4c0.md) | The list against which the promises are checked |
 | [promise-check](promise-check.md) | What those checks found |
-| [promises-in-version-4](promises-in-version-4.md) | The list as it now stands, and how each row was reached |
+| [promises-in-version-4](promises-in-version-4.md) | The list in that version, and how each row was reached |
 | [promise-check-in-version-4](promise-check-in-version-4.md) | What that check found, and which tests have changed |
+| [promises-in-version-6](promises-in-version-6.md) | The list as it now stands, with the result for each row |
+| [promise-check-in-version-6](promise-check-in-version-6.md) | The check of the long lease, twins and the check of the memory, on crowded cores |
 | [costs-of-the-fixes](costs-of-the-fixes.md) | Writes and freezes, before and after |
 | [tests-without-their-fixes](tests-without-their-fixes.md) | Undoing each fix, to see that its test fails |
 | [tests-read-again](tests-read-again.md) | Which tests of 044f7a6 have changed, and which had become weaker |
 | [costs-of-version-5](costs-of-version-5.md) | What the fixes since 044f7a6 cost |
+| [freezes-tried](freezes-tried.md) | The check of the memory, the pages and the clock, tried by a second person |
 | [open-bugs](open-bugs.md) | The open bugs that have no test yet |
 | [set-aside-work](set-aside-work.md) | Unreleased features in the history, and the fixes that were taken from them |
 
@@ -221,6 +226,8 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [calendars](calendars.md) | Calendars |
 | [month-simulator](month-simulator.md) | Simulating a month |
 | [quick-ci](quick-ci.md) | A quick CI |
+| [second-reading-of-version-6](second-reading-of-version-6.md) | A second reading of the changed tests, the new CI and the writes into QEMU |
+| [reproductions-under-version-6](reproductions-under-version-6.md) | What the reproductions of old bugs showed after protocol version 6 |
 | [one-queue-ci](one-queue-ci.md) | One queue for the tests that judge time |
 
 ## Older names
@@ -714,6 +721,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [restart-on-slow-disk-stalls](bugs/restart-on-slow-disk-stalls.md) | A restart on one slow disk stalled writes for five syncs |
 | [restart-says-copy-went-back](bugs/restart-says-copy-went-back.md) | A plain restart was reported as a copy that had gone back |
 | [restart-waits-for-torn-tail](bugs/restart-waits-for-torn-tail.md) | A daemon's restart on a slow disk stalled a desktop in a cutover, or with a torn tail |
+| [restarted-daemons-lose-site-lease](bugs/restarted-daemons-lose-site-lease.md) | A site that is cut off stops if all its daemons restart together |
 | [restarts-erase-last-checkpoint](bugs/restarts-erase-last-checkpoint.md) | Restarting a standby's nodes in turn erased its last checkpoint |
 | [restore-after-site-removal-revives-tokens](bugs/restore-after-site-removal-revives-tokens.md) | An only site revived tokens if its backup had a second site |
 | [restore-forgets-newcomer](bugs/restore-forgets-newcomer.md) | A leaver's restored desktop went to the newcomer |

@@ -3668,6 +3668,10 @@ components:
           title: offsite
           description: Unset until its first boot.
           $ref: '#/components/schemas/driftdesk.v1.OffsiteCopy'
+        heldForTwin:
+          type: boolean
+          title: held_for_twin
+          description: Restores have left it at two sites, and only the other copy can be used. A list that has both shows that one.
       title: Desktop
       additionalProperties: false
     driftdesk.v1.DesktopFilter:
@@ -3845,6 +3849,10 @@ components:
         offsite:
           title: offsite
           $ref: '#/components/schemas/driftdesk.v1.OffsiteCopy'
+        heldForTwin:
+          type: boolean
+          title: held_for_twin
+          description: As in Desktop.
       title: DesktopSummary
       additionalProperties: false
     driftdesk.v1.Drain:
@@ -7565,6 +7573,10 @@ components:
         desktop:
           title: desktop
           $ref: '#/components/schemas/driftdesk.v1.Desktop'
+        notice:
+          type: string
+          title: notice
+          description: What the caller may not expect of a desktop with so much memory.
       title: SetHardwareResponse
       additionalProperties: false
     driftdesk.v1.SetUplinkRequest:

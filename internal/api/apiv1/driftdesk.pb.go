@@ -2336,7 +2336,9 @@ type Desktop struct {
 	// The guest's outward flows that other nodes hold. Only GetDesktop gives them.
 	HeldFlows []*HeldFlow `protobuf:"bytes,280,rep,name=held_flows,json=heldFlows,proto3" json:"held_flows,omitempty"`
 	// Unset until its first boot.
-	Offsite       *OffsiteCopy `protobuf:"bytes,210,opt,name=offsite,proto3" json:"offsite,omitempty"`
+	Offsite *OffsiteCopy `protobuf:"bytes,210,opt,name=offsite,proto3" json:"offsite,omitempty"`
+	// Restores have left it at two sites, and only the other copy can be used. A list that has both shows that one.
+	HeldForTwin   bool `protobuf:"varint,310,opt,name=held_for_twin,json=heldForTwin,proto3" json:"held_for_twin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2684,6 +2686,13 @@ func (x *Desktop) GetOffsite() *OffsiteCopy {
 		return x.Offsite
 	}
 	return nil
+}
+
+func (x *Desktop) GetHeldForTwin() bool {
+	if x != nil {
+		return x.HeldForTwin
+	}
+	return false
 }
 
 // A HeldFlow still leaves from the node at which a guest opened it.
@@ -4185,8 +4194,10 @@ type DesktopSummary struct {
 	Pinned   bool      `protobuf:"varint,13,opt,name=pinned,proto3" json:"pinned,omitempty"`
 	Deletion *Deletion `protobuf:"bytes,14,opt,name=deletion,proto3" json:"deletion,omitempty"`
 	// As in Desktop.
-	Trouble       string       `protobuf:"bytes,220,opt,name=trouble,proto3" json:"trouble,omitempty"`
-	Offsite       *OffsiteCopy `protobuf:"bytes,210,opt,name=offsite,proto3" json:"offsite,omitempty"`
+	Trouble string       `protobuf:"bytes,220,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	Offsite *OffsiteCopy `protobuf:"bytes,210,opt,name=offsite,proto3" json:"offsite,omitempty"`
+	// As in Desktop.
+	HeldForTwin   bool `protobuf:"varint,310,opt,name=held_for_twin,json=heldForTwin,proto3" json:"held_for_twin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4331,6 +4342,13 @@ func (x *DesktopSummary) GetOffsite() *OffsiteCopy {
 		return x.Offsite
 	}
 	return nil
+}
+
+func (x *DesktopSummary) GetHeldForTwin() bool {
+	if x != nil {
+		return x.HeldForTwin
+	}
+	return false
 }
 
 // A field that is not set matches every move.
@@ -9644,8 +9662,10 @@ func (x *SetHardwareRequest) GetSeen() string {
 }
 
 type SetHardwareResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Desktop       *Desktop               `protobuf:"bytes,1,opt,name=desktop,proto3" json:"desktop,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Desktop *Desktop               `protobuf:"bytes,1,opt,name=desktop,proto3" json:"desktop,omitempty"`
+	// What the caller may not expect of a desktop with so much memory.
+	Notice        string `protobuf:"bytes,350,opt,name=notice,proto3" json:"notice,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -9685,6 +9705,13 @@ func (x *SetHardwareResponse) GetDesktop() *Desktop {
 		return x.Desktop
 	}
 	return nil
+}
+
+func (x *SetHardwareResponse) GetNotice() string {
+	if x != nil {
+		return x.Notice
+	}
+	return ""
 }
 
 type DeleteDesktopRequest struct {
@@ -17548,7 +17575,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x16\n" +
 	"\x06pushed\x18\x05 \x01(\bR\x06pushed\x12\x18\n" +
-	"\aprivate\x18\x06 \x01(\bR\aprivate\"\xc9\r\n" +
+	"\aprivate\x18\x06 \x01(\bR\aprivate\"\xee\r\n" +
 	"\aDesktop\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.driftdesk.v1.DesktopStateR\x05state\x12\x12\n" +
@@ -17605,7 +17632,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x0eguest_at_fault\x18\xf5\x01 \x01(\bR\fguestAtFault\x126\n" +
 	"\n" +
 	"held_flows\x18\x98\x02 \x03(\v2\x16.driftdesk.v1.HeldFlowR\theldFlows\x124\n" +
-	"\aoffsite\x18\xd2\x01 \x01(\v2\x19.driftdesk.v1.OffsiteCopyR\aoffsite\"i\n" +
+	"\aoffsite\x18\xd2\x01 \x01(\v2\x19.driftdesk.v1.OffsiteCopyR\aoffsite\x12#\n" +
+	"\rheld_for_twin\x18\xb6\x02 \x01(\bR\vheldForTwin\"i\n" +
 	"\bHeldFlow\x12\x1a\n" +
 	"\bprotocol\x18\x01 \x01(\tR\bprotocol\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x1d\n" +
@@ -17739,7 +17767,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\bdesktops\x18\x01 \x03(\v2\x1c.driftdesk.v1.DesktopSummaryR\bdesktops\x12\x18\n" +
 	"\amatches\x18\x02 \x01(\rR\amatches\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12+\n" +
-	"\x11unreachable_sites\x18\x04 \x03(\tR\x10unreachableSites\"\x81\x04\n" +
+	"\x11unreachable_sites\x18\x04 \x03(\tR\x10unreachableSites\"\xa6\x04\n" +
 	"\x0eDesktopSummary\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x14\n" +
@@ -17757,7 +17785,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x06pinned\x18\r \x01(\bR\x06pinned\x122\n" +
 	"\bdeletion\x18\x0e \x01(\v2\x16.driftdesk.v1.DeletionR\bdeletion\x12\x19\n" +
 	"\atrouble\x18\xdc\x01 \x01(\tR\atrouble\x124\n" +
-	"\aoffsite\x18\xd2\x01 \x01(\v2\x19.driftdesk.v1.OffsiteCopyR\aoffsite\"\xf6\x02\n" +
+	"\aoffsite\x18\xd2\x01 \x01(\v2\x19.driftdesk.v1.OffsiteCopyR\aoffsite\x12#\n" +
+	"\rheld_for_twin\x18\xb6\x02 \x01(\bR\vheldForTwin\"\xf6\x02\n" +
 	"\x10ListMovesRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\adesktop\x18\x02 \x01(\tR\adesktop\x12\x12\n" +
@@ -18229,9 +18258,10 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\aoutward\x18\xca\x02 \x01(\bH\x00R\aoutward\x88\x01\x01\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seenB\n" +
 	"\n" +
-	"\b_outward\"F\n" +
+	"\b_outward\"_\n" +
 	"\x13SetHardwareResponse\x12/\n" +
-	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"\x8b\x01\n" +
+	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\x12\x17\n" +
+	"\x06notice\x18\xde\x02 \x01(\tR\x06notice\"\x8b\x01\n" +
 	"\x14DeleteDesktopRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x04keep\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04keep\x12\x12\n" +
