@@ -7524,7 +7524,7 @@ components:
       properties:
         usualDays:
           title: usual_days
-          description: As in the request, unless a node of protocol version 3 has dropped them.
+          description: As in the request, unless a node of protocol version 5 has dropped them.
           $ref: '#/components/schemas/driftdesk.v1.Weekdays'
       title: SetCommuteResponse
       additionalProperties: false
@@ -7629,7 +7629,7 @@ components:
             - boolean
             - "null"
           title: move_ahead
-          description: Unset by a node of protocol version 3.
+          description: Unset by a node of protocol version 5.
         offsiteGoal:
           title: offsite_goal
           $ref: '#/components/schemas/google.protobuf.Duration'
@@ -7637,7 +7637,7 @@ components:
           type: number
           title: mbit
           format: double
-          description: Outwards, and inwards. A site of protocol version 3 leaves the second out.
+          description: Outwards, and inwards. A site of protocol version 5 leaves the second out.
         downlinkMbit:
           type: number
           title: downlink_mbit
@@ -7757,7 +7757,7 @@ components:
           description: Those that its ledger has as lost. Only Status sets them.
         offsite:
           title: offsite
-          description: Unset before protocol version 4.
+          description: Unset before protocol version 6.
           $ref: '#/components/schemas/driftdesk.v1.OffsiteCopies'
       title: Site
       additionalProperties: false

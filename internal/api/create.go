@@ -199,6 +199,8 @@ func (s *server) specify(ctx context.Context, id string, q *apiv1.CreateDesktopR
 		}
 		if spec.Guest == "" {
 			spec.Guest, spec.Args, err = choice.Choose(content, spec.Args)
+		} else {
+			err = content.CheckFirmware()
 		}
 		if err != nil {
 			return spec, invalid("image %s %w", spec.Image, err)

@@ -3,7 +3,7 @@ package guest
 import "strings"
 
 // An Accelerator is what executes a virtual machine's instructions. A guest keeps the one that it booted with,
-// since its kernel chose its clocks and its kind of processor by it. It is empty for other guests, and for one of protocol version 3, which does not say.
+// since its kernel chose its clocks and its kind of processor by it. It is empty for other guests, and for one of protocol version 5, which does not say.
 type Accelerator string
 
 // Emulation is the same on every node.

@@ -541,7 +541,7 @@ type Site struct {
 	Protocol uint32 `protobuf:"varint,60,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	// Those that its ledger has as lost. Only Status sets them.
 	LostSites []string `protobuf:"bytes,69,rep,name=lost_sites,json=lostSites,proto3" json:"lost_sites,omitempty"`
-	// Unset before protocol version 4.
+	// Unset before protocol version 6.
 	Offsite       *OffsiteCopies `protobuf:"bytes,210,opt,name=offsite,proto3" json:"offsite,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -11085,7 +11085,7 @@ func (*ExpectRebootResponse) Descriptor() ([]byte, []int) {
 
 type SetCommuteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// As in the request, unless a node of protocol version 3 has dropped them.
+	// As in the request, unless a node of protocol version 5 has dropped them.
 	UsualDays     *Weekdays `protobuf:"bytes,1,opt,name=usual_days,json=usualDays,proto3" json:"usual_days,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -13184,10 +13184,10 @@ func (x *SetUplinkRequest) GetSeen() string {
 
 type SetUplinkResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Unset by a node of protocol version 3.
+	// Unset by a node of protocol version 5.
 	MoveAhead   *bool                `protobuf:"varint,5,opt,name=move_ahead,json=moveAhead,proto3,oneof" json:"move_ahead,omitempty"`
 	OffsiteGoal *durationpb.Duration `protobuf:"bytes,6,opt,name=offsite_goal,json=offsiteGoal,proto3" json:"offsite_goal,omitempty"`
-	// Outwards, and inwards. A site of protocol version 3 leaves the second out.
+	// Outwards, and inwards. A site of protocol version 5 leaves the second out.
 	Mbit          float64 `protobuf:"fixed64,1,opt,name=mbit,proto3" json:"mbit,omitempty"`
 	DownlinkMbit  float64 `protobuf:"fixed64,3,opt,name=downlink_mbit,json=downlinkMbit,proto3" json:"downlink_mbit,omitempty"`
 	CopyAhead     bool    `protobuf:"varint,2,opt,name=copy_ahead,json=copyAhead,proto3" json:"copy_ahead,omitempty"`

@@ -25,7 +25,7 @@ import (
 )
 
 const (
-	// The name of a stream tells its sender how the layer ranks on the uplinks. From protocol version 4,
+	// The name of a stream tells its sender how the layer ranks on the uplinks. From protocol version 6,
 	// an idle one begins with a byte that says whether the layer goes before copies ahead.
 	urgentService = "layer"
 	idleService   = "layer-idle"

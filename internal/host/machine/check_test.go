@@ -137,3 +137,22 @@ func TestADesktopBeyondItsHostsReachIsCalledImmobile(t *testing.T) {
 	require.ErrorContains(t, p.Immobile(4<<40), "can check about")
 	require.NoError(t, p.Immobile(p.reach.bytes))
 }
+
+// The page stands for one whose fingerprint collides with that of what it replaced.
+func TestAnAuditTrustsNoFingerprint(t *testing.T) {
+	m := sparse(t, 1<<20)
+	before, twos := m.Tree().Root(), bytes.Repeat([]byte{2}, page.Size)
+	require.NoError(t, m.Memory().Write(0, twos))
+	m.fingerprints().note(0, twos, Sum(ones))
+	require.NoError(t, m.Verify(t.Context(), before))
+	actual, err := m.Audit()
+	require.NoError(t, err)
+	require.Equal(t, Sum(twos), actual.Get(0))
+}
+
+func TestAnOlderFingerprintFailsNoCheck(t *testing.T) {
+	m := sparse(t, 1<<20)
+	twos := bytes.Repeat([]byte{2}, page.Size)
+	m.fingerprints().note(0, twos, Sum(twos)) // by a reader from before the pause
+	require.NoError(t, m.Verify(t.Context(), m.Tree().Root()))
+}

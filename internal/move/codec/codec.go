@@ -66,7 +66,7 @@ const (
 	modelled   // word by word, in version 3
 	remodelled // that, with its old version at hand
 	fromLayer  // a reference to a published layer, only for a receiver that has offered it
-	heaped     // through package heap, only for a receiver of protocol version 4
+	heaped     // through package heap, only for a receiver of protocol version 6
 	reheaped   // that, with its old version at hand
 	kindCount
 )

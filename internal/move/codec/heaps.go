@@ -13,7 +13,7 @@ import (
 //	heaps = one more stream, of their text | length | that much from heap.Writer
 
 // AllowHeaps lets the pages that are full of pointers go through package heap, which saves over a quarter of their bytes and
-// takes a third longer than level Good. Nodes before protocol version 4 cannot decode that. Level Dense has its own model.
+// takes a third longer than level Good. Nodes before protocol version 6 cannot decode that. Level Dense has its own model.
 func AllowHeaps(pages []Page) {
 	for i := range pages {
 		pages[i].mayHeap = true

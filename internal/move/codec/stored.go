@@ -16,7 +16,7 @@ import (
 //	batch = storedVersion | pages | 16 bytes of digest | label... | data...
 //	label = how many numbers are skipped before the page | 0 if it is Absent, or else 1 + the length of its data
 //
-// Nodes before protocol version 4 cannot decode it.
+// Nodes before protocol version 6 cannot decode it.
 const storedVersion = 16
 
 // EncodeStored returns a stored batch in a buffer from page.Borrow. The blocks must be ascending, and at most MaxPages.

@@ -36,9 +36,9 @@ type (
 		Pairs    bool  `cbor:",omitempty"` // as in handoff.Prepare
 		Choosy   bool  `cbor:",omitempty"` // a drain has yet to try other sites, so one with a node down is passed over
 		Ahead    bool  `cbor:",omitempty"` // it is for a move that nobody has asked for
-		DiskOnly bool  `cbor:",omitempty"` // it is for an off-site copy, and only for a receiver of protocol version 4
+		DiskOnly bool  `cbor:",omitempty"` // it is for an off-site copy, and only for a receiver of protocol version 6
 
-		// Accelerator is that of a virtual machine that is running. A receiver of protocol version 3 goes by its own setting.
+		// Accelerator is that of a virtual machine that is running. A receiver of protocol version 5 goes by its own setting.
 		Accelerator guest.Accelerator `cbor:",omitempty"`
 
 		// Sample comes with a move inside a site, whose receiver may then start from its own copy of the memory.
@@ -54,7 +54,7 @@ type (
 	Describe struct {
 		Volume   Volume
 		Branches []hashtree.Branch
-		Hints    []byte `cbor:",omitempty"` // for hashtree.Abridge; a receiver of version 3 ignores them
+		Hints    []byte `cbor:",omitempty"` // for hashtree.Abridge; a receiver of version 5 ignores them
 	}
 
 	// A Step changes the copy. Steps count from 1, take effect in order, and are answered with applied.
@@ -77,7 +77,7 @@ type (
 		// Checkpoint says that the disk is now one that the desktop had, so that the standby should keep it.
 		Checkpoint *ledger.Checkpoint `cbor:",omitempty"`
 
-		// Durable has the answer wait until the keeper has synced that. A receiver of protocol version 3 does not wait.
+		// Durable has the answer wait until the keeper has synced that. A receiver of protocol version 5 does not wait.
 		Durable bool `cbor:",omitempty"`
 	}
 
@@ -126,7 +126,7 @@ type (
 		// Dense says that the receiver can decode that level of the codec, and has a core to spare for it.
 		Dense bool `cbor:",omitempty"`
 
-		// Ahead repeats the hello's. A receiver of protocol version 3 does not, and is sent no such move.
+		// Ahead repeats the hello's. A receiver of protocol version 5 does not, and is sent no such move.
 		Ahead bool `cbor:",omitempty"`
 
 		// Bare says that the standby has neither blocks nor a checkpoint.
