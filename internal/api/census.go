@@ -215,11 +215,3 @@ func (s *server) residents(ctx context.Context, q *apiv1.ListDesktopsRequest) ([
 	}
 	return desktops, err
 }
-
-// censusOf is census for a caller that asks for desktops alone.
-func censusOf(sites []cluster.Site, q *apiv1.ListDesktopsRequest, ask func([]cluster.Site, *apiv1.ListDesktopsRequest) ([]*apiv1.Desktop, []string)) ([]*apiv1.Desktop, []string) {
-	return census(sites, q, func(sites []cluster.Site, q *apiv1.ListDesktopsRequest) *apiv1.ListDesktopsResponse {
-		desktops, unreachable := ask(sites, q)
-		return &apiv1.ListDesktopsResponse{Desktops: desktops, UnreachableSites: unreachable}
-	})
-}

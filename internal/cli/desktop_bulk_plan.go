@@ -36,8 +36,6 @@ type inventory struct {
 	lost     map[string]bool // the names that are kept for desktops which may be recovered
 	content  func(*apiv1.Image) (choice.Content, error)
 
-	directory ledger.State // with only the sites
-
 	siteNames, imageNames, desktopNames, userNames spelling
 }
 
@@ -323,12 +321,11 @@ func (s step) apply(ctx context.Context, api *client.Client, same bool, notify f
 	if err != nil {
 		return err
 	}
-	set, err := api.SetCommute(ctx, s.commute())
+	commute := s.commute()
+	commute.Seen = last.GetDesktop().GetRevision()
+	set, err := api.SetCommute(ctx, commute)
 	if err == nil && s.Days != 0 && set.GetUsualDays() == nil {
 		return fmt.Errorf("desktop %s can have no usual days until its site is upgraded", s.Name)
 	}
-	commute := s.commute()
-	commute.Seen = last.GetDesktop().GetRevision()
-	_, err = api.SetCommute(ctx, commute)
 	return err
 }
