@@ -12,6 +12,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [baseline](baseline.md) | Plain pre-copy, against which the gains are measured |
 | [pure-core](pure-core.md) | Why every decision about a move is in one package that has no clock or socket |
 | [design-review](design-review.md) | A search for dead code, repeated logic and imports that point the wrong way |
+| [merging-the-core](merging-the-core.md) | Joining moves ahead, speed, off-site copies and snapshots with the later rules, and what is left to do |
 
 ## Sending fewer bytes
 
@@ -27,6 +28,11 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [standby-quota](standby-quota.md) | How much disk standbys may take, and which go first |
 | [ready](ready.md) | What `desktop ready` may believe about a standby |
 | [true-size](true-size.md) | What grows with a desktop of 8 GiB |
+| [former-pages](former-pages.md) | Matching against what the standby had |
+| [published-layers](published-layers.md) | Sending a patch once |
+| [recoding](recoding.md) | Recoding gzip |
+| [full-desktop](full-desktop.md) | What a full desktop costs |
+| [heap-coder](heap-coder.md) | A coder for heaps |
 
 ## Sharing the uplink
 
@@ -41,6 +47,17 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [forecast](forecast.md) | Forecasting tomorrow's rush |
 | [rush-report](rush-report.md) | Explaining why a move was late, and which link was to blame |
 | [who-is-coming](who-is-coming.md) | Who is coming, and who has waited |
+| [moving-ahead-in-nodes](moving-ahead-in-nodes.md) | Moving ahead on real nodes |
+| [moving-ahead](moving-ahead.md) | Moving ahead |
+| [scattered-writes](scattered-writes.md) | Scattered writes, over days |
+| [slow-flows](slow-flows.md) | Finding a link's rate when every flow is slow |
+| [swamped-links](swamped-links.md) | A link that cannot catch up |
+| [full-evenings](full-evenings.md) | Evenings on a full link |
+| [off-site-schedule](off-site-schedule.md) | When an off-site copy gets the link |
+| [real-month-day](real-month-day.md) | The whole of month-day.toml on real nodes |
+| [regulars-tail](regulars-tail.md) | The regulars' slowest moves |
+| [month-misses](month-misses.md) | The month's last misses |
+| [days-with-copies](days-with-copies.md) | Real days, with off-site copies and snapshots |
 
 ## The freeze
 
@@ -53,6 +70,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [cutover-model](cutover-model.md) | The formal model of the cutover, and three flaws that it found |
 | [pairs](pairs.md) | Keeping the freeze short in a move onto two replicas |
 | [checking-memory](checking-memory.md) | Reading 8 GiB in a pause, the seal, and who remembers an unverified move |
+| [hush](hush.md) | Short freezes beside fast moves |
 
 ## Ownership and the control plane
 
@@ -116,6 +134,9 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [outliving-a-restart](outliving-a-restart.md) | Whose word a restarted site may take, and which waits after a power cut can end |
 | [assumptions](assumptions.md) | Eight bugs that no design removes, checked again |
 | [logbooks](logbooks.md) | Telling disks that went back from a power cut |
+| [off-site-copies](off-site-copies.md) | A copy of every disk at another site |
+| [snapshots](snapshots.md) | Yesterday's disk |
+| [snapshots-closing](snapshots-closing.md) | What was left open of snapshots and off-site copies |
 
 ## Storage
 
@@ -127,6 +148,14 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [image-upkeep](image-upkeep.md) | Rolling out, scrubbing and collecting layers |
 | [nbd](nbd.md) | What an NBD request costs, and broken connections |
 | [disk-path](disk-path.md) | The disk's speed against qemu-nbd |
+| [fast-links](fast-links.md) | Bytes in flight on a fast link |
+| [fingerprints](fingerprints.md) | Hashing each page once |
+| [leftovers](leftovers.md) | Keeping the memory that a desktop leaves |
+| [resting-cost](resting-cost.md) | What daemons spend on memory that has not changed |
+| [fast-path-account](fast-path-account.md) | Where a fast move's core-seconds go |
+| [heirs-copy](heirs-copy.md) | Draining from the heir's copy |
+| [idle-daemons](idle-daemons.md) | What a daemon spends on waking up |
+| [last-profile](last-profile.md) | The last profile of the data's path |
 
 ## Guests
 
@@ -141,6 +170,8 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [services](services.md) | Its key-value store and notes, and the demo |
 | [notes-page](notes-page.md) | Why the notes page stopped merging texts |
 | [viewer-input](viewer-input.md) | What a viewer's keys and pointer become |
+| [firmware](firmware.md) | UEFI, a TPM, and a processor for each desktop |
+| [kvm](kvm.md) | KVM, on machines that cannot run it |
 
 ## Users
 
@@ -156,6 +187,10 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [revoking-behind-a-cut](revoking-behind-a-cut.md) | How a site that is cut off refuses a credential without a signer |
 | [signed-calls](signed-calls.md) | Keeping tokens from nodes |
 | [guest-flows](guest-flows.md) | A guest's outward connections through a move |
+| [screen](screen.md) | A screen that is good to work in |
+| [single-sign-on](single-sign-on.md) | Single sign-on with no central service |
+| [users-page](users-page.md) | A desktop in a browser, and a way in without UDP |
+| [trying-the-browser](trying-the-browser.md) | Trying the browser, sign-in and `connect` as a new user |
 
 ## Operating a cluster
 
@@ -172,6 +207,9 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [defaults](defaults.md) | Defaults that could do harm |
 | [first-use](first-use.md) | What went wrong for a newcomer who followed the manual |
 | [docs](docs.md) | What a newcomer misread in the manual, and how it was rewritten |
+| [rebalancing](rebalancing.md) | Keeping a site level |
+| [fleet](fleet.md) | A hundred sites, with one always down |
+| [first-desktop](first-desktop.md) | From nothing to a desktop in a browser |
 
 ## Checking the promises
 
@@ -204,6 +242,10 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [freezes-tried](freezes-tried.md) | The check of the memory, the pages and the clock, tried by a second person |
 | [open-bugs](open-bugs.md) | The open bugs that have no test yet |
 | [set-aside-work](set-aside-work.md) | Unreleased features in the history, and the fixes that were taken from them |
+| [promise-check-of-the-data-path](promise-check-of-the-data-path.md) | The check of the promises after the new data path |
+| [trying-version-4](trying-version-4.md) | Trying version 4's features from the manual |
+| [promise-check-of-snapshots](promise-check-of-snapshots.md) | The check of the promises after snapshots and off-site copies |
+| [final-promise-check](final-promise-check.md) | The last check of the promises |
 
 ## The lab
 
@@ -279,6 +321,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [backup-in-review-keeps-user](bugs/backup-in-review-keeps-user.md) | A backup that was made during a review gave a desktop back to its former user |
 | [backup-mixes-two-stores](bugs/backup-mixes-two-stores.md) | A backup that was copied over a replica could mix two stores |
 | [backup-runbook-mixes-stores](bugs/backup-runbook-mixes-stores.md) | The runbook unpacked a backup over the old files |
+| [bookings-dropped-for-a-silent-site](bugs/bookings-dropped-for-a-silent-site.md) | A silent site's bookings were dropped |
 | [boot-crowd-stalls-disks](bugs/boot-crowd-stalls-disks.md) | Running desktops waited for their disks while many others booted |
 | [boot-loop-shown-running](bugs/boot-loop-shown-running.md) | A guest that reset without end was shown as running |
 | [both-leaders-off-wan](bugs/both-leaders-off-wan.md) | Two nodes that have both lost their WAN do not reach each other |
@@ -340,6 +383,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [create-crowd-crashes-daemons](bugs/create-crowd-crashes-daemons.md) | A crowd of creates used up the machine's threads |
 | [create-sticks-to-cut-off-node](bugs/create-sticks-to-cut-off-node.md) | `desktop create` kept asking a node that had no quorum |
 | [cut-off-signer-says-revoked](bugs/cut-off-signer-says-revoked.md) | A signer that was cut off said "revoked" of a credential that still worked |
+| [cut-off-site-issues-keys](bugs/cut-off-site-issues-keys.md) | In mid-upgrade, a site that was cut off issued tokens that other sites refuse |
 | [cut-off-site-keeps-standbys](bugs/cut-off-site-keeps-standbys.md) | A cut-off site stopped its own writes to keep a cache |
 | [cut-upload-looks-complete](bugs/cut-upload-looks-complete.md) | An upload that was cut off looked complete in the guest |
 | [cutover-in-doubt](bugs/cutover-in-doubt.md) | A cutover in doubt pauses its desktop without limit |
@@ -391,6 +435,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [drained-sites-vouch-for-each-other](bugs/drained-sites-vouch-for-each-other.md) | Two drained sites counted each other's copies of an image |
 | [drained-twin-displaces-newer-disk](bugs/drained-twin-displaces-newer-disk.md) | A drained copy displaces a newer disk |
 | [dry-run-of-a-dead-desktop](bugs/dry-run-of-a-dead-desktop.md) | A dry run misled about a desktop that was not running |
+| [early-certificate-shuts-page](bugs/early-certificate-shuts-page.md) | A certificate that was not valid yet replaced the page's good one |
 | [ejected-card-stays-gone](bugs/ejected-card-stays-gone.md) | A device that a guest ejected stayed gone through its restarts, and came back at a move |
 | [ejected-disk-misses-restart](bugs/ejected-disk-misses-restart.md) | A guest that ejected its disk and restarted at once never booted |
 | [emptied-folder-takes-keys](bugs/emptied-folder-takes-keys.md) | Emptying a data folder could delete the node's keys |
@@ -510,6 +555,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [killed-host-reboot-too-short](bugs/killed-host-reboot-too-short.md) | An outage of 15 s was recorded as a reboot of 41 ms |
 | [kv-multi-runs-at-once](bugs/kv-multi-runs-at-once.md) | A write in a discarded transaction took effect |
 | [kvm-unguarded](bugs/kvm-unguarded.md) | Nothing stopped a move between accelerators |
+| [lab-clock-shortens-freezes](bugs/lab-clock-shortens-freezes.md) | A driven run could pass a freeze of 555 ms |
 | [lagging-node-builds-old-image](bugs/lagging-node-builds-old-image.md) | A node that lagged built a desktop on a replaced image |
 | [lagging-node-denies-desktop](bugs/lagging-node-denies-desktop.md) | A node that lagged said that a new desktop did not exist |
 | [lagging-node-refuses-new-token](bugs/lagging-node-refuses-new-token.md) | A node that lagged refused a token that had just been issued |
@@ -550,6 +596,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [loopback-reorders-clients](bugs/loopback-reorders-clients.md) | A loopback port swapped clients that followed each other |
 | [loss-plan-promises-fence-in-upgrade](bugs/loss-plan-promises-fence-in-upgrade.md) | During an upgrade, the plan of a loss promises a fence that is not kept |
 | [lost-answer-import-refused](bugs/lost-answer-import-refused.md) | After one lost answer, `desktop import` reported as refused what it had done |
+| [lost-desktop-ends-connect](bugs/lost-desktop-ends-connect.md) | An operator's `connect` ended while its desktop was lost |
 | [lost-desktop-keeps-leavers-name](bugs/lost-desktop-keeps-leavers-name.md) | A lost desktop kept a leaver's name for ever |
 | [lost-desktop-shown-as-nobodys](bugs/lost-desktop-shown-as-nobodys.md) | The plan of a loss showed a user's desktop as nobody's |
 | [lost-ledger-sweeps-replicas](bugs/lost-ledger-sweeps-replicas.md) | A site that lost only its ledgers deleted its replicas |
@@ -563,11 +610,13 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [missed-drain-never-retried](bugs/missed-drain-never-retried.md) | A drain that could not begin at once never began |
 | [missed-survey-hides-older-node](bugs/missed-survey-hides-older-node.md) | One missed survey hid an older node for a minute |
 | [missed-write-says-match](bugs/missed-write-says-match.md) | A move whose tracker had missed a write still said that its checksums matched |
+| [mistyped-year-books-half-a-sheet](bugs/mistyped-year-books-half-a-sheet.md) | A mistyped year booked half a sheet |
 | [mounted-device-imported](bugs/mounted-device-imported.md) | An import took a block device that was mounted and being written |
 | [move-adds-to-round-trip](bugs/move-adds-to-round-trip.md) | A move can add over 500 ms to a user's round trip |
 | [move-clears-float-flags](bugs/move-clears-float-flags.md) | A move cleared a guest's floating-point flags |
 | [move-clears-x87-selectors](bugs/move-clears-x87-selectors.md) | A move clears the segment selectors of the last x87 instruction |
 | [move-drops-acknowledged-upload](bugs/move-drops-acknowledged-upload.md) | A move or a power-off lost an upload that was wholly acknowledged |
+| [move-hides-operators-visit](bugs/move-hides-operators-visit.md) | A user was not told of an operator's brief visit to a moving desktop |
 | [move-into-hung-process](bugs/move-into-hung-process.md) | A desktop was handed to a process that had hung |
 | [move-loses-mouse-clicks](bugs/move-loses-mouse-clicks.md) | A move lost mouse clicks |
 | [move-overtaken-within-epoch](bugs/move-overtaken-within-epoch.md) | A move waited on "overtaken by a later change" |
@@ -611,6 +660,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [notes-lost-after-recovery](bugs/notes-lost-after-recovery.md) | A recovered desktop replaced the last copy of its notes |
 | [notes-tab-forgets](bugs/notes-tab-forgets.md) | A tab gave up the last copy once it could not place it |
 | [odd-file-in-aside-breaks-status](bugs/odd-file-in-aside-breaks-status.md) | A file in `aside` whose name was not UTF-8 broke `status` |
+| [off-site-copies-make-trips-late](bugs/off-site-copies-make-trips-late.md) | Off-site copies made trips late on a full link |
 | [old-admins-cannot-sign](bugs/old-admins-cannot-sign.md) | Admins of an upgraded cluster could not sign the loss of a site |
 | [old-backup-mixes-stores](bugs/old-backup-mixes-stores.md) | A backup from before stores had tags could mix with a newer store |
 | [old-finding-refuses-token](bugs/old-finding-refuses-token.md) | A host that lagged refused a token because it had once found it unknown |
@@ -620,11 +670,16 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [older-notes-called-newer](bugs/older-notes-called-newer.md) | A tab called its older notes the newer ones |
 | [older-site-erases-orphans](bugs/older-site-erases-orphans.md) | A create at a site of an older release erased last copies |
 | [older-site-shuts-keys-out](bugs/older-site-shuts-keys-out.md) | A site of 044f7a6 could join an upgraded cluster, and refused its keys |
+| [one-guest-stops-snapshots](bugs/one-guest-stops-snapshots.md) | One guest could stop all its node's snapshots |
 | [one-outage-two-stalls](bugs/one-outage-two-stalls.md) | One outage was listed as two stalls |
 | [one-sided-site-loss](bugs/one-sided-site-loss.md) | A site was lost for one site and alive for the others |
 | [one-user-fills-gateway](bugs/one-user-fills-gateway.md) | One user could fill a gateway |
 | [one-writer-starves-boots](bugs/one-writer-starves-boots.md) | One writer starved a node's boots |
 | [only-site-restore-revives-tokens](bugs/only-site-restore-revives-tokens.md) | A restore of a cluster's only site revived revoked tokens |
+| [page-keeps-alt-down](bugs/page-keeps-alt-down.md) | After Alt+Space, the desktop held Alt for good |
+| [poll-waits-for-old-release](bugs/poll-waits-for-old-release.md) | During an upgrade of nine or more sites, a node's first question to an old site took 4 s |
+| [rebalance-ends-in-silence](bugs/rebalance-ends-in-silence.md) | A rebalance that had done nothing reported success |
+| [refused-rollback-takes-effect](bugs/refused-rollback-takes-effect.md) | A rollback that was said to be refused took effect |
 | [restore-of-every-site-revives-tokens](bugs/restore-of-every-site-revives-tokens.md) | A restore of all of several sites revives revoked tokens |
 | [orphan-nobody-can-decide](bugs/orphan-nobody-can-decide.md) | An alarm named lost desktops that were running |
 | [others-reading-widens-yes](bugs/others-reading-widens-yes.md) | One operator's look at a plan widened another's `--yes` |
@@ -751,6 +806,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [returned-site-boots-stale-vm](bugs/returned-site-boots-stale-vm.md) | The runbook for a lost site that returns ran a stale desktop |
 | [returned-site-runbook-fails](bugs/returned-site-runbook-fails.md) | The runbook for a lost site that returns could not save a disk |
 | [reused-name-hides-erasure](bugs/reused-name-hides-erasure.md) | A restored site kept an erased disk if its name had been used again |
+| [reused-name-hides-snapshots](bugs/reused-name-hides-snapshots.md) | A new desktop hid the snapshots of a lost one of its name |
 | [reused-names-wrong-answers](bugs/reused-names-wrong-answers.md) | Wrong answers about names that had been reused |
 | [reused-socket-loses-lookup](bugs/reused-socket-loses-lookup.md) | A DNS query was lost if its socket was reused as its flow ended |
 | [review-trusts-older-sites](bugs/review-trusts-older-sites.md) | Sites of the last release answered a review in part |
@@ -764,6 +820,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [revoked-user-types-on](bugs/revoked-user-types-on.md) | A revoked user's keys went on reaching the guest |
 | [rollback-hangs-outward-flows](bugs/rollback-hangs-outward-flows.md) | A daemon that went back to 044f7a6 left a guest's connections hanging |
 | [rolling-restart-freezes-move](bugs/rolling-restart-freezes-move.md) | Restarting daemons in turn froze a moving desktop for 2 s |
+| [rot-repaired-in-silence](bugs/rot-repaired-in-silence.md) | A layer that had rotted could be repaired with no word in the log |
 | [rot-taken-for-torn](bugs/rot-taken-for-torn.md) | Synced records that rot after a power cut were dropped as torn |
 | [rotten-block-holds-all-writes](bugs/rotten-block-holds-all-writes.md) | One rotten block held up the writes to all others |
 | [rounds-never-refused](bugs/rounds-never-refused.md) | A desktop that wrote its disk faster than the link was never refused |
@@ -791,6 +848,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [shorter-lease-fences-too-soon](bugs/shorter-lease-fences-too-soon.md) | A site with a shorter lease fenced others too soon |
 | [shrunk-standby-downs-site](bugs/shrunk-standby-downs-site.md) | A standby of a larger disk put its whole site out of use |
 | [sick-leader-keeps-its-vote](bugs/sick-leader-keeps-its-vote.md) | A leader whose disk had failed kept its vote |
+| [sign-in-needs-old-proxy](bugs/sign-in-needs-old-proxy.md) | A sign-in could not be renewed once the laptop had left its proxy |
 | [signer-readdress-never-spreads](bugs/signer-readdress-never-spreads.md) | A signer's own new address reached nobody |
 | [silence-told-late](bugs/silence-told-late.md) | `connect` said nothing for half a minute when the network was down |
 | [silent-move-never-fails](bugs/silent-move-never-fails.md) | A move whose destination had no quorum never failed |
@@ -821,7 +879,9 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [slow-reader-taken-for-outage](bugs/slow-reader-taken-for-outage.md) | A node that was slow to read lost the messages that waited for it |
 | [slow-receiver-does-not-answer](bugs/slow-receiver-does-not-answer.md) | On crowded cores, a virtual machine's move said that a node which was up "does not answer" |
 | [slow-removal-hands-over-memory](bugs/slow-removal-hands-over-memory.md) | A slow `user remove` let a newcomer have the leaver's memory |
+| [slow-site-taken-for-empty](bugs/slow-site-taken-for-empty.md) | A slow site was taken for an empty one |
 | [slow-supervisor-orphaned](bugs/slow-supervisor-orphaned.md) | A slow guest was rebooted, ran twice, and outlived its erasure |
+| [slow-syncs-delay-move-beside-repair](bugs/slow-syncs-delay-move-beside-repair.md) | A move took four attempts while a node was repaired and the others' disks were often slow |
 | [slow-warm-up-long-freeze](bugs/slow-warm-up-long-freeze.md) | An emulated guest that is slow to get going has a freeze of over 500 ms |
 | [sound-disk-doubted](bugs/sound-disk-doubted.md) | A disk of random bytes was taken for another type of file |
 | [source-crash-leaves-no-checkpoint](bugs/source-crash-leaves-no-checkpoint.md) | A source whose host had a power cut in the cutover kept no checkpoint |
@@ -888,6 +948,8 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [typed-connection-reset-late](bugs/typed-connection-reset-late.md) | A connection with input waiting was reset late after the guest's restart |
 | [udp-blocked-node-shuts-site](bugs/udp-blocked-node-shuts-site.md) | One node that gets TCP and no UDP keeps moves out of its site |
 | [uefi-disk-shown-running](bugs/uefi-disk-shown-running.md) | A disk that only UEFI boots hung, and was listed as running |
+| [unlimited-restarts](bugs/unlimited-restarts.md) | A user's restarts had no limit |
+| [unsent-snapshots-displace-history](bugs/unsent-snapshots-displace-history.md) | Snapshots that never left their site displaced those at the other |
 | [unused-fork-restarts-daemon](bugs/unused-fork-restarts-daemon.md) | Two orders to recover one site ended a daemon |
 | [unix-socket-never-reset](bugs/unix-socket-never-reset.md) | A failed connection on a unix socket ended cleanly |
 | [unix-upload-hangs](bugs/unix-upload-hangs.md) | An upload through a unix socket hung if its client had a small send buffer |

@@ -95,6 +95,7 @@ func TestNamesStayUniqueUnderPartitionsWhileSitesComeAndGo(t *testing.T) {
 			for i := range 2 * len(wanted) {
 				w.create(fmt.Sprint("name", i), pick(w, left...))
 			}
+			w.outwaitLeases() // until then the sites rightly ask each other about them
 			w.finish()
 			for i := range 2 * len(wanted) {
 				d := w.named(fmt.Sprint("name", i))

@@ -100,7 +100,8 @@ func TestAMoveThatWaitsGivesWayToARescueAndThenGoesOn(t *testing.T) {
 	playOn(t, smallSpills, *plays, func(s stage) {
 		s.command("b", pause(true, wall(s.now), "b"))
 		s.d.move("b")
-		s.hangs()
+		s.stormy = true
+		s.node("a/1").slowDisk(never) // the rescue may be over before the site has heard that writes wait
 		s.isRescued()
 		s.command("b", pause(false, wall(s.now), "b"))
 		s.runsOn("b", 2*soon)
