@@ -1,0 +1,104 @@
+# Merging the core
+
+The core is the work of 6c2b1869 on moves ahead, speed, shared patches, off-site copies and snapshots. It was written against 044f7a6, and merged once onto 7abad894 in b3a9f887.
+This entry covers its second merge, with the rules that came after 7abad894: protocol version 6, the week's lease, twins, witnesses of checkpoints, and the check of sealed memory before RELEASE.
+53 files conflicted, and 5 more in a later step. Where the two differed, the later rule holds.
+
+**Nobody has reviewed either merge.** The first had lost four things in silence, which are listed below. Expect more of that kind in what has not been run.
+
+## Decide first
+
+**Both sides call themselves protocol version 6.** That is right only while no release has spoken version 6 without the core. A node of such a release cannot decode ledger commands 210 to 233 and 250, or site messages 186, 187 and 200 to 210, and would be taken for one that can.
+It would also hash to other states, since the core gates changes inside `apply` on `Version6`. If there is such a release, the core needs version 7.
+`git diff RELEASE -- '*.go' | grep '^+.*Version6'` lists the lines to change, among them `snapshots.older`, which tests for `Version6-1`.
+
+No number clashed: not of ledger commands, site messages, move frames or proto fields. The compiler and protoc refuse a repeated one.
+
+## Resolutions that needed a decision
+
+| Where | The clash | What holds now | Turned down |
+|---|---|---|---|
+| `host/machine/check.go` | Each side had its own fingerprints. The core's are seeded, and bound to a page's hash | `Verify`, `Rehearse` and `Reach` keep their shape, and use the core's. A check clones the tree, compares its root with the one that was sent, and holds each page to that clone. In a pause, a page that fails its fingerprint is hashed before it counts as missed, since a reader from before the pause may have noted an older one | Two sets, which would cost a second pass at each scan |
+| `Machine.Audit` | The core's trusted fingerprints | It hashes every page, so `fully_hashed` means what it says. `Settle` still trusts the fingerprints of a leftover | |
+| `Leftovers` | No new process can map a sealed memory for writing | The sealed one is kept as it is. `Pool.Receive` copies it, by `Region.Unsealed`, when the desktop returns. `Follow` passes over it | A copy in `Keep`. That would let `Follow` work, but holds the memory twice when no room is promised for it, for each desktop of a drain |
+| `memory.Region` | The core shares one mapping among `Dup`s | Being sealed is shared with it. `Zero` refuses before it clears a huge page | |
+| `send/checkpoint.go` | A checkpoint waits for witnesses, and an off-site copy goes on record with it | Blocks go first. The checkpoint follows once it is covered, and only then is it made durable and recorded. A renewal that is not covered counts as tried | |
+| `site.Config.Speaks` | Its last user had gone | It stays, for snapshots and polls | |
+| `cli/portable` | The core moved the users' commands there | `--through`, `--follow`, the farewell and the broken pipe's handler went with them. `nodump` stays in `cli.Run` | |
+| The forecast | One side stated cores as a limit, and the other forecasts them | The core's forecast and test. It still prints that it covers links only, which is now untrue | |
+| `docs/console.md` | The core had cut it | The later text of the two sections that conflicted | |
+| `e2e/ahead_test.go` | Two unrelated files | The one that builds what others run is `prebuilt_test.go` | |
+
+## Faults that a clean merge brought in
+
+| Fault | Now | Test |
+|---|---|---|
+| A newcomer saw a leaver's snapshots, and kept their bookings | A snapshot records its user's generation. Bookings and uses end when the name passes to another person | `TestANamesakeSeesNoSnapshotOfALeaver`, `TestBookingsStayWithAPersonAndNotWithTheirName` |
+| A ninth rollback dropped the undo that had the user's latest work | No undo is dropped by count. The API refuses a rollback once there are 32. To keep the first of a series would have had to guess what a series is | `TestARollbackIsRefusedRatherThanDropAnUndo`, which does not go through the API |
+| An audit trusted fingerprints | As above | `TestAnAuditTrustsNoFingerprint` |
+| A sketch was mapped, so a hung disk could stop the daemon | Each layer's share is read into RAM, 512 MiB in all at most | `TestALookupInASketchNeedsNoDisk` |
+| An off-site copy was begun that would pause its desktop | `Agent.SpreadDisk` asks what `Spread` does | `TestNoOffsiteCopyIsBegunThatWouldPauseItsDesktop` |
+| An off-site copy counts as a standby, so a cut paused every desktop | It still counts, since it can be booted. The week's lease is the cure. With `site_lease = "1m"`, and until most sites are upgraded, a cut stops every desktop | `TestAnOffsiteCopyPausesNothingInACut`, for six days |
+| A deleted desktop kept its off-site disk | That is the rule, until it is erased | `TestARestoredSiteKeepsOnlyTheOffsiteDiskOfADeletedDesktopAndOnlyUntilItsErasure` |
+| `snapshot clone` was refused, and its layer was not on record as an upload | Its signature covers the fetch of layers under the new name, and it stores them as an import does | `TestASignedCloneLetsNodesFetchOnlyItsOwnLayers`, `TestSnapshots`. A clone that fails half way has none |
+| `desktop export NAME@SNAPSHOT` was refused | A snapshot is known by its content, so its desktop may be out of reach | `TestAnExportOfASnapshotNeedsNoDesktopAndStartsAgainOnlyOnTheSameContent` |
+| A rollback wrote past the checks for a site that is cut off, or a disk that may be stale | Snapshots and guests share `diskAnswers` | `TestASiteWhoseLeaseHasRunOutNeitherTakesASnapshotNorRollsBack`. The stale disk has none |
+
+The two tests of the lease were seen to fail without their fixes. The others were not tried so.
+
+The first merge had lost `user bulk-remove`, the bound on a review's questions to many silent sites, and the refusal of a UEFI disk with `--guest qemu`. It also had `desktop bulk-create` set a commute twice, the first time bound to no revision.
+All four are mended, and the last two have not been run on real processes. `ledger.Lend` had no caller, and is gone.
+
+## Tests that were changed
+
+Somebody else must check these.
+
+| Test | Change, and why |
+|---|---|
+| `TestHistorySurvivesTheLossOfEitherSite` | It was no loss. The simulated operator gives an order at any node, and sometimes chose the lost site, which was cut off and still on. That site is now switched off before the rollback. 200 seeds pass |
+| `TestUsersAndTheirTokens` | It was no leak: every procedure refused. It wanted an answer from `ListOwnDesktops`, which left with the users' page. Put that part back with the page |
+| `TestARestoredSiteGivesUpTheStandbyOfADeletedDesktop` | It has a third site, so that the standby is not the off-site copy |
+| `TestNamesStayUniqueUnderPartitionsWhileSitesComeAndGo` | It waits out the lost site's lease before it wants silence. It had passed when the sites' questions happened to leave a gap, and fails without the core too, at seed 21 |
+| `TestAMoveThatWaitsGivesWayToARescueAndThenGoesOn` | It no longer waits for the alarm before the rescue. A drain now begins after 5 ms and not 200, so in 4 to 7% of seeds the rescue is over first |
+| `TestLayersAreCollectedOnlyWhenNothingNeedsThem` | It is as it was before the core, without `Lend` |
+| `TestAUsersSnapshotsCrowdOutNoOthers` | All 50 undos stay |
+| `TestADamagedSketchCostsOnlyBytes` | It reads the damaged file again, as a restart would |
+| `TestSnapshots`, `TestDesktopsThatNeverLeftALostSiteComeBack` | They give `--switched-off` and `--any-plan` |
+| `TestAnOpenDiskOutlivesAPowerCutAndEndsAtARestoreInPlace` | The error also names a rollback |
+
+The core itself takes lines out of some 40 older test files, and none of that has been read or restored: `git diff --diff-filter=M RELEASE -- '*_test.go'`. Those known to be looser are `TestAfterEachAbortNothingIsLeftButTheStandby`, `requireSound`, `TestALinkThatCannotCatchUp…`, `TestEveryCopyIsErasedInTime…`, `TestADesktopWhoseResizeARestoreHasUndone…`, `TestAFlowThroughAThirdSite…`, `TestAFileThatIsSavedAgain…` and six tests of `playMonday`.
+
+## What has been run
+
+RESULTS
+
+These 42 of the 396 tests of `internal/lab/e2e` passed once each, on loopback and on busy cores, so no length of a stop was judged. They ran before the last step of the merge and the last few fixes.
+
+| Subject | Tests |
+|---|---|
+| Snapshots | `TestSnapshots`, `TestRandomSnapshotsReadBackExactly`, `TestANamesakeSeesNoSnapshotOfALeaver`, `TestAChainOfExportsIsReadByQEMUAndImportedAgain` |
+| Off-site copies | `TestAClusterOfOneSiteSaysThatItHasNoOffsiteCopies`, `TestADiskThatOutrunsTheLinkStillGetsAnOffsiteCopy`, `TestAStandbyIsTheOffsiteCopyUntilItsDesktopIsErased`, `TestDesktopsThatNeverLeftALostSiteComeBack` |
+| The data path | `TestIdleDesktopsGoAheadOfTheirUsers`, `TestADrainStartsFromTheHeirsCopyOfTheMemory`, `TestAFileThatIsSavedAgainIsMadeFromTheStandbysOldOne`, `TestAPublishedPatchIsNotSentAgain`, `TestARolloutThatWillSaveCopiesGoesBeforeThem`, `TestMovesOverLinksThatOutrunZstd` |
+| The check of the memory | `TestAMoveWhoseChecksAreLateGoesOnlyWhereAnOperatorAllowsIt`, `TestAMoveWhoseTrackerMissedAWriteSaysSo`, `TestAWriteThatTheTrackerMissedArrives`, `TestASourcesNextDaemonFindsAMissedWrite` |
+| Releases | `TestAnUpgradeFromTheLastReleaseRebootsNoDesktop`, `TestEveryStoredFormatStillOpens`, `TestEveryStoredFormatOfABackupStillOpens` |
+| Lost sites, restores and power cuts | `TestADeletionThatWouldNotOutliveItsSiteIsRefusedOrSaysSo`, `TestAFalseWordLeavesTheOldCopysWritesForExport`, `TestALostSitesDesktopIsCopiedWhileAnotherSiteIsSilent`, `TestASilentSitesDesktopIsCopiedAndStaysWhole`, `TestAPowerCutWaitsForNoSilentSiteThatHasACheckpointAndIsAskedFor`, `TestAnOnlySiteLetsNobodyInAfterASignOfARestoreUntilAnOperatorSaysWhichItWas`, `TestAnOperatorChoosesBetweenTheCopiesThatTwoRestoresHaveLeft`, `TestTheHelpdeskEndsEveryWaitAfterAPowerCutInOneStep`, `TestAnExpelledNodeKeepsNoProcessOfADesktopThatHasLeft` |
+| Users and operators | `TestUsersAndTheirTokens`, `TestASheetOfPeopleWhoHaveLeftIsShutOut`, `TestANewUserBehindACutSharesNothingWithTheLastOfTheirName`, `TestASiteThatIsCutOffTakesRevocationsByItself`, `TestAUserSignsInAtASiteThatTheirFileDoesNotList`, `TestAUserWhoIsKeptOutIsToldWhy`, `TestAUsersDiskIsNotPublishedByItsHash`, `TestEveryWayIntoADesktopLeavesAnEvent`, `TestAJoinTokenWorksOnceAndOnlyForItsCluster`, `TestCommandsThatServeOutliveTheReadersOfTheirOutput`, `TestLayersAreCollectedOnlyWhenNothingNeedsThem`, `TestMetricsAndHealth` |
+
+**Not run at all:** the other tests of `internal/lab/e2e`, which include every fault in a cutover, every virtual machine, the console and the other tests of two releases; every other test with the tag `external`; `tools/audit`; the models of `spec`; the race detector; `.ci/run`; and every scenario, benchmark and figure.
+
+## What is left, by folder
+
+| Folders | Work |
+|---|---|
+| `proto`, `node`, `.ci`, `docs`, `lab/e2e` | Settle the version, and start CI. Five new tests skip themselves, in `export_bench_test.go`, `fleet_upgrade_test.go`, `linux_flows_test.go`, `offsite_shaped_test.go` and `snapshots_cost_test.go`. Store a format that has snapshots. The manual lacks off-site copies, to which two pages link, and most new commands and settings. The changelog has nothing. `docs/README.md`, `api.md`, `glossary.md` and `console.md` are the core's cut versions, and `glossary.md` and `console.md` have lost text |
+| `control` but for `snapshots`, `spec` | Every desktop now has a standby. So `desktop delete` in a cut is refused for all without `--here-only`, and more desktops wait after a restore: see what that costs. Hold `RollBack`, `MoveAhead`, `Rebalance` and `PurgeMemory` against twins and witnesses. `TestAMoveThatGaveWayToARescueCanBeCancelled` fails at seeds 16, 28 and 55 of 60, by the same quicker drain. "boots elsewhere if a read never ends" fails at 2 seeds of 300, and at 1 without the core |
+| `host/machine`, `guest`, `move/preload` | Read `check.go`. Measure the freeze and `Reach`, since a check now also reads the tree. Measure returns and drains with the copy of a leftover. `Follow` is idle once a site is upgraded, so delete it or copy earlier. No real guest has been seen to start from a sealed leftover. Decide whether `Settle` may trust fingerprints, since the destination's checksum then rests on them |
+| `move/{send,source,receive,session,standby}` | Each renewal now waits for witnesses: measure the ages of copies. `Tethered` is always false. Hung disks |
+| `move/{catalog,codec}`, `storage/image`, `host/depot` | Sketches now take RAM, which the changelog must say. `catalog.Budget.Tables` still supposes that large indexes are read from disk. Private images |
+| `control/snapshots`, `storage/{archive,store}`, `host/disk`, `move/ferry` | Nothing scrubs snapshots, and `node export` misses them. `node backup` takes their folder, and the sketches too, but no test restores them. A node that is short of space drops a user's undos first. A recovery's plan does not name a snapshot that is later than its checkpoint. A snapshot leaves its site without waiting for witnesses. A taken name shows a newcomer that a leaver had such a snapshot |
+| `api`, `cli` | `desktop set --processor` is accepted and ignored until the guest's part is back. A clone has no `--same-user`, and keeps its outward network, unlike `recover --as`. The helpdesk can roll a desktop back to an earlier user's time with no warning. `rush forecast` says that it covers links only. Unused proto messages |
+| `policy`, `net`, `base`, the rest of `lab` | The looser tests. Detours against the site lease. The month's figures |
+
+## Bringing the rest back
+
+`git revert f938df88` brings back UEFI, the check of KVM and the screen, with conflicts in 7 files. `git revert bd51e5d0` brings back the users' page, WebSockets and sign-on, with conflicts in 13. Each was tried alone, and neither was resolved.
