@@ -448,3 +448,21 @@ These are of commit 3e09e85, by [the manual's method](../docs/performance.md#a-r
 | The same pages, refreshed every 14 minutes, against the last release's usual level | 30% smaller, and **23%** against its best level | 30% |
 | A standby that is unchanged or waiting: all traffic on the link for five minutes, shared among eight | 76 to 78 bytes a second | 100 |
 | Commuters of `recorded-day.toml` that one link serves at 97% on time, simulated, with seeds 1 to 3 | 620, where the last release's policy manages 580 and not 620 | |
+
+## The whole rush at c663966
+
+`whole-rush.toml` ran once with [`lab drive`](../docs/scenarios.md#a-cluster-of-your-own), at commit c663966 and with seed 1. Each end had 14 virtual machines with four cores and a disk of 22 GB.
+One shared path had 100 Mbit/s, 40 ms, 2 ms of jitter, 0.2% loss and an MTU of 1,500. The machines share their hosts, and their network is a tunnel that uses their own cores.
+The nodes had `failover_after = "3s"`, and the four of the smallest home site had `memory = "17GiB"`.
+
+| | Morning | Evening | Both | Goal |
+|---|---|---|---|---|
+| On time | 96.2% | 100% | **98.095%**, or 1,030 of 1,050 | 98.1% |
+| Regulars on time, of 499 | 499 | 499 | | |
+| First visits on time, of 26 | **6** | | | 7 |
+| Regulars' wait, p50 and longest | 1.6 and 10.7 s | 0.9 and 21.5 s | | 28.1 s |
+| Freeze, p50 and longest | 78 and 124 ms | 77 and 159 ms | | 500 ms |
+| Violations | 0 | 0 | **110**, in the set-up | 0 |
+
+Every move arrived, all 1,214,906 acknowledged writes were read back, and no standby was evicted.
+The violations are waits for a disk of 0.5 to 0.9 s as the desktops first booted, at the smallest home site. That commit did not [pace boots](../docs/overload.md).
