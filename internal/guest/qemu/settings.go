@@ -30,8 +30,10 @@ type Settings struct {
 }
 
 // NoOutward reports whether a guest's Args keep it from connecting outwards, as those do that cannot be read.
+// Other keys do not matter, so that a guest of another kind is not taken for one whose network is off.
 func NoOutward(args string) bool {
-	s, err := ParseSettings(args)
+	var s Settings
+	err := toml.Unmarshal([]byte(args), &s)
 	return s.NoOutward || err != nil
 }
 

@@ -47,3 +47,9 @@ func FuzzKeysThatAreReadMakeGoodSettings(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyTheSettingOrUnreadableTextTurnsTheOutwardNetworkOff(t *testing.T) {
+	for args, off := range map[string]bool{"": false, "cpus = 2": false, "dirty_mib_s = 0": false, "no_outward = true": true, "no_outward = 1": true, "[": true} {
+		require.Equal(t, off, NoOutward(args), args)
+	}
+}
