@@ -65,3 +65,6 @@ Other models read these from their diffs alone.
 | `resumesAfter` | Slightly weaker for its old callers. It gives leave only if that is awaited, and allows 3 s more |
 | The random restores during an upgrade | It covers more, but an excused checkpoint stays excused |
 | The tests and models of [lost sites that are off](bugs/true-word-wakes-fenced-site.md) | Nobody has read them |
+| [PREPARED is repeated to date a pause](bugs/stalled-host-overstates-freeze.md#two-stops-of-the-source) | Approved. A repeat's arrival less its age is never sooner than the first could have come, so no freeze is understated by more than before. Traps spring once, on the first. 7abad894 ignores the new field, and already got repeats. There is one for each 50 ms until the last delta, which may be more than two |
+| `impairedRound` waits until no node is on probation, after seed 973 | Approved. The round is about one impairment, and its set-up did not ensure that. The limit of 8 s stays, and probation must now end within a minute. No round times a move beside a node on probation any longer |
+| `TestTrap14PollMeetsRelease` has 120 plays, and not 24 | Approved. The same 24 and 96 more must each keep the memory. Only its check that it has seen both verdicts is easier to meet |
