@@ -624,6 +624,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [one-sided-site-loss](bugs/one-sided-site-loss.md) | A site was lost for one site and alive for the others |
 | [one-user-fills-gateway](bugs/one-user-fills-gateway.md) | One user could fill a gateway |
 | [one-writer-starves-boots](bugs/one-writer-starves-boots.md) | One writer starved a node's boots |
+| [choice-undoes-assignment](bugs/choice-undoes-assignment.md) | Choosing a twin undid an assignment of the other |
 | [only-site-restore-revives-tokens](bugs/only-site-restore-revives-tokens.md) | A restore of a cluster's only site revived revoked tokens |
 | [restore-of-every-site-revives-tokens](bugs/restore-of-every-site-revives-tokens.md) | A restore of all of several sites revives revoked tokens |
 | [orphan-nobody-can-decide](bugs/orphan-nobody-can-decide.md) | An alarm named lost desktops that were running |

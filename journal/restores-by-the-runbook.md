@@ -30,7 +30,7 @@ The disks were a tmpfs, so a power cut lost no unsynced write. "In place" means 
 
 ## Left as it is
 
-- An assignment from before the twins were known is still undone by a choice of the other copy: [choice-undoes-assignment](bugs/choice-undoes-assignment.md).
+- An assignment from before the twins were known was still undone by a choice of the other copy. That has since been fixed: [choice-undoes-assignment](bugs/choice-undoes-assignment.md).
 - `user remove` between twins revokes the tokens, and is then refused like an assignment. It must be repeated after the choice.
 - After a choice, a third restore that brought back a true ancestor asked the operator again. That is safe.
 - The plan of `site recover --not-restored` lists a held twin among the desktops that boot. It stays held.

@@ -37,12 +37,13 @@ func (s *server) ChooseCopy(ctx context.Context, q *apiv1.ChooseCopyRequest) (*a
 	if d := s.Site.Record(name); d.Presence != ledger.Resident {
 		return nil, fmt.Errorf("desktop %s at site %s %w: this site does not have it", name, at, ledger.ErrNoRival)
 	} else if chosen == at && !d.Held && len(d.Twins) == 0 { // as for a repeat
-		return new(apiv1.ChooseCopyResponse), nil
+		return &apiv1.ChooseCopyResponse{NoUser: d.User == ""}, nil
 	}
 	if err := s.give(ctx, s.order(ctx, ledger.Choose{Name: name, Site: chosen}, name)); err != nil {
 		return nil, err
 	}
-	return &apiv1.ChooseCopyResponse{Recover: chosen != at, Waiting: s.awaitSole(ctx, name)}, nil
+	waiting := s.awaitSole(ctx, name)
+	return &apiv1.ChooseCopyResponse{Recover: chosen != at, Waiting: waiting, NoUser: chosen == at && s.Site.Record(name).User == ""}, nil
 }
 
 // holderOf returns a site that has the desktop, and is not lost.

@@ -14,6 +14,8 @@ func newDesktopChooseCommand() *cobra.Command {
 		Short: "Choose which copy goes on, of a desktop that restores have left at two sites",
 		Long: `Let the copy at SITE go on. The other is stopped, and its nodes set its disk aside for 'node export'. Nothing is erased.
 
+The desktop keeps its user only if both copies are known to have the same. Otherwise no user's token opens it until you run 'desktop assign'.
+
 If the desktop had left for a site that is lost, name that one to set the restored copy aside, and then run 'desktop recover'.
 
 If the other site does not answer, the choice stands and the command ends with code 4.`,
@@ -22,6 +24,9 @@ If the other site does not answer, the choice stands and the command ends with c
 	}
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
 		answer, err := api.ChooseCopy(cmd.Context(), &apiv1.ChooseCopyRequest{Name: args[0], Site: args[1]})
+		if answer.GetNoUser() {
+			show.Line(cmd.ErrOrStderr(), "%s has no user, and keeps one only if both copies are known to have the same: see 'driftdesk desktop assign'", args[0])
+		}
 		switch {
 		case err != nil:
 			return err

@@ -9394,7 +9394,9 @@ type ChooseCopyResponse struct {
 	// What the choice still waited for after some seconds, if anything. It stands until the chosen site restarts as a whole.
 	Waiting string `protobuf:"bytes,1,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	// The chosen site is lost, so RecoverDesktop must follow.
-	Recover       bool `protobuf:"varint,2,opt,name=recover,proto3" json:"recover,omitempty"`
+	Recover bool `protobuf:"varint,2,opt,name=recover,proto3" json:"recover,omitempty"`
+	// The chosen copy has no user. It keeps one only if the other copy is known to have had the same.
+	NoUser        bool `protobuf:"varint,3,opt,name=no_user,json=noUser,proto3" json:"no_user,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -9439,6 +9441,13 @@ func (x *ChooseCopyResponse) GetWaiting() string {
 func (x *ChooseCopyResponse) GetRecover() bool {
 	if x != nil {
 		return x.Recover
+	}
+	return false
+}
+
+func (x *ChooseCopyResponse) GetNoUser() bool {
+	if x != nil {
+		return x.NoUser
 	}
 	return false
 }
@@ -15909,10 +15918,11 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x06tokens\x18\x01 \x01(\x03R\x06tokens\";\n" +
 	"\x11ChooseCopyRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04site\x18\x02 \x01(\tR\x04site\"H\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\"a\n" +
 	"\x12ChooseCopyResponse\x12\x18\n" +
 	"\awaiting\x18\x01 \x01(\tR\awaiting\x12\x18\n" +
-	"\arecover\x18\x02 \x01(\bR\arecover\"[\n" +
+	"\arecover\x18\x02 \x01(\bR\arecover\x12\x17\n" +
+	"\ano_user\x18\x03 \x01(\bR\x06noUser\"[\n" +
 	"\x13EraseDesktopRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\x12\x1c\n" +

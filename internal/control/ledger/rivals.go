@@ -32,6 +32,8 @@ type Rival struct {
 	Site     cluster.Site
 	Rivalled bool `cbor:",omitempty"` // there
 	Loses    bool `cbor:",omitempty"` // an operator has chosen this site's copy over it
+
+	User Tenant `cbor:",omitzero"` // as in its last Stance
 }
 
 // Rival returns the one at a site.
@@ -145,12 +147,15 @@ type Stance struct {
 	Lineage  Lineage       `cbor:",omitempty"`
 	Rivalled bool          `cbor:",omitempty"`
 	Chosen   bool          `cbor:",omitempty"` // over the asker's
+
+	// User is whom the copy admits, and Heard is whom the asker's did, as far as this site knows.
+	User, Heard Tenant `cbor:",omitzero"`
 }
 
 // Stance returns a resident's, for a site that has a twin of it.
 func (d *Desktop) Stance(to cluster.Site) Stance {
 	rival, _ := d.Rival(to)
-	return Stance{d.ProvenEpoch(), d.Lineage, d.Rivalled || d.Unmatched, rival.Loses}
+	return Stance{d.ProvenEpoch(), d.Lineage, d.Rivalled || d.Unmatched, rival.Loses, d.admitted(), rival.User}
 }
 
 func (Confront) needs() int { return Version6 }
@@ -175,9 +180,10 @@ func (c Confront) succeeds(d *Desktop) bool {
 }
 
 // wins reports whether an operator has chosen the twin. If both were chosen at once, the sites' names decide.
+// The choice counts only once the twin's site knows this copy's user, since it could not ask afterwards.
 func (c Confront) wins(d *Desktop) bool {
 	rival, _ := d.Rival(c.By)
-	return c.Stance.Chosen && (!rival.Loses || c.By < d.Site)
+	return c.Stance.Chosen && c.Stance.Heard == d.admitted() && (!rival.Loses || c.By < d.Site)
 }
 
 // Decides reports whether the word changes anything. SettleTwin says that the twin of a desktop which is not held has gone.
@@ -195,7 +201,7 @@ func (c Confront) Decides(s *State) bool {
 	case c.maySucceed(d) && d.Recovering(): // which has yet to read how far the disk had come
 		return c.succeeds(d)
 	}
-	return !known || rival.Rivalled != c.Stance.Rivalled || !d.Rivalled && !c.Stance.Rivalled || c.wins(d)
+	return !known || rival.Rivalled != c.Stance.Rivalled || rival.User != c.Stance.User || !d.Rivalled && !c.Stance.Rivalled || c.wins(d)
 }
 
 func (c Confront) apply(t *txn) error {
@@ -224,7 +230,11 @@ func (c Confront) apply(t *txn) error {
 			t.note(Event{Action: "desktop.contested", Subject: d.Name, Detail: fmt.Sprintf("site %s has it too", c.By)})
 		}
 		d.addTwin(Twin{Site: c.By, Epoch: c.Stance.Proven})
-		if d.setRival(Rival{c.By, c.Stance.Rivalled, rival.Loses}); !c.Stance.Rivalled || d.Unmatched {
+		heard := Rival{c.By, c.Stance.Rivalled, rival.Loses, c.Stance.User}
+		if heard.Loses && heard.User != rival.User {
+			t.matchUser(d, heard)
+		}
+		if d.setRival(heard); !c.Stance.Rivalled || d.Unmatched {
 			d.hold()
 		}
 		return nil
@@ -234,7 +244,7 @@ func (c Confront) apply(t *txn) error {
 // outlive follows the word that a held desktop's twin has gone. One that was later, and has not given way to this, is pursued like any rumour (N10).
 func (t *txn) outlive(twin Twin, seen Sighting) error {
 	was := t.Desktop(seen.Name)
-	_, confirmed := was.Rival(twin.Site)
+	rival, confirmed := was.Rival(twin.Site)
 	if seen.Epoch < twin.Epoch {
 		seen = Sighting{Name: was.Name, ID: was.Spec.ID, Site: twin.Site, Epoch: twin.Epoch}
 	}
@@ -255,6 +265,11 @@ func (t *txn) outlive(twin Twin, seen Sighting) error {
 				d.Rumour = seen
 			}
 			return nil
+		}
+		if confirmed && t.LostSites[twin.Site] { // whose last word may not have been heard
+			t.dismissUser(d, twin.Site)
+		} else if confirmed && !rival.Loses {
+			t.matchUser(d, rival)
 		}
 		if confirmed { // the standbys may have the other's checkpoints
 			t.rewind(d)
@@ -302,6 +317,14 @@ func (c Choose) apply(t *txn) error {
 		if c.Site != t.Site || !left && len(d.Rivals) == 0 {
 			return fmt.Errorf("desktop %s at site %s %w", d.Name, t.Site, ErrNoRival)
 		}
+		if left {
+			t.dismissUser(d, lost)
+		}
+		for _, rival := range d.Rivals {
+			if !rival.Loses {
+				t.matchUser(d, rival)
+			}
+		}
 		if d.choose(true); t.LostSites[d.Rumour.Site] { // so that it claims the name, as a recovery does
 			d.Rumour.Site = Nowhere
 		}
@@ -323,7 +346,7 @@ func (s *State) errIfUnchosen(d *Desktop) error {
 // ErrDisputed is ErrIfDisputed's.
 var ErrDisputed = errors.New("keeps its user until an operator chooses")
 
-// ErrIfDisputed refuses to give one copy to another user, since a choice of the other would undo that and let the last user in again.
+// ErrIfDisputed refuses to give one copy to another user, since the choice of either would then leave the desktop to nobody.
 func (d *Desktop) ErrIfDisputed() error {
 	if i := slices.IndexFunc(d.Rivals, func(r Rival) bool { return !r.Loses }); i >= 0 {
 		return fmt.Errorf("desktop %s %w, since site %s has it too: see 'driftdesk desktop choose', or shut its user out with 'driftdesk token revoke'", d.Name, ErrDisputed, d.Rivals[i].Site)
