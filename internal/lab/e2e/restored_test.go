@@ -77,7 +77,7 @@ func TestAnOperatorBootsARestartedSitesDesktopsWhileAnotherIsOff(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, troubled.GetDesktops(), 1)
 	require.Contains(t, troubled.GetDesktops()[0].GetTrouble(), "site recover north --not-restored")
-	require.Contains(t, w.must("site", "recover", "north", "--not-restored"), "though south has not answered")
+	require.Contains(t, w.must("site", "recover", "north", "--not-restored"), "though the site has not heard from south since it restarted")
 	w.hit(w.Kill, w.Nodes(north)...)()
 	w.alarm(north, "site recover north --not-restored")
 	require.Contains(t, w.fails(refused, "site", "recover", "north", "--not-restored", "--yes"), "gives up more", "the plan was of another restart")
