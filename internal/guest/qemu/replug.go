@@ -1,6 +1,14 @@
 package qemu
 
-import "github.com/driftdesk/driftdesk/internal/guest/qemu/qmp"
+import (
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/guest/qemu/qmp"
+)
+
+// ejectionToldWithin is how late QEMU may tell of an ejection, which it does only once it has freed the device.
+// A guest that restarted this shortly before was still in its firmware, so the ejection came first.
+const ejectionToldWithin = time.Second
 
 // replug puts back the devices that the guest has ejected, as far as the monitor has told. A machine always
 // has those of its model: no restart would bring one back, and the next move would.
@@ -19,7 +27,7 @@ func (e *emulator) replug() (stranded bool) {
 	for _, device := range e.extras {
 		_ = e.monitor.Execute("device_add", device, nil)
 	}
-	return err == nil && refusal == "" && e.monitor.Last("RESET").At.After(ejected)
+	return err == nil && refusal == "" && e.monitor.Last("RESET").At.After(ejected.Add(-ejectionToldWithin))
 }
 
 // reset returns once a running machine has restarted. Its firmware looks for a disk only once.
