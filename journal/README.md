@@ -675,6 +675,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [one-sided-site-loss](bugs/one-sided-site-loss.md) | A site was lost for one site and alive for the others |
 | [one-user-fills-gateway](bugs/one-user-fills-gateway.md) | One user could fill a gateway |
 | [one-writer-starves-boots](bugs/one-writer-starves-boots.md) | One writer starved a node's boots |
+| [choice-undoes-assignment](bugs/choice-undoes-assignment.md) | Choosing a twin undid an assignment of the other |
 | [only-site-restore-revives-tokens](bugs/only-site-restore-revives-tokens.md) | A restore of a cluster's only site revived revoked tokens |
 | [page-keeps-alt-down](bugs/page-keeps-alt-down.md) | After Alt+Space, the desktop held Alt for good |
 | [poll-waits-for-old-release](bugs/poll-waits-for-old-release.md) | During an upgrade of nine or more sites, a node's first question to an old site took 4 s |
