@@ -70,9 +70,19 @@ The core itself takes lines out of some 40 older test files, and none of that ha
 
 ## What has been run
 
-RESULTS
+The branch has all of e97c3557. Its last seven commits merged cleanly, and came after most of these runs.
 
-These 42 of the 396 tests of `internal/lab/e2e` passed once each, on loopback and on busy cores, so no length of a stop was judged. They ran before the last step of the merge and the last few fixes.
+| Check | Result | After those seven |
+|---|---|---|
+| `go vet -tags external,long ./...` | Passes | Passes |
+| `golangci-lint` with both tags, `go mod tidy -diff`, the console's `tsc` | Pass | Not run |
+| `go test ./...` less `lab/e2e` | Every package passes | `api`, `cli`, `control/ledger` and `guest/qemu`, which changed, pass |
+| `go test -tags long ./internal/lab/sim` | All 595 pass | The short scripts of twins, rollbacks and off-site copies pass |
+| `go test -tags long` of `control`, `policy` and `lab/day` | Pass | Not run |
+
+None of these fails at its usual seeds. Two scripts fail at other seeds, and are listed under `control` below.
+
+These 42 of the 396 tests of `internal/lab/e2e` passed once each, on loopback and on busy cores, so no length of a stop was judged. They ran before the last two steps of the merge and the last few fixes.
 
 | Subject | Tests |
 |---|---|
@@ -84,7 +94,9 @@ These 42 of the 396 tests of `internal/lab/e2e` passed once each, on loopback an
 | Lost sites, restores and power cuts | `TestADeletionThatWouldNotOutliveItsSiteIsRefusedOrSaysSo`, `TestAFalseWordLeavesTheOldCopysWritesForExport`, `TestALostSitesDesktopIsCopiedWhileAnotherSiteIsSilent`, `TestASilentSitesDesktopIsCopiedAndStaysWhole`, `TestAPowerCutWaitsForNoSilentSiteThatHasACheckpointAndIsAskedFor`, `TestAnOnlySiteLetsNobodyInAfterASignOfARestoreUntilAnOperatorSaysWhichItWas`, `TestAnOperatorChoosesBetweenTheCopiesThatTwoRestoresHaveLeft`, `TestTheHelpdeskEndsEveryWaitAfterAPowerCutInOneStep`, `TestAnExpelledNodeKeepsNoProcessOfADesktopThatHasLeft` |
 | Users and operators | `TestUsersAndTheirTokens`, `TestASheetOfPeopleWhoHaveLeftIsShutOut`, `TestANewUserBehindACutSharesNothingWithTheLastOfTheirName`, `TestASiteThatIsCutOffTakesRevocationsByItself`, `TestAUserSignsInAtASiteThatTheirFileDoesNotList`, `TestAUserWhoIsKeptOutIsToldWhy`, `TestAUsersDiskIsNotPublishedByItsHash`, `TestEveryWayIntoADesktopLeavesAnEvent`, `TestAJoinTokenWorksOnceAndOnlyForItsCluster`, `TestCommandsThatServeOutliveTheReadersOfTheirOutput`, `TestLayersAreCollectedOnlyWhenNothingNeedsThem`, `TestMetricsAndHealth` |
 
-**Not run at all:** the other tests of `internal/lab/e2e`, which include every fault in a cutover, every virtual machine, the console and the other tests of two releases; every other test with the tag `external`; `tools/audit`; the models of `spec`; the race detector; `.ci/run`; and every scenario, benchmark and figure.
+`TestAnOpenDiskOutlivesAPowerCutAndEndsAtARestoreInPlace` failed on an error's wording, and has not finished a run since its change. One run of `TestNothingGoesAheadToASiteOfTheLastRelease` built a tree in the middle of a merge, and says nothing.
+
+**Not run to an end:** the other tests of `internal/lab/e2e`, which include every fault in a cutover, every virtual machine, the console and the other tests of two releases; every other test with the tag `external`; `tools/audit`; the models of `spec`; the race detector; `.ci/run`; and every scenario, benchmark and figure.
 
 ## What is left, by folder
 
