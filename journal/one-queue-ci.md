@@ -68,3 +68,17 @@ Repeating found more than the whole run did: [two](bugs/stale-qemu-test-hangs.md
 
 `TestWaitingStandbysCostTheirLinkLittle` had twice counted 4,000 bytes a second, and not 70. A move holds the link there, so that eight standbys wait. The scheduler forgets a flow that has been silent for 300 ms, and gives its link to the next. That is right, and the test then counts the standbys' own bytes.
 Stopping the moving desktop's node for 0.4, 0.7 and 2 s let 111, 106 and 332 kB cross, where the test allows 14 kB and the failures had 544. So it fails on a stall of 300 ms, as every test of a freeze would. My first guess, that the move had become late and so gave way, was wrong: it has 15 minutes.
+
+## The next whole runs
+
+| Commit | The machine | Took | What failed | Cause |
+|---|---|---|---|---|
+| a054ffab | A load of 250 to 460 from other work, and a minute's patience | 27 min 55 s | `TestSeeds`, seed 607 | The product. A source that led its ledger and lost the WAN kept its desktop paused. Its replicas now ask for the verdict too |
+| | | | The audit | The product. [Two stops of the source](bugs/stalled-host-overstates-freeze.md#two-stops-of-the-source) overstated a freeze |
+| fd7d8c32 | Other work for the first five minutes and the last four, and a warm build cache | 24 min 40 s | A test of a plan's words, twice | The words had been changed by someone who ran only the tests that need no root |
+| | | | A guest that ejects its disk | Probably the product: [an ejection that is told late](bugs/ejected-disk-misses-restart.md#an-ejection-that-is-told-late) |
+
+None of these was a starved test, even at a load of 400.
+
+Any new message shifts every seed of the simulation, and so tries 2,000 new worlds. The fix for the freeze did that, and two tests' own faults showed. Seed 973 began a round of "one impairment" while two nodes were still on probation. `TestTrap14PollMeetsRelease` needed a verdict that comes one time in ten to come within 24 plays. [Both changes were read again](tests-read-again.md).
+So run the long simulation on the very commit that is to land: a pass before a rebase says little.
