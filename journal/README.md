@@ -201,6 +201,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [tests-without-their-fixes](tests-without-their-fixes.md) | Undoing each fix, to see that its test fails |
 | [tests-read-again](tests-read-again.md) | Which tests of 044f7a6 have changed, and which had become weaker |
 | [costs-of-version-5](costs-of-version-5.md) | What the fixes since 044f7a6 cost |
+| [costs-of-version-6](costs-of-version-6.md) | A rush before and after the rules of version 6 |
 | [freezes-tried](freezes-tried.md) | The check of the memory, the pages and the clock, tried by a second person |
 | [open-bugs](open-bugs.md) | The open bugs that have no test yet |
 | [set-aside-work](set-aside-work.md) | Unreleased features in the history, and the fixes that were taken from them |
