@@ -53,8 +53,9 @@ func TestTheConsoleSaysWhyADesktopDoesNotRun(t *testing.T) {
 	w.idle("carol")
 	move(w.desktop("bob"), south)
 	move(w.desktop("carol"), south)
-	w.must("desktop", "delete", "carol")
 	b.visit("#overview")
+	b.shows("total", "3") // or else the 2 below could be from before carol was made
+	w.must("desktop", "delete", "carol")
 	b.shows("total", "2")
 	defer w.hit(w.KillDaemon, w.Nodes(north)...)()
 	b.has("#alarms", "north is unreachable")
