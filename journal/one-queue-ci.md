@@ -77,8 +77,9 @@ Stopping the moving desktop's node for 0.4, 0.7 and 2 s let 111, 106 and 332 kB 
 | | | | The audit | The product. [Two stops of the source](bugs/stalled-host-overstates-freeze.md#two-stops-of-the-source) overstated a freeze |
 | fd7d8c32 | Other work for the first five minutes and the last four, and a warm build cache | 24 min 40 s | A test of a plan's words, twice | The words had been changed by someone who ran only the tests that need no root |
 | | | | A guest that ejects its disk | Probably the product: [an ejection that is told late](bugs/ejected-disk-misses-restart.md#an-ejection-that-is-told-late) |
+| e97c3557 | Quiet, but for two cores. A warm build cache. The host withheld cores for 98 s | 23 min 13 s | `TestTheConsoleSaysWhyADesktopDoesNotRun` | By reading, the test. The console now counts a silent site's desktops by the last figure that it heard, and the test's wait for a total of two could be met by an old figure. It now waits for three first, and passed 20 of 20. A second reader found it as strict, and saw a much narrower race that waiting for the site's own count would close |
 
-None of these was a starved test, even at a load of 400.
+None of these was a starved test, even at a load of 400. In the last run the timed stage took 729 s with 11 cores busy, and tests waited 6 min 43 s for idle cores, so the goal of 22 minutes has to be won there.
 
 Any new message shifts every seed of the simulation, and so tries 2,000 new worlds. The fix for the freeze did that, and two tests' own faults showed. Seed 973 began a round of "one impairment" while two nodes were still on probation. `TestTrap14PollMeetsRelease` needed a verdict that comes one time in ten to come within 24 plays. [Both changes were read again](tests-read-again.md).
 So run the long simulation on the very commit that is to land: a pass before a rebase says little.
