@@ -178,11 +178,15 @@ func TestWhatEachFaultOfANodeCosts(t *testing.T) {
 		{"disk-full slow-disk", "4h", 0, 0},
 	} {
 		for kind := range strings.FieldsSeq(c.kinds) {
-			r := playMonday(t, fmt.Sprintf("{kind = '%s', target = 'home', at = '6h', for = '%s'}", kind, c.lasts))
-			require.Len(t, r.Outages, c.stops, kind)
-			require.Equal(t, c.reboots, reboots(r), kind)
-			require.InDelta(t, float64(c.reboots)*bootedBytes, inbound(r), mib, kind)
-			require.Less(t, slices.Max(waits(r, report.Morning)), 2.0, kind)
+			fault := fmt.Sprintf("{kind = '%s', target = 'home', at = '6h', for = '%s'}", kind, c.lasts)
+			bare := playMonday(t, fault)
+			require.InDelta(t, float64(c.reboots)*bootedBytes, inbound(bare), mib, kind)
+			for _, r := range []*report.Report{bare, playCopiedMonday(t, fault)} {
+				require.Len(t, r.Outages, c.stops, kind)
+				require.Equal(t, c.reboots, reboots(r), kind)
+				require.Less(t, slices.Max(waits(r, report.Morning)), 2.0, kind)
+			}
+			require.Less(t, slices.Max(waits(simulate(t, parse(t, fault), Options{}), report.Morning)), 2.0, "%s, with all the defaults", kind)
 		}
 	}
 }

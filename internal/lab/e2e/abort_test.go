@@ -99,9 +99,10 @@ func TestAbortAtEveryStageThenMoveToTheSameSiteAndToAnother(t *testing.T) {
 }
 
 func TestAfterEachAbortNothingIsLeftButTheStandby(t *testing.T) {
-	// Every daemon has these loops, and they should be asleep.
-	loops := regexp.MustCompile(`/internal/(base/clock\.Sleep|move/standby\.rest)\+.*\n.*/internal/move/(preload\.\(\*Cache\)\.Run|standby\.\(\*Shelf\)\.(mend|tidy|keepToQuota))\+|` +
-		`/internal/move/(send\.\(\*Mover\)\.(Run|recordCopies)|catalog\.\(\*Catalog\)\.(Run(\.func1)?|keepSketches))\+`)
+	// Every daemon has these loops, and they should be asleep: in a rest, or at the top of their stack, in their own select.
+	loops := regexp.MustCompile(`( @ .*|/internal/(base/clock\.Sleep|move/standby\.rest)\+.*)\n.*/internal/move/` +
+		`(preload\.\(\*Cache\)\.Run|standby\.\(\*Shelf\)\.(mend|tidy|keepToQuota)|send\.\(\*Mover\)\.(Run|recordCopies)|` +
+		`catalog\.\(\*Catalog\)\.(Run|keepSketches\+.*\n.*/internal/move/catalog\.\(\*Catalog\)\.Run\.func1))\+`)
 	// A sender rests with what it knows of the standby, and with its own copy open. Streams wait for their next session.
 	waiting := regexp.MustCompile(`/internal/move/(send\.(\(\*sender\)\.(run|rest)|\(\*Mover\)\.(desktop\.func1|closeWhenDone))|` +
 		`receive\.(\(\*Receiver\)\.(serve|Preload)|Listen\.func1)|standby\.(\(\*Shelf\)\.Run(\.func1)?|\(\*Memory\)\.flush))\+`)

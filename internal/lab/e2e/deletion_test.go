@@ -167,6 +167,24 @@ func TestDeletion(t *testing.T) {
 	})
 }
 
+func TestADeletionNamesTheSilentKeeperOfAStandbyUntilItsCopyHasGone(t *testing.T) {
+	w := onLoopback(t)
+	m := w.idle("alice").open(baseImage(baseKey))
+	written, keeper := m.writeSecret(9), cluster.Node(m.show().GetHost())
+	move(m.desktop, west)
+	move(m.desktop, south) // so that the off-site copy is at west
+	w.eventually(func(c *assert.CollectT) { assert.Equal(c, w.Nodes(""), w.having("alice", written)) })
+
+	restart := w.hit(w.Kill, keeper)
+	w.must("desktop", "delete", "alice")
+	require.Len(t, w.waitsOn("north", string(keeper)).GetDesktops(), 1)
+	kept := slices.Concat(w.Nodes(south), w.Nodes(west))
+	require.Equal(t, append([]cluster.Node{keeper}, kept...), w.having("alice", written))
+	restart()
+	w.waitsOn()
+	require.Equal(t, kept, w.having("alice", written))
+}
+
 func TestEveryCopyIsErasedInTimeAlsoOnNodesThatWereOffline(t *testing.T) {
 	w := onLoopback(t)
 	disk := baseImage(baseKey)
