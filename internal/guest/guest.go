@@ -41,10 +41,6 @@ type Config struct {
 
 	// Accelerator is what an arriving guest booted with. A guest that has been created reports the one that it has.
 	Accelerator Accelerator `json:",omitempty"`
-
-	// Memory, unless it is nil, is what an arriving guest starts with in place of zeros: a region that no process has mapped.
-	// Its driver may clear any part of it. It stays the caller's to close.
-	Memory *memory.Region `json:"-"`
 }
 
 // A Driver makes guests of one kind.
@@ -59,7 +55,7 @@ type Driver interface {
 	UsesDisk(c Config) bool
 
 	// Create starts a process that is paused, has no lease and no epoch, and whose
-	// memory is all zeros unless c has one. The process outlives the caller's.
+	// memory is all zeros. The process outlives the caller's.
 	Create(ctx context.Context, c Config) (Guest, error)
 
 	// Adopt returns the guests that an earlier daemon left, exactly as it left them.

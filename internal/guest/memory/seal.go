@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
-	"github.com/driftdesk/driftdesk/internal/base/parallel"
 )
 
 // ErrSealed is the answer to a write that the guest's tracker would not see.
@@ -57,30 +56,4 @@ func (r *Region) protection() int {
 // Disarm makes the mapping's pages before end ones for reading. That is for a process whose writes to those are not tracked.
 func (m *Mapping) Disarm(end page.Number) error {
 	return unix.Mprotect(m.Bytes[:end.Offset()], unix.PROT_READ)
-}
-
-// Unsealed returns a new region with the same content, since no new process can map a sealed one for writing. Nothing may be writing r.
-func (r *Region) Unsealed() (*Region, error) {
-	data, err := r.Data()
-	if err != nil {
-		return nil, err
-	}
-	fresh, err := Create(int64(r.pages) * page.Size)
-	if err != nil || len(data) == 0 {
-		return fresh, err
-	}
-	if err := parallel.Chunks(len(data), 4*hugePages, func(from, to int) error {
-		some := data[from:to]
-		fresh.Expect(some[0], some[len(some)-1], len(some))
-		for first, end := range page.Runs(some) {
-			var failed error
-			if err := r.Visit(some[first], end-first, func(run []byte) { failed = fresh.Write(some[first], run) }); err != nil || failed != nil {
-				return errors.Join(err, failed)
-			}
-		}
-		return nil
-	}); err != nil {
-		return nil, errors.Join(err, fresh.Close())
-	}
-	return fresh, nil
 }

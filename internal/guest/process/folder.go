@@ -99,9 +99,9 @@ func WarnOfFallback(g guest.Guest, tracker string, log *slog.Logger) {
 	}
 }
 
-// Start spawns a guest, with ram as in guest.Config, and attaches it. It kills one that has not answered within the limit.
-func Start(ctx context.Context, dir, command string, spec any, ram *memory.Region, limit time.Duration, log *slog.Logger) (Guest, error) {
-	child, err := spawn(dir, command, spec, ram)
+// Start spawns a guest and attaches it. It kills one that has not answered within the limit.
+func Start(ctx context.Context, dir, command string, spec any, limit time.Duration, log *slog.Logger) (Guest, error) {
+	child, err := Spawn(dir, command, spec)
 	if err != nil {
 		return nil, err
 	}
@@ -121,9 +121,7 @@ func Start(ctx context.Context, dir, command string, spec any, ram *memory.Regio
 
 // Spawn starts this program with command as its one argument, after which it must call Inherit.
 // Its socket is listening already, so that its daemon has nothing to poll for.
-func Spawn(dir, command string, spec any) (*os.Process, error) { return spawn(dir, command, spec, nil) }
-
-func spawn(dir, command string, spec any, ram *memory.Region) (*os.Process, error) {
+func Spawn(dir, command string, spec any) (*os.Process, error) {
 	text, err := json.Marshal(spec)
 	if err != nil {
 		return nil, err
@@ -152,9 +150,6 @@ func spawn(dir, command string, spec any, ram *memory.Region) (*os.Process, erro
 		Stderr:      log,
 		ExtraFiles:  []*os.File{listening, folder},
 		SysProcAttr: &syscall.SysProcAttr{Setsid: true},
-	}
-	if ram != nil {
-		cmd.Env, cmd.ExtraFiles = append(cmd.Env, memoryVariable+"=1"), append(cmd.ExtraFiles, ram.File())
 	}
 	if err = cmd.Start(); err == nil {
 		pace.Disinherit(cmd.Process)

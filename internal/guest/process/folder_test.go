@@ -62,7 +62,7 @@ func TestAProcessWithNoLeaseListensAgainOnceItsFolderHasGone(t *testing.T) {
 func TestAGuestThatHangsAsItStartsIsGivenUp(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
-	_, err := Start(ctx, t.TempDir(), hangs, nil, nil, 50*time.Millisecond, slog.New(slog.DiscardHandler))
+	_, err := Start(ctx, t.TempDir(), hangs, nil, 50*time.Millisecond, slog.New(slog.DiscardHandler))
 	require.ErrorContains(t, err, "did not answer within 50ms")
 	require.NoError(t, ctx.Err())
 }

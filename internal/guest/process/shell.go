@@ -24,9 +24,6 @@ import (
 // Spawn gives a guest its listening socket and its folder on these descriptors, and its spec in JSON in the variable.
 const listenerFD, folderFD = 3, 4
 
-// While memoryVariable is set, Start has given it its memory too.
-const memoryFD, memoryVariable = 5, "DRIFTDESK_GIVEN_MEMORY"
-
 func specVariable(command string) string { return "DRIFTDESK_" + strings.ToUpper(command) }
 
 // The ways of finding the pages that a guest writes.
@@ -101,11 +98,11 @@ func NewShell(c guest.Config, self *os.File) (*Shell, error) {
 }
 
 func (s *Shell) open() error {
-	_, controls, err := s.share(memory.Create(page.Size))
+	_, controls, err := s.share(page.Size)
 	if err != nil {
 		return err
 	}
-	if s.Region, s.Mapping, err = s.share(guestMemory(s.handover.Config.MemoryBytes)); err != nil {
+	if s.Region, s.Mapping, err = s.share(s.handover.Config.MemoryBytes); err != nil {
 		return err
 	}
 	if s.Port, err = s.connect(); err != nil {
@@ -126,16 +123,9 @@ func (s *Shell) connect() (*port.Port, error) {
 	return ours, err
 }
 
-func guestMemory(size int64) (*memory.Region, error) {
-	if os.Getenv(memoryVariable) == "" {
-		return memory.Create(size)
-	}
-	unix.CloseOnExec(memoryFD)
-	return memory.Open(os.NewFile(memoryFD, "memory"))
-}
-
-// share maps a region that has just been made, whose file becomes the next of the handover's.
-func (s *Shell) share(region *memory.Region, err error) (*memory.Region, *memory.Mapping, error) {
+// share makes and maps a region, whose file becomes the next of the handover's.
+func (s *Shell) share(size int64) (*memory.Region, *memory.Mapping, error) {
+	region, err := memory.Create(size)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -13,7 +13,6 @@ import (
 	"strings"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
-	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/guest/process"
 )
@@ -108,11 +107,6 @@ func (d *Driver) Create(ctx context.Context, c guest.Config) (guest.Guest, error
 	if err := d.validate(c); err != nil {
 		return nil, err
 	}
-	if c.Memory != nil { // a supervisor starts from a reserve that has never run
-		if err := c.Memory.Zero(page.Number(page.Count(c.MemoryBytes-Reserve)), page.Count(Reserve)); err != nil {
-			return nil, err
-		}
-	}
 	g, err := d.start(ctx, c)
 	if err != nil {
 		return nil, err
@@ -125,7 +119,7 @@ func (d *Driver) start(ctx context.Context, c guest.Config) (process.Guest, erro
 	g, err := process.Create(d.options.Dir, c.ID, func(dir string) (process.Guest, error) {
 		s := spec{d.options, c}
 		s.Dir = dir
-		return process.Start(ctx, dir, Command, s, c.Memory, supervisorTimeout, d.options.Log)
+		return process.Start(ctx, dir, Command, s, supervisorTimeout, d.options.Log)
 	})
 	err = retype(err, guest.ErrNoEmulator)
 	d.trials.note(c, err)

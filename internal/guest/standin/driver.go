@@ -74,8 +74,8 @@ func (d *Driver) Create(ctx context.Context, c guest.Config) (guest.Guest, error
 	}
 	s := spec{Config: c, DiskSocket: d.options.DiskSocket, Site: d.options.Site, Tracker: d.options.Tracker}
 	g, err := process.Create(d.options.Dir, c.ID, func(dir string) (process.Guest, error) {
-		if c.MemoryBytes > MaxShared || c.Memory != nil || os.Getenv(ShareVariable) == "" {
-			return process.Start(ctx, dir, Command, s, c.Memory, 2*greetTimeout, d.options.Log)
+		if c.MemoryBytes > MaxShared || os.Getenv(ShareVariable) == "" {
+			return process.Start(ctx, dir, Command, s, 2*greetTimeout, d.options.Log)
 		}
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*greetTimeout) // only a tenant that is attached can be killed
 		defer cancel()

@@ -139,7 +139,7 @@ func TestADesktopBeyondItsHostsReachIsCalledImmobile(t *testing.T) {
 }
 
 // The page stands for one whose fingerprint collides with that of what it replaced.
-func TestAnAuditTrustsNoFingerprint(t *testing.T) {
+func TestNeitherSidesChecksumTrustsAFingerprint(t *testing.T) {
 	m := sparse(t, 1<<20)
 	before, twos := m.Tree().Root(), bytes.Repeat([]byte{2}, page.Size)
 	require.NoError(t, m.Memory().Write(0, twos))
@@ -148,6 +148,10 @@ func TestAnAuditTrustsNoFingerprint(t *testing.T) {
 	actual, err := m.Audit()
 	require.NoError(t, err)
 	require.Equal(t, Sum(twos), actual.Get(0))
+
+	m.fingerprints().note(0, twos, Sum(ones))
+	require.NoError(t, m.Settle())
+	require.Equal(t, Sum(twos), m.Tree().Get(0))
 }
 
 func TestAnOlderFingerprintFailsNoCheck(t *testing.T) {

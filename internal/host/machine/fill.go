@@ -9,7 +9,7 @@ import (
 
 const fillChunk = 256 // pages that one core takes at a time
 
-// Settle reads all the memory of a guest that has never run, hashes the pages that fail their fingerprints, and takes it as clean.
+// Settle hashes all the memory of a guest that has never run, and takes it as clean.
 func (m *Machine) Settle() error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -17,7 +17,7 @@ func (m *Machine) Settle() error {
 	if err := m.Tracker().Reset(); err != nil {
 		return err
 	}
-	tree, err := m.sweep(m.Memory(), m.likely())
+	tree, err := m.sweep(m.Memory())
 	if err == nil {
 		m.publish(tree)
 	}

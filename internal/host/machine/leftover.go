@@ -1,28 +1,30 @@
 package machine
 
 import (
+	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
 
-	"github.com/driftdesk/driftdesk/internal/base/chans"
+	"github.com/driftdesk/driftdesk/internal/base/hashtree"
+	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/page"
-	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/guest"
+	"github.com/driftdesk/driftdesk/internal/base/parallel"
 	"github.com/driftdesk/driftdesk/internal/guest/memory"
 )
 
 // A smaller memory is loaded in less time than its process takes to start.
 const leastLeftover = 4 << 20
 
-// A leftover is the memory of a guest whose desktop has moved away. The process that the desktop returns to starts with it,
-// so that only what has changed must be loaded and hashed. It is bytes alone: no process, epoch or lease comes with it.
+const pourChunk = 2048 // pages, which get huge ones in one call
+
+// A leftover is the memory of a guest whose desktop has moved away. At a return it spares reading and unpacking the pages that
+// have not changed since. It is only ever read: a sealed memory could not be given to another process.
 type leftover struct {
-	of     guest.Config
-	ended  <-chan struct{} // the process that had it
-	region *memory.Region
-	prints *fingerprints
-	writes sync.WaitGroup // of Follow, which begin only while it is held
+	desktopID string
+	region    *memory.Region
+	audited   *hashtree.Tree
 }
 
 // Leftovers holds a node's, one for each desktop at most. It takes none until KeepOnly has been called, since nothing would free them.
@@ -31,15 +33,15 @@ type Leftovers struct {
 	held map[string]*leftover
 }
 
-// Keep takes the memory of a guest that is retiring.
-func (l *Leftovers) Keep(m *Machine) error {
+// Keep takes the memory of a guest that is retiring, and what Audit has found in it.
+func (l *Leftovers) Keep(m *Machine, audited *hashtree.Tree) error {
 	c := m.Config()
 	if c.MemoryBytes < leastLeftover {
 		return nil
 	}
 	region, err := m.Memory().Dup()
 	if err == nil {
-		l.swap(c.Desktop, &leftover{of: c, ended: m.Done(), region: region, prints: m.fingerprints()}).free()
+		l.swap(c.Desktop, &leftover{c.DesktopID, region, audited.Clone()}).free()
 	}
 	return err
 }
@@ -58,53 +60,49 @@ func (l *Leftovers) swap(desktop string, next *leftover) *leftover {
 	return last
 }
 
-// take returns the leftover that a new guest may start with, or nil. No two processes ever have one memory.
-func (l *Leftovers) take(c guest.Config) *leftover {
-	left := l.swap(c.Desktop, nil)
-	if left.suits(c) {
-		left.writes.Wait()
-		return left
+// Pour fills an empty guest with those of the wanted pages that its desktop's leftover had when it was audited, and frees that.
+// It returns their hashes as of then, which only Settle can confirm.
+func (l *Leftovers) Pour(ctx context.Context, into *Machine, wanted *hashtree.Tree) (*hashtree.Tree, error) {
+	left := l.swap(into.Config().Desktop, nil)
+	defer left.free()
+	if left == nil || left.desktopID != into.Config().DesktopID || left.audited.Pages() != wanted.Pages() {
+		return hashtree.New(wanted.Pages()), nil
 	}
-	left.free()
-	return nil
+	poured := wanted.Clone()
+	for n := range hashtree.Diff(wanted, left.audited) {
+		poured.Set(n, page.Absent)
+	}
+	return poured, parallel.Chunks(poured.Pages(), pourChunk, func(from, to int) error {
+		defer pace.Begin().End()
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		var numbers []page.Number
+		for n := page.Number(from); int(n) < to; n++ {
+			if poured.Get(n) != page.Absent {
+				numbers = append(numbers, n)
+			}
+		}
+		into.Memory().Expect(page.Number(from), page.Number(to-1), len(numbers))
+		return left.copyTo(into.Memory(), numbers)
+	})
 }
 
-func (left *leftover) suits(c guest.Config) bool {
-	return left != nil && chans.Closed(left.ended) && left.of.DesktopID == c.DesktopID && left.of.MemoryBytes == c.MemoryBytes
-}
-
-// Follow puts pages that the desktop's standby is given, with the hashes just made of them, into any leftover of it.
-// That costs less than to read, unpack and hash them again at its return, when a user is waiting. A sealed leftover takes none.
-func (l *Leftovers) Follow(desktop string, spec ledger.Spec, numbers []page.Number, hashes []page.Hash, content []byte) {
-	l.mu.Lock()
-	left := l.held[desktop]
-	if !left.suits(configOf(desktop, spec)) || left.region.Sealed() {
-		l.mu.Unlock()
-		return
-	}
-	left.writes.Add(1)
-	defer left.writes.Done()
-	l.mu.Unlock()
-	for i, n := range numbers { // the next process's check finds any that fails
-		if h := inMemory(hashes[i]); h == page.Absent {
-			_ = left.region.Zero(n, 1)
-		} else if left.region.Write(n, page.At(content, i)) == nil {
-			left.prints.note(n, page.At(content, i), h)
+func (left *leftover) copyTo(dst *memory.Region, numbers []page.Number) error {
+	for from, to := range page.Runs(numbers) {
+		var failed error
+		err := left.region.Visit(numbers[from], to-from, func(run []byte) { failed = dst.Write(numbers[from], run) })
+		if err = errors.Join(err, failed); err != nil {
+			return err
 		}
 	}
+	return nil
 }
 
 func (left *leftover) free() {
 	if left != nil {
 		left.region.Close()
 	}
-}
-
-// Awaited reports whether a desktop has a leftover whose process has yet to end.
-func (l *Leftovers) Awaited(desktop string) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.held[desktop] != nil && !chans.Closed(l.held[desktop].ended)
 }
 
 // Desktops returns the names of those that have a leftover.

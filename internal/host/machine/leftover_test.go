@@ -12,17 +12,16 @@ import (
 	"github.com/driftdesk/driftdesk/internal/guest"
 )
 
-func TestOnlyTheSameDesktopInheritsMemoryAndOnlyFromAProcessThatHasEnded(t *testing.T) {
+func TestALeftoverGivesOnlyItsOwnDesktopOnlyThePagesThatAreWanted(t *testing.T) {
 	alice := ledger.Spec{Guest: "puppet", ID: "first", MemoryBytes: leastLeftover}
-	namesake, grown := alice, alice
-	namesake.ID, grown.MemoryBytes = "second", 2*leastLeftover
+	namesake := alice
+	namesake.ID = "second"
 	for name, c := range map[string]struct {
-		spec                                         ledger.Spec
-		lives, unreviewed, dropped, sealed, inherits bool
+		spec                                 ledger.Spec
+		unreviewed, dropped, grown, inherits bool
 	}{
-		"a return": {spec: alice, inherits: true}, "a namesake": {spec: namesake}, "another size": {spec: grown},
-		"a sealed memory":       {spec: alice, sealed: true, inherits: true},
-		"the old process lives": {spec: alice, lives: true}, "no preloading": {spec: alice, unreviewed: true}, "no room": {spec: alice, dropped: true},
+		"a return": {spec: alice, inherits: true}, "a namesake": {spec: namesake}, "another size": {spec: alice, grown: true},
+		"no preloading": {spec: alice, unreviewed: true}, "no room": {spec: alice, dropped: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			pool := NewPool(map[string]guest.Driver{"puppet": puppeteer{t: t}}, slog.Default(), func(string) {}, func(guest.Guest) {})
@@ -32,52 +31,32 @@ func TestOnlyTheSameDesktopInheritsMemoryAndOnlyFromAProcessThatHasEnded(t *test
 			}
 			old, err := pool.Create(t.Context(), "alice", alice)
 			require.NoError(t, err)
-			require.NoError(t, old.Fill([]page.Number{1, 2}, bytes.Repeat([]byte{7}, 2*page.Size)))
+			require.NoError(t, old.Fill([]page.Number{1, 2, 3, 4}, bytes.Repeat([]byte{7}, 4*page.Size)))
 			audited, err := old.Audit()
 			require.NoError(t, err)
-			require.NoError(t, pool.Leftovers.Keep(old))
+			require.NoError(t, pool.Leftovers.Keep(old, audited))
 			require.NoError(t, old.Memory().Write(2, bytes.Repeat([]byte{8}, page.Size))) // as it ends
-			if c.sealed {
-				require.NoError(t, old.Memory().Seal())
-			}
-			if !c.lives {
-				close(old.Guest.(*puppet).done)
-			}
+			require.NoError(t, old.Memory().Seal())
+			close(old.Guest.(*puppet).done)
+			<-old.Guest.(*puppet).closed
 			pool.Leftovers.KeepOnly(func(string) bool { return !c.dropped })
-			follow := func(n page.Number, fill byte) {
-				content := bytes.Repeat([]byte{fill}, page.Size)
-				pool.Leftovers.Follow("alice", c.spec, []page.Number{n}, sums(content, page.Sum), content)
-				audited.Set(n, Sum(content))
-			}
-			follow(3, 9)
-			follow(4, 9)
-			follow(4, 0)
-			if c.lives {
-				untouched, err := old.Audit()
-				require.NoError(t, err)
-				require.Equal(t, (&model{1: 7, 2: 8}).root(), untouched.Root())
-			}
 
 			next, err := pool.Receive(t.Context(), "alice", c.spec, "")
 			require.NoError(t, err)
+			size := pages
+			if c.grown {
+				size++
+			}
+			poured, err := pool.Leftovers.Pour(t.Context(), next, (&model{1: 7, 2: 7, 3: 9, 5: 9}).tree(size))
+			require.NoError(t, err)
 			require.Empty(t, pool.Leftovers.Desktops())
-			require.Equal(t, !c.inherits, next.Blank())
-			follow(1, 9) // too late
-			if c.inherits {
-				next.Expect(audited)
-			}
 			require.NoError(t, next.Settle())
-			var want model
+			var said, held model
 			if c.inherits {
-				want = model{1: 7, 2: 8, 3: 9}
+				said, held = model{1: 7, 2: 7}, model{1: 7, 2: 8}
 			}
-			if c.sealed {
-				want = model{1: 7, 2: 8}
-			}
-			require.Equal(t, want.root(), next.Tree().Root())
-			writable, err := next.Memory().Map()
-			require.NoError(t, err, "the new process must be able to write its memory")
-			require.NoError(t, writable.Close())
+			require.Equal(t, said.tree(size).Root(), poured.Root())
+			require.Equal(t, held.root(), next.Tree().Root())
 		})
 	}
 }

@@ -57,7 +57,7 @@ func (m *Machine) Scan() (*hashtree.Tree, error) {
 	switch {
 	case err != nil:
 	case tree == nil:
-		tree, err = m.sweep(m.Tracker(), hashtree.New(m.Memory().Pages()))
+		tree, err = m.sweep(m.Tracker())
 	default:
 		hashes := make([]page.Hash, len(dirty))
 		err = parallel.Chunks(len(dirty), hashChunk, func(from, to int) error { return m.hash(dirty[from:to], hashes[from:to], m.Tracker().Visit) })
@@ -83,12 +83,6 @@ func (m *Machine) likely() *hashtree.Tree {
 	}
 	return hashtree.New(m.Memory().Pages())
 }
-
-// Blank reports whether a guest that has just been made holds only zeros, and not a leftover.
-func (m *Machine) Blank() bool { return m.prints.Load() == nil }
-
-// Expect says which hashes a leftover's pages are likely to have. A wrong one costs Settle only the time to hash its page.
-func (m *Machine) Expect(likely *hashtree.Tree) { m.hashed.Store(likely.Clone()) }
 
 // Share has the machine's hashes take no memory of their own where they are the same as a tree's.
 func (m *Machine) Share(other *hashtree.Tree) {

@@ -46,11 +46,7 @@ func (p *puppet) Close() error {
 }
 
 func newPuppet(t require.TestingT, c guest.Config) *puppet {
-	create := func() (*memory.Region, error) { return memory.Create(pages * page.Size) }
-	if c.Memory != nil {
-		create = c.Memory.Dup
-	}
-	region, err := create()
+	region, err := memory.Create(pages * page.Size)
 	require.NoError(t, err)
 	tracker, err := memory.NewComparingTracker(region)
 	require.NoError(t, err)
@@ -84,14 +80,16 @@ func (m *model) change(t *rapid.T) (numbers []page.Number, content []byte) {
 	return numbers, content
 }
 
-func (m *model) root() page.Hash {
-	tree := hashtree.New(pages)
+func (m *model) root() page.Hash { return m.tree(pages).Root() }
+
+func (m *model) tree(size int) *hashtree.Tree {
+	tree := hashtree.New(size)
 	for n, fill := range m {
 		if fill != 0 {
 			tree.Set(page.Number(n), page.Sum(bytes.Repeat([]byte{fill}, page.Size)))
 		}
 	}
-	return tree.Root()
+	return tree
 }
 
 func TestTheTreeFollowsMemoryThroughAnArrivalAndARun(t *testing.T) {

@@ -98,28 +98,11 @@ func (p *Pool) Create(ctx context.Context, name string, spec ledger.Spec) (*Mach
 	return p.create(ctx, spec, configOf(name, spec))
 }
 
-// Receive is Create for a desktop whose memory is coming from another node. The guest starts with any leftover of that desktop.
+// Receive is Create for a desktop whose memory is coming from another node.
 func (p *Pool) Receive(ctx context.Context, name string, spec ledger.Spec, booted guest.Accelerator) (*Machine, error) {
 	c := configOf(name, spec)
 	c.Arriving, c.Accelerator = true, booted
-	left := p.Leftovers.take(c)
-	if left == nil {
-		return p.create(ctx, spec, c)
-	}
-	defer left.free()
-	if c.Memory = left.region; left.region.Sealed() { // it is copied only now, when the node has promised the desktop its room
-		fresh, err := left.region.Unsealed()
-		if err != nil {
-			return nil, err
-		}
-		defer fresh.Close()
-		c.Memory = fresh
-	}
-	m, err := p.create(ctx, spec, c)
-	if err == nil {
-		m.prints.Store(left.prints)
-	}
-	return m, err
+	return p.create(ctx, spec, c)
 }
 
 func (p *Pool) create(ctx context.Context, spec ledger.Spec, c guest.Config) (*Machine, error) {

@@ -19,32 +19,23 @@ type reader interface {
 }
 
 // Audit hashes the whole memory as it is, trusting no tracker, no fingerprint and no earlier hash.
-func (m *Machine) Audit() (*hashtree.Tree, error) {
-	return m.sweep(m.Memory(), hashtree.New(m.Memory().Pages()))
-}
+func (m *Machine) Audit() (*hashtree.Tree, error) { return m.sweep(m.Memory()) }
 
-// sweep reads the whole memory, and returns the likely tree with whatever that has wrong put right.
-func (m *Machine) sweep(r reader, likely *hashtree.Tree) (*hashtree.Tree, error) {
+// sweep hashes the whole memory.
+func (m *Machine) sweep(r reader) (*hashtree.Tree, error) {
 	var setting sync.Mutex
-	prints, tree := m.fingerprints(), likely.Clone()
+	tree := hashtree.New(m.Memory().Pages())
 	return tree, parallel.Chunks(tree.Pages(), sweepChunk, func(from, to int) error {
 		defer pace.Begin().End()
-		first, changed := page.Number(from), m.newHasher()
-		var expected, found [sweepChunk]page.Hash
-		likely.GetRun(first, expected[:to-from])
-		err := m.visitData(r, first, to-from, func(n page.Number, content []byte) {
-			if found[n-first] = expected[n-first]; !prints.vouch(n, content, expected[n-first]) {
-				changed.add(found[:], int(n-first), n, content)
-			}
-		})
-		if changed.finish(found[:]); found == expected {
-			return err
-		}
+		first, h := page.Number(from), m.newHasher()
+		var found [sweepChunk]page.Hash
+		err := m.visitData(r, first, to-from, func(n page.Number, content []byte) { h.add(found[:], int(n-first), n, content) })
+		h.finish(found[:])
 		setting.Lock()
 		defer setting.Unlock()
-		for i, h := range found[:to-from] {
-			if h != expected[i] {
-				tree.Set(first+page.Number(i), h)
+		for i, hash := range found[:to-from] {
+			if hash != page.Absent {
+				tree.Set(first+page.Number(i), hash)
 			}
 		}
 		tree.Root() // while other cores read

@@ -50,7 +50,7 @@ type Loader struct {
 
 // NewLoader begins the first pass, which creates the process, fills it, and hashes what it then holds.
 func NewLoader(cfg move.Config, name string, spec ledger.Spec, booted guest.Accelerator, from Copy) *Loader {
-	l := &Loader{spec: spec, booted: booted, put: hashtree.New(page.Count(spec.MemoryBytes))}
+	l := &Loader{spec: spec, booted: booted}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	l.pass(func() (err error) {
 		took := move.StartLaps()
@@ -63,23 +63,23 @@ func NewLoader(cfg move.Config, name string, spec ledger.Spec, booted guest.Acce
 		}
 		defer loads.Release(1)
 		took.Lap("wait")
-		blank := l.machine.Blank()
-		if blank {
-			if err := l.catchUp(from); err != nil {
-				return err
-			}
-			took.Lap("fill")
-		} else {
-			l.machine.Expect(from.Tree())
+		if l.put, err = cfg.Machines.Leftovers.Pour(l.ctx, l.machine, from.Tree()); err != nil {
+			return err
 		}
+		poured := l.put.Len()
+		took.Lap("pour")
+		if err := l.catchUp(from); err != nil {
+			return err
+		}
+		took.Lap("fill")
 		cfg.Checking(l.machine)
 		err = l.machine.Settle()
-		if took.Lap("hash"); err == nil && !blank { // only now is it known what a leftover holds
+		if took.Lap("hash"); err == nil && poured > 0 { // the leftover's process may have written after its audit
 			l.put = l.machine.Tree()
 			err = l.catchUp(from)
 			took.Lap("refill")
 		}
-		cfg.Log.Debug("loaded a standby", "desktop", name, "pages", l.put.Len(), "took", took)
+		cfg.Log.Debug("loaded a standby", "desktop", name, "pages", l.put.Len(), "poured", poured, "took", took)
 		return err
 	})
 	return l

@@ -139,7 +139,7 @@ func (p *Cache) fail(name string, err error) {
 
 // refresh begins to load a standby, or what has changed in it, unless a session has it or another is being loaded.
 func (p *Cache) refresh(d *ledger.Desktop) error {
-	if time.Since(p.failed) < retryPreloadAfter || p.Machines.Leftovers.Awaited(d.Name) {
+	if time.Since(p.failed) < retryPreloadAfter {
 		return nil
 	}
 	img, err := p.Depot.Open(d.Spec.Layers)

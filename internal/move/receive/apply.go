@@ -121,7 +121,6 @@ func (in *intake) applyBatch(ctx context.Context, b protocol.Batch, f *flight, u
 			in.standby.PutPacked(blocks)
 		default:
 			in.standby.Put(pages.Numbers, pages.Hashes, pages.Content)
-			in.Machines.Leftovers.Follow(in.name, in.hello.Spec, pages.Numbers, pages.Hashes, pages.Content)
 		}
 		page.Return(pages.Content)
 	}, err

@@ -267,5 +267,5 @@ func (s *Source) Leave(ctx context.Context, actual *hashtree.Tree) error {
 		s.shadow.put(numbers, hashes, content)
 		page.Return(content)
 	}
-	return s.cfg.Machines.Leftovers.Keep(s.guest)
+	return s.cfg.Machines.Leftovers.Keep(s.guest, actual)
 }
