@@ -66,7 +66,7 @@ func resident(b *testing.B) float64 {
 	return float64(stat.ResidentMemory()) / (1 << 20)
 }
 
-// BenchmarkTwentyLargeImages needs 17 GB in TMPDIR.
+// BenchmarkTwentyLargeImages needs 17 GB in TMPDIR, and as much RAM.
 func BenchmarkTwentyLargeImages(b *testing.B) {
 	const images = 20
 	e := newEnd(b, DefaultBudget)
@@ -97,5 +97,5 @@ func BenchmarkTwentyLargeImages(b *testing.B) {
 	}
 	b.ReportMetric(start.Seconds(), "s-to-start")
 	b.ReportMetric(resident(b)-before, "MiB-resident")
-	s.Renew() // so that all is still mapped
+	s.Renew() // so that all is still held
 }

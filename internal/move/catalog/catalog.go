@@ -30,21 +30,15 @@ const (
 	freshWithin = 100 * time.Millisecond
 )
 
-// A Budget bounds the memory that lookups touch, however many layers there are.
-type Budget struct {
-	Tables   int64 // the hash tables of the smallest layers. The others' are read from disk, once a sketch has shown a match
-	Sketches int64 // shared equally, except that a small layer needs less
-}
-
-// DefaultBudget has the tables of 20 GB of layers, and one anchor for every five blocks of 1.2 TB.
-var DefaultBudget = Budget{Tables: 256 << 20, Sketches: 512 << 20}
+// DefaultBudget has one anchor for every five blocks of 1.2 TB.
+const DefaultBudget = 512 << 20
 
 // Config says what a Catalog works with.
 type Config struct {
 	Library *image.Library
 	Dir     string   // for sketches, with no other user
 	Shared  []string // folders of layers, which may have sketches from Sketch
-	Budget  Budget
+	Budget  int64    // of RAM for sketches. It is shared equally, except that a small layer needs less
 	Log     *slog.Logger
 
 	// Public is ledger.State.PublicLayers. It returns nil while the node's ledger may be out of date.
@@ -66,8 +60,7 @@ type entry struct {
 	source codec.Source
 	file   *layer.File
 	listed bool // as part of an image. Otherwise only the desktops on it may use it
-	tabled bool // its hash table is within the budget
-	share  int  // of the budget for sketches, in buckets
+	share  int  // of the budget, in buckets
 }
 
 // New returns a catalog that is empty until it is run.
@@ -139,11 +132,10 @@ func (c *Catalog) look(ctx context.Context) {
 
 // publish shares out the budget.
 func (c *Catalog) publish(entries []entry) {
-	tables, buckets := c.cfg.Budget.Tables, int(c.cfg.Budget.Sketches/bucketSize)
+	buckets := int(c.cfg.Budget / bucketSize)
 	for i := range entries {
 		e := &entries[i]
-		tables -= layer.IndexSize(e.file.Blocks())
-		e.tabled, e.share = tables >= 0, min(bucketsOf(e.file.Blocks()), buckets/(len(entries)-i))
+		e.share = min(bucketsOf(e.file.Blocks()), buckets/(len(entries)-i))
 		buckets -= e.share
 	}
 	if old := c.entries.Swap(&entries); !slices.Equal(*old, entries) {

@@ -39,7 +39,7 @@ type end struct {
 	public map[page.Hash]bool
 }
 
-func newEnd(t testing.TB, budget Budget) *end {
+func newEnd(t testing.TB, budget int64) *end {
 	e := &end{t: t, layers: t.TempDir(), public: map[page.Hash]bool{}}
 	library, err := image.OpenLibrary(e.layers)
 	require.NoError(t, err)
@@ -100,7 +100,7 @@ func (s transfer) share(t *testing.T, content []byte) float64 {
 }
 
 // bothList returns two ends with an image of the disk.
-func bothList(t testing.TB, budget Budget, disk []byte) (sender, receiver *end, name page.Hash) {
+func bothList(t testing.TB, budget int64, disk []byte) (sender, receiver *end, name page.Hash) {
 	sender, receiver = newEnd(t, budget), newEnd(t, budget)
 	receiver.lists(disk)
 	return sender, receiver, sender.lists(disk)
@@ -110,7 +110,7 @@ func TestAPatchIsFoundInAnyOrderAndAtAnyOffsetAmongManyLayers(t *testing.T) {
 	patch := noise(0, patchPages)
 	blocks := slices.Collect(slices.Chunk(patch, page.Size))
 	slices.Reverse(blocks)
-	for name, budget := range map[string]Budget{"ample": DefaultBudget, "one anchor for five blocks": {Sketches: 9 * 4 * bucketSize}} {
+	for name, budget := range map[string]int64{"ample": DefaultBudget, "one anchor for five blocks": 9 * 4 * bucketSize} {
 		sender, receiver, _ := bothList(t, budget, patch)
 		for i := range byte(8) {
 			require.Equal(t, sender.lists(noise(1+i, 8)), receiver.lists(noise(1+i, 8)))
@@ -119,13 +119,11 @@ func TestAPatchIsFoundInAnyOrderAndAtAnyOffsetAmongManyLayers(t *testing.T) {
 		require.Less(t, s.share(t, slices.Concat(blocks...)), 0.002, name)
 		require.Less(t, s.share(t, patch[1001:]), 0.01, name)
 		require.Greater(t, s.share(t, noise(99, patchPages)), 1.0, name)
-		var tables, sketches int64
+		var sketches int64
 		for _, e := range s.view.layers {
-			if sketches += int64(e.share * bucketSize); e.tabled {
-				tables += layer.IndexSize(e.file.Blocks())
-			}
+			sketches += int64(e.share * bucketSize)
 		}
-		require.True(t, tables <= budget.Tables && sketches <= budget.Sketches)
+		require.LessOrEqual(t, sketches, budget)
 	}
 }
 
@@ -156,16 +154,25 @@ func TestALayerThatIsRemovedInMidTransferIsWithdrawnAndStillRead(t *testing.T) {
 	require.Less(t, s.share(t, patch[7:]), 0.01)
 }
 
+func TestTheSketchOfALayerThatIsNoLongerListedLeavesRAM(t *testing.T) {
+	e := newEnd(t, DefaultBudget)
+	name := e.lists(noise(0, patchPages))
+	delete(e.public, name)
+	e.look(t.Context())
+	e.dropSketches()
+	require.Nil(t, e.sketchOf(name))
+}
+
 func TestDamageCostsOnlyBytes(t *testing.T) {
 	patch := noise(0, patchPages)
 	content := slices.Concat(patch, patch[7:])
-	for name, damage := range map[string]func(file []byte) []byte{
+	for kind, damage := range map[string]func(file []byte) []byte{
 		"a block":   func(file []byte) []byte { file[layer.Offset(9)]++; return file },
 		"an entry":  func(file []byte) []byte { file[layer.Offset(patchPages)+500]++; return file },
 		"all":       func(file []byte) []byte { return noise(5, patchPages*2)[:len(file)] },
 		"truncated": func([]byte) []byte { return nil },
 	} {
-		t.Run(name, func(t *testing.T) {
+		t.Run(kind, func(t *testing.T) {
 			sender, receiver, name := bothList(t, DefaultBudget, patch)
 			rot := func(path string) {
 				file, err := os.ReadFile(path)
@@ -178,7 +185,11 @@ func TestDamageCostsOnlyBytes(t *testing.T) {
 			back.share(t, content)
 
 			_, err := codec.Decode(s.encode(content), len(content), s)
-			require.ErrorContains(t, err, "is corrupt")
+			if kind == "an entry" { // the index is in RAM
+				require.NoError(t, err)
+			} else {
+				require.ErrorContains(t, err, "is corrupt")
+			}
 			require.Greater(t, sender.sendsTo(receiver).share(t, patch), 1.0)
 			require.True(t, receiver.cfg.Library.Lacks(name), "so it will be mended")
 		})

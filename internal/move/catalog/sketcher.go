@@ -87,12 +87,17 @@ func Sketch(ctx context.Context, library *image.Library, name page.Hash, dir str
 	return cmp.Or(vfs.EnsureDir(vfs.OS, dir), vfs.WriteFile(vfs.OS, sketchPath(dir, name), table))
 }
 
-// dropSketches leaves in the folder only the sketches of layers that the node has.
+// dropSketches leaves in RAM only the sketches that the budget is shared among, and in the folder only those of layers that the node has.
 func (c *Catalog) dropSketches() {
+	c.sketches.Range(func(name, _ any) bool {
+		if !slices.ContainsFunc(*c.entries.Load(), func(e entry) bool { return e.name == name }) {
+			c.sketches.Delete(name)
+		}
+		return true
+	})
 	files, _ := os.ReadDir(c.cfg.Dir) // there is none before the first sketch
 	for _, file := range files {
 		if name, err := page.ParseHash(strings.TrimSuffix(file.Name(), sketchSuffix)); err != nil || !c.cfg.Library.Has(name) {
-			c.sketches.Delete(name)
 			_ = os.Remove(filepath.Join(c.cfg.Dir, file.Name())) // or else the next time
 		}
 	}

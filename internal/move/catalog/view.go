@@ -12,7 +12,6 @@ import (
 const (
 	leastSample  = 64 // pages
 	tableLookups = 4  // for each page of a batch that no layer has, in all the tables together
-	sketchStride = 16 // between the pages whose anchors are found for that
 )
 
 // A View is the layers that both ends of a transfer have, at one moment. It is safe for concurrent use, and its zero value has none.
@@ -41,7 +40,7 @@ func (v View) Others() (sources []codec.Source) {
 	return sources
 }
 
-// Refer turns the pages that those layers have into references. One without its Content is found only in the smaller layers.
+// Refer turns the pages that those layers have into references.
 func (v View) Refer(pages []codec.Page) {
 	others := len(v.Others())
 	if others == 0 {
@@ -53,29 +52,16 @@ func (v View) Refer(pages []codec.Page) {
 			wanted = append(wanted, &pages[i])
 		}
 	}
-	anchors := map[*codec.Page]codec.Anchors{}
-	for i, e := range v.layers {
-		stride, has := (others+tableLookups-1)/tableLookups, func(p *codec.Page) bool {
-			_, ok := e.locate(p.Hash, -1)
-			return ok
-		}
-		if sketch, inTable := v.sketches[i], has; !e.tabled {
-			stride, has = sketchStride, func(p *codec.Page) bool {
-				if anchors[p] == nil {
-					anchors[p] = codec.AnchorsOf(p.Content)
-				}
-				return len(sketch.hints(nil, &e, anchors[p])) > 0 && inTable(p)
-			}
-		}
-		if !slices.Contains(v.own, e.name) && sampleHas(wanted, stride, has) {
+	for _, e := range v.layers {
+		if !slices.Contains(v.own, e.name) && e.hasSample(wanted, (others+tableLookups-1)/tableLookups) {
 			wanted = e.refer(wanted)
 		}
 	}
 }
 
-func sampleHas(pages []*codec.Page, stride int, has func(*codec.Page) bool) bool {
+func (e *entry) hasSample(pages []*codec.Page, stride int) bool {
 	for i := 0; i < len(pages); i += min(stride, len(pages)/leastSample+1) {
-		if has(pages[i]) {
+		if _, ok := e.file.FindSlot(pages[i].Hash); ok {
 			return true
 		}
 	}
@@ -84,25 +70,13 @@ func sampleHas(pages []*codec.Page, stride int, has func(*codec.Page) bool) bool
 
 // refer returns the pages that the layer lacks.
 func (e *entry) refer(pages []*codec.Page) []*codec.Page {
-	next := -1
 	return slices.DeleteFunc(pages, func(p *codec.Page) bool {
-		slot, ok := e.locate(p.Hash, next)
-		if next = -1; ok {
-			p.Same, next = codec.Ref{Source: e.source, Number: page.Number(slot)}, slot+1
+		slot, ok := e.file.FindSlot(p.Hash)
+		if ok {
+			p.Same = codec.Ref{Source: e.source, Number: page.Number(slot)}
 		}
 		return ok
 	})
-}
-
-// locate returns a slot with content h. Files lie in runs, so the likely slot spares most of the reads that would seek.
-func (e *entry) locate(h page.Hash, likely int) (slot int, ok bool) {
-	switch {
-	case e.tabled:
-		return e.file.FindSlot(h)
-	case likely >= 0 && e.file.SlotHas(likely, h):
-		return likely, true
-	}
-	return e.file.ProbeSlot(h)
 }
 
 // Hints appends the blocks that may have some of the anchors.

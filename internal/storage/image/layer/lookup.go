@@ -3,7 +3,6 @@ package layer
 import (
 	"errors"
 	"fmt"
-	"runtime/debug"
 	"sort"
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
@@ -94,11 +93,7 @@ func (f *File) entry(slot int) (Entry, error) {
 	if slot == f.Blocks() {
 		return Entry{Number: End}, nil
 	}
-	return f.parseEntry(slot, f.index[slot*entrySize:])
-}
-
-func (f *File) parseEntry(slot int, raw []byte) (Entry, error) {
-	b := [entrySize]byte(raw)
+	b := [entrySize]byte(f.index[slot*entrySize:])
 	if le.Uint32(b[checkOffset:]) != f.trailer.check(slot, b[:]) {
 		return Entry{}, fmt.Errorf("entry %d of its index is damaged", slot)
 	}
@@ -112,19 +107,4 @@ func (f *File) use(do func() error) error {
 		return f.corrupt(err)
 	}
 	return nil
-}
-
-// Guard runs do, which may touch a mapped index. A page of it that is truncated or unreadable raises SIGBUS, which becomes an error.
-func Guard(do func() error) (err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		switch r := recover().(type) {
-		case nil:
-		case interface{ Addr() uintptr }:
-			err = errors.New("its index is truncated or unreadable")
-		default:
-			panic(r)
-		}
-	}()
-	return do()
 }
