@@ -543,6 +543,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [idle-stop-ends-disk-serve](bugs/idle-stop-ends-disk-serve.md) | A stop that did nothing ended `disk serve` later |
 | [idle-wan-cut-no-alarm](bugs/idle-wan-cut-no-alarm.md) | An idle node's loss of its WAN raised no alarm for half a minute |
 | [image-read-blocks-rescue](bugs/image-read-blocks-rescue.md) | One failed read of the image kept a failing host from being drained |
+| [import-follows-a-users-backing-file](bugs/import-follows-a-users-backing-file.md) | One user's qcow2 file could bring the next one's disk with it |
 | [import-makes-user-a-newcomer](bugs/import-makes-user-a-newcomer.md) | `desktop import` took its user for a newcomer, and said nothing |
 | [import-passed-to-failing-disk](bugs/import-passed-to-failing-disk.md) | An import is passed to a node whose disk refuses writes |
 | [import-refused-by-one-full-node](bugs/import-refused-by-one-full-node.md) | An import was refused if the node that it reached lacked room |

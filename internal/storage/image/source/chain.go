@@ -18,10 +18,12 @@ import (
 // maxChain bounds the files that are open at once. It allows for a year of daily increments.
 const maxChain = 500
 
+var errBacked = errors.New("the qcow2 image has a backing file: flatten it with qemu-img convert")
+
 // OpenChain is Open for a file that may lie on other qcow2 files, as an increment does.
 //
-// A header can name any file that the caller may read, such as another user's disk. So a backing file must be
-// in the same folder or below it, unless its label shows it to be the very one that the increment was made on.
+// A header can name any file that the caller may read, such as another user's disk. So the two files' labels
+// must agree on the hash of the backing file's content, which only somebody who has that disk can know.
 func OpenChain(path string, format Format) (*Source, error) {
 	return openFile(path, format, []*Source{})
 }
@@ -50,6 +52,9 @@ func (u unbacked) ReadAt(p []byte, off int64) (int, error) {
 
 func (s *Source) openBacking(file *io.SectionReader, h *qcow2.HeaderFieldsV2) (err error) {
 	const maxName = 1023
+	if s.label.BackingContent == "" {
+		return errBacked
+	}
 	if h.BackingFileSize == 0 || h.BackingFileSize > maxName {
 		return errors.New("the qcow2 header is damaged")
 	}
@@ -57,17 +62,12 @@ func (s *Source) openBacking(file *io.SectionReader, h *qcow2.HeaderFieldsV2) (e
 	if err := readAt(file, h.BackingFileOffset, raw); err != nil {
 		return err
 	}
-	name, want := string(raw), ""
-	if name == s.label.BackingFile { // otherwise it has been rebased
-		want = s.label.BackingContent
-	}
+	name := string(raw)
 	switch {
 	case slices.ContainsFunc(s.above, func(other *Source) bool { return os.SameFile(other.opened, s.opened) }):
 		return errors.New("its chain of backing files goes round")
 	case len(s.above)+1 >= maxChain:
 		return fmt.Errorf("the chain has over %d files: flatten it with qemu-img convert", maxChain)
-	case want == "" && !filepath.IsLocal(name):
-		return fmt.Errorf("the qcow2 image has a backing file outside its folder, %q: if that is right, flatten it with qemu-img convert", name)
 	}
 	path := name
 	if !filepath.IsAbs(name) {
@@ -82,8 +82,7 @@ func (s *Source) openBacking(file *io.SectionReader, h *qcow2.HeaderFieldsV2) (e
 	} else if err != nil {
 		return err
 	}
-	// A file that qemu-img has rewritten, as to compress it, has no label.
-	if got := s.backing.label.Content; want != "" && got != want && (got != "" || !filepath.IsLocal(name)) {
+	if s.backing.label.Content != s.label.BackingContent {
 		return fmt.Errorf("%s is not the export that it was made on", path)
 	}
 	return nil

@@ -75,19 +75,33 @@ func TestAChainThatIsNotTheExportedOneIsRefused(t *testing.T) {
 	export(t, filepath.Join(dir, "theirs.qcow2"), disk, written.Label{}, 0)
 	export(t, filepath.Join(dir, "own", "other.qcow2"), disk, written.Label{Content: "other"}, 0)
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "own", "keys"), disk, 0o600))
-	for want, label := range map[string]written.Label{
-		"outside its folder":             {BackingFile: "../theirs.qcow2"},
-		"theirs.qcow2 is not the export": {BackingFile: "../theirs.qcow2", BackingContent: "a"},
-		"other.qcow2 is not the export":  {BackingFile: "other.qcow2", BackingContent: "a"},
-		"keys: it has no qcow2 header":   {BackingFile: "keys"},
-		"gone.qcow2: no such file":       {BackingFile: "gone.qcow2"},
-		"goes round":                     {BackingFile: "top.qcow2"},
+	export(t, filepath.Join(dir, "own", "packed.qcow2"), disk, written.Label{}, 0)
+	for label, want := range map[written.Label]string{
+		{BackingFile: "../theirs.qcow2"}:                              "has a backing file",
+		{BackingFile: "other.qcow2"}:                                  "has a backing file", // as one user's file may name the next one's
+		{BackingFile: "../theirs.qcow2", BackingContent: "a"}:         "theirs.qcow2 is not the export",
+		{BackingFile: "other.qcow2", BackingContent: "a"}:             "other.qcow2 is not the export",
+		{BackingFile: "packed.qcow2", BackingContent: "a"}:            "packed.qcow2 is not the export",
+		{BackingFile: "keys", BackingContent: "a"}:                    "keys: it has no qcow2 header",
+		{BackingFile: "gone.qcow2", BackingContent: "a"}:              "gone.qcow2: no such file",
+		{Content: "a", BackingFile: "top.qcow2", BackingContent: "a"}: "goes round",
 	} {
 		path := filepath.Join(dir, "own", "top.qcow2")
 		export(t, path, disk, label, 0)
 		_, err := readChain(path)
 		require.ErrorContains(t, err, want)
 	}
+}
+
+func TestNoChainIsVouchedForByTheHashOfItsLastFile(t *testing.T) {
+	dir, disk := t.TempDir(), make([]byte, 8*page.Size)
+	export(t, filepath.Join(dir, "base"), disk, written.Label{Content: "a"}, 0)
+	export(t, filepath.Join(dir, "top"), disk, written.Label{BackingFile: "base", BackingContent: "a"}, 1)
+	s, err := OpenChain(filepath.Join(dir, "top"), Detect)
+	require.NoError(t, err)
+	defer s.Close()
+	_, err = s.SHA256(t.Context())
+	require.ErrorContains(t, err, "would not cover")
 }
 
 func FuzzOpenChain(f *testing.F) {

@@ -69,7 +69,7 @@ func (s *Source) openQcow2(file *io.SectionReader) error {
 		header.HeaderFieldsV3 = qcow2.HeaderFieldsV3{}
 	}
 	if header.BackingFileOffset != 0 && s.above == nil {
-		return errors.New("the qcow2 image has a backing file: flatten it with qemu-img convert")
+		return errBacked
 	}
 	if err := checkHeader(&header.HeaderFieldsV2, header.IncompatibleFeatures); err != nil {
 		return err

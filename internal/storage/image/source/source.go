@@ -157,6 +157,9 @@ func (s *Source) Size() int64 { return roundUp(s.disk.Size()) }
 
 // SHA256 returns the hash of the file's own bytes, whatever its format. Extents fails if the file changes afterwards.
 func (s *Source) SHA256(ctx context.Context) ([]byte, error) {
+	if s.backing != nil {
+		return nil, errors.New("the file lies on others, which its SHA-256 hash would not cover: check each with sha256sum")
+	}
 	hash, content := sha256.New(), io.NewSectionReader(s.file, 0, math.MaxInt64)
 	for ctx.Err() == nil {
 		if _, err := io.CopyN(hash, content, maxExtent); errors.Is(err, io.EOF) {
