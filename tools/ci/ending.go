@@ -64,7 +64,7 @@ func gist(log string) string {
 }
 
 // folders matches those of a source file's path, but for the last.
-var folders = regexp.MustCompile(`(^|\s)/\S+/([^/\s]+/[^/\s]+\.go:\d)`)
+var folders = regexp.MustCompile(`(^|\s)\S+/([^/\s]+/[^/\s]+\.go:\d)`)
 
 func shorten(line string) string {
 	return clip(folders.ReplaceAllString(strings.TrimSpace(spaces.ReplaceAllString(line, " ")), "$1$2"), lineBytes)
