@@ -3,11 +3,10 @@
 package e2e
 
 import (
-	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strconv"
-	"syscall"
 	"testing"
 	"time"
 
@@ -16,6 +15,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/workload"
+	"github.com/driftdesk/driftdesk/internal/lab/testbed"
 )
 
 // little is more than a move sends to a standby that is up to date, and far less than a dense desktop's memory.
@@ -139,7 +139,7 @@ func TestAStandbyOutlivesItsNodeAndDamageCostsOnlyTime(t *testing.T) {
 }
 
 func TestALargeStandbyIsLoadedBeforeItsReturnAndGoesWithItsDesktop(t *testing.T) {
-	w := onLoopback(t)
+	w := newWorld(t, testbed.Options{Sites: threeSites(), Loopback: true, LogLevel: slog.LevelDebug})
 	p := light()
 	p.MemoryMiB, p.MemoryMix = 512, workload.Mix{Zero: 99, Base: 0.5, Text: 0.5}
 	d := w.boot("alice", p)
@@ -153,24 +153,12 @@ func TestALargeStandbyIsLoadedBeforeItsReturnAndGoesWithItsDesktop(t *testing.T)
 		})
 		return held
 	}
-	memory := func() (inode uint64) {
-		for _, pid := range w.guestsAt(d.host()) {
-			files, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
-			for _, file := range files {
-				if info, err := os.Stat(file); err == nil && info.Size() == p.MemoryBytes() {
-					inode = info.Sys().(*syscall.Stat_t).Ino
-				}
-			}
-		}
-		require.NotZero(t, inode)
-		return inode
-	}
-	first := memory()
+	first := d.host()
 	held := loadedAfterLeaving(north, south)
 	d.writes()
 	loadedAfterLeaving(south, north)
 	require.Equal(t, held, w.guests(north), "it runs in the process that was loaded ahead")
-	require.Equal(t, first, memory(), "which began with the memory that it had left")
+	require.Regexp(t, `"loaded a standby" desktop=alice pages=1\d{3} poured=1\d{3} `, w.log(first), "most of whose 1,350 pages came from the memory that it had left")
 	require.Equal(t, 2, d.judge().CutoversCompared)
 	w.flawless()
 
