@@ -14,47 +14,6 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.site }} has no quorum, so its desktops are held. Check its nodes and its network, and run 'driftdesk status'."
-      - alert: DriftdeskNodeDown
-        expr: sum by (site) (driftdesk_site_nodes{health=~"down|sick|gone"}) > 0
-        for: 5m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.site }} has given up on {{ $value }} of its nodes. Run 'driftdesk status'."
-      - alert: DriftdeskNodeAiling
-        expr: sum by (site, cause) (driftdesk_site_ailing_nodes) > 0
-        for: 2m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $value }} nodes of {{ $labels.site }} run badly ({{ $labels.cause }}). Run 'driftdesk status'."
-      - alert: DriftdeskPathCut
-        expr: sum by (site) (driftdesk_site_detoured_nodes) > 0
-        for: 2m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $value }} nodes of {{ $labels.site }} reach some node only through another. Run 'driftdesk status'."
-      - alert: DriftdeskFailoverStuck
-        expr: sum by (site) (driftdesk_site_recovering_desktops) > 0
-        for: 2m
-        labels: {severity: critical}
-        annotations:
-          summary: "{{ $value }} desktops at {{ $labels.site }} have no host. 'driftdesk status' says what they wait for."
-      - alert: DriftdeskDesktopsDegraded
-        expr: sum by (site) (driftdesk_site_degraded_desktops) > 0
-        for: 15m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $value }} desktops at {{ $labels.site }} have fewer than three replicas. Bring a node back, or add one."
-      - alert: DriftdeskOffsiteCopiesOld
-        expr: sum by (site) (driftdesk_site_offsite_missing_desktops) > 0
-        for: 10m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $value }} desktops at {{ $labels.site }} have no recent copy at another site. Run 'driftdesk offsite list --missing'."
-      - alert: DriftdeskSnapshotsThinned
-        expr: driftdesk_snapshots_thinned > 0
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.node }} has dropped {{ $value }} copies of snapshots for lack of disk space. Free some."
       - alert: DriftdeskDesktopsStall
         expr: sum by (site, cause) (increase(driftdesk_stall_seconds_count[15m])) > 0
         labels: {severity: warning}
@@ -82,12 +41,6 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A move from {{ $labels.site }} has waited for half an hour. Run 'driftdesk status'."
-      - alert: DriftdeskMovesLeftPaused
-        expr: max by (site) (driftdesk_site_moves_paused) == 1
-        for: 4h
-        labels: {severity: warning}
-        annotations:
-          summary: "Moves at {{ $labels.site }} have been paused for four hours. Run 'driftdesk moves resume'."
       - alert: DriftdeskUplinkBacklog
         expr: max by (site, direction) (driftdesk_uplink_queued_bytes / driftdesk_uplink_capacity_bytes_per_second) > 600
         for: 10m
@@ -116,3 +69,350 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The certificate of {{ $labels.node }} ends within 30 days, and no signer has renewed it. Run 'driftdesk status'."
+  - name: driftdesk-alarms
+    rules:
+      # One for each code of 'driftdesk status'. The rest is made from internal/base/alarm/table.go.
+
+      - alert: DriftdeskSiteSilent
+        expr: max by (site, code) (driftdesk_alarms{code="site-silent"}) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }}: A site does not answer. If it is only cut off, its desktops still run there, so check its link and its power first."
+          runbook: docs/lost-site.md#a-site-that-is-silent
+      - alert: DriftdeskLeaseWaning
+        expr: max by (site, code) (driftdesk_alarms{code="lease-waning"}) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }}: The site is cut off, and works on until its lease ends. Mend its link, and until then restart only one of its nodes at a time."
+          runbook: docs/lost-site.md#a-site-that-is-cut-off
+      - alert: DriftdeskUsersKeptOut
+        expr: max by (site, code) (driftdesk_alarms{code="users-kept-out"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }}: The site lets no user in until other sites answer. Mend its link, or bring those sites back."
+          runbook: docs/lost-site.md#a-site-that-is-cut-off
+      - alert: DriftdeskLeaseWithheld
+        expr: max by (site, code) (driftdesk_alarms{code="lease-withheld"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }}: Desktops are paused, since lost sites may have recovered them. Make sure that no unknown site is on, and then follow the alarm."
+          runbook: docs/lost-site.md#the-runbook
+      - alert: DriftdeskRecoveryWaits
+        expr: max by (site, code) (driftdesk_alarms{code="recovery-waits"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }}: A lost site may still run its desktops. Switch it off and say so, boot copies, or wait for its lease."
+          runbook: docs/lost-site.md#three-ways-to-bring-desktops-back
+      - alert: DriftdeskNoQuorum
+        expr: max by (site, code) (driftdesk_alarms{code="no-quorum"}) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }}: A node is not in touch with most of its site. Check the site's network, and start its other nodes."
+          runbook: docs/lost-site.md#a-site-that-has-lost-only-some-nodes
+      - alert: DriftdeskLedgerWaits
+        expr: max by (site, code) (driftdesk_alarms{code="ledger-waits"}) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }}: The ledger has restarted, and waits for a voter. Start that node."
+          runbook: docs/lost-site.md#a-site-that-has-lost-only-some-nodes
+      - alert: DriftdeskLedgerLost
+        expr: max by (site, code) (driftdesk_alarms{code="ledger-lost"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }}: No node has the site's ledger. Mount the data volumes, and restart the daemons."
+          runbook: docs/data-folders.md#a-lost-ledger
+      - alert: DriftdeskLedgerStuck
+        expr: max by (site, code) (driftdesk_alarms{code="ledger-stuck"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }}: The ledger records nothing. Check the disks of the site's voters."
+          runbook: docs/sick-nodes.md#a-slow-disk
+      - alert: DriftdeskDesktopsUnconfirmed
+        expr: max by (site, code) (driftdesk_alarms{code="desktops-unconfirmed"}) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }}: After a restart, desktops wait for other sites' word. Bring those sites back, or have the helpdesk end the wait."
+          runbook: docs/data-folders.md#after-a-whole-site-has-restarted
+      - alert: DriftdeskMovesUnconfirmed
+        expr: max by (site, code) (driftdesk_alarms{code="moves-unconfirmed"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }}: Moves and new names wait for other sites. Bring back the sites that the alarm names."
+          runbook: docs/data-folders.md#witnesses
+      - alert: DriftdeskTokensSuspended
+        expr: max by (site, code) (driftdesk_alarms{code="tokens-suspended"}) > 0
+        for: 0m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }}: The site may have been restored, and has suspended its tokens. Say whether it was, with 'driftdesk site confirm'."
+          runbook: docs/data-folders.md#a-site-that-has-no-other-to-ask
+      - alert: DriftdeskRevocationUnheard
+        expr: max by (site, code) (driftdesk_alarms{code="revocation-unheard"}) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }}: A revocation has not reached every site. Repeat it from the network of each site that is cut off."
+          runbook: docs/users.md#revocation
+      - alert: DriftdeskCredentialBarred
+        expr: max by (site, code) (driftdesk_alarms{code="credential-barred"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }}: An operator's credential is revoked only at this site. Revoke it again once a signer can be reached."
+          runbook: docs/security.md#the-roster
+      - alert: DriftdeskOrderUnheard
+        expr: max by (site, code) (driftdesk_alarms{code="order-unheard"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }}: Other sites have yet to hear of an order. Mend the link, and they are told."
+          runbook: docs/lost-site.md#a-site-that-is-cut-off
+      - alert: DriftdeskNoRoomToFailOver
+        expr: max by (site, code) (driftdesk_alarms{code="no-room-to-fail-over"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }}: The site lacks the memory to fail a node over. Add a node, or move desktops away."
+          runbook: docs/scale.md#placement
+      - alert: DriftdeskSiteForming
+        expr: max by (site, code) (driftdesk_alarms{code="site-forming"}) > 0
+        for: 60m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }}: A new site has fewer than three nodes. Add the rest with 'driftdesk invite'."
+          runbook: docs/operations.md#2-make-the-cluster
+      - alert: DriftdeskSiteDrained
+        expr: max by (site, code) (driftdesk_alarms{code="site-drained"}) > 0
+        for: 1440m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }}: An operator has drained the site. Undrain it when the work is done."
+          runbook: docs/upkeep.md#drains
+      - alert: DriftdeskMovesLeftPaused
+        expr: max by (site, code) (driftdesk_alarms{code="moves-left-paused"}) > 0
+        for: 240m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }}: An operator has paused moves. Resume them when the work is done."
+          runbook: docs/upkeep.md#pausing-moves
+      - alert: DriftdeskUpgradeUnfinished
+        expr: max by (site, code) (driftdesk_alarms{code="upgrade-unfinished"}) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }}: A node or a ledger is too old to work with the rest. Upgrade the nodes that the alarm names."
+          runbook: docs/upkeep.md#protocol-versions
+      - alert: DriftdeskNodeDown
+        expr: max by (site, code) (driftdesk_alarms{code="node-down"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }}: The site has given up on a node. Start or mend it, or add another and expel this one."
+          runbook: docs/operations.md#7-when-something-fails
+      - alert: DriftdeskNodeAiling
+        expr: max by (site, code) (driftdesk_alarms{code="node-ailing"}) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }}: A node has a bad disk or port, or too few cores. Mend what the alarm names."
+          runbook: docs/sick-nodes.md#what-the-site-does-about-an-ailing-node
+      - alert: DriftdeskDiskUnwritable
+        expr: max by (site, code) (driftdesk_alarms{code="disk-unwritable"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }}: A node cannot write to its disk. Mend or replace the disk."
+          runbook: docs/sick-nodes.md#what-the-site-does-about-an-ailing-node
+      - alert: DriftdeskDiskFull
+        expr: max by (site, code) (driftdesk_alarms{code="disk-full"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }}: A node's disk is nearly full, so writes wait. Grow its file system, or erase or move desktops."
+          runbook: docs/sick-nodes.md#a-full-disk
+      - alert: DriftdeskSnapshotsThinned
+        expr: max by (site, code) (driftdesk_alarms{code="snapshots-thinned"}) > 0
+        for: 0m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }}: A node lacks the disk for its snapshots. Free some space."
+          runbook: docs/snapshots.md#when-disk-runs-short
+      - alert: DriftdeskPathCut
+        expr: max by (site, code) (driftdesk_alarms{code="path-cut"}) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }}: A node reaches some others only indirectly, or with small packets. Run 'driftdesk doctor' on it."
+          runbook: docs/sick-nodes.md#a-path-that-is-cut
+      - alert: DriftdeskLookupFails
+        expr: max by (site, code) (driftdesk_alarms{code="lookup-fails"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }}: A node cannot look up other nodes' host names. Check its name server."
+          runbook: docs/sick-nodes.md#a-path-that-is-cut
+      - alert: DriftdeskCopiesSetAside
+        expr: max by (site, code) (driftdesk_alarms{code="copies-set-aside"}) > 0
+        for: 60m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }}: A node keeps a disk that it may neither use nor delete. Save it if you need it, and remove its folder."
+          runbook: docs/data-folders.md#copies-that-are-set-aside
+      - alert: DriftdeskDesktopHung
+        expr: max by (site, code) (driftdesk_alarms{code="desktop-hung"}) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }}: A desktop does not run, although it may. If that lasts, stop it by force and start it."
+          runbook: docs/sick-nodes.md#a-desktop-that-does-not-run
+      - alert: DriftdeskDiskRequestsWait
+        expr: max by (site, code) (driftdesk_alarms{code="disk-requests-wait"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }}: A desktop's disk does not answer. Mend what the alarm names."
+          runbook: docs/sick-nodes.md#requests-that-wait
+      - alert: DriftdeskFailoverStuck
+        expr: max by (site, code) (driftdesk_alarms{code="failover-stuck"}) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }}: A desktop has no host. Bring back the nodes that it waits for, or make room."
+          runbook: docs/data-folders.md#two-old-disks
+      - alert: DriftdeskCutoverStuck
+        expr: max by (site, code) (driftdesk_alarms{code="cutover-stuck"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }}: A desktop is paused in the middle of a move. Check the network first, since a fault there heals without loss."
+          runbook: docs/data-folders.md#two-old-disks
+      - alert: DriftdeskDesktopsLost
+        expr: max by (site, code) (driftdesk_alarms{code="desktops-lost"}) > 0
+        for: 0m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }}: Desktops were lost with their site, and have standbys here. Recover or discard each."
+          runbook: docs/lost-site.md#the-runbook
+      - alert: DriftdeskDesktopsHalted
+        expr: max by (site, code) (driftdesk_alarms{code="desktops-halted"}) > 0
+        for: 0m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }}: Desktops are stopped, since a restore may have put their disks back. Read why in 'driftdesk desktop show', and decide."
+          runbook: docs/data-folders.md#a-ledger-that-is-old
+      - alert: DriftdeskTwinsFound
+        expr: max by (site, code) (driftdesk_alarms{code="twins-found"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }}: A restore has left a desktop at two sites. Choose the copy that goes on."
+          runbook: docs/data-folders.md#two-copies-of-one-desktop
+      - alert: DriftdeskRollbackStuck
+        expr: max by (site, code) (driftdesk_alarms{code="rollback-stuck"}) > 0
+        for: 0m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }}: A desktop has long been stopped for a rollback. Free some disk, or roll it back to another snapshot."
+          runbook: docs/snapshots.md#getting-things-back
+      - alert: DriftdeskBlockRotted
+        expr: max by (site, code) (driftdesk_alarms{code="block-rotted"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }}: No node that answers has a good copy of a block. Bring back the desktop's other replicas."
+          runbook: docs/data-folders.md#a-block-that-has-no-good-copy
+      - alert: DriftdeskWritesDoubted
+        expr: max by (site, code) (driftdesk_alarms{code="writes-doubted"}) > 0
+        for: 0m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }}: A desktop may lack writes that were acknowledged. Have its user check their latest work."
+          runbook: docs/data-folders.md#two-old-disks
+      - alert: DriftdeskMemoryWrong
+        expr: max by (site, code) (driftdesk_alarms{code="memory-wrong"}) > 0
+        for: 0m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }}: A move brought memory that was not the source's. See that the desktop has rebooted, and have its user check their latest work."
+          runbook: docs/moves.md#checking-the-memory
+      - alert: DriftdeskMemoryUnverified
+        expr: max by (site, code) (driftdesk_alarms{code="memory-unverified"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }}: A move's source has not confirmed the memory. To be certain, stop and start the desktop."
+          runbook: docs/moves.md#checking-the-memory
+      - alert: DriftdeskNoSpareHost
+        expr: max by (site, code) (driftdesk_alarms{code="no-spare-host"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }}: Only its host can run a desktop. Give the other nodes what the alarm says that they lack."
+          runbook: docs/scale.md#placement
+      - alert: DriftdeskDesktopsDegraded
+        expr: max by (site, code) (driftdesk_alarms{code="desktops-degraded"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }}: Desktops have fewer than three current replicas. Bring a node back, or add one."
+          runbook: docs/sick-nodes.md#what-the-site-does-about-an-ailing-node
+      - alert: DriftdeskOffsiteCopiesOld
+        expr: max by (site, code) (driftdesk_alarms{code="offsite-copies-old"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }}: Desktops have no recent copy at another site. See why with 'driftdesk offsite list --missing'."
+          runbook: docs/lost-site.md#how-old-a-checkpoint-is
+      - alert: DriftdeskLayerScarce
+        expr: max by (site, code) (driftdesk_alarms{code="layer-scarce"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }}: A layer of a disk is on fewer than two nodes. Look at the nodes' free disk and their logs."
+          runbook: docs/images.md#copies
+      - alert: DriftdeskImageMissing
+        expr: max by (site, code) (driftdesk_alarms{code="image-missing"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }}: The site has no whole copy of an image. Import the same disk again, or free some space."
+          runbook: docs/images.md#rot
+      - alert: DriftdeskDeletionsReprieved
+        expr: max by (site, code) (driftdesk_alarms{code="deletions-reprieved"}) > 0
+        for: 60m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }}: After a restore, deleted desktops do not expire. Restore or erase each."
+          runbook: docs/data-folders.md#a-ledger-that-is-old
+      - alert: DriftdeskDeletionUnheard
+        expr: max by (site, code) (driftdesk_alarms{code="deletion-unheard"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }}: No other site has heard of a deletion. Mend the link, and they are told."
+          runbook: docs/desktops.md#deleting-restoring-and-erasing
+      - alert: DriftdeskErasureOverdue
+        expr: max by (site, code) (driftdesk_alarms{code="erasure-overdue"}) > 0
+        for: 60m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }}: Erased desktops still have copies. Bring back the nodes and sites that have them."
+          runbook: docs/desktops.md#deleting-restoring-and-erasing
+      - alert: DriftdeskCertificateOverdue
+        expr: max by (site, code) (driftdesk_alarms{code="certificate-overdue"}) > 0
+        for: 60m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }}: No signer has renewed a node's certificate. Restore the cluster's key on a node that it can reach."
+          runbook: docs/security.md#the-clusters-key

@@ -17,27 +17,30 @@ tests:
   - name: off-site copies that miss their goal matter once that lasts
     interval: 1m
     input_series:
-      - {series: 'driftdesk_site_offsite_missing_desktops{site="a",node="a/1"}', values: 3x15}
+      - {series: 'driftdesk_alarms{code="offsite-copies-old",site="a",node="a/1"}', values: 3x15}
+      - {series: 'driftdesk_alarms{code="offsite-copies-old",site="a",node="a/2"}', values: 3x15}
     alert_rule_test:
       - {eval_time: 5m, alertname: DriftdeskOffsiteCopiesOld}
       - eval_time: 11m
         alertname: DriftdeskOffsiteCopiesOld
         exp_alerts:
-          - exp_labels: {site: a, severity: warning}
+          - exp_labels: {site: a, code: offsite-copies-old, severity: warning}
             exp_annotations:
-              summary: "3 desktops at a have no recent copy at another site. Run 'driftdesk offsite list --missing'."
+              summary: "a: Desktops have no recent copy at another site. See why with 'driftdesk offsite list --missing'."
+              runbook: docs/lost-site.md#how-old-a-checkpoint-is
   - name: one snapshot that is thinned matters
     interval: 1m
     input_series:
-      - {series: 'driftdesk_snapshots_thinned{site="a",node="a/1"}', values: 0 1}
+      - {series: 'driftdesk_alarms{code="snapshots-thinned",site="a",node="a/1"}', values: 0 1}
     alert_rule_test:
       - {eval_time: 0m, alertname: DriftdeskSnapshotsThinned}
       - eval_time: 1m
         alertname: DriftdeskSnapshotsThinned
         exp_alerts:
-          - exp_labels: {site: a, node: a/1, severity: warning}
+          - exp_labels: {site: a, code: snapshots-thinned, severity: warning}
             exp_annotations:
-              summary: "a/1 has dropped 1 copies of snapshots for lack of disk space. Free some."
+              summary: "a: A node lacks the disk for its snapshots. Free some space."
+              runbook: docs/snapshots.md#when-disk-runs-short
   - name: a move may wait while moves are paused
     interval: 1m
     input_series:

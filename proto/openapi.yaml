@@ -2889,6 +2889,47 @@ components:
           description: Deserialized error detail payload. The 'type' field indicates the schema. This field is for easier debugging and should not be relied upon for application logic.
       additionalProperties: true
       description: Contains an arbitrary serialized message along with a @type that describes the type of the serialized message, with an additional debug field for ConnectRPC error details.
+    driftdesk.v1.Alarm:
+      type: object
+      properties:
+        code:
+          type: string
+          title: code
+          description: Such as "node-down". Unlike the sentences, it never changes.
+        text:
+          type: string
+          title: text
+          description: The particulars.
+        about:
+          type: string
+          title: about
+          description: 'What the subjects are: "site", "node", "desktop", "image" or "credential".'
+        subjects:
+          type: array
+          items:
+            type: string
+          title: subjects
+          description: The names of the first hundred.
+        subjectCount:
+          type: integer
+          title: subject_count
+        severity:
+          type: string
+          title: severity
+          description: '"critical" or "warning".'
+        meaning:
+          type: string
+          title: meaning
+          description: What any alarm of this code means, what to do about it, and the page of the manual that says more.
+        advice:
+          type: string
+          title: advice
+        runbook:
+          type: string
+          title: runbook
+      title: Alarm
+      additionalProperties: false
+      description: Something that is wrong at a site. docs/alarms.md lists the codes.
     driftdesk.v1.AsideCopy:
       type: object
       properties:
@@ -3116,6 +3157,10 @@ components:
           type: boolean
           title: recover
           description: The chosen site is lost, so RecoverDesktop must follow.
+        noUser:
+          type: boolean
+          title: no_user
+          description: The chosen copy has no user. It keeps one only if the other copy is known to have had the same.
       title: ChooseCopyResponse
       additionalProperties: false
     driftdesk.v1.CloneSnapshotRequest:
@@ -7680,7 +7725,7 @@ components:
         error:
           type: string
           title: error
-          description: Why the site did not answer. The other fields are then empty.
+          description: Why the site did not answer. The other fields are then empty, but for alarm_details.
         leader:
           type: string
           title: leader
@@ -7707,6 +7752,12 @@ components:
             type: string
           title: alarms
           description: What an operator should look at.
+        alarmDetails:
+          type: array
+          items:
+            $ref: '#/components/schemas/driftdesk.v1.Alarm'
+          title: alarm_details
+          description: The same with their codes, and the error too if there is one.
         draining:
           type: boolean
           title: draining

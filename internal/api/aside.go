@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
-	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/recovery"
 )
@@ -22,20 +22,19 @@ var doubts = map[ledger.Doubt]string{
 }
 
 // asideAlarms names the copies that the site's nodes have set aside. It is called on the loop.
-func (s *server) asideAlarms() []string {
-	state, found := s.Site.Agent.State(), prose.Findings{}
+func (s *server) asideAlarms(found *alarm.List) {
+	state := s.Site.Agent.State()
 	asides := map[cluster.Node][]ledger.Aside{}
 	maps.Copy(asides, state.Asides)
 	asides[s.self] = s.Site.Agent.Copies().Aside()
 	for node, copies := range asides {
 		for _, c := range copies {
 			if !state.LockedOut(node) {
-				found.Add(fmt.Sprintf("%s has set aside copies of disks that %s (they are in the folder aside of its data_dir: "+
-					"save one with 'driftdesk node export', or remove it)", node, cmp.Or(doubts[c.Doubt], doubts[ledger.Unlisted])), realOne(state, c))
+				found.NoteAs(alarm.CopiesSetAside, fmt.Sprintf("%s has set aside copies of disks that %s (they are in the folder aside of its data_dir: "+
+					"save one with 'driftdesk node export', or remove it)", node, cmp.Or(doubts[c.Doubt], doubts[ledger.Unlisted])), c.Name, realOne(state, c))
 			}
 		}
 	}
-	return found.Sentences()
 }
 
 // describeAside lists the copies that the site's nodes have set aside.

@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/roster"
@@ -52,10 +53,9 @@ func (s *server) unbarred(c caller) error {
 }
 
 // barAlarms names the live credentials that only this site refuses. Viewers read alarms, so it names no operator.
-func barAlarms(state *ledger.State, view *roster.View, now time.Time) []string {
+func barAlarms(state *ledger.State, view *roster.View, now time.Time, found *alarm.List) {
 	ids := slices.DeleteFunc(slices.Sorted(maps.Keys(state.Barred)), func(id pki.CredentialID) bool { return view.Revoked[id] || state.Barred[id].Before(now) })
-	if len(ids) == 0 {
-		return nil
+	for _, id := range ids {
+		found.Note(alarm.CredentialBarred, "these operators' credentials are revoked only at this site, so run 'driftdesk operator revoke' once a signer can be reached", string(id))
 	}
-	return []string{"these operators' credentials are revoked only at this site, so run 'driftdesk operator revoke' once a signer can be reached: " + enumerate(ids)}
 }

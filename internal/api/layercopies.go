@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
@@ -31,6 +32,21 @@ func (s *server) holdings(ctx context.Context, nodes []cluster.Node) map[cluster
 func (s *server) upNodes() (nodes []cluster.Node) {
 	s.Site.Read(func(state *ledger.State) { _, nodes = state.Rollout() })
 	return nodes
+}
+
+// neededLayersOf is layersOf for a caller who has no token to pass on. It leaves out the layers that the site does not need.
+func (s *server) neededLayersOf(ctx context.Context, node cluster.Node) (*apiv1.ListLayersResponse, error) {
+	if node == s.self {
+		return s.ListLayers(ctx, &apiv1.ListLayersRequest{ThisNode: true})
+	}
+	var needed []page.Hash
+	s.Site.Read(func(state *ledger.State) { needed = slices.Collect(maps.Keys(state.Needed())) })
+	lacked, err := s.Depot.LackedBy(ctx, node)
+	if err != nil {
+		return nil, err
+	}
+	held := slices.DeleteFunc(needed, func(layer page.Hash) bool { return slices.Contains(lacked, layer) })
+	return &apiv1.ListLayersResponse{Holdings: []*apiv1.ListLayersResponse_Holding{{Node: string(node), Layers: texts(held)}}}, nil
 }
 
 func (s *server) layersOf(ctx context.Context, node cluster.Node) (*apiv1.ListLayersResponse, error) {
@@ -75,7 +91,7 @@ func imagesWith(images map[string]ledger.Image, layers []string) []string {
 }
 
 // stockAlarms names the site's images that no desktop could boot from and the desktops whose layers it could lose, and says if it could not fail a node over.
-func (s *server) stockAlarms(ctx context.Context) (alarms []string) {
+func (s *server) stockAlarms(ctx context.Context, layersOf func(context.Context, cluster.Node) (*apiv1.ListLayersResponse, error), found *alarm.List) {
 	var up []cluster.Node
 	var images map[string]ledger.Image
 	desktops := map[string][]page.Hash{}
@@ -88,29 +104,30 @@ func (s *server) stockAlarms(ctx context.Context) (alarms []string) {
 			}
 		}
 		if err := state.ErrIfNoFailover(""); err != nil {
-			alarms = append(alarms, err.Error())
+			found.Raise(alarm.NoRoomToFailOver, state.Site, "%v", err)
 		}
 	})
 	copies, silent := map[string]int{}, 0 // a node that is silent has an alarm of its own
 	var layers []string
-	for _, r := range gather(ctx, up, neighboursWithin, s.layersOf) {
+	for _, r := range gather(ctx, up, neighboursWithin, layersOf) {
 		layers = append(layers, r.value.GetUnobtainable()...)
 		if countCopies(copies, r.value); r.err != nil {
 			silent++
 		}
 	}
-	scarce := prose.Findings{}
 	for name, under := range desktops {
 		if slices.ContainsFunc(texts(under), func(layer string) bool { return copies[layer]+silent < ledger.LayerCopies }) {
-			scarce.Add("a layer of the disk is on fewer than two nodes that are up (if that lasts, look at their free disk and their logs)", name)
+			found.Note(alarm.LayerScarce, "a layer of the disk is on fewer than two nodes that are up (if that lasts, look at their free disk and their logs)", name)
 		}
 	}
-	alarms = append(alarms, scarce.Sentences()...)
-	if names := imagesWith(images, layers); len(names) > 0 {
-		alarms = append(alarms, "images have no whole copy at this site, because no node that answers has supplied one or no node here has the room "+
-			"(import the same disk again, free some space, or run 'driftdesk image rm'): "+enumerate(names))
+	imageAlarms(images, layers, found)
+}
+
+func imageAlarms(images map[string]ledger.Image, unobtainable []string, found *alarm.List) {
+	for _, name := range imagesWith(images, unobtainable) {
+		found.Note(alarm.ImageMissing, "images have no whole copy at this site, because no node that answers has supplied one or no node here has the room "+
+			"(import the same disk again, free some space, or run 'driftdesk image rm')", name)
 	}
-	return alarms
 }
 
 func countCopies(copies map[string]int, stock *apiv1.ListLayersResponse) {

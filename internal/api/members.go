@@ -15,6 +15,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/net/roster"
@@ -254,7 +255,8 @@ func (s *server) forming(site cluster.Site) error {
 func (s *server) formingSites(name string) (sites []*apiv1.Site) {
 	for _, site := range s.Members.View().Forming() {
 		if err := s.forming(site); err != nil && site == cmp.Or(cluster.Site(name), site) {
-			sites = append(sites, &apiv1.Site{Name: string(site), Alarms: []string{client.Message(err)}})
+			sites = append(sites, &apiv1.Site{Name: string(site)})
+			client.AddAlarms(sites[len(sites)-1], alarm.Alarm{Kind: alarm.SiteForming, Subjects: []string{string(site)}, Text: client.Message(err)})
 		}
 	}
 	return sites

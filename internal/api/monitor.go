@@ -15,14 +15,15 @@ const (
 
 // monitored adds the node's metrics, which need a viewer's token, and its health, which a load balancer may ask with none.
 func (s *server) monitored(rest http.Handler) http.Handler {
-	metrics := s.guard(s.Monitor)
+	monitor := s.Monitor(s.meteredAlarms)
+	metrics := s.guard(monitor)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case MetricsPath:
 			metrics.ServeHTTP(w, r)
 		case LivePath, ReadyPath:
 			s.tellRemovals(w, r)
-			s.Monitor.ServeHTTP(w, r)
+			monitor.ServeHTTP(w, r)
 		default:
 			rest.ServeHTTP(w, r)
 		}

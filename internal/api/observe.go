@@ -11,6 +11,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/policy"
@@ -44,6 +45,8 @@ func (s *server) ObserveSite(ctx context.Context, q *apiv1.ObserveSiteRequest) (
 		return s.observeOther(ctx, site)
 	}
 	answer := &apiv1.ObserveSiteResponse{Site: &apiv1.Site{Name: string(site)}}
+	gathered := make(chan []alarm.Alarm, 1) // it too may wait for a silent node
+	go func() { gathered <- s.recentlyGathered(ctx) }()
 	s.survey(ctx, answer.GetSite())
 	var moving, ended []view
 	nodes := []cluster.Node{cluster.Node(answer.GetSite().GetLeader())}
@@ -69,6 +72,9 @@ func (s *server) ObserveSite(ctx context.Context, q *apiv1.ObserveSiteRequest) (
 	slices.SortFunc(ended, func(a, b view) int { return b.Move("").Ended.Compare(a.Move("").Ended) })
 	for _, v := range ended[:min(len(ended), shownMoves)] {
 		answer.Moves = append(answer.Moves, s.outline(v))
+	}
+	if alarms := <-gathered; answer.GetSite().GetLeader() != "" {
+		client.AddAlarms(answer.GetSite(), alarms...)
 	}
 	return answer, nil
 }
@@ -184,11 +190,13 @@ func (s *server) observation(ctx context.Context, site cluster.Site, observe fun
 ) *apiv1.ObserveSiteResponse {
 	r := gather(ctx, []cluster.Site{site}, answerWithin, observe)[0]
 	if r.err == nil {
+		client.CodeAlarms(r.value.GetSite())
 		return r.value
 	}
 	silent := &apiv1.Site{Name: string(site), Error: client.Message(r.err)}
 	for _, node := range s.Roster.Nodes(site) {
 		silent.Nodes = append(silent.Nodes, &apiv1.Node{Name: string(node)})
 	}
+	client.CodeAlarms(silent)
 	return &apiv1.ObserveSiteResponse{Site: silent}
 }

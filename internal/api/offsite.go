@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
-	"github.com/driftdesk/driftdesk/internal/base/prose"
+	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/recovery"
 )
@@ -28,7 +28,7 @@ func parseOffsiteGoal(goal *durationpb.Duration) (*time.Duration, error) {
 }
 
 // surveyOffsite adds a site's off-site copies to its status.
-func (s *server) surveyOffsite(state *ledger.State, status *apiv1.Site) {
+func (s *server) surveyOffsite(state *ledger.State, status *apiv1.Site, found *alarm.List) {
 	if state.Version < ledger.Version6 {
 		return
 	}
@@ -38,15 +38,13 @@ func (s *server) surveyOffsite(state *ledger.State, status *apiv1.Site) {
 		Goal: durationpb.New(s.Scale.OffsiteGoal(state.Uplink.OffsiteGoal)), NoOtherSite: goal == 0,
 		Copied: uint32(e.Copied), Uncopied: uint32(e.Uncopied), Fresh: uint32(e.Fresh), MissingGoal: uint32(len(e.Missing)), Oldest: durationpb.New(e.Oldest),
 	}
-	troubles := prose.Findings{}
 	for _, d := range e.Missing {
 		trouble := fmt.Sprintf("these desktops' off-site copies at %s are over %v old", d.Offsite.Site, time.Duration(goal))
 		if d.Offsite.Site == "" {
 			trouble = "these desktops have no off-site copy, and would be lost with this site"
 		}
-		troubles.Add(fmt.Sprintf("%s (%s)", trouble, whyUncopied(state, d)), d.Name)
+		found.Note(alarm.OffsiteCopiesOld, fmt.Sprintf("%s (%s)", trouble, whyUncopied(state, d)), d.Name)
 	}
-	status.Alarms = append(status.Alarms, troubles.Sentences()...)
 }
 
 func whyUncopied(state *ledger.State, d *ledger.Desktop) string {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/recovery"
@@ -108,7 +109,7 @@ func (s *server) errIfSuspected(joining cluster.Site) (err error) {
 }
 
 // suspicionAlarms says what waits for 'site confirm'. It is called on the loop.
-func (s *server) suspicionAlarms() []string {
+func (s *server) suspicionAlarms(found *alarm.List) {
 	state := s.Site.Agent.State()
 	var held []string
 	if len(state.Suspicion.Tokens) > 0 {
@@ -118,8 +119,8 @@ func (s *server) suspicionAlarms() []string {
 		held = append(held, "operators' credentials")
 	}
 	if len(held) == 0 {
-		return nil
+		return
 	}
-	return []string{fmt.Sprintf("the site's files have been copied or have changed owner, and a restore may have undone revocations, so %s are suspended "+
-		"(run 'driftdesk site confirm %s' with --restored or --not-restored)", enumerate(held), state.Site)}
+	found.Raise(alarm.TokensSuspended, state.Site, "the site's files have been copied or have changed owner, and a restore may have undone revocations, so %s are suspended "+
+		"(run 'driftdesk site confirm %s' with --restored or --not-restored)", enumerate(held), state.Site)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -12,10 +13,10 @@ import (
 )
 
 // reviewAlarms says what waits for other sites to answer a name sync, or to confirm a serial. It is called on the loop.
-func reviewAlarms(state *ledger.State, dir *directory.Directory) (alarms []string) {
-	alarm := func(format string, args ...any) { alarms = append(alarms, fmt.Sprintf(format, args...)) }
+func reviewAlarms(state *ledger.State, dir *directory.Directory, found *alarm.List) {
+	waits := func(format string, args ...any) { found.Raise(alarm.MovesUnconfirmed, state.Site, format, args...) }
 	if err, names := dir.ErrIfUnwitnessed(), state.Withheld(); err != nil && len(names) > 0 {
-		alarm("%v; until then, or until you run 'driftdesk site recover %s', no other site hears of the move, creation or erasure of %s", err, state.Site, enumerate(names))
+		waits("%v; until then, or until you run 'driftdesk site recover %s', no other site hears of the move, creation or erasure of %s", err, state.Site, enumerate(names))
 	}
 	restarted, wait := "the whole site has restarted", "do not boot"
 	if state.Directory.Review.Partial {
@@ -27,24 +28,23 @@ func reviewAlarms(state *ledger.State, dir *directory.Directory) (alarms []strin
 	})
 	if len(waiting) > 0 && (state.Directory.Review.Round == 0 || dir.SyncingNames() > recovery.StuckAfter) {
 		wayOut := fmt.Sprintf("if no backup was put back here and nobody has declared this site lost, run 'driftdesk site recover %s --not-restored'", state.Site)
-		alarm("these %s until other sites have confirmed that they have not left (%s): %s", wait,
+		found.RaiseAll(alarm.DesktopsUnconfirmed, waiting, "these %s until other sites have confirmed that they have not left (%s): %s", wait,
 			prose.Either(state.Directory.Review.Round != 0 && state.TakesWord(), wayOut, "see 'driftdesk desktop show'"), enumerate(waiting))
 	}
 	if dir.SyncingNames() <= recovery.StuckAfter {
-		return alarms
+		return
 	}
 	until := fmt.Sprintf("until this site has heard from %s, and agrees with them on which sites there are; "+
 		"run 'driftdesk site declare-lost SITE' for one that will not return", enumerate(state.Directory.Awaited))
 	held := state.Holding()
 	switch {
 	case dir.ReviewAwaitsNode():
-		alarm("new desktops' names and moves must wait until this site has compared its ledger with the others', which it does once it has a second node: add one with 'driftdesk invite'")
+		waits("new desktops' names and moves must wait until this site has compared its ledger with the others', which it does once it has a second node: add one with 'driftdesk invite'")
 	case state.Unconfirmed():
-		alarm("since %s, moves away from it and some new desktops' names must wait %s", restarted, until)
+		waits("since %s, moves away from it and some new desktops' names must wait %s", restarted, until)
 	case !state.Directory.Review.Vouched || len(state.Directory.Departed) > 0 || !state.Directory.Founded:
-		alarm("some new desktops' names must wait %s", until)
+		waits("some new desktops' names must wait %s", until)
 	case len(held) > 0:
-		alarm("these were on their way to a site that has not answered since this one restarted, and cannot leave until it has: %s", enumerate(held))
+		waits("these were on their way to a site that has not answered since this one restarted, and cannot leave until it has: %s", enumerate(held))
 	}
-	return alarms
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/console"
 	"github.com/driftdesk/driftdesk/internal/api/tunnel"
+	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/cork"
 	"github.com/driftdesk/driftdesk/internal/base/page"
@@ -76,8 +77,8 @@ type Config struct {
 	// Scale speeds up the user's day, in the lab.
 	Scale policy.Scale
 
-	// Monitor serves the node's metrics and health.
-	Monitor http.Handler
+	// Monitor is called once, and returns what serves the node's metrics and health.
+	Monitor func(alarms func(context.Context) []alarm.Alarm) http.Handler
 
 	// Progress describes the move of a desktop that this node is sending.
 	Progress func(desktop string) (send.Progress, bool)
@@ -128,6 +129,7 @@ type server struct {
 	freshness  pki.Freshness
 	hail       func(context.Context, cluster.Site) (cluster.Node, error) // Members's, but for tests
 	crowd      *crowd
+	gathered   memo[struct{}, []alarm.Alarm]
 	holds      holds
 	recovering sync.Mutex                // held by the call that is surveying the site
 	accepted   memo[uint64, *acceptance] // by the count in their revisions

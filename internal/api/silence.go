@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/net/resolve"
@@ -87,7 +88,7 @@ func (s silence) advice(awaited []cluster.Node, recovery string) string {
 }
 
 // lookupAlarm names the nodes whose host names this one cannot look up, if there are any.
-func (s *server) lookupAlarm() []string {
+func (s *server) lookupAlarm(found *alarm.List) {
 	var nodes []cluster.Node
 	var cause error
 	for _, site := range s.sites() {
@@ -101,8 +102,7 @@ func (s *server) lookupAlarm() []string {
 			}
 		}
 	}
-	if cause == nil {
-		return nil
+	if cause != nil {
+		found.Raise(alarm.LookupFails, s.self, "%s cannot look up the host names of %s, and uses the addresses that it last had, if any; check the name server: %v", s.self, enumerate(nodes), cause)
 	}
-	return []string{fmt.Sprintf("%s cannot look up the host names of %s, and uses the addresses that it last had, if any; check the name server: %v", s.self, enumerate(nodes), cause)}
 }

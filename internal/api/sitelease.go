@@ -2,10 +2,10 @@ package api
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/port"
@@ -62,17 +62,25 @@ func (s *server) fenceRefusal() string {
 }
 
 // leaseAlarms says what the leases between sites hold up, or will. It is called on the loop.
-func (s *server) leaseAlarms() []string {
+func (s *server) leaseAlarms(found *alarm.List) {
 	agent, state := s.Site.Agent, s.Site.Agent.State()
-	alarms := recovery.Unheard(state)
+	for _, text := range recovery.Unheard(state) {
+		found.Raise(alarm.LeaseWithheld, state.Site, "%s", text)
+	}
 	if refusal := s.fenceRefusal(); refusal != "" {
-		alarms = append(alarms, refusal)
+		found.RaiseAll(alarm.RecoveryWaits, texts(state.Lost()), "%s", refusal)
 	}
 	if silent, left := agent.LeaseWanes(); len(silent) > 0 {
-		alarms = append(alarms, fmt.Sprintf("this site's lease is not being renewed by %s; it works on for %s, and then keeps its users out and pauses the desktops that have standbys there",
-			enumerate(silent), prose.Length(left)))
+		found.Raise(alarm.LeaseWaning, state.Site, "this site's lease is not being renewed by %s; it works on for %s, and then keeps its users out and pauses the desktops that have standbys there",
+			enumerate(silent), prose.Length(left))
 	}
-	return alarms
+}
+
+// silentSiteAlarms names the sites whose silence this one has recorded. Status shows that as their own error instead.
+func silentSiteAlarms(state *ledger.State, found *alarm.List) {
+	for _, site := range ledger.Except(state.Silent, state.Lost()...) {
+		found.Note(alarm.SiteSilent, "these sites do not answer", string(site))
+	}
 }
 
 // waive lets the site go on without its lease, if a plan that says so has been accepted.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/control/directory"
@@ -344,13 +345,12 @@ func (s *server) bringSnapshot(ctx context.Context, name, which string) (snap *a
 }
 
 // shortageAlarms says what a lack of space has done to a node's snapshots.
-func shortageAlarms(node cluster.Node, n ledger.Node) (alarms []string) {
+func shortageAlarms(node cluster.Node, n ledger.Node, found *alarm.List) {
 	if short := n.Shortage; short.Dropped > 0 && time.Since(short.At) < ledger.ThinnedFor {
-		alarms = append(alarms, fmt.Sprintf("%s has run short of disk space within the last day, and has dropped %d of its copies of snapshots before their time; "+
-			"'driftdesk snapshot list' shows what is left", node, short.Dropped))
+		found.Raise(alarm.SnapshotsThinned, node, "%s has run short of disk space within the last day, and has dropped %d of its copies of snapshots before their time; "+
+			"'driftdesk snapshot list' shows what is left", node, short.Dropped)
 	}
 	if n.Shortage.Cramped && n.Health == ledger.Up {
-		alarms = append(alarms, fmt.Sprintf("%s is short of disk space, so it takes no more snapshots, and will drop some before any write waits; free some space, or erase or move desktops", node))
+		found.Raise(alarm.SnapshotsThinned, node, "%s is short of disk space, so it takes no more snapshots, and will drop some before any write waits; free some space, or erase or move desktops", node)
 	}
-	return alarms
 }

@@ -1,11 +1,13 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
@@ -21,6 +23,7 @@ func (s *server) Status(ctx context.Context, q *apiv1.StatusRequest) (*apiv1.Sta
 		if r.err != nil {
 			r.value = &apiv1.Site{Name: string(sites[i]), Error: client.Message(r.err)}
 		}
+		client.CodeAlarms(r.value)
 		answer.Sites = append(answer.Sites, r.value)
 	}
 	answer.Sites = append(answer.Sites, forming...)
@@ -31,12 +34,12 @@ func (s *server) Status(ctx context.Context, q *apiv1.StatusRequest) (*apiv1.Sta
 func (s *server) statusOf(ctx context.Context, site cluster.Site) (*apiv1.Site, error) {
 	if site == s.self.Site() {
 		status := &apiv1.Site{Name: string(site)}
-		stock := make(chan []string, 1) // both may wait for a silent node
-		go func() { stock <- s.stockAlarms(ctx) }()
+		stock := make(chan []alarm.Alarm, 1) // both may wait for a silent node
+		go func() { stock <- s.gatherAlarms(ctx) }()
 		s.survey(ctx, status)
 		s.Site.Do(func() { status.LostSites = texts(s.Site.Agent.State().Lost()) })
 		if alarms := <-stock; status.GetLeader() != "" {
-			status.Alarms = append(status.Alarms, alarms...)
+			client.AddAlarms(status, alarms...)
 			seen := gather(ctx, []cluster.Node{cluster.Node(status.GetLeader())}, neighboursWithin, s.observeNeighbour)[0].value
 			status.Out, status.In = seen.GetOut(), seen.GetIn()
 		}
@@ -59,13 +62,15 @@ func (s *server) statusOf(ctx context.Context, site cluster.Site) (*apiv1.Site, 
 		return status, err
 	}
 	close(leaderless)
-	var alarms []string
+	var alarms []*apiv1.Alarm
 	for other := range leaderless {
-		if alarms = append(alarms, other.GetAlarms()...); other.GetDesktops() >= status.GetDesktops() {
+		client.CodeAlarms(other)
+		if alarms = append(alarms, other.GetAlarmDetails()...); other.GetDesktops() >= status.GetDesktops() {
 			status = other // a node that has just started has not read its ledger yet
 		}
 	}
-	slices.Sort(alarms)
-	status.Alarms = slices.Compact(alarms)
+	slices.SortFunc(alarms, func(a, b *apiv1.Alarm) int { return cmp.Compare(a.GetText(), b.GetText()) })
+	status.AlarmDetails = slices.CompactFunc(alarms, func(a, b *apiv1.Alarm) bool { return a.GetText() == b.GetText() })
+	status.Alarms = each(status.GetAlarmDetails(), (*apiv1.Alarm).GetText)
 	return status, nil
 }

@@ -12,6 +12,8 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -27,45 +29,49 @@ func (s *server) survey(ctx context.Context, status *apiv1.Site) {
 	refreshing.Go(func() { s.Site.Refresh(ctx) })
 	silent := s.probeSilence(ctx)
 	refreshing.Wait()
-	s.Site.Do(func() { s.surveyLedger(status, silent) })
-	status.Alarms = append(status.Alarms, s.lookupAlarm()...)
+	var found alarm.List
+	s.Site.Do(func() { s.surveyLedger(status, silent, &found) })
+	s.ownAlarms(&found)
+	client.AddAlarms(status, found.All()...)
 }
 
 const onWord = ", with --not-restored if no disk has been put back and nobody has declared the site lost"
 
 // surveyLedger is called on the loop.
-func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
+func (s *server) surveyLedger(status *apiv1.Site, silent silence, found *alarm.List) {
 	agent, state := s.Site.Agent, s.Site.Agent.State()
-	alarm := func(format string, args ...any) { status.Alarms = append(status.Alarms, fmt.Sprintf(format, args...)) }
 	goOn := fmt.Sprintf("to go on without, run 'driftdesk site recover %s'", s.self)
 	switch awaited := agent.Awaited(); {
 	case agent.Current():
 		status.Leader = string(agent.Leader())
 	case agent.Dormant():
-		alarm("%v", state.ErrIfOutdated())
+		found.Raise(alarm.UpgradeUnfinished, state.Site, "%v", state.ErrIfOutdated())
 	case agent.Bereft() && len(awaited) == 0:
-		alarm("%s has lost its ledger, and no node that answers has one; if the site's data volumes are not mounted, mount them and restart the daemons; "+
+		found.Raise(alarm.LedgerLost, s.self, "%s has lost its ledger, and no node that answers has one; if the site's data volumes are not mounted, mount them and restart the daemons; "+
 			"only if every ledger is gone for good, run 'driftdesk site recover %[1]s', which starts an empty one", s.self)
 	case len(awaited) > 0 && !slices.ContainsFunc(awaited, func(n cluster.Node) bool { return !s.Roster.Removed(n) }):
-		alarm("%s has restarted, and its ledger waits to hear from %s, which the roster no longer has, as when a site is restored from before a removal; %s", s.self, enumerate(awaited), goOn)
+		found.Raise(alarm.LedgerWaits, s.self, "%s has restarted, and its ledger waits to hear from %s, which the roster no longer has, as when a site is restored from before a removal; %s",
+			s.self, enumerate(awaited), goOn)
 	case len(awaited) > 0:
-		alarm("%s has restarted, and its ledger waits to hear from %s; %s", s.self, enumerate(awaited), silent.advice(awaited, goOn+onWord))
+		found.Raise(alarm.LedgerWaits, s.self, "%s has restarted, and its ledger waits to hear from %s; %s", s.self, enumerate(awaited), silent.advice(awaited, goOn+onWord))
 	default:
-		alarm("%s is not in touch with a majority of its site, so these figures may be old; %s", s.self, silent.ofQuorum(agent.Votes).advice(s.Roster.Nodes(s.self.Site()), goOn))
+		found.Raise(alarm.NoQuorum, s.self, "%s is not in touch with a majority of its site, so these figures may be old; %s",
+			s.self, silent.ofQuorum(agent.Votes).advice(s.Roster.Nodes(s.self.Site()), goOn))
 	}
 	for _, other := range state.Directory.Sites {
 		if err := agent.ErrIfOutdated(other); err != nil && agent.Current() {
-			alarm("%v", err)
+			found.Raise(alarm.UpgradeUnfinished, other, "%v", err)
 		}
 	}
 	if err := agent.DiskError(); err != nil {
-		alarm("%s cannot write to its disk: %v", s.self, err)
+		found.Raise(alarm.DiskUnwritable, s.self, "%s cannot write to its disk: %v", s.self, err)
 	}
 	if agent.LedgerStuck() {
-		alarm("the ledger records nothing that %s asks of it, so these figures may be old and desktops' writes may wait; check the disks of the site's voters", s.self)
+		found.Raise(alarm.LedgerStuck, s.self, "the ledger records nothing that %s asks of it, so these figures may be old and desktops' writes may wait; check the disks of the site's voters", s.self)
 	}
-	status.Alarms = append(status.Alarms, s.Members.Alarms()...)
-	status.Alarms, status.Protocol = slices.Concat(status.Alarms, s.asideAlarms(), s.suspicionAlarms()), uint32(state.Version)
+	s.asideAlarms(found)
+	s.suspicionAlarms(found)
+	status.Protocol = uint32(state.Version)
 	for _, node := range s.Roster.Nodes(state.Site) {
 		n, load := state.Nodes[node], state.Load(node)
 		status.Nodes = append(status.Nodes, &apiv1.Node{
@@ -73,61 +79,71 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 			Draining: state.Draining(node), Lost: n.Health == ledger.Lost, Desktops: uint32(load.Desktops), MemoryBytes: uint64(n.Memory), MemoryUsedBytes: uint64(load.Memory),
 		})
 		if n.Health != ledger.Up && agent.Current() {
-			alarm("%s %s", node, ailments[n.Health])
+			found.Raise(alarm.NodeDown, node, "%s %s", node, ailments[n.Health])
 		}
 		if n.Ailment.Cause != "" && n.Health <= ledger.Down {
-			alarm("%s %s; %s", node, n.Ailment.Describe(), remedy(state, node))
+			found.Raise(alarm.NodeAiling, node, "%s %s; %s", node, n.Ailment.Describe(), remedy(state, node))
 		}
 		if len(n.Detours) > 0 && n.Health == ledger.Up {
-			alarm("%s has no direct path to %s, so that traffic goes through another node; check the network with 'driftdesk doctor'", node, enumerate(n.Detours))
+			found.Raise(alarm.PathCut, node, "%s has no direct path to %s, so that traffic goes through another node; check the network with 'driftdesk doctor'", node, enumerate(n.Detours))
 		}
 		if len(n.Narrow) > 0 && n.Health == ledger.Up {
-			alarm("the path between %s and %s drops large packets, so it is sent small ones; check its MTU with 'driftdesk doctor'", node, enumerate(n.Narrow))
+			found.Raise(alarm.PathCut, node, "the path between %s and %s drops large packets, so it is sent small ones; check its MTU with 'driftdesk doctor'", node, enumerate(n.Narrow))
 		}
-		status.Alarms = append(status.Alarms, shortageAlarms(node, n)...)
+		shortageAlarms(node, n, found)
 		if n.Space.Short() {
-			alarm("%s has only %s of disk free, so desktops' writes to it are rationed and then wait; free some space, or erase or move desktops", node, humanize.IBytes(uint64(n.Space.Free)))
+			found.Raise(alarm.DiskFull, node, "%s has only %s of disk free, so desktops' writes to it are rationed and then wait; free some space, or erase or move desktops",
+				node, humanize.IBytes(uint64(n.Space.Free)))
 		}
 	}
-	status.Alarms = append(status.Alarms, owedAlarms(state)...)
-	status.Alarms = append(status.Alarms, s.leaseAlarms()...)
-	status.Alarms = append(status.Alarms, reviewAlarms(state, agent.Directory())...)
-	status.Alarms = append(status.Alarms, barAlarms(state, s.Members.View(), time.Now())...)
-	surveyOrders(state, status)
-	s.surveyOffsite(state, status)
-	troubles := prose.Findings{}
+	owedAlarms(state, found)
+	s.leaseAlarms(found)
+	reviewAlarms(state, agent.Directory(), found)
+	barAlarms(state, s.Members.View(), time.Now(), found)
+	surveyOrders(state, status, found)
+	s.surveyOffsite(state, status, found)
+	s.surveyDesktops(status, silent, found)
+}
+
+// surveyDesktops is called on the loop.
+func (s *server) surveyDesktops(status *apiv1.Site, silent silence, found *alarm.List) {
+	agent, state := s.Site.Agent, s.Site.Agent.State()
 	for _, d := range state.Desktops {
 		if trouble := stuckOn(state, d, silent); trouble != "" && agent.Unsettled(d.Name) > recovery.StuckAfter {
-			troubles.Add(trouble, d.Name)
+			kind := alarm.FailoverStuck
+			if d.Attempt != nil {
+				kind = alarm.CutoverStuck
+			}
+			found.Note(kind, trouble, d.Name)
 		}
 		if state.Orphaned(d) {
-			troubles.Add(orphanAwaits(state, d), d.Name)
+			found.Note(alarm.DesktopsLost, orphanAwaits(state, d), d.Name)
 		}
 		if time.Since(d.Doubted) < rebootsWithin { // also if it has left since
-			troubles.Add("two replicas were damaged, lost or restarted at once within the last day, so these may lack acknowledged writes", d.Name)
+			found.Note(alarm.WritesDoubted, "two replicas were damaged, lost or restarted at once within the last day, so these may lack acknowledged writes", d.Name)
 		}
 		if d.Presence != ledger.Resident {
 			continue
 		}
 		for _, trouble := range twinTroubles(state, d, agent.Unsettled(d.Name) > recovery.StuckAfter) {
-			troubles.Add(trouble, d.Name)
+			found.Note(alarm.TwinsFound, trouble, d.Name)
 		}
 		if state.MayBeStale(d) && d.InUse() && len(d.Unrevoked()) > 0 && agent.Directory().SyncingNames() > recovery.StuckAfter {
-			troubles.Add("users are kept out of these until other sites have answered, since a restore may have brought ended tokens back "+
+			found.Note(alarm.UsersKeptOut, "users are kept out of these until other sites have answered, since a restore may have brought ended tokens back "+
 				"(a new token from 'driftdesk token issue' opens one that runs)", d.Name)
 		}
 		if !state.MayBeStale(d) && agent.ShutsOut(d) {
-			troubles.Add("users are kept out of these until other sites answer, since those may have revoked their tokens (to go on without, see 'driftdesk site recover')", d.Name)
+			found.Note(alarm.UsersKeptOut, "users are kept out of these until other sites answer, since those may have revoked their tokens (to go on without, see 'driftdesk site recover')", d.Name)
 		}
 		if d.Halted != "" && d.InUse() {
-			troubles.Add("these are stopped since a restore may have put their disks back: see why with 'driftdesk desktop show', and go on from those disks with 'driftdesk desktop start'", d.Name)
+			found.Note(alarm.DesktopsHalted, "these are stopped since a restore may have put their disks back: see why with 'driftdesk desktop show', and go on from those disks with 'driftdesk desktop start'", d.Name)
 		}
 		if d.Deletion.Reprieved() {
-			troubles.Add("these deleted desktops do not expire, since the site's ledger may have lost an order that restored them "+
+			found.Note(alarm.DeletionsReprieved, "these deleted desktops do not expire, since the site's ledger may have lost an order that restored them "+
 				"(decide with 'driftdesk desktop restore', 'erase' or 'delete --keep')", d.Name)
 		}
 		if d.RollingBack() && time.Since(d.Rollback.Since) > rollbackWithin {
-			troubles.Add("these have long been stopped for a rollback, which waits for disk space or a sound copy of its snapshot; another rollback takes its place", d.Name)
+			found.Note(alarm.RollbackStuck, "these have long been stopped for a rollback, which waits for disk space or a sound copy of its snapshot; another rollback takes its place", d.Name)
 		}
 		if d.InUse() {
 			status.Desktops++
@@ -139,23 +155,23 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 			status.RebootedDesktops++
 		}
 		if trouble := mismatchTrouble(d); trouble != "" {
-			troubles.Add(trouble, d.Name)
+			found.Note(alarm.MemoryWrong, trouble, d.Name)
 		}
 		if longUnverified(d, time.Now()) {
-			troubles.Add("the source of a move of the last day has not confirmed that all of the memory arrived as it was, "+
+			found.Note(alarm.MemoryUnverified, "the source of a move of the last day has not confirmed that all of the memory arrived as it was, "+
 				"so these run on unverified (to be certain of one, stop and start it)", d.Name)
 		}
 		if outOfReach(state, d) {
 			status.UnreachableDesktops++
 		}
 		if d.Rotten() {
-			troubles.Add(fmt.Sprintf("a block of the disk has rotted, no node that answers has a good copy, and writes may wait (%s)", rotAdvice(state, d, silent)), d.Name)
+			found.Note(alarm.BlockRotted, fmt.Sprintf("a block of the disk has rotted, no node that answers has a good copy, and writes may wait (%s)", rotAdvice(state, d, silent)), d.Name)
 		}
 		if cause := d.HeldUp(); cause != "" {
-			troubles.Add("disk requests wait for "+cause, d.Name)
+			found.Note(alarm.DiskRequestsWait, "disk requests wait for "+cause, d.Name)
 		}
 		if why := cmp.Or(d.GuestTrouble(), d.CrashLoop()); why != "" {
-			troubles.Add(fmt.Sprintf("a desktop does not run because %s (if that lasts, reboot it with 'driftdesk desktop stop --force' and 'start')", why), d.Name)
+			found.Note(alarm.DesktopHung, fmt.Sprintf("a desktop does not run because %s (if that lasts, reboot it with 'driftdesk desktop stop --force' and 'start')", why), d.Name)
 		}
 		if d.Crowded && d.Heir == "" {
 			lacked := "the memory"
@@ -164,27 +180,26 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 			} else if !state.CanRun(d.Host.Node, d.Spec) {
 				lacked += " and an emulator that starts"
 			}
-			troubles.Add("a failover waits for a node that has "+lacked, d.Name)
+			found.Note(alarm.FailoverStuck, "a failover waits for a node that has "+lacked, d.Name)
 		}
 		if !d.Stopped && !state.CanRun(d.Heir, d.Spec) && len(slices.DeleteFunc(state.Able(d.Spec), func(n cluster.Node) bool { return n == d.Host.Node })) == 0 {
-			troubles.Add(fmt.Sprintf("no other node could run these if their host failed (at %s, %s)", d.Heir, state.Inability(d.Heir, d.Spec)), d.Name)
+			found.Note(alarm.NoSpareHost, fmt.Sprintf("no other node could run these if their host failed (at %s, %s)", d.Heir, state.Inability(d.Heir, d.Spec)), d.Name)
 		}
 		if state.LacksCurrentCopy(d) {
 			if d.InUse() { // as for Desktops, of which these are a part
 				status.DegradedDesktops++
 			}
-			troubles.Add("fewer than three current replicas", d.Name)
+			found.Note(alarm.DesktopsDegraded, "fewer than three current replicas", d.Name)
 		}
 	}
 	for _, e := range state.ErasuresOf(func(e ledger.Erasure) bool { return time.Since(e.Since) > overdueAfter }) {
-		troubles.Add(fmt.Sprintf("deleted desktops' copies wait to be erased on %s", enumerate(append(texts(e.Nodes), texts(e.Sites)...))), e.Name)
+		found.Note(alarm.ErasureOverdue, fmt.Sprintf("deleted desktops' copies wait to be erased on %s", enumerate(append(texts(e.Nodes), texts(e.Sites)...))), e.Name)
 	}
 	for _, e := range state.ErasuresOf(func(e ledger.Erasure) bool { return time.Since(e.Since) > eraseWithin }) {
 		if unheard := state.Unheard(e.Name, e.ID); len(unheard) > 0 {
-			troubles.Add("no other site has confirmed the deletion of these, so losing this site would let them be recovered", e.Name)
+			found.Note(alarm.DeletionUnheard, "no other site has confirmed the deletion of these, so losing this site would let them be recovered", e.Name)
 		}
 	}
-	status.Alarms = append(status.Alarms, troubles.Sentences()...)
 }
 
 func rebootedLately(d *ledger.Desktop) bool {
@@ -215,7 +230,7 @@ func longUnverified(d *ledger.Desktop, now time.Time) bool {
 }
 
 // owedAlarms names the sites that have yet to hear of an end of someone's access, and the desktops whose sites have yet to hear of a mismatch.
-func owedAlarms(state *ledger.State) (alarms []string) {
+func owedAlarms(state *ledger.State, found *alarm.List) {
 	var revoked, reassigned []cluster.Site
 	for _, site := range slices.Sorted(maps.Keys(state.Revoked.Owed)) {
 		if state.Revoked.Owes(site) {
@@ -225,29 +240,29 @@ func owedAlarms(state *ledger.State) (alarms []string) {
 		}
 	}
 	if len(revoked) > 0 {
-		alarms = append(alarms, fmt.Sprintf("revoked tokens may still open desktops at %s, which this site has not yet been able to tell", enumerate(revoked)))
+		found.RaiseAll(alarm.RevocationUnheard, texts(revoked), "revoked tokens may still open desktops at %s, which this site has not yet been able to tell", enumerate(revoked))
 	}
 	if len(reassigned) > 0 {
-		alarms = append(alarms, fmt.Sprintf("a desktop's change of user has not yet reached %s, so losing this site could undo it", enumerate(reassigned)))
+		found.RaiseAll(alarm.OrderUnheard, texts(reassigned), "a desktop's change of user has not yet reached %s, so losing this site could undo it", enumerate(reassigned))
 	}
 	for _, m := range state.OwedMismatches {
-		alarms = append(alarms, fmt.Sprintf("desktop %s left this site with wrong memory, and runs on it until its site can be told: stop and start it if you can reach it", m.Name))
+		found.Raise(alarm.MemoryWrong, m.Name, "desktop %s left this site with wrong memory, and runs on it until its site can be told: stop and start it if you can reach it", m.Name)
 	}
-	return alarms
 }
 
 // surveyOrders adds to a site's status the orders that keep desktops from it, so that none is forgotten.
-func surveyOrders(state *ledger.State, status *apiv1.Site) {
+func surveyOrders(state *ledger.State, status *apiv1.Site, found *alarm.List) {
 	status.Rebalancing = state.Rebalancing.On()
 	status.CopyAheadOff, status.UplinkMbit, status.DownlinkMbit = state.Uplink.NoCopyAhead, state.Uplink.Mbit, state.Uplink.DownMbit
 	if err := state.Pause.Err(state.Site); err != nil {
-		status.MovesPaused, status.Alarms = true, append(status.Alarms, fmt.Sprintf("%v; to go on, run 'driftdesk moves resume'", err))
+		status.MovesPaused = true
+		found.Raise(alarm.MovesLeftPaused, state.Site, "%v; to go on, run 'driftdesk moves resume'", err)
 	}
 	if owed := slices.Sorted(maps.Keys(state.OwedPauses)); len(owed) > 0 {
-		status.Alarms = append(status.Alarms, "an order to pause or resume moves has not yet reached "+enumerate(owed))
+		found.RaiseAll(alarm.OrderUnheard, texts(owed), "an order to pause or resume moves has not yet reached %s", enumerate(owed))
 	}
 	if status.Draining = state.Draining(ledger.WholeSite); status.GetDraining() {
-		status.Alarms = append(status.Alarms, fmt.Sprintf("%s has drained the site, so it takes no desktops; to end that, run 'driftdesk site undrain %s'", state.Drains[ledger.WholeSite].By, state.Site))
+		found.Raise(alarm.SiteDrained, state.Site, "%s has drained the site, so it takes no desktops; to end that, run 'driftdesk site undrain %s'", state.Drains[ledger.WholeSite].By, state.Site)
 	}
 }
 

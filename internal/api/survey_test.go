@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
@@ -59,10 +60,12 @@ func TestAChangeOfUserThatIsOwedIsNoRevokedToken(t *testing.T) {
 	state := ledger.NewState("a")
 	handover := ledger.Revocation{Handover: ledger.Handover{Name: "d"}}
 	state.Revoked.Owed = map[cluster.Site][]ledger.Revocation{"b": {handover, {User: "lee"}}, "c": {handover}}
-	alarms := owedAlarms(state)
+	var found alarm.List
+	owedAlarms(state, &found)
+	alarms := found.All()
 	require.Len(t, alarms, 2)
-	require.Contains(t, alarms[0], "revoked tokens may still open desktops at b,")
-	require.Contains(t, alarms[1], "change of user has not yet reached c,")
+	require.Contains(t, alarms[0].Text, "revoked tokens may still open desktops at b,")
+	require.Contains(t, alarms[1].Text, "change of user has not yet reached c,")
 }
 
 func TestAnAlarmSaysThatWrongMemoryIsGoneOnlyAfterAReboot(t *testing.T) {

@@ -90,8 +90,11 @@ airport  (no answer)  -         -         -      -        -         -
 NODE       STATE  VOTER  DESKTOPS  MEMORY          RELEASE
 harbor/n1  up     no     0         0 B of 1.0 GiB  v1.2.0
 
-ALARM harbor: n2 is down
 ALARM airport: timed out
+      site-silent (critical): If it is only cut off, its desktops still run there, so check its link and its power first. See docs/lost-site.md#a-site-that-is-silent
+
+ALARM harbor: n2 is down
+      uncoded (warning): Look its subject up in the index. See docs/alarms.md
 `, "driftdesk: no answer from airport\n"}, invoke(t.Context(), "status"))
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/show"
 )
 
@@ -17,6 +18,7 @@ func newStatusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Show sites, their links, their nodes and their alarms",
+		Long:  "Each alarm has a code, which docs/alarms.md lists with its runbook. With --json they are in alarm_details.",
 		Example: `  driftdesk status
   driftdesk status --site downtown --json`,
 		Args: takes(),
@@ -29,6 +31,7 @@ func newStatusCommand() *cobra.Command {
 		}
 		var silent []string
 		for _, s := range status.GetSites() {
+			client.CodeAlarms(s) // the node that answered may be of an earlier release
 			if s.GetError() != "" {
 				silent = append(silent, s.GetName())
 			}
@@ -40,11 +43,9 @@ func newStatusCommand() *cobra.Command {
 func printSites(w io.Writer, sites []*apiv1.Site) {
 	siteRows := [][]string{{"SITE", "LEADER", "DESKTOPS", "DEGRADED", "MOVES", "LINK IN", "LINK OUT", "COPY AHEAD"}}
 	nodeRows := [][]string{{"NODE", "STATE", "VOTER", "DESKTOPS", "MEMORY", "RELEASE"}}
-	var alarms []string
 	for _, s := range sites {
 		if s.GetError() != "" {
 			siteRows = append(siteRows, []string{s.GetName(), "(no answer)", "", "", "", "", "", ""})
-			alarms = append(alarms, s.GetName()+": "+s.GetError())
 			continue
 		}
 		siteRows = append(siteRows, []string{
@@ -57,9 +58,6 @@ func printSites(w io.Writer, sites []*apiv1.Site) {
 				n.GetName(), either(n.GetUp(), "up", "down") + either(n.GetDraining(), ", drained", ""), either(n.GetVoter(), "yes", "no"), fmt.Sprint(n.GetDesktops()),
 				show.Bytes(n.GetMemoryUsedBytes()) + " of " + show.Bytes(n.GetMemoryBytes()), n.GetRelease(),
 			})
-		}
-		for _, alarm := range s.GetAlarms() {
-			alarms = append(alarms, s.GetName()+": "+alarm)
 		}
 	}
 	if slices.ContainsFunc(sites, func(s *apiv1.Site) bool { return s.GetOffsite() != nil }) {
@@ -74,11 +72,32 @@ func printSites(w io.Writer, sites []*apiv1.Site) {
 		fmt.Fprintln(w)
 		show.Line(w, noOtherSite)
 	}
-	if len(alarms) > 0 {
-		fmt.Fprintln(w)
+	printAlarms(w, sites)
+}
+
+// printAlarms gives the advice for a code once, after all of its alarms. The critical ones come first.
+func printAlarms(w io.Writer, sites []*apiv1.Site) {
+	var kinds []*apiv1.Alarm
+	lines := map[string][]string{}
+	for _, s := range sites {
+		for _, a := range s.GetAlarmDetails() {
+			if lines[a.GetCode()] == nil {
+				kinds = append(kinds, a)
+			}
+			lines[a.GetCode()] = append(lines[a.GetCode()], s.GetName()+": "+a.GetText())
+		}
 	}
-	for _, alarm := range alarms {
-		show.Line(w, "ALARM %s", alarm)
+	for _, critical := range []bool{true, false} {
+		for _, k := range kinds {
+			if critical != (k.GetSeverity() == string(alarm.Critical)) {
+				continue
+			}
+			fmt.Fprintln(w)
+			for _, line := range lines[k.GetCode()] {
+				show.Line(w, "ALARM %s", line)
+			}
+			show.Line(w, "      %s (%s): %s See %s", k.GetCode(), k.GetSeverity(), k.GetAdvice(), k.GetRunbook())
+		}
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api"
+	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/node/metrics"
 	"github.com/driftdesk/driftdesk/internal/policy"
@@ -18,10 +19,10 @@ import (
 const answerWithin = 5 * time.Second
 
 // monitor returns the handler of the node's metrics and health. It checks nobody's right to them.
-func (n *node) monitor() http.Handler {
+func (n *node) monitor(alarms func(context.Context) []alarm.Alarm) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET "+api.MetricsPath, metrics.Handler(metrics.Node{
-		Started: n.started, Identity: n.identity, DataDir: n.cfg.DataDir, Disk: n.disk, DueWithin: n.cfg.DueWithin(),
+		Alarms: alarms, Started: n.started, Identity: n.identity, DataDir: n.cfg.DataDir, Disk: n.disk, DueWithin: n.cfg.DueWithin(),
 		Site: n.site, Link: n.mail.link, Shelf: n.shelf, Gateway: n.mail.gateway, Roster: n.roster, Scale: policy.Scale(n.cfg.TimeScale),
 	}))
 	mux.Handle("GET "+api.LivePath, n.probe(func() error { return nil }))

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -18,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/driftdesk/driftdesk/internal/api"
+	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
@@ -248,9 +250,12 @@ func (n *node) run(ctx context.Context) error {
 		g.Go(func() error { return n.mail.receiver.Preload(ctx) })
 	}
 	g.Go(func() error { return serveProfiles(ctx, filepath.Join(n.cfg.RunDir, "debug")) })
-	monitor := n.monitor()
-	if n.cfg.MetricsListen != "" {
-		g.Go(func() error { return n.serveMonitor(ctx, monitor) })
+	monitor := func(alarms func(context.Context) []alarm.Alarm) http.Handler {
+		handler := n.monitor(alarms)
+		if n.cfg.MetricsListen != "" {
+			g.Go(func() error { return n.serveMonitor(ctx, handler) })
+		}
+		return handler
 	}
 	g.Go(func() error { return disks.Serve(ctx, guests) })
 	g.Go(func() error { return n.mail.exchange.Run(ctx) })

@@ -509,7 +509,7 @@ func (MoveKind) EnumDescriptor() ([]byte, []int) {
 type Site struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// Why the site did not answer. The other fields are then empty.
+	// Why the site did not answer. The other fields are then empty, but for alarm_details.
 	Error string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	// The node that leads the site's ledger, or empty while it has no quorum.
 	Leader   string  `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"`
@@ -520,9 +520,11 @@ type Site struct {
 	// Desktops that have fewer than three current replicas.
 	DegradedDesktops uint32 `protobuf:"varint,7,opt,name=degraded_desktops,json=degradedDesktops,proto3" json:"degraded_desktops,omitempty"`
 	// What an operator should look at.
-	Alarms      []string `protobuf:"bytes,8,rep,name=alarms,proto3" json:"alarms,omitempty"`
-	Draining    bool     `protobuf:"varint,20,opt,name=draining,proto3" json:"draining,omitempty"`
-	MovesPaused bool     `protobuf:"varint,21,opt,name=moves_paused,json=movesPaused,proto3" json:"moves_paused,omitempty"`
+	Alarms []string `protobuf:"bytes,8,rep,name=alarms,proto3" json:"alarms,omitempty"`
+	// The same with their codes, and the error too if there is one.
+	AlarmDetails []*Alarm `protobuf:"bytes,390,rep,name=alarm_details,json=alarmDetails,proto3" json:"alarm_details,omitempty"`
+	Draining     bool     `protobuf:"varint,20,opt,name=draining,proto3" json:"draining,omitempty"`
+	MovesPaused  bool     `protobuf:"varint,21,opt,name=moves_paused,json=movesPaused,proto3" json:"moves_paused,omitempty"`
 	// The uplink's two directions. Only Status sets them, and not if the site's leader did not answer.
 	Out          *LinkLoad `protobuf:"bytes,40,opt,name=out,proto3" json:"out,omitempty"`
 	In           *LinkLoad `protobuf:"bytes,41,opt,name=in,proto3" json:"in,omitempty"`
@@ -633,6 +635,13 @@ func (x *Site) GetAlarms() []string {
 	return nil
 }
 
+func (x *Site) GetAlarmDetails() []*Alarm {
+	if x != nil {
+		return x.AlarmDetails
+	}
+	return nil
+}
+
 func (x *Site) GetDraining() bool {
 	if x != nil {
 		return x.Draining
@@ -724,6 +733,121 @@ func (x *Site) GetOffsite() *OffsiteCopies {
 	return nil
 }
 
+// Something that is wrong at a site. docs/alarms.md lists the codes.
+type Alarm struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Such as "node-down". Unlike the sentences, it never changes.
+	Code string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
+	// The particulars.
+	Text string `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
+	// What the subjects are: "site", "node", "desktop", "image" or "credential".
+	About string `protobuf:"bytes,3,opt,name=about,proto3" json:"about,omitempty"`
+	// The names of the first hundred.
+	Subjects     []string `protobuf:"bytes,4,rep,name=subjects,proto3" json:"subjects,omitempty"`
+	SubjectCount uint32   `protobuf:"varint,5,opt,name=subject_count,json=subjectCount,proto3" json:"subject_count,omitempty"`
+	// "critical" or "warning".
+	Severity string `protobuf:"bytes,6,opt,name=severity,proto3" json:"severity,omitempty"`
+	// What any alarm of this code means, what to do about it, and the page of the manual that says more.
+	Meaning       string `protobuf:"bytes,7,opt,name=meaning,proto3" json:"meaning,omitempty"`
+	Advice        string `protobuf:"bytes,8,opt,name=advice,proto3" json:"advice,omitempty"`
+	Runbook       string `protobuf:"bytes,9,opt,name=runbook,proto3" json:"runbook,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Alarm) Reset() {
+	*x = Alarm{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Alarm) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Alarm) ProtoMessage() {}
+
+func (x *Alarm) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Alarm.ProtoReflect.Descriptor instead.
+func (*Alarm) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Alarm) GetCode() string {
+	if x != nil {
+		return x.Code
+	}
+	return ""
+}
+
+func (x *Alarm) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *Alarm) GetAbout() string {
+	if x != nil {
+		return x.About
+	}
+	return ""
+}
+
+func (x *Alarm) GetSubjects() []string {
+	if x != nil {
+		return x.Subjects
+	}
+	return nil
+}
+
+func (x *Alarm) GetSubjectCount() uint32 {
+	if x != nil {
+		return x.SubjectCount
+	}
+	return 0
+}
+
+func (x *Alarm) GetSeverity() string {
+	if x != nil {
+		return x.Severity
+	}
+	return ""
+}
+
+func (x *Alarm) GetMeaning() string {
+	if x != nil {
+		return x.Meaning
+	}
+	return ""
+}
+
+func (x *Alarm) GetAdvice() string {
+	if x != nil {
+		return x.Advice
+	}
+	return ""
+}
+
+func (x *Alarm) GetRunbook() string {
+	if x != nil {
+		return x.Runbook
+	}
+	return ""
+}
+
 // The copies that other sites have of one site's disks. Deleted desktops that can be restored are counted too.
 type OffsiteCopies struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -743,7 +867,7 @@ type OffsiteCopies struct {
 
 func (x *OffsiteCopies) Reset() {
 	*x = OffsiteCopies{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[1]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +879,7 @@ func (x *OffsiteCopies) String() string {
 func (*OffsiteCopies) ProtoMessage() {}
 
 func (x *OffsiteCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[1]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +892,7 @@ func (x *OffsiteCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffsiteCopies.ProtoReflect.Descriptor instead.
 func (*OffsiteCopies) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{1}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *OffsiteCopies) GetGoal() *durationpb.Duration {
@@ -836,7 +960,7 @@ type OffsiteCopy struct {
 
 func (x *OffsiteCopy) Reset() {
 	*x = OffsiteCopy{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[2]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +972,7 @@ func (x *OffsiteCopy) String() string {
 func (*OffsiteCopy) ProtoMessage() {}
 
 func (x *OffsiteCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[2]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +985,7 @@ func (x *OffsiteCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffsiteCopy.ProtoReflect.Descriptor instead.
 func (*OffsiteCopy) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{2}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *OffsiteCopy) GetSite() string {
@@ -905,7 +1029,7 @@ type OffsiteReport struct {
 
 func (x *OffsiteReport) Reset() {
 	*x = OffsiteReport{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[3]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +1041,7 @@ func (x *OffsiteReport) String() string {
 func (*OffsiteReport) ProtoMessage() {}
 
 func (x *OffsiteReport) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[3]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1054,7 @@ func (x *OffsiteReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffsiteReport.ProtoReflect.Descriptor instead.
 func (*OffsiteReport) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{3}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *OffsiteReport) GetDesktops() []*OffsiteReport_Entry {
@@ -974,7 +1098,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[4]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1110,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[4]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1123,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{4}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Node) GetName() string {
@@ -1086,7 +1210,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[5]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1222,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[5]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1235,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{5}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Member) GetName() string {
@@ -1185,7 +1309,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[6]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1321,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[6]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1334,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{6}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{7}
 }
 
 type ListMembersResponse struct {
@@ -1222,7 +1346,7 @@ type ListMembersResponse struct {
 
 func (x *ListMembersResponse) Reset() {
 	*x = ListMembersResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[7]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1358,7 @@ func (x *ListMembersResponse) String() string {
 func (*ListMembersResponse) ProtoMessage() {}
 
 func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[7]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1371,7 @@ func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersResponse.ProtoReflect.Descriptor instead.
 func (*ListMembersResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{7}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListMembersResponse) GetMembers() []*Member {
@@ -1268,7 +1392,7 @@ type InviteNodeRequest struct {
 
 func (x *InviteNodeRequest) Reset() {
 	*x = InviteNodeRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[8]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1404,7 @@ func (x *InviteNodeRequest) String() string {
 func (*InviteNodeRequest) ProtoMessage() {}
 
 func (x *InviteNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[8]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1417,7 @@ func (x *InviteNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InviteNodeRequest.ProtoReflect.Descriptor instead.
 func (*InviteNodeRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{8}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *InviteNodeRequest) GetNode() string {
@@ -1320,7 +1444,7 @@ type InviteNodeResponse struct {
 
 func (x *InviteNodeResponse) Reset() {
 	*x = InviteNodeResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[9]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1456,7 @@ func (x *InviteNodeResponse) String() string {
 func (*InviteNodeResponse) ProtoMessage() {}
 
 func (x *InviteNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[9]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1469,7 @@ func (x *InviteNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InviteNodeResponse.ProtoReflect.Descriptor instead.
 func (*InviteNodeResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{9}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *InviteNodeResponse) GetToken() string {
@@ -1377,7 +1501,7 @@ type JoinClusterRequest struct {
 
 func (x *JoinClusterRequest) Reset() {
 	*x = JoinClusterRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[10]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1513,7 @@ func (x *JoinClusterRequest) String() string {
 func (*JoinClusterRequest) ProtoMessage() {}
 
 func (x *JoinClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[10]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1526,7 @@ func (x *JoinClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinClusterRequest.ProtoReflect.Descriptor instead.
 func (*JoinClusterRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{10}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *JoinClusterRequest) GetAddress() string {
@@ -1452,7 +1576,7 @@ type JoinClusterResponse struct {
 
 func (x *JoinClusterResponse) Reset() {
 	*x = JoinClusterResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[11]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1588,7 @@ func (x *JoinClusterResponse) String() string {
 func (*JoinClusterResponse) ProtoMessage() {}
 
 func (x *JoinClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[11]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1601,7 @@ func (x *JoinClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinClusterResponse.ProtoReflect.Descriptor instead.
 func (*JoinClusterResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{11}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *JoinClusterResponse) GetCertificate() []byte {
@@ -1508,7 +1632,7 @@ type ReaddressNodeRequest struct {
 
 func (x *ReaddressNodeRequest) Reset() {
 	*x = ReaddressNodeRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[12]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1644,7 @@ func (x *ReaddressNodeRequest) String() string {
 func (*ReaddressNodeRequest) ProtoMessage() {}
 
 func (x *ReaddressNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[12]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1657,7 @@ func (x *ReaddressNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaddressNodeRequest.ProtoReflect.Descriptor instead.
 func (*ReaddressNodeRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{12}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReaddressNodeRequest) GetNode() string {
@@ -1572,7 +1696,7 @@ type ReaddressNodeResponse struct {
 
 func (x *ReaddressNodeResponse) Reset() {
 	*x = ReaddressNodeResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[13]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1708,7 @@ func (x *ReaddressNodeResponse) String() string {
 func (*ReaddressNodeResponse) ProtoMessage() {}
 
 func (x *ReaddressNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[13]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1721,7 @@ func (x *ReaddressNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaddressNodeResponse.ProtoReflect.Descriptor instead.
 func (*ReaddressNodeResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{13}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{14}
 }
 
 type ExpelNodeRequest struct {
@@ -1612,7 +1736,7 @@ type ExpelNodeRequest struct {
 
 func (x *ExpelNodeRequest) Reset() {
 	*x = ExpelNodeRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[14]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1624,7 +1748,7 @@ func (x *ExpelNodeRequest) String() string {
 func (*ExpelNodeRequest) ProtoMessage() {}
 
 func (x *ExpelNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[14]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1637,7 +1761,7 @@ func (x *ExpelNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpelNodeRequest.ProtoReflect.Descriptor instead.
 func (*ExpelNodeRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{14}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ExpelNodeRequest) GetNode() string {
@@ -1664,7 +1788,7 @@ type ExpelNodeResponse struct {
 
 func (x *ExpelNodeResponse) Reset() {
 	*x = ExpelNodeResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[15]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +1800,7 @@ func (x *ExpelNodeResponse) String() string {
 func (*ExpelNodeResponse) ProtoMessage() {}
 
 func (x *ExpelNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[15]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +1813,7 @@ func (x *ExpelNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpelNodeResponse.ProtoReflect.Descriptor instead.
 func (*ExpelNodeResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{15}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ExpelNodeResponse) GetUnreachableSites() []string {
@@ -1717,7 +1841,7 @@ type Credential struct {
 
 func (x *Credential) Reset() {
 	*x = Credential{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[16]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1729,7 +1853,7 @@ func (x *Credential) String() string {
 func (*Credential) ProtoMessage() {}
 
 func (x *Credential) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[16]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1742,7 +1866,7 @@ func (x *Credential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credential.ProtoReflect.Descriptor instead.
 func (*Credential) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{16}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Credential) GetId() string {
@@ -1818,7 +1942,7 @@ type IssueCredentialRequest struct {
 
 func (x *IssueCredentialRequest) Reset() {
 	*x = IssueCredentialRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[17]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1830,7 +1954,7 @@ func (x *IssueCredentialRequest) String() string {
 func (*IssueCredentialRequest) ProtoMessage() {}
 
 func (x *IssueCredentialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[17]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1843,7 +1967,7 @@ func (x *IssueCredentialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueCredentialRequest.ProtoReflect.Descriptor instead.
 func (*IssueCredentialRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{17}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *IssueCredentialRequest) GetOperator() string {
@@ -1900,7 +2024,7 @@ type IssueCredentialResponse struct {
 
 func (x *IssueCredentialResponse) Reset() {
 	*x = IssueCredentialResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[18]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +2036,7 @@ func (x *IssueCredentialResponse) String() string {
 func (*IssueCredentialResponse) ProtoMessage() {}
 
 func (x *IssueCredentialResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[18]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +2049,7 @@ func (x *IssueCredentialResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueCredentialResponse.ProtoReflect.Descriptor instead.
 func (*IssueCredentialResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{18}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *IssueCredentialResponse) GetCredential() *Credential {
@@ -1957,7 +2081,7 @@ type ListCredentialsRequest struct {
 
 func (x *ListCredentialsRequest) Reset() {
 	*x = ListCredentialsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[19]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1969,7 +2093,7 @@ func (x *ListCredentialsRequest) String() string {
 func (*ListCredentialsRequest) ProtoMessage() {}
 
 func (x *ListCredentialsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[19]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1982,7 +2106,7 @@ func (x *ListCredentialsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCredentialsRequest.ProtoReflect.Descriptor instead.
 func (*ListCredentialsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{19}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{20}
 }
 
 type ListCredentialsResponse struct {
@@ -1994,7 +2118,7 @@ type ListCredentialsResponse struct {
 
 func (x *ListCredentialsResponse) Reset() {
 	*x = ListCredentialsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[20]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2006,7 +2130,7 @@ func (x *ListCredentialsResponse) String() string {
 func (*ListCredentialsResponse) ProtoMessage() {}
 
 func (x *ListCredentialsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[20]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,7 +2143,7 @@ func (x *ListCredentialsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCredentialsResponse.ProtoReflect.Descriptor instead.
 func (*ListCredentialsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{20}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListCredentialsResponse) GetCredentials() []*Credential {
@@ -2045,7 +2169,7 @@ type RevokeCredentialsRequest struct {
 
 func (x *RevokeCredentialsRequest) Reset() {
 	*x = RevokeCredentialsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[21]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2181,7 @@ func (x *RevokeCredentialsRequest) String() string {
 func (*RevokeCredentialsRequest) ProtoMessage() {}
 
 func (x *RevokeCredentialsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[21]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2194,7 @@ func (x *RevokeCredentialsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCredentialsRequest.ProtoReflect.Descriptor instead.
 func (*RevokeCredentialsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{21}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RevokeCredentialsRequest) GetOperator() string {
@@ -2121,7 +2245,7 @@ type RevokeCredentialsResponse struct {
 
 func (x *RevokeCredentialsResponse) Reset() {
 	*x = RevokeCredentialsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[22]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2133,7 +2257,7 @@ func (x *RevokeCredentialsResponse) String() string {
 func (*RevokeCredentialsResponse) ProtoMessage() {}
 
 func (x *RevokeCredentialsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[22]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2146,7 +2270,7 @@ func (x *RevokeCredentialsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCredentialsResponse.ProtoReflect.Descriptor instead.
 func (*RevokeCredentialsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{22}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RevokeCredentialsResponse) GetCredentials() []*Credential {
@@ -2187,7 +2311,7 @@ type Image struct {
 
 func (x *Image) Reset() {
 	*x = Image{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[23]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2199,7 +2323,7 @@ func (x *Image) String() string {
 func (*Image) ProtoMessage() {}
 
 func (x *Image) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[23]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2212,7 +2336,7 @@ func (x *Image) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Image.ProtoReflect.Descriptor instead.
 func (*Image) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{23}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Image) GetName() string {
@@ -2345,7 +2469,7 @@ type Desktop struct {
 
 func (x *Desktop) Reset() {
 	*x = Desktop{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[24]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2357,7 +2481,7 @@ func (x *Desktop) String() string {
 func (*Desktop) ProtoMessage() {}
 
 func (x *Desktop) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[24]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2370,7 +2494,7 @@ func (x *Desktop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Desktop.ProtoReflect.Descriptor instead.
 func (*Desktop) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{24}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Desktop) GetName() string {
@@ -2710,7 +2834,7 @@ type HeldFlow struct {
 
 func (x *HeldFlow) Reset() {
 	*x = HeldFlow{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[25]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2722,7 +2846,7 @@ func (x *HeldFlow) String() string {
 func (*HeldFlow) ProtoMessage() {}
 
 func (x *HeldFlow) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[25]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2735,7 +2859,7 @@ func (x *HeldFlow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldFlow.ProtoReflect.Descriptor instead.
 func (*HeldFlow) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{25}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HeldFlow) GetProtocol() string {
@@ -2778,7 +2902,7 @@ type Deletion struct {
 
 func (x *Deletion) Reset() {
 	*x = Deletion{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[26]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2790,7 +2914,7 @@ func (x *Deletion) String() string {
 func (*Deletion) ProtoMessage() {}
 
 func (x *Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[26]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2803,7 +2927,7 @@ func (x *Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
 func (*Deletion) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{26}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Deletion) GetOperator() string {
@@ -2845,7 +2969,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[27]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2857,7 +2981,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[27]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2870,7 +2994,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{27}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Erasure) GetDesktop() string {
@@ -2926,7 +3050,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[28]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2938,7 +3062,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[28]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2951,7 +3075,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{28}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Pin) GetOperator() string {
@@ -2997,7 +3121,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[29]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3009,7 +3133,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[29]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3022,7 +3146,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{29}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Token) GetId() string {
@@ -3109,7 +3233,7 @@ type Stall struct {
 
 func (x *Stall) Reset() {
 	*x = Stall{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[30]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3121,7 +3245,7 @@ func (x *Stall) String() string {
 func (*Stall) ProtoMessage() {}
 
 func (x *Stall) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[30]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3134,7 +3258,7 @@ func (x *Stall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stall.ProtoReflect.Descriptor instead.
 func (*Stall) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{30}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Stall) GetEnded() *timestamppb.Timestamp {
@@ -3241,7 +3365,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[31]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3253,7 +3377,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[31]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3266,7 +3390,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{31}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Move) GetId() string {
@@ -3553,7 +3677,7 @@ type TimeSpent struct {
 
 func (x *TimeSpent) Reset() {
 	*x = TimeSpent{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[32]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3565,7 +3689,7 @@ func (x *TimeSpent) String() string {
 func (*TimeSpent) ProtoMessage() {}
 
 func (x *TimeSpent) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[32]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3578,7 +3702,7 @@ func (x *TimeSpent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeSpent.ProtoReflect.Descriptor instead.
 func (*TimeSpent) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{32}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *TimeSpent) GetQueued() *durationpb.Duration {
@@ -3629,7 +3753,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[33]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3641,7 +3765,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[33]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3654,7 +3778,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{33}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Round) GetNumber() uint32 {
@@ -3690,7 +3814,7 @@ type ObserveSiteRequest struct {
 
 func (x *ObserveSiteRequest) Reset() {
 	*x = ObserveSiteRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[34]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3702,7 +3826,7 @@ func (x *ObserveSiteRequest) String() string {
 func (*ObserveSiteRequest) ProtoMessage() {}
 
 func (x *ObserveSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[34]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3715,7 +3839,7 @@ func (x *ObserveSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveSiteRequest.ProtoReflect.Descriptor instead.
 func (*ObserveSiteRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{34}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ObserveSiteRequest) GetSite() string {
@@ -3746,7 +3870,7 @@ type ObserveSiteResponse struct {
 
 func (x *ObserveSiteResponse) Reset() {
 	*x = ObserveSiteResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[35]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3758,7 +3882,7 @@ func (x *ObserveSiteResponse) String() string {
 func (*ObserveSiteResponse) ProtoMessage() {}
 
 func (x *ObserveSiteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[35]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3771,7 +3895,7 @@ func (x *ObserveSiteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveSiteResponse.ProtoReflect.Descriptor instead.
 func (*ObserveSiteResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{35}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ObserveSiteResponse) GetSite() *Site {
@@ -3820,7 +3944,7 @@ type LinkLoad struct {
 
 func (x *LinkLoad) Reset() {
 	*x = LinkLoad{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[36]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3832,7 +3956,7 @@ func (x *LinkLoad) String() string {
 func (*LinkLoad) ProtoMessage() {}
 
 func (x *LinkLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[36]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3845,7 +3969,7 @@ func (x *LinkLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkLoad.ProtoReflect.Descriptor instead.
 func (*LinkLoad) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{36}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LinkLoad) GetCapacity() uint64 {
@@ -3891,7 +4015,7 @@ type WatchSitesRequest struct {
 
 func (x *WatchSitesRequest) Reset() {
 	*x = WatchSitesRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[37]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3903,7 +4027,7 @@ func (x *WatchSitesRequest) String() string {
 func (*WatchSitesRequest) ProtoMessage() {}
 
 func (x *WatchSitesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[37]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3916,7 +4040,7 @@ func (x *WatchSitesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchSitesRequest.ProtoReflect.Descriptor instead.
 func (*WatchSitesRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{37}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{38}
 }
 
 type WatchSitesResponse struct {
@@ -3935,7 +4059,7 @@ type WatchSitesResponse struct {
 
 func (x *WatchSitesResponse) Reset() {
 	*x = WatchSitesResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[38]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3947,7 +4071,7 @@ func (x *WatchSitesResponse) String() string {
 func (*WatchSitesResponse) ProtoMessage() {}
 
 func (x *WatchSitesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[38]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3960,7 +4084,7 @@ func (x *WatchSitesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchSitesResponse.ProtoReflect.Descriptor instead.
 func (*WatchSitesResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{38}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *WatchSitesResponse) GetNode() string {
@@ -4021,7 +4145,7 @@ type SearchDesktopsRequest struct {
 
 func (x *SearchDesktopsRequest) Reset() {
 	*x = SearchDesktopsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[39]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4033,7 +4157,7 @@ func (x *SearchDesktopsRequest) String() string {
 func (*SearchDesktopsRequest) ProtoMessage() {}
 
 func (x *SearchDesktopsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[39]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4046,7 +4170,7 @@ func (x *SearchDesktopsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchDesktopsRequest.ProtoReflect.Descriptor instead.
 func (*SearchDesktopsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{39}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SearchDesktopsRequest) GetQuery() string {
@@ -4118,7 +4242,7 @@ type SearchDesktopsResponse struct {
 
 func (x *SearchDesktopsResponse) Reset() {
 	*x = SearchDesktopsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[40]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4130,7 +4254,7 @@ func (x *SearchDesktopsResponse) String() string {
 func (*SearchDesktopsResponse) ProtoMessage() {}
 
 func (x *SearchDesktopsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[40]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4143,7 +4267,7 @@ func (x *SearchDesktopsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchDesktopsResponse.ProtoReflect.Descriptor instead.
 func (*SearchDesktopsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{40}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SearchDesktopsResponse) GetDesktops() []*DesktopSummary {
@@ -4204,7 +4328,7 @@ type DesktopSummary struct {
 
 func (x *DesktopSummary) Reset() {
 	*x = DesktopSummary{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[41]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4216,7 +4340,7 @@ func (x *DesktopSummary) String() string {
 func (*DesktopSummary) ProtoMessage() {}
 
 func (x *DesktopSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[41]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4229,7 +4353,7 @@ func (x *DesktopSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DesktopSummary.ProtoReflect.Descriptor instead.
 func (*DesktopSummary) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{41}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *DesktopSummary) GetName() string {
@@ -4379,7 +4503,7 @@ type ListMovesRequest struct {
 
 func (x *ListMovesRequest) Reset() {
 	*x = ListMovesRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[42]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4391,7 +4515,7 @@ func (x *ListMovesRequest) String() string {
 func (*ListMovesRequest) ProtoMessage() {}
 
 func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[42]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4404,7 +4528,7 @@ func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovesRequest.ProtoReflect.Descriptor instead.
 func (*ListMovesRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{42}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListMovesRequest) GetSite() string {
@@ -4509,7 +4633,7 @@ type ListMovesResponse struct {
 
 func (x *ListMovesResponse) Reset() {
 	*x = ListMovesResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[43]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4521,7 +4645,7 @@ func (x *ListMovesResponse) String() string {
 func (*ListMovesResponse) ProtoMessage() {}
 
 func (x *ListMovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[43]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4534,7 +4658,7 @@ func (x *ListMovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovesResponse.ProtoReflect.Descriptor instead.
 func (*ListMovesResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{43}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListMovesResponse) GetMoves() []*Move {
@@ -4592,7 +4716,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[44]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4604,7 +4728,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[44]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4617,7 +4741,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{44}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Traffic) GetStart() *timestamppb.Timestamp {
@@ -4666,7 +4790,7 @@ type LinkUse struct {
 
 func (x *LinkUse) Reset() {
 	*x = LinkUse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[45]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4678,7 +4802,7 @@ func (x *LinkUse) String() string {
 func (*LinkUse) ProtoMessage() {}
 
 func (x *LinkUse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[45]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4691,7 +4815,7 @@ func (x *LinkUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkUse.ProtoReflect.Descriptor instead.
 func (*LinkUse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{45}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *LinkUse) GetMoveBytes() uint64 {
@@ -4750,7 +4874,7 @@ type ReportRushRequest struct {
 
 func (x *ReportRushRequest) Reset() {
 	*x = ReportRushRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[46]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4762,7 +4886,7 @@ func (x *ReportRushRequest) String() string {
 func (*ReportRushRequest) ProtoMessage() {}
 
 func (x *ReportRushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[46]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4775,7 +4899,7 @@ func (x *ReportRushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRushRequest.ProtoReflect.Descriptor instead.
 func (*ReportRushRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{46}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ReportRushRequest) GetSince() *timestamppb.Timestamp {
@@ -4827,7 +4951,7 @@ type ReportRushResponse struct {
 
 func (x *ReportRushResponse) Reset() {
 	*x = ReportRushResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[47]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4839,7 +4963,7 @@ func (x *ReportRushResponse) String() string {
 func (*ReportRushResponse) ProtoMessage() {}
 
 func (x *ReportRushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[47]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4852,7 +4976,7 @@ func (x *ReportRushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRushResponse.ProtoReflect.Descriptor instead.
 func (*ReportRushResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{47}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ReportRushResponse) GetSince() *timestamppb.Timestamp {
@@ -4975,7 +5099,7 @@ type MoveFigures struct {
 
 func (x *MoveFigures) Reset() {
 	*x = MoveFigures{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[48]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4987,7 +5111,7 @@ func (x *MoveFigures) String() string {
 func (*MoveFigures) ProtoMessage() {}
 
 func (x *MoveFigures) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[48]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5000,7 +5124,7 @@ func (x *MoveFigures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveFigures.ProtoReflect.Descriptor instead.
 func (*MoveFigures) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{48}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *MoveFigures) GetOnTime() uint32 {
@@ -5112,7 +5236,7 @@ type Spread struct {
 
 func (x *Spread) Reset() {
 	*x = Spread{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[49]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5124,7 +5248,7 @@ func (x *Spread) String() string {
 func (*Spread) ProtoMessage() {}
 
 func (x *Spread) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[49]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5137,7 +5261,7 @@ func (x *Spread) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spread.ProtoReflect.Descriptor instead.
 func (*Spread) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{49}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Spread) GetMedian() *durationpb.Duration {
@@ -5185,7 +5309,7 @@ type LinkReport struct {
 
 func (x *LinkReport) Reset() {
 	*x = LinkReport{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[50]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5197,7 +5321,7 @@ func (x *LinkReport) String() string {
 func (*LinkReport) ProtoMessage() {}
 
 func (x *LinkReport) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[50]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5210,7 +5334,7 @@ func (x *LinkReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReport.ProtoReflect.Descriptor instead.
 func (*LinkReport) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{50}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *LinkReport) GetSite() string {
@@ -5287,7 +5411,7 @@ type MeasureRushRequest struct {
 
 func (x *MeasureRushRequest) Reset() {
 	*x = MeasureRushRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[51]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5299,7 +5423,7 @@ func (x *MeasureRushRequest) String() string {
 func (*MeasureRushRequest) ProtoMessage() {}
 
 func (x *MeasureRushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[51]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5312,7 +5436,7 @@ func (x *MeasureRushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasureRushRequest.ProtoReflect.Descriptor instead.
 func (*MeasureRushRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{51}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *MeasureRushRequest) GetThisSite() bool {
@@ -5347,7 +5471,7 @@ type MeasureRushResponse struct {
 
 func (x *MeasureRushResponse) Reset() {
 	*x = MeasureRushResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[52]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5359,7 +5483,7 @@ func (x *MeasureRushResponse) String() string {
 func (*MeasureRushResponse) ProtoMessage() {}
 
 func (x *MeasureRushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[52]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5372,7 +5496,7 @@ func (x *MeasureRushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasureRushResponse.ProtoReflect.Descriptor instead.
 func (*MeasureRushResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{52}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *MeasureRushResponse) GetTime() *timestamppb.Timestamp {
@@ -5448,7 +5572,7 @@ type SlowRoute struct {
 
 func (x *SlowRoute) Reset() {
 	*x = SlowRoute{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[53]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5460,7 +5584,7 @@ func (x *SlowRoute) String() string {
 func (*SlowRoute) ProtoMessage() {}
 
 func (x *SlowRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[53]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5473,7 +5597,7 @@ func (x *SlowRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowRoute.ProtoReflect.Descriptor instead.
 func (*SlowRoute) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{53}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *SlowRoute) GetSite() string {
@@ -5531,7 +5655,7 @@ type SiteMeasures struct {
 
 func (x *SiteMeasures) Reset() {
 	*x = SiteMeasures{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[54]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5543,7 +5667,7 @@ func (x *SiteMeasures) String() string {
 func (*SiteMeasures) ProtoMessage() {}
 
 func (x *SiteMeasures) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[54]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5556,7 +5680,7 @@ func (x *SiteMeasures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteMeasures.ProtoReflect.Descriptor instead.
 func (*SiteMeasures) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{54}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *SiteMeasures) GetName() string {
@@ -5627,7 +5751,7 @@ type CoreUse struct {
 
 func (x *CoreUse) Reset() {
 	*x = CoreUse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[55]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5639,7 +5763,7 @@ func (x *CoreUse) String() string {
 func (*CoreUse) ProtoMessage() {}
 
 func (x *CoreUse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[55]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5652,7 +5776,7 @@ func (x *CoreUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoreUse.ProtoReflect.Descriptor instead.
 func (*CoreUse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{55}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *CoreUse) GetStart() *timestamppb.Timestamp {
@@ -5705,7 +5829,7 @@ type DesktopMeasures struct {
 
 func (x *DesktopMeasures) Reset() {
 	*x = DesktopMeasures{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[56]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5717,7 +5841,7 @@ func (x *DesktopMeasures) String() string {
 func (*DesktopMeasures) ProtoMessage() {}
 
 func (x *DesktopMeasures) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[56]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5730,7 +5854,7 @@ func (x *DesktopMeasures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DesktopMeasures.ProtoReflect.Descriptor instead.
 func (*DesktopMeasures) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{56}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *DesktopMeasures) GetName() string {
@@ -5840,7 +5964,7 @@ type ForecastRushRequest struct {
 
 func (x *ForecastRushRequest) Reset() {
 	*x = ForecastRushRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[57]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5852,7 +5976,7 @@ func (x *ForecastRushRequest) String() string {
 func (*ForecastRushRequest) ProtoMessage() {}
 
 func (x *ForecastRushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[57]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5865,7 +5989,7 @@ func (x *ForecastRushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForecastRushRequest.ProtoReflect.Descriptor instead.
 func (*ForecastRushRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{57}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ForecastRushRequest) GetAhead() *durationpb.Duration {
@@ -5921,7 +6045,7 @@ type ForecastRushResponse struct {
 
 func (x *ForecastRushResponse) Reset() {
 	*x = ForecastRushResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[58]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5933,7 +6057,7 @@ func (x *ForecastRushResponse) String() string {
 func (*ForecastRushResponse) ProtoMessage() {}
 
 func (x *ForecastRushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[58]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5946,7 +6070,7 @@ func (x *ForecastRushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForecastRushResponse.ProtoReflect.Descriptor instead.
 func (*ForecastRushResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{58}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ForecastRushResponse) GetExpected() *ReportRushResponse {
@@ -6029,7 +6153,7 @@ type SiteForecast struct {
 
 func (x *SiteForecast) Reset() {
 	*x = SiteForecast{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[59]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6041,7 +6165,7 @@ func (x *SiteForecast) String() string {
 func (*SiteForecast) ProtoMessage() {}
 
 func (x *SiteForecast) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[59]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6054,7 +6178,7 @@ func (x *SiteForecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteForecast.ProtoReflect.Descriptor instead.
 func (*SiteForecast) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{59}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *SiteForecast) GetSite() string {
@@ -6147,7 +6271,7 @@ type LinkDemand struct {
 
 func (x *LinkDemand) Reset() {
 	*x = LinkDemand{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[60]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6159,7 +6283,7 @@ func (x *LinkDemand) String() string {
 func (*LinkDemand) ProtoMessage() {}
 
 func (x *LinkDemand) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[60]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6172,7 +6296,7 @@ func (x *LinkDemand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkDemand.ProtoReflect.Descriptor instead.
 func (*LinkDemand) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{60}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *LinkDemand) GetDueBytes() uint64 {
@@ -6207,7 +6331,7 @@ type ListStandbysRequest struct {
 
 func (x *ListStandbysRequest) Reset() {
 	*x = ListStandbysRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[61]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6219,7 +6343,7 @@ func (x *ListStandbysRequest) String() string {
 func (*ListStandbysRequest) ProtoMessage() {}
 
 func (x *ListStandbysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[61]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6232,7 +6356,7 @@ func (x *ListStandbysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStandbysRequest.ProtoReflect.Descriptor instead.
 func (*ListStandbysRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{61}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ListStandbysRequest) GetName() string {
@@ -6263,7 +6387,7 @@ type ListStandbysResponse struct {
 
 func (x *ListStandbysResponse) Reset() {
 	*x = ListStandbysResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[62]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6275,7 +6399,7 @@ func (x *ListStandbysResponse) String() string {
 func (*ListStandbysResponse) ProtoMessage() {}
 
 func (x *ListStandbysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[62]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6288,7 +6412,7 @@ func (x *ListStandbysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStandbysResponse.ProtoReflect.Descriptor instead.
 func (*ListStandbysResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{62}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ListStandbysResponse) GetStandbys() []*Standby {
@@ -6332,7 +6456,7 @@ type StandbyContent struct {
 
 func (x *StandbyContent) Reset() {
 	*x = StandbyContent{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[63]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6344,7 +6468,7 @@ func (x *StandbyContent) String() string {
 func (*StandbyContent) ProtoMessage() {}
 
 func (x *StandbyContent) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[63]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6357,7 +6481,7 @@ func (x *StandbyContent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandbyContent.ProtoReflect.Descriptor instead.
 func (*StandbyContent) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{63}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *StandbyContent) GetDiskRoot() []byte {
@@ -6404,7 +6528,7 @@ type Standby struct {
 
 func (x *Standby) Reset() {
 	*x = Standby{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[64]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6416,7 +6540,7 @@ func (x *Standby) String() string {
 func (*Standby) ProtoMessage() {}
 
 func (x *Standby) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[64]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6429,7 +6553,7 @@ func (x *Standby) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standby.ProtoReflect.Descriptor instead.
 func (*Standby) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{64}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Standby) GetSite() string {
@@ -6496,7 +6620,7 @@ type GetImageSkewRequest struct {
 
 func (x *GetImageSkewRequest) Reset() {
 	*x = GetImageSkewRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[65]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6508,7 +6632,7 @@ func (x *GetImageSkewRequest) String() string {
 func (*GetImageSkewRequest) ProtoMessage() {}
 
 func (x *GetImageSkewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[65]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6521,7 +6645,7 @@ func (x *GetImageSkewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetImageSkewRequest.ProtoReflect.Descriptor instead.
 func (*GetImageSkewRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{65}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{66}
 }
 
 type GetImageSkewResponse struct {
@@ -6537,7 +6661,7 @@ type GetImageSkewResponse struct {
 
 func (x *GetImageSkewResponse) Reset() {
 	*x = GetImageSkewResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[66]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6549,7 +6673,7 @@ func (x *GetImageSkewResponse) String() string {
 func (*GetImageSkewResponse) ProtoMessage() {}
 
 func (x *GetImageSkewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[66]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6562,7 +6686,7 @@ func (x *GetImageSkewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetImageSkewResponse.ProtoReflect.Descriptor instead.
 func (*GetImageSkewResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{66}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *GetImageSkewResponse) GetImages() []*ImageSkew {
@@ -6599,7 +6723,7 @@ type ImageSkew struct {
 
 func (x *ImageSkew) Reset() {
 	*x = ImageSkew{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[67]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6611,7 +6735,7 @@ func (x *ImageSkew) String() string {
 func (*ImageSkew) ProtoMessage() {}
 
 func (x *ImageSkew) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[67]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6624,7 +6748,7 @@ func (x *ImageSkew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImageSkew.ProtoReflect.Descriptor instead.
 func (*ImageSkew) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{67}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ImageSkew) GetName() string {
@@ -6669,7 +6793,7 @@ type SiteSkew struct {
 
 func (x *SiteSkew) Reset() {
 	*x = SiteSkew{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[68]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6681,7 +6805,7 @@ func (x *SiteSkew) String() string {
 func (*SiteSkew) ProtoMessage() {}
 
 func (x *SiteSkew) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[68]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6694,7 +6818,7 @@ func (x *SiteSkew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteSkew.ProtoReflect.Descriptor instead.
 func (*SiteSkew) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{68}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *SiteSkew) GetSite() string {
@@ -6737,7 +6861,7 @@ type Lack struct {
 
 func (x *Lack) Reset() {
 	*x = Lack{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[69]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6749,7 +6873,7 @@ func (x *Lack) String() string {
 func (*Lack) ProtoMessage() {}
 
 func (x *Lack) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[69]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6762,7 +6886,7 @@ func (x *Lack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lack.ProtoReflect.Descriptor instead.
 func (*Lack) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{69}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Lack) GetLayer() string {
@@ -6798,7 +6922,7 @@ type ListLayersRequest struct {
 
 func (x *ListLayersRequest) Reset() {
 	*x = ListLayersRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[70]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6810,7 +6934,7 @@ func (x *ListLayersRequest) String() string {
 func (*ListLayersRequest) ProtoMessage() {}
 
 func (x *ListLayersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[70]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6823,7 +6947,7 @@ func (x *ListLayersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLayersRequest.ProtoReflect.Descriptor instead.
 func (*ListLayersRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{70}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ListLayersRequest) GetSite() string {
@@ -6855,7 +6979,7 @@ type ListLayersResponse struct {
 
 func (x *ListLayersResponse) Reset() {
 	*x = ListLayersResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[71]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6867,7 +6991,7 @@ func (x *ListLayersResponse) String() string {
 func (*ListLayersResponse) ProtoMessage() {}
 
 func (x *ListLayersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[71]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6880,7 +7004,7 @@ func (x *ListLayersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLayersResponse.ProtoReflect.Descriptor instead.
 func (*ListLayersResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{71}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ListLayersResponse) GetHoldings() []*ListLayersResponse_Holding {
@@ -6929,7 +7053,7 @@ type Checksums struct {
 
 func (x *Checksums) Reset() {
 	*x = Checksums{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[72]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6941,7 +7065,7 @@ func (x *Checksums) String() string {
 func (*Checksums) ProtoMessage() {}
 
 func (x *Checksums) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[72]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6954,7 +7078,7 @@ func (x *Checksums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checksums.ProtoReflect.Descriptor instead.
 func (*Checksums) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{72}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Checksums) GetMemory() string {
@@ -6999,7 +7123,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[73]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7011,7 +7135,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[73]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7024,7 +7148,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{73}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Event) GetSite() string {
@@ -7139,7 +7263,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[74]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7151,7 +7275,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[74]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7164,7 +7288,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{74}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ListEventsRequest) GetSite() string {
@@ -7237,7 +7361,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[75]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7249,7 +7373,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[75]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7262,7 +7386,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{75}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ListEventsResponse) GetEvents() []*Event {
@@ -7303,7 +7427,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[76]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7315,7 +7439,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[76]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7328,7 +7452,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{76}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *StatusRequest) GetSite() string {
@@ -7349,7 +7473,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[77]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7361,7 +7485,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[77]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7374,7 +7498,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{77}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *StatusResponse) GetNode() string {
@@ -7406,7 +7530,7 @@ type ImportImageRequest struct {
 
 func (x *ImportImageRequest) Reset() {
 	*x = ImportImageRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[78]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7418,7 +7542,7 @@ func (x *ImportImageRequest) String() string {
 func (*ImportImageRequest) ProtoMessage() {}
 
 func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[78]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7431,7 +7555,7 @@ func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageRequest.ProtoReflect.Descriptor instead.
 func (*ImportImageRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{78}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ImportImageRequest) GetPart() isImportImageRequest_Part {
@@ -7499,7 +7623,7 @@ type ImportImageResponse struct {
 
 func (x *ImportImageResponse) Reset() {
 	*x = ImportImageResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[79]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7511,7 +7635,7 @@ func (x *ImportImageResponse) String() string {
 func (*ImportImageResponse) ProtoMessage() {}
 
 func (x *ImportImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[79]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7524,7 +7648,7 @@ func (x *ImportImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageResponse.ProtoReflect.Descriptor instead.
 func (*ImportImageResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{79}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ImportImageResponse) GetImage() *Image {
@@ -7547,7 +7671,7 @@ type StackImageRequest struct {
 
 func (x *StackImageRequest) Reset() {
 	*x = StackImageRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[80]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7559,7 +7683,7 @@ func (x *StackImageRequest) String() string {
 func (*StackImageRequest) ProtoMessage() {}
 
 func (x *StackImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[80]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7572,7 +7696,7 @@ func (x *StackImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StackImageRequest.ProtoReflect.Descriptor instead.
 func (*StackImageRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{80}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *StackImageRequest) GetName() string {
@@ -7612,7 +7736,7 @@ type StackImageResponse struct {
 
 func (x *StackImageResponse) Reset() {
 	*x = StackImageResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[81]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7624,7 +7748,7 @@ func (x *StackImageResponse) String() string {
 func (*StackImageResponse) ProtoMessage() {}
 
 func (x *StackImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[81]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7637,7 +7761,7 @@ func (x *StackImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StackImageResponse.ProtoReflect.Descriptor instead.
 func (*StackImageResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{81}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *StackImageResponse) GetImage() *Image {
@@ -7659,7 +7783,7 @@ type InspectImageRequest struct {
 
 func (x *InspectImageRequest) Reset() {
 	*x = InspectImageRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[82]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7671,7 +7795,7 @@ func (x *InspectImageRequest) String() string {
 func (*InspectImageRequest) ProtoMessage() {}
 
 func (x *InspectImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[82]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7684,7 +7808,7 @@ func (x *InspectImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectImageRequest.ProtoReflect.Descriptor instead.
 func (*InspectImageRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{82}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *InspectImageRequest) GetSite() string {
@@ -7715,7 +7839,7 @@ type InspectImageResponse struct {
 
 func (x *InspectImageResponse) Reset() {
 	*x = InspectImageResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[83]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7727,7 +7851,7 @@ func (x *InspectImageResponse) String() string {
 func (*InspectImageResponse) ProtoMessage() {}
 
 func (x *InspectImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[83]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7740,7 +7864,7 @@ func (x *InspectImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectImageResponse.ProtoReflect.Descriptor instead.
 func (*InspectImageResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{83}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *InspectImageResponse) GetContent() string {
@@ -7780,7 +7904,7 @@ type PushImageRequest struct {
 
 func (x *PushImageRequest) Reset() {
 	*x = PushImageRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[84]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7792,7 +7916,7 @@ func (x *PushImageRequest) String() string {
 func (*PushImageRequest) ProtoMessage() {}
 
 func (x *PushImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[84]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7805,7 +7929,7 @@ func (x *PushImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushImageRequest.ProtoReflect.Descriptor instead.
 func (*PushImageRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{84}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *PushImageRequest) GetName() string {
@@ -7854,7 +7978,7 @@ type PushImageResponse struct {
 
 func (x *PushImageResponse) Reset() {
 	*x = PushImageResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[85]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7866,7 +7990,7 @@ func (x *PushImageResponse) String() string {
 func (*PushImageResponse) ProtoMessage() {}
 
 func (x *PushImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[85]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7879,7 +8003,7 @@ func (x *PushImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushImageResponse.ProtoReflect.Descriptor instead.
 func (*PushImageResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{85}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *PushImageResponse) GetImages() []*Image {
@@ -7912,7 +8036,7 @@ type RemoveImageRequest struct {
 
 func (x *RemoveImageRequest) Reset() {
 	*x = RemoveImageRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[86]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7924,7 +8048,7 @@ func (x *RemoveImageRequest) String() string {
 func (*RemoveImageRequest) ProtoMessage() {}
 
 func (x *RemoveImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[86]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7937,7 +8061,7 @@ func (x *RemoveImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveImageRequest.ProtoReflect.Descriptor instead.
 func (*RemoveImageRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{86}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *RemoveImageRequest) GetName() string {
@@ -7986,7 +8110,7 @@ type RemoveImageResponse struct {
 
 func (x *RemoveImageResponse) Reset() {
 	*x = RemoveImageResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[87]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7998,7 +8122,7 @@ func (x *RemoveImageResponse) String() string {
 func (*RemoveImageResponse) ProtoMessage() {}
 
 func (x *RemoveImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[87]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8011,7 +8135,7 @@ func (x *RemoveImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveImageResponse.ProtoReflect.Descriptor instead.
 func (*RemoveImageResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{87}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *RemoveImageResponse) GetImages() []*Image {
@@ -8042,7 +8166,7 @@ type FindImageRequest struct {
 
 func (x *FindImageRequest) Reset() {
 	*x = FindImageRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[88]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8054,7 +8178,7 @@ func (x *FindImageRequest) String() string {
 func (*FindImageRequest) ProtoMessage() {}
 
 func (x *FindImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[88]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8067,7 +8191,7 @@ func (x *FindImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindImageRequest.ProtoReflect.Descriptor instead.
 func (*FindImageRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{88}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *FindImageRequest) GetName() string {
@@ -8113,7 +8237,7 @@ type FindImageResponse struct {
 
 func (x *FindImageResponse) Reset() {
 	*x = FindImageResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[89]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8125,7 +8249,7 @@ func (x *FindImageResponse) String() string {
 func (*FindImageResponse) ProtoMessage() {}
 
 func (x *FindImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[89]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8138,7 +8262,7 @@ func (x *FindImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindImageResponse.ProtoReflect.Descriptor instead.
 func (*FindImageResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{89}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *FindImageResponse) GetImage() *Image {
@@ -8183,7 +8307,7 @@ type RecordImageRequest struct {
 
 func (x *RecordImageRequest) Reset() {
 	*x = RecordImageRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[90]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8195,7 +8319,7 @@ func (x *RecordImageRequest) String() string {
 func (*RecordImageRequest) ProtoMessage() {}
 
 func (x *RecordImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[90]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8208,7 +8332,7 @@ func (x *RecordImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordImageRequest.ProtoReflect.Descriptor instead.
 func (*RecordImageRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{90}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *RecordImageRequest) GetImage() *Image {
@@ -8247,7 +8371,7 @@ type RecordImageResponse struct {
 
 func (x *RecordImageResponse) Reset() {
 	*x = RecordImageResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[91]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8259,7 +8383,7 @@ func (x *RecordImageResponse) String() string {
 func (*RecordImageResponse) ProtoMessage() {}
 
 func (x *RecordImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[91]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8272,7 +8396,7 @@ func (x *RecordImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordImageResponse.ProtoReflect.Descriptor instead.
 func (*RecordImageResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{91}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{92}
 }
 
 type LayerCheck struct {
@@ -8289,7 +8413,7 @@ type LayerCheck struct {
 
 func (x *LayerCheck) Reset() {
 	*x = LayerCheck{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[92]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8301,7 +8425,7 @@ func (x *LayerCheck) String() string {
 func (*LayerCheck) ProtoMessage() {}
 
 func (x *LayerCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[92]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8314,7 +8438,7 @@ func (x *LayerCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LayerCheck.ProtoReflect.Descriptor instead.
 func (*LayerCheck) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{92}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *LayerCheck) GetNode() string {
@@ -8364,7 +8488,7 @@ type VerifyImageRequest struct {
 
 func (x *VerifyImageRequest) Reset() {
 	*x = VerifyImageRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[93]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8376,7 +8500,7 @@ func (x *VerifyImageRequest) String() string {
 func (*VerifyImageRequest) ProtoMessage() {}
 
 func (x *VerifyImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[93]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8389,7 +8513,7 @@ func (x *VerifyImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyImageRequest.ProtoReflect.Descriptor instead.
 func (*VerifyImageRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{93}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *VerifyImageRequest) GetName() string {
@@ -8419,7 +8543,7 @@ type VerifyImageResponse struct {
 
 func (x *VerifyImageResponse) Reset() {
 	*x = VerifyImageResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[94]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8431,7 +8555,7 @@ func (x *VerifyImageResponse) String() string {
 func (*VerifyImageResponse) ProtoMessage() {}
 
 func (x *VerifyImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[94]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8444,7 +8568,7 @@ func (x *VerifyImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyImageResponse.ProtoReflect.Descriptor instead.
 func (*VerifyImageResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{94}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *VerifyImageResponse) GetChecks() []*LayerCheck {
@@ -8478,7 +8602,7 @@ type VerifyLayersRequest struct {
 
 func (x *VerifyLayersRequest) Reset() {
 	*x = VerifyLayersRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[95]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8490,7 +8614,7 @@ func (x *VerifyLayersRequest) String() string {
 func (*VerifyLayersRequest) ProtoMessage() {}
 
 func (x *VerifyLayersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[95]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8503,7 +8627,7 @@ func (x *VerifyLayersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyLayersRequest.ProtoReflect.Descriptor instead.
 func (*VerifyLayersRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{95}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *VerifyLayersRequest) GetLayers() []string {
@@ -8522,7 +8646,7 @@ type VerifyLayersResponse struct {
 
 func (x *VerifyLayersResponse) Reset() {
 	*x = VerifyLayersResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[96]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8534,7 +8658,7 @@ func (x *VerifyLayersResponse) String() string {
 func (*VerifyLayersResponse) ProtoMessage() {}
 
 func (x *VerifyLayersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[96]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8547,7 +8671,7 @@ func (x *VerifyLayersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyLayersResponse.ProtoReflect.Descriptor instead.
 func (*VerifyLayersResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{96}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *VerifyLayersResponse) GetChecks() []*LayerCheck {
@@ -8567,7 +8691,7 @@ type ListImagesRequest struct {
 
 func (x *ListImagesRequest) Reset() {
 	*x = ListImagesRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[97]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8579,7 +8703,7 @@ func (x *ListImagesRequest) String() string {
 func (*ListImagesRequest) ProtoMessage() {}
 
 func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[97]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8592,7 +8716,7 @@ func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesRequest.ProtoReflect.Descriptor instead.
 func (*ListImagesRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{97}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *ListImagesRequest) GetSite() string {
@@ -8612,7 +8736,7 @@ type ListImagesResponse struct {
 
 func (x *ListImagesResponse) Reset() {
 	*x = ListImagesResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[98]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8624,7 +8748,7 @@ func (x *ListImagesResponse) String() string {
 func (*ListImagesResponse) ProtoMessage() {}
 
 func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[98]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8637,7 +8761,7 @@ func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesResponse.ProtoReflect.Descriptor instead.
 func (*ListImagesResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{98}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *ListImagesResponse) GetImages() []*Image {
@@ -8683,7 +8807,7 @@ type CreateDesktopRequest struct {
 
 func (x *CreateDesktopRequest) Reset() {
 	*x = CreateDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[99]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8695,7 +8819,7 @@ func (x *CreateDesktopRequest) String() string {
 func (*CreateDesktopRequest) ProtoMessage() {}
 
 func (x *CreateDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[99]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8708,7 +8832,7 @@ func (x *CreateDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateDesktopRequest.ProtoReflect.Descriptor instead.
 func (*CreateDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{99}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *CreateDesktopRequest) GetRequestId() string {
@@ -8806,7 +8930,7 @@ type HoldNameRequest struct {
 
 func (x *HoldNameRequest) Reset() {
 	*x = HoldNameRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[100]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8818,7 +8942,7 @@ func (x *HoldNameRequest) String() string {
 func (*HoldNameRequest) ProtoMessage() {}
 
 func (x *HoldNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[100]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8831,7 +8955,7 @@ func (x *HoldNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldNameRequest.ProtoReflect.Descriptor instead.
 func (*HoldNameRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{100}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *HoldNameRequest) GetKind() string {
@@ -8856,7 +8980,7 @@ type HoldNameResponse struct {
 
 func (x *HoldNameResponse) Reset() {
 	*x = HoldNameResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[101]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8868,7 +8992,7 @@ func (x *HoldNameResponse) String() string {
 func (*HoldNameResponse) ProtoMessage() {}
 
 func (x *HoldNameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[101]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8881,7 +9005,7 @@ func (x *HoldNameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldNameResponse.ProtoReflect.Descriptor instead.
 func (*HoldNameResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{101}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{102}
 }
 
 type CreateDesktopResponse struct {
@@ -8895,7 +9019,7 @@ type CreateDesktopResponse struct {
 
 func (x *CreateDesktopResponse) Reset() {
 	*x = CreateDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[102]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8907,7 +9031,7 @@ func (x *CreateDesktopResponse) String() string {
 func (*CreateDesktopResponse) ProtoMessage() {}
 
 func (x *CreateDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[102]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8920,7 +9044,7 @@ func (x *CreateDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateDesktopResponse.ProtoReflect.Descriptor instead.
 func (*CreateDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{102}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *CreateDesktopResponse) GetDesktop() *Desktop {
@@ -8964,7 +9088,7 @@ type ListDesktopsRequest struct {
 
 func (x *ListDesktopsRequest) Reset() {
 	*x = ListDesktopsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[103]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8976,7 +9100,7 @@ func (x *ListDesktopsRequest) String() string {
 func (*ListDesktopsRequest) ProtoMessage() {}
 
 func (x *ListDesktopsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[103]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8989,7 +9113,7 @@ func (x *ListDesktopsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDesktopsRequest.ProtoReflect.Descriptor instead.
 func (*ListDesktopsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{103}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *ListDesktopsRequest) GetSite() string {
@@ -9075,7 +9199,7 @@ type ListDesktopsResponse struct {
 
 func (x *ListDesktopsResponse) Reset() {
 	*x = ListDesktopsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[104]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9087,7 +9211,7 @@ func (x *ListDesktopsResponse) String() string {
 func (*ListDesktopsResponse) ProtoMessage() {}
 
 func (x *ListDesktopsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[104]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9100,7 +9224,7 @@ func (x *ListDesktopsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDesktopsResponse.ProtoReflect.Descriptor instead.
 func (*ListDesktopsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{104}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *ListDesktopsResponse) GetDesktops() []*Desktop {
@@ -9163,7 +9287,7 @@ type GetDesktopRequest struct {
 
 func (x *GetDesktopRequest) Reset() {
 	*x = GetDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[105]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9175,7 +9299,7 @@ func (x *GetDesktopRequest) String() string {
 func (*GetDesktopRequest) ProtoMessage() {}
 
 func (x *GetDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[105]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9188,7 +9312,7 @@ func (x *GetDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDesktopRequest.ProtoReflect.Descriptor instead.
 func (*GetDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{105}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *GetDesktopRequest) GetName() string {
@@ -9216,7 +9340,7 @@ type GetDesktopResponse struct {
 
 func (x *GetDesktopResponse) Reset() {
 	*x = GetDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[106]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9228,7 +9352,7 @@ func (x *GetDesktopResponse) String() string {
 func (*GetDesktopResponse) ProtoMessage() {}
 
 func (x *GetDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[106]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9241,7 +9365,7 @@ func (x *GetDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDesktopResponse.ProtoReflect.Descriptor instead.
 func (*GetDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{106}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *GetDesktopResponse) GetDesktop() *Desktop {
@@ -9268,7 +9392,7 @@ type StartDesktopRequest struct {
 
 func (x *StartDesktopRequest) Reset() {
 	*x = StartDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[107]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9280,7 +9404,7 @@ func (x *StartDesktopRequest) String() string {
 func (*StartDesktopRequest) ProtoMessage() {}
 
 func (x *StartDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[107]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9293,7 +9417,7 @@ func (x *StartDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDesktopRequest.ProtoReflect.Descriptor instead.
 func (*StartDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{107}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *StartDesktopRequest) GetName() string {
@@ -9319,7 +9443,7 @@ type StartDesktopResponse struct {
 
 func (x *StartDesktopResponse) Reset() {
 	*x = StartDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[108]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9331,7 +9455,7 @@ func (x *StartDesktopResponse) String() string {
 func (*StartDesktopResponse) ProtoMessage() {}
 
 func (x *StartDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[108]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9344,7 +9468,7 @@ func (x *StartDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDesktopResponse.ProtoReflect.Descriptor instead.
 func (*StartDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{108}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *StartDesktopResponse) GetDesktop() *Desktop {
@@ -9364,7 +9488,7 @@ type RestartDesktopRequest struct {
 
 func (x *RestartDesktopRequest) Reset() {
 	*x = RestartDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[109]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9376,7 +9500,7 @@ func (x *RestartDesktopRequest) String() string {
 func (*RestartDesktopRequest) ProtoMessage() {}
 
 func (x *RestartDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[109]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9389,7 +9513,7 @@ func (x *RestartDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartDesktopRequest.ProtoReflect.Descriptor instead.
 func (*RestartDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{109}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *RestartDesktopRequest) GetName() string {
@@ -9415,7 +9539,7 @@ type RestartDesktopResponse struct {
 
 func (x *RestartDesktopResponse) Reset() {
 	*x = RestartDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[110]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9427,7 +9551,7 @@ func (x *RestartDesktopResponse) String() string {
 func (*RestartDesktopResponse) ProtoMessage() {}
 
 func (x *RestartDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[110]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9440,7 +9564,7 @@ func (x *RestartDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartDesktopResponse.ProtoReflect.Descriptor instead.
 func (*RestartDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{110}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *RestartDesktopResponse) GetDesktop() *Desktop {
@@ -9464,7 +9588,7 @@ type StopDesktopRequest struct {
 
 func (x *StopDesktopRequest) Reset() {
 	*x = StopDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[111]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9476,7 +9600,7 @@ func (x *StopDesktopRequest) String() string {
 func (*StopDesktopRequest) ProtoMessage() {}
 
 func (x *StopDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[111]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9489,7 +9613,7 @@ func (x *StopDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopDesktopRequest.ProtoReflect.Descriptor instead.
 func (*StopDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{111}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *StopDesktopRequest) GetName() string {
@@ -9529,7 +9653,7 @@ type StopDesktopResponse struct {
 
 func (x *StopDesktopResponse) Reset() {
 	*x = StopDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[112]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9541,7 +9665,7 @@ func (x *StopDesktopResponse) String() string {
 func (*StopDesktopResponse) ProtoMessage() {}
 
 func (x *StopDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[112]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9554,7 +9678,7 @@ func (x *StopDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopDesktopResponse.ProtoReflect.Descriptor instead.
 func (*StopDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{112}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{113}
 }
 
 func (x *StopDesktopResponse) GetDesktop() *Desktop {
@@ -9584,7 +9708,7 @@ type SetHardwareRequest struct {
 
 func (x *SetHardwareRequest) Reset() {
 	*x = SetHardwareRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[113]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9596,7 +9720,7 @@ func (x *SetHardwareRequest) String() string {
 func (*SetHardwareRequest) ProtoMessage() {}
 
 func (x *SetHardwareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[113]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9609,7 +9733,7 @@ func (x *SetHardwareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHardwareRequest.ProtoReflect.Descriptor instead.
 func (*SetHardwareRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{113}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{114}
 }
 
 func (x *SetHardwareRequest) GetName() string {
@@ -9672,7 +9796,7 @@ type SetHardwareResponse struct {
 
 func (x *SetHardwareResponse) Reset() {
 	*x = SetHardwareResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[114]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9684,7 +9808,7 @@ func (x *SetHardwareResponse) String() string {
 func (*SetHardwareResponse) ProtoMessage() {}
 
 func (x *SetHardwareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[114]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9697,7 +9821,7 @@ func (x *SetHardwareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHardwareResponse.ProtoReflect.Descriptor instead.
 func (*SetHardwareResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{114}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{115}
 }
 
 func (x *SetHardwareResponse) GetDesktop() *Desktop {
@@ -9729,7 +9853,7 @@ type DeleteDesktopRequest struct {
 
 func (x *DeleteDesktopRequest) Reset() {
 	*x = DeleteDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[115]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[116]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9741,7 +9865,7 @@ func (x *DeleteDesktopRequest) String() string {
 func (*DeleteDesktopRequest) ProtoMessage() {}
 
 func (x *DeleteDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[115]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[116]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9754,7 +9878,7 @@ func (x *DeleteDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDesktopRequest.ProtoReflect.Descriptor instead.
 func (*DeleteDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{115}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{116}
 }
 
 func (x *DeleteDesktopRequest) GetName() string {
@@ -9799,7 +9923,7 @@ type DeleteDesktopResponse struct {
 
 func (x *DeleteDesktopResponse) Reset() {
 	*x = DeleteDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[116]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[117]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9811,7 +9935,7 @@ func (x *DeleteDesktopResponse) String() string {
 func (*DeleteDesktopResponse) ProtoMessage() {}
 
 func (x *DeleteDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[116]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[117]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9824,7 +9948,7 @@ func (x *DeleteDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDesktopResponse.ProtoReflect.Descriptor instead.
 func (*DeleteDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{116}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{117}
 }
 
 func (x *DeleteDesktopResponse) GetDeletion() *Deletion {
@@ -9858,7 +9982,7 @@ type RestoreDesktopRequest struct {
 
 func (x *RestoreDesktopRequest) Reset() {
 	*x = RestoreDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[117]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[118]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9870,7 +9994,7 @@ func (x *RestoreDesktopRequest) String() string {
 func (*RestoreDesktopRequest) ProtoMessage() {}
 
 func (x *RestoreDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[117]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[118]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9883,7 +10007,7 @@ func (x *RestoreDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreDesktopRequest.ProtoReflect.Descriptor instead.
 func (*RestoreDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{117}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{118}
 }
 
 func (x *RestoreDesktopRequest) GetName() string {
@@ -9911,7 +10035,7 @@ type RestoreDesktopResponse struct {
 
 func (x *RestoreDesktopResponse) Reset() {
 	*x = RestoreDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[118]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9923,7 +10047,7 @@ func (x *RestoreDesktopResponse) String() string {
 func (*RestoreDesktopResponse) ProtoMessage() {}
 
 func (x *RestoreDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[118]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9936,7 +10060,7 @@ func (x *RestoreDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreDesktopResponse.ProtoReflect.Descriptor instead.
 func (*RestoreDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{118}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{119}
 }
 
 func (x *RestoreDesktopResponse) GetDesktop() *Desktop {
@@ -9965,7 +10089,7 @@ type ConfirmRestoreRequest struct {
 
 func (x *ConfirmRestoreRequest) Reset() {
 	*x = ConfirmRestoreRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9977,7 +10101,7 @@ func (x *ConfirmRestoreRequest) String() string {
 func (*ConfirmRestoreRequest) ProtoMessage() {}
 
 func (x *ConfirmRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9990,7 +10114,7 @@ func (x *ConfirmRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRestoreRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{119}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{120}
 }
 
 func (x *ConfirmRestoreRequest) GetSite() string {
@@ -10017,7 +10141,7 @@ type ConfirmRestoreResponse struct {
 
 func (x *ConfirmRestoreResponse) Reset() {
 	*x = ConfirmRestoreResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10029,7 +10153,7 @@ func (x *ConfirmRestoreResponse) String() string {
 func (*ConfirmRestoreResponse) ProtoMessage() {}
 
 func (x *ConfirmRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10042,7 +10166,7 @@ func (x *ConfirmRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRestoreResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{120}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{121}
 }
 
 func (x *ConfirmRestoreResponse) GetTokens() int64 {
@@ -10063,7 +10187,7 @@ type ChooseCopyRequest struct {
 
 func (x *ChooseCopyRequest) Reset() {
 	*x = ChooseCopyRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10075,7 +10199,7 @@ func (x *ChooseCopyRequest) String() string {
 func (*ChooseCopyRequest) ProtoMessage() {}
 
 func (x *ChooseCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10088,7 +10212,7 @@ func (x *ChooseCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChooseCopyRequest.ProtoReflect.Descriptor instead.
 func (*ChooseCopyRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{121}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{122}
 }
 
 func (x *ChooseCopyRequest) GetName() string {
@@ -10119,7 +10243,7 @@ type ChooseCopyResponse struct {
 
 func (x *ChooseCopyResponse) Reset() {
 	*x = ChooseCopyResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10131,7 +10255,7 @@ func (x *ChooseCopyResponse) String() string {
 func (*ChooseCopyResponse) ProtoMessage() {}
 
 func (x *ChooseCopyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10144,7 +10268,7 @@ func (x *ChooseCopyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChooseCopyResponse.ProtoReflect.Descriptor instead.
 func (*ChooseCopyResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{122}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{123}
 }
 
 func (x *ChooseCopyResponse) GetWaiting() string {
@@ -10180,7 +10304,7 @@ type EraseDesktopRequest struct {
 
 func (x *EraseDesktopRequest) Reset() {
 	*x = EraseDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10192,7 +10316,7 @@ func (x *EraseDesktopRequest) String() string {
 func (*EraseDesktopRequest) ProtoMessage() {}
 
 func (x *EraseDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10205,7 +10329,7 @@ func (x *EraseDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseDesktopRequest.ProtoReflect.Descriptor instead.
 func (*EraseDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{123}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{124}
 }
 
 func (x *EraseDesktopRequest) GetName() string {
@@ -10241,7 +10365,7 @@ type EraseDesktopResponse struct {
 
 func (x *EraseDesktopResponse) Reset() {
 	*x = EraseDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10253,7 +10377,7 @@ func (x *EraseDesktopResponse) String() string {
 func (*EraseDesktopResponse) ProtoMessage() {}
 
 func (x *EraseDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10266,7 +10390,7 @@ func (x *EraseDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseDesktopResponse.ProtoReflect.Descriptor instead.
 func (*EraseDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{124}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{125}
 }
 
 func (x *EraseDesktopResponse) GetWaiting() *Erasure {
@@ -10293,7 +10417,7 @@ type ListDeletedRequest struct {
 
 func (x *ListDeletedRequest) Reset() {
 	*x = ListDeletedRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10305,7 +10429,7 @@ func (x *ListDeletedRequest) String() string {
 func (*ListDeletedRequest) ProtoMessage() {}
 
 func (x *ListDeletedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10318,7 +10442,7 @@ func (x *ListDeletedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeletedRequest.ProtoReflect.Descriptor instead.
 func (*ListDeletedRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{125}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{126}
 }
 
 func (x *ListDeletedRequest) GetSite() string {
@@ -10341,7 +10465,7 @@ type ListDeletedResponse struct {
 
 func (x *ListDeletedResponse) Reset() {
 	*x = ListDeletedResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10353,7 +10477,7 @@ func (x *ListDeletedResponse) String() string {
 func (*ListDeletedResponse) ProtoMessage() {}
 
 func (x *ListDeletedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10366,7 +10490,7 @@ func (x *ListDeletedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeletedResponse.ProtoReflect.Descriptor instead.
 func (*ListDeletedResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{126}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{127}
 }
 
 func (x *ListDeletedResponse) GetDesktops() []*Desktop {
@@ -10412,7 +10536,7 @@ type AsideCopy struct {
 
 func (x *AsideCopy) Reset() {
 	*x = AsideCopy{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10424,7 +10548,7 @@ func (x *AsideCopy) String() string {
 func (*AsideCopy) ProtoMessage() {}
 
 func (x *AsideCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10437,7 +10561,7 @@ func (x *AsideCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AsideCopy.ProtoReflect.Descriptor instead.
 func (*AsideCopy) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{127}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{128}
 }
 
 func (x *AsideCopy) GetDesktop() string {
@@ -10485,7 +10609,7 @@ type SetCommuteRequest struct {
 
 func (x *SetCommuteRequest) Reset() {
 	*x = SetCommuteRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10497,7 +10621,7 @@ func (x *SetCommuteRequest) String() string {
 func (*SetCommuteRequest) ProtoMessage() {}
 
 func (x *SetCommuteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10510,7 +10634,7 @@ func (x *SetCommuteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCommuteRequest.ProtoReflect.Descriptor instead.
 func (*SetCommuteRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{128}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{129}
 }
 
 func (x *SetCommuteRequest) GetName() string {
@@ -10572,7 +10696,7 @@ type Weekdays struct {
 
 func (x *Weekdays) Reset() {
 	*x = Weekdays{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10584,7 +10708,7 @@ func (x *Weekdays) String() string {
 func (*Weekdays) ProtoMessage() {}
 
 func (x *Weekdays) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10597,7 +10721,7 @@ func (x *Weekdays) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Weekdays.ProtoReflect.Descriptor instead.
 func (*Weekdays) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{129}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{130}
 }
 
 func (x *Weekdays) GetDays() []uint32 {
@@ -10623,7 +10747,7 @@ type Outlook struct {
 
 func (x *Outlook) Reset() {
 	*x = Outlook{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10635,7 +10759,7 @@ func (x *Outlook) String() string {
 func (*Outlook) ProtoMessage() {}
 
 func (x *Outlook) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10648,7 +10772,7 @@ func (x *Outlook) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outlook.ProtoReflect.Descriptor instead.
 func (*Outlook) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{130}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{131}
 }
 
 func (x *Outlook) GetTrips() []*ExpectedTrip {
@@ -10691,7 +10815,7 @@ type ExpectedTrip struct {
 
 func (x *ExpectedTrip) Reset() {
 	*x = ExpectedTrip{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10703,7 +10827,7 @@ func (x *ExpectedTrip) String() string {
 func (*ExpectedTrip) ProtoMessage() {}
 
 func (x *ExpectedTrip) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10716,7 +10840,7 @@ func (x *ExpectedTrip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpectedTrip.ProtoReflect.Descriptor instead.
 func (*ExpectedTrip) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{131}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{132}
 }
 
 func (x *ExpectedTrip) GetTo() string {
@@ -10758,7 +10882,7 @@ type Booking struct {
 
 func (x *Booking) Reset() {
 	*x = Booking{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10770,7 +10894,7 @@ func (x *Booking) String() string {
 func (*Booking) ProtoMessage() {}
 
 func (x *Booking) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10783,7 +10907,7 @@ func (x *Booking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Booking.ProtoReflect.Descriptor instead.
 func (*Booking) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{132}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{133}
 }
 
 func (x *Booking) GetDate() string {
@@ -10842,7 +10966,7 @@ type BookRequest struct {
 
 func (x *BookRequest) Reset() {
 	*x = BookRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10854,7 +10978,7 @@ func (x *BookRequest) String() string {
 func (*BookRequest) ProtoMessage() {}
 
 func (x *BookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10867,7 +10991,7 @@ func (x *BookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookRequest.ProtoReflect.Descriptor instead.
 func (*BookRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{133}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{134}
 }
 
 func (x *BookRequest) GetName() string {
@@ -10908,7 +11032,7 @@ type BookResponse struct {
 
 func (x *BookResponse) Reset() {
 	*x = BookResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10920,7 +11044,7 @@ func (x *BookResponse) String() string {
 func (*BookResponse) ProtoMessage() {}
 
 func (x *BookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10933,7 +11057,7 @@ func (x *BookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookResponse.ProtoReflect.Descriptor instead.
 func (*BookResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{134}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{135}
 }
 
 func (x *BookResponse) GetBookings() []*Booking {
@@ -10953,7 +11077,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10965,7 +11089,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10978,7 +11102,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{135}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{136}
 }
 
 func (x *Span) GetFrom() *timestamppb.Timestamp {
@@ -11007,7 +11131,7 @@ type ExpectRebootRequest struct {
 
 func (x *ExpectRebootRequest) Reset() {
 	*x = ExpectRebootRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11019,7 +11143,7 @@ func (x *ExpectRebootRequest) String() string {
 func (*ExpectRebootRequest) ProtoMessage() {}
 
 func (x *ExpectRebootRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11032,7 +11156,7 @@ func (x *ExpectRebootRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpectRebootRequest.ProtoReflect.Descriptor instead.
 func (*ExpectRebootRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{136}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{137}
 }
 
 func (x *ExpectRebootRequest) GetName() string {
@@ -11064,7 +11188,7 @@ type ExpectRebootResponse struct {
 
 func (x *ExpectRebootResponse) Reset() {
 	*x = ExpectRebootResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11076,7 +11200,7 @@ func (x *ExpectRebootResponse) String() string {
 func (*ExpectRebootResponse) ProtoMessage() {}
 
 func (x *ExpectRebootResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11089,7 +11213,7 @@ func (x *ExpectRebootResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpectRebootResponse.ProtoReflect.Descriptor instead.
 func (*ExpectRebootResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{137}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{138}
 }
 
 type SetCommuteResponse struct {
@@ -11102,7 +11226,7 @@ type SetCommuteResponse struct {
 
 func (x *SetCommuteResponse) Reset() {
 	*x = SetCommuteResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11114,7 +11238,7 @@ func (x *SetCommuteResponse) String() string {
 func (*SetCommuteResponse) ProtoMessage() {}
 
 func (x *SetCommuteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11127,7 +11251,7 @@ func (x *SetCommuteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCommuteResponse.ProtoReflect.Descriptor instead.
 func (*SetCommuteResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{138}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{139}
 }
 
 func (x *SetCommuteResponse) GetUsualDays() *Weekdays {
@@ -11150,7 +11274,7 @@ type Readiness struct {
 
 func (x *Readiness) Reset() {
 	*x = Readiness{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11162,7 +11286,7 @@ func (x *Readiness) String() string {
 func (*Readiness) ProtoMessage() {}
 
 func (x *Readiness) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11175,7 +11299,7 @@ func (x *Readiness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness.ProtoReflect.Descriptor instead.
 func (*Readiness) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{139}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{140}
 }
 
 func (x *Readiness) GetTrips() []*Readiness_Trip {
@@ -11208,7 +11332,7 @@ type SiteSilent struct {
 
 func (x *SiteSilent) Reset() {
 	*x = SiteSilent{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11220,7 +11344,7 @@ func (x *SiteSilent) String() string {
 func (*SiteSilent) ProtoMessage() {}
 
 func (x *SiteSilent) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11233,7 +11357,7 @@ func (x *SiteSilent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteSilent.ProtoReflect.Descriptor instead.
 func (*SiteSilent) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{140}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{141}
 }
 
 // A detail of an UNAVAILABLE error: the desktop's site answers, and lets no user in for now. The message says why.
@@ -11245,7 +11369,7 @@ type KeptOut struct {
 
 func (x *KeptOut) Reset() {
 	*x = KeptOut{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11257,7 +11381,7 @@ func (x *KeptOut) String() string {
 func (*KeptOut) ProtoMessage() {}
 
 func (x *KeptOut) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11270,7 +11394,7 @@ func (x *KeptOut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptOut.ProtoReflect.Descriptor instead.
 func (*KeptOut) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{141}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{142}
 }
 
 // A detail of the error with which a late order is refused.
@@ -11284,7 +11408,7 @@ type Overtaken struct {
 
 func (x *Overtaken) Reset() {
 	*x = Overtaken{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11296,7 +11420,7 @@ func (x *Overtaken) String() string {
 func (*Overtaken) ProtoMessage() {}
 
 func (x *Overtaken) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11309,7 +11433,7 @@ func (x *Overtaken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overtaken.ProtoReflect.Descriptor instead.
 func (*Overtaken) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{142}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{143}
 }
 
 func (x *Overtaken) GetRisks() []string {
@@ -11329,7 +11453,7 @@ type Challenge struct {
 
 func (x *Challenge) Reset() {
 	*x = Challenge{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11341,7 +11465,7 @@ func (x *Challenge) String() string {
 func (*Challenge) ProtoMessage() {}
 
 func (x *Challenge) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11354,7 +11478,7 @@ func (x *Challenge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Challenge.ProtoReflect.Descriptor instead.
 func (*Challenge) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{143}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{144}
 }
 
 func (x *Challenge) GetNonce() uint64 {
@@ -11381,7 +11505,7 @@ type GetRevisionRequest struct {
 
 func (x *GetRevisionRequest) Reset() {
 	*x = GetRevisionRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11393,7 +11517,7 @@ func (x *GetRevisionRequest) String() string {
 func (*GetRevisionRequest) ProtoMessage() {}
 
 func (x *GetRevisionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11406,7 +11530,7 @@ func (x *GetRevisionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRevisionRequest.ProtoReflect.Descriptor instead.
 func (*GetRevisionRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{144}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{145}
 }
 
 func (x *GetRevisionRequest) GetSubject() isGetRevisionRequest_Subject {
@@ -11525,7 +11649,7 @@ type GetRevisionResponse struct {
 
 func (x *GetRevisionResponse) Reset() {
 	*x = GetRevisionResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11537,7 +11661,7 @@ func (x *GetRevisionResponse) String() string {
 func (*GetRevisionResponse) ProtoMessage() {}
 
 func (x *GetRevisionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11550,7 +11674,7 @@ func (x *GetRevisionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRevisionResponse.ProtoReflect.Descriptor instead.
 func (*GetRevisionResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{145}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{146}
 }
 
 func (x *GetRevisionResponse) GetRevision() string {
@@ -11582,7 +11706,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11594,7 +11718,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11607,7 +11731,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{146}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{147}
 }
 
 func (x *Snapshot) GetId() string {
@@ -11689,7 +11813,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11701,7 +11825,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11714,7 +11838,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{147}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{148}
 }
 
 func (x *ListSnapshotsRequest) GetName() string {
@@ -11742,7 +11866,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11754,7 +11878,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11767,7 +11891,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{148}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{149}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -11825,7 +11949,7 @@ type TakeSnapshotRequest struct {
 
 func (x *TakeSnapshotRequest) Reset() {
 	*x = TakeSnapshotRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11837,7 +11961,7 @@ func (x *TakeSnapshotRequest) String() string {
 func (*TakeSnapshotRequest) ProtoMessage() {}
 
 func (x *TakeSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11850,7 +11974,7 @@ func (x *TakeSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*TakeSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{149}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{150}
 }
 
 func (x *TakeSnapshotRequest) GetRequestId() string {
@@ -11890,7 +12014,7 @@ type TakeSnapshotResponse struct {
 
 func (x *TakeSnapshotResponse) Reset() {
 	*x = TakeSnapshotResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11902,7 +12026,7 @@ func (x *TakeSnapshotResponse) String() string {
 func (*TakeSnapshotResponse) ProtoMessage() {}
 
 func (x *TakeSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11915,7 +12039,7 @@ func (x *TakeSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*TakeSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{150}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{151}
 }
 
 func (x *TakeSnapshotResponse) GetSnapshot() *Snapshot {
@@ -11936,7 +12060,7 @@ type DeleteSnapshotRequest struct {
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11948,7 +12072,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11961,7 +12085,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{151}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{152}
 }
 
 func (x *DeleteSnapshotRequest) GetName() string {
@@ -11995,7 +12119,7 @@ type DeleteSnapshotResponse struct {
 
 func (x *DeleteSnapshotResponse) Reset() {
 	*x = DeleteSnapshotResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12007,7 +12131,7 @@ func (x *DeleteSnapshotResponse) String() string {
 func (*DeleteSnapshotResponse) ProtoMessage() {}
 
 func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12020,7 +12144,7 @@ func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{152}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{153}
 }
 
 func (x *DeleteSnapshotResponse) GetUnreachableSites() []string {
@@ -12041,7 +12165,7 @@ type RollBackDesktopRequest struct {
 
 func (x *RollBackDesktopRequest) Reset() {
 	*x = RollBackDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12053,7 +12177,7 @@ func (x *RollBackDesktopRequest) String() string {
 func (*RollBackDesktopRequest) ProtoMessage() {}
 
 func (x *RollBackDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12066,7 +12190,7 @@ func (x *RollBackDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollBackDesktopRequest.ProtoReflect.Descriptor instead.
 func (*RollBackDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{153}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{154}
 }
 
 func (x *RollBackDesktopRequest) GetName() string {
@@ -12102,7 +12226,7 @@ type RollBackDesktopResponse struct {
 
 func (x *RollBackDesktopResponse) Reset() {
 	*x = RollBackDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12114,7 +12238,7 @@ func (x *RollBackDesktopResponse) String() string {
 func (*RollBackDesktopResponse) ProtoMessage() {}
 
 func (x *RollBackDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12127,7 +12251,7 @@ func (x *RollBackDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollBackDesktopResponse.ProtoReflect.Descriptor instead.
 func (*RollBackDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{154}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{155}
 }
 
 func (x *RollBackDesktopResponse) GetDesktop() *Desktop {
@@ -12167,7 +12291,7 @@ type CloneSnapshotRequest struct {
 
 func (x *CloneSnapshotRequest) Reset() {
 	*x = CloneSnapshotRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12179,7 +12303,7 @@ func (x *CloneSnapshotRequest) String() string {
 func (*CloneSnapshotRequest) ProtoMessage() {}
 
 func (x *CloneSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12192,7 +12316,7 @@ func (x *CloneSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloneSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CloneSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{155}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{156}
 }
 
 func (x *CloneSnapshotRequest) GetRequestId() string {
@@ -12246,7 +12370,7 @@ type CloneSnapshotResponse struct {
 
 func (x *CloneSnapshotResponse) Reset() {
 	*x = CloneSnapshotResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12258,7 +12382,7 @@ func (x *CloneSnapshotResponse) String() string {
 func (*CloneSnapshotResponse) ProtoMessage() {}
 
 func (x *CloneSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12271,7 +12395,7 @@ func (x *CloneSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloneSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*CloneSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{156}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{157}
 }
 
 func (x *CloneSnapshotResponse) GetDesktop() *Desktop {
@@ -12293,7 +12417,7 @@ type ExportDiskRequest struct {
 
 func (x *ExportDiskRequest) Reset() {
 	*x = ExportDiskRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12305,7 +12429,7 @@ func (x *ExportDiskRequest) String() string {
 func (*ExportDiskRequest) ProtoMessage() {}
 
 func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12318,7 +12442,7 @@ func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskRequest.ProtoReflect.Descriptor instead.
 func (*ExportDiskRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{157}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{158}
 }
 
 func (x *ExportDiskRequest) GetName() string {
@@ -12350,7 +12474,7 @@ type ExportDiskResponse struct {
 
 func (x *ExportDiskResponse) Reset() {
 	*x = ExportDiskResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12362,7 +12486,7 @@ func (x *ExportDiskResponse) String() string {
 func (*ExportDiskResponse) ProtoMessage() {}
 
 func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12375,7 +12499,7 @@ func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskResponse.ProtoReflect.Descriptor instead.
 func (*ExportDiskResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{158}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{159}
 }
 
 func (x *ExportDiskResponse) GetSizeBytes() uint64 {
@@ -12428,7 +12552,7 @@ type OpenDiskRequest struct {
 
 func (x *OpenDiskRequest) Reset() {
 	*x = OpenDiskRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12440,7 +12564,7 @@ func (x *OpenDiskRequest) String() string {
 func (*OpenDiskRequest) ProtoMessage() {}
 
 func (x *OpenDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12453,7 +12577,7 @@ func (x *OpenDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenDiskRequest.ProtoReflect.Descriptor instead.
 func (*OpenDiskRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{159}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{160}
 }
 
 func (x *OpenDiskRequest) GetName() string {
@@ -12495,7 +12619,7 @@ type OpenDiskResponse struct {
 
 func (x *OpenDiskResponse) Reset() {
 	*x = OpenDiskResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12507,7 +12631,7 @@ func (x *OpenDiskResponse) String() string {
 func (*OpenDiskResponse) ProtoMessage() {}
 
 func (x *OpenDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12520,7 +12644,7 @@ func (x *OpenDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenDiskResponse.ProtoReflect.Descriptor instead.
 func (*OpenDiskResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{160}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{161}
 }
 
 func (x *OpenDiskResponse) GetData() []byte {
@@ -12555,7 +12679,7 @@ type RequestMoveRequest struct {
 
 func (x *RequestMoveRequest) Reset() {
 	*x = RequestMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12567,7 +12691,7 @@ func (x *RequestMoveRequest) String() string {
 func (*RequestMoveRequest) ProtoMessage() {}
 
 func (x *RequestMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12580,7 +12704,7 @@ func (x *RequestMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestMoveRequest.ProtoReflect.Descriptor instead.
 func (*RequestMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{161}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{162}
 }
 
 func (x *RequestMoveRequest) GetId() string {
@@ -12634,7 +12758,7 @@ type RequestMoveResponse struct {
 
 func (x *RequestMoveResponse) Reset() {
 	*x = RequestMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12646,7 +12770,7 @@ func (x *RequestMoveResponse) String() string {
 func (*RequestMoveResponse) ProtoMessage() {}
 
 func (x *RequestMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12659,7 +12783,7 @@ func (x *RequestMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestMoveResponse.ProtoReflect.Descriptor instead.
 func (*RequestMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{162}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{163}
 }
 
 func (x *RequestMoveResponse) GetMove() *Move {
@@ -12680,7 +12804,7 @@ type WatchMoveRequest struct {
 
 func (x *WatchMoveRequest) Reset() {
 	*x = WatchMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12692,7 +12816,7 @@ func (x *WatchMoveRequest) String() string {
 func (*WatchMoveRequest) ProtoMessage() {}
 
 func (x *WatchMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12705,7 +12829,7 @@ func (x *WatchMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMoveRequest.ProtoReflect.Descriptor instead.
 func (*WatchMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{163}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{164}
 }
 
 func (x *WatchMoveRequest) GetName() string {
@@ -12731,7 +12855,7 @@ type WatchMoveResponse struct {
 
 func (x *WatchMoveResponse) Reset() {
 	*x = WatchMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12743,7 +12867,7 @@ func (x *WatchMoveResponse) String() string {
 func (*WatchMoveResponse) ProtoMessage() {}
 
 func (x *WatchMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12756,7 +12880,7 @@ func (x *WatchMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMoveResponse.ProtoReflect.Descriptor instead.
 func (*WatchMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{164}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{165}
 }
 
 func (x *WatchMoveResponse) GetMove() *Move {
@@ -12779,7 +12903,7 @@ type GetFullHashRequest struct {
 
 func (x *GetFullHashRequest) Reset() {
 	*x = GetFullHashRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12791,7 +12915,7 @@ func (x *GetFullHashRequest) String() string {
 func (*GetFullHashRequest) ProtoMessage() {}
 
 func (x *GetFullHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12804,7 +12928,7 @@ func (x *GetFullHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFullHashRequest.ProtoReflect.Descriptor instead.
 func (*GetFullHashRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{165}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{166}
 }
 
 func (x *GetFullHashRequest) GetName() string {
@@ -12840,7 +12964,7 @@ type GetFullHashResponse struct {
 
 func (x *GetFullHashResponse) Reset() {
 	*x = GetFullHashResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12852,7 +12976,7 @@ func (x *GetFullHashResponse) String() string {
 func (*GetFullHashResponse) ProtoMessage() {}
 
 func (x *GetFullHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12865,7 +12989,7 @@ func (x *GetFullHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFullHashResponse.ProtoReflect.Descriptor instead.
 func (*GetFullHashResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{166}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{167}
 }
 
 func (x *GetFullHashResponse) GetPending() bool {
@@ -12894,7 +13018,7 @@ type CancelMoveRequest struct {
 
 func (x *CancelMoveRequest) Reset() {
 	*x = CancelMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12906,7 +13030,7 @@ func (x *CancelMoveRequest) String() string {
 func (*CancelMoveRequest) ProtoMessage() {}
 
 func (x *CancelMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12919,7 +13043,7 @@ func (x *CancelMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMoveRequest.ProtoReflect.Descriptor instead.
 func (*CancelMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{167}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{168}
 }
 
 func (x *CancelMoveRequest) GetName() string {
@@ -12952,7 +13076,7 @@ type CancelMoveResponse struct {
 
 func (x *CancelMoveResponse) Reset() {
 	*x = CancelMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12964,7 +13088,7 @@ func (x *CancelMoveResponse) String() string {
 func (*CancelMoveResponse) ProtoMessage() {}
 
 func (x *CancelMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12977,7 +13101,7 @@ func (x *CancelMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMoveResponse.ProtoReflect.Descriptor instead.
 func (*CancelMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{168}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{169}
 }
 
 func (x *CancelMoveResponse) GetMove() *Move {
@@ -13001,7 +13125,7 @@ type PrepareMoveRequest struct {
 
 func (x *PrepareMoveRequest) Reset() {
 	*x = PrepareMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13013,7 +13137,7 @@ func (x *PrepareMoveRequest) String() string {
 func (*PrepareMoveRequest) ProtoMessage() {}
 
 func (x *PrepareMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13026,7 +13150,7 @@ func (x *PrepareMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareMoveRequest.ProtoReflect.Descriptor instead.
 func (*PrepareMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{169}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{170}
 }
 
 func (x *PrepareMoveRequest) GetName() string {
@@ -13065,7 +13189,7 @@ type PrepareMoveResponse struct {
 
 func (x *PrepareMoveResponse) Reset() {
 	*x = PrepareMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13077,7 +13201,7 @@ func (x *PrepareMoveResponse) String() string {
 func (*PrepareMoveResponse) ProtoMessage() {}
 
 func (x *PrepareMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13090,7 +13214,7 @@ func (x *PrepareMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareMoveResponse.ProtoReflect.Descriptor instead.
 func (*PrepareMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{170}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{171}
 }
 
 // A field that is not set stays as it is.
@@ -13114,7 +13238,7 @@ type SetUplinkRequest struct {
 
 func (x *SetUplinkRequest) Reset() {
 	*x = SetUplinkRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13126,7 +13250,7 @@ func (x *SetUplinkRequest) String() string {
 func (*SetUplinkRequest) ProtoMessage() {}
 
 func (x *SetUplinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13139,7 +13263,7 @@ func (x *SetUplinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUplinkRequest.ProtoReflect.Descriptor instead.
 func (*SetUplinkRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{171}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{172}
 }
 
 func (x *SetUplinkRequest) GetSite() string {
@@ -13206,7 +13330,7 @@ type SetUplinkResponse struct {
 
 func (x *SetUplinkResponse) Reset() {
 	*x = SetUplinkResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13218,7 +13342,7 @@ func (x *SetUplinkResponse) String() string {
 func (*SetUplinkResponse) ProtoMessage() {}
 
 func (x *SetUplinkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13231,7 +13355,7 @@ func (x *SetUplinkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUplinkResponse.ProtoReflect.Descriptor instead.
 func (*SetUplinkResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{172}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{173}
 }
 
 func (x *SetUplinkResponse) GetMoveAhead() bool {
@@ -13280,7 +13404,7 @@ type ForecastMoveRequest struct {
 
 func (x *ForecastMoveRequest) Reset() {
 	*x = ForecastMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13292,7 +13416,7 @@ func (x *ForecastMoveRequest) String() string {
 func (*ForecastMoveRequest) ProtoMessage() {}
 
 func (x *ForecastMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13305,7 +13429,7 @@ func (x *ForecastMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForecastMoveRequest.ProtoReflect.Descriptor instead.
 func (*ForecastMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{173}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{174}
 }
 
 func (x *ForecastMoveRequest) GetName() string {
@@ -13355,7 +13479,7 @@ type ForecastMoveResponse struct {
 
 func (x *ForecastMoveResponse) Reset() {
 	*x = ForecastMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[175]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13367,7 +13491,7 @@ func (x *ForecastMoveResponse) String() string {
 func (*ForecastMoveResponse) ProtoMessage() {}
 
 func (x *ForecastMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[175]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13380,7 +13504,7 @@ func (x *ForecastMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForecastMoveResponse.ProtoReflect.Descriptor instead.
 func (*ForecastMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{174}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{175}
 }
 
 func (x *ForecastMoveResponse) GetRefusal() string {
@@ -13518,7 +13642,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[175]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[176]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13530,7 +13654,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[175]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[176]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13543,7 +13667,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{175}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{176}
 }
 
 func (x *Drain) GetTarget() string {
@@ -13687,7 +13811,7 @@ type StartDrainRequest struct {
 
 func (x *StartDrainRequest) Reset() {
 	*x = StartDrainRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[176]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[177]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13699,7 +13823,7 @@ func (x *StartDrainRequest) String() string {
 func (*StartDrainRequest) ProtoMessage() {}
 
 func (x *StartDrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[176]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[177]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13712,7 +13836,7 @@ func (x *StartDrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDrainRequest.ProtoReflect.Descriptor instead.
 func (*StartDrainRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{176}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{177}
 }
 
 func (x *StartDrainRequest) GetTarget() string {
@@ -13752,7 +13876,7 @@ type StartDrainResponse struct {
 
 func (x *StartDrainResponse) Reset() {
 	*x = StartDrainResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[177]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[178]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13764,7 +13888,7 @@ func (x *StartDrainResponse) String() string {
 func (*StartDrainResponse) ProtoMessage() {}
 
 func (x *StartDrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[177]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[178]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13777,7 +13901,7 @@ func (x *StartDrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDrainResponse.ProtoReflect.Descriptor instead.
 func (*StartDrainResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{177}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{178}
 }
 
 func (x *StartDrainResponse) GetDrain() *Drain {
@@ -13798,7 +13922,7 @@ type EndDrainRequest struct {
 
 func (x *EndDrainRequest) Reset() {
 	*x = EndDrainRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[178]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[179]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13810,7 +13934,7 @@ func (x *EndDrainRequest) String() string {
 func (*EndDrainRequest) ProtoMessage() {}
 
 func (x *EndDrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[178]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[179]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13823,7 +13947,7 @@ func (x *EndDrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndDrainRequest.ProtoReflect.Descriptor instead.
 func (*EndDrainRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{178}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{179}
 }
 
 func (x *EndDrainRequest) GetTarget() string {
@@ -13848,7 +13972,7 @@ type EndDrainResponse struct {
 
 func (x *EndDrainResponse) Reset() {
 	*x = EndDrainResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[179]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[180]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13860,7 +13984,7 @@ func (x *EndDrainResponse) String() string {
 func (*EndDrainResponse) ProtoMessage() {}
 
 func (x *EndDrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[179]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[180]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13873,7 +13997,7 @@ func (x *EndDrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndDrainResponse.ProtoReflect.Descriptor instead.
 func (*EndDrainResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{179}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{180}
 }
 
 type ListDrainsRequest struct {
@@ -13888,7 +14012,7 @@ type ListDrainsRequest struct {
 
 func (x *ListDrainsRequest) Reset() {
 	*x = ListDrainsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[180]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[181]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13900,7 +14024,7 @@ func (x *ListDrainsRequest) String() string {
 func (*ListDrainsRequest) ProtoMessage() {}
 
 func (x *ListDrainsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[180]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[181]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13913,7 +14037,7 @@ func (x *ListDrainsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDrainsRequest.ProtoReflect.Descriptor instead.
 func (*ListDrainsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{180}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{181}
 }
 
 func (x *ListDrainsRequest) GetSite() string {
@@ -13948,7 +14072,7 @@ type ListDrainsResponse struct {
 
 func (x *ListDrainsResponse) Reset() {
 	*x = ListDrainsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[181]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[182]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13960,7 +14084,7 @@ func (x *ListDrainsResponse) String() string {
 func (*ListDrainsResponse) ProtoMessage() {}
 
 func (x *ListDrainsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[181]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[182]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13973,7 +14097,7 @@ func (x *ListDrainsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDrainsResponse.ProtoReflect.Descriptor instead.
 func (*ListDrainsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{181}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{182}
 }
 
 func (x *ListDrainsResponse) GetDrains() []*Drain {
@@ -14035,7 +14159,7 @@ type PauseMovesRequest struct {
 
 func (x *PauseMovesRequest) Reset() {
 	*x = PauseMovesRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[182]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14047,7 +14171,7 @@ func (x *PauseMovesRequest) String() string {
 func (*PauseMovesRequest) ProtoMessage() {}
 
 func (x *PauseMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[182]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14060,7 +14184,7 @@ func (x *PauseMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseMovesRequest.ProtoReflect.Descriptor instead.
 func (*PauseMovesRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{182}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{183}
 }
 
 func (x *PauseMovesRequest) GetSite() string {
@@ -14109,7 +14233,7 @@ type PauseMovesResponse struct {
 
 func (x *PauseMovesResponse) Reset() {
 	*x = PauseMovesResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14121,7 +14245,7 @@ func (x *PauseMovesResponse) String() string {
 func (*PauseMovesResponse) ProtoMessage() {}
 
 func (x *PauseMovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14134,7 +14258,7 @@ func (x *PauseMovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseMovesResponse.ProtoReflect.Descriptor instead.
 func (*PauseMovesResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{183}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{184}
 }
 
 func (x *PauseMovesResponse) GetSites() []string {
@@ -14167,7 +14291,7 @@ type RecordPauseRequest struct {
 
 func (x *RecordPauseRequest) Reset() {
 	*x = RecordPauseRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14179,7 +14303,7 @@ func (x *RecordPauseRequest) String() string {
 func (*RecordPauseRequest) ProtoMessage() {}
 
 func (x *RecordPauseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14192,7 +14316,7 @@ func (x *RecordPauseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordPauseRequest.ProtoReflect.Descriptor instead.
 func (*RecordPauseRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{184}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{185}
 }
 
 func (x *RecordPauseRequest) GetSite() string {
@@ -14245,7 +14369,7 @@ type RecordPauseResponse struct {
 
 func (x *RecordPauseResponse) Reset() {
 	*x = RecordPauseResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14257,7 +14381,7 @@ func (x *RecordPauseResponse) String() string {
 func (*RecordPauseResponse) ProtoMessage() {}
 
 func (x *RecordPauseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14270,7 +14394,7 @@ func (x *RecordPauseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordPauseResponse.ProtoReflect.Descriptor instead.
 func (*RecordPauseResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{185}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{186}
 }
 
 type RebalanceSiteRequest struct {
@@ -14283,7 +14407,7 @@ type RebalanceSiteRequest struct {
 
 func (x *RebalanceSiteRequest) Reset() {
 	*x = RebalanceSiteRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[187]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14295,7 +14419,7 @@ func (x *RebalanceSiteRequest) String() string {
 func (*RebalanceSiteRequest) ProtoMessage() {}
 
 func (x *RebalanceSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[187]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14308,7 +14432,7 @@ func (x *RebalanceSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceSiteRequest.ProtoReflect.Descriptor instead.
 func (*RebalanceSiteRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{186}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{187}
 }
 
 func (x *RebalanceSiteRequest) GetSite() string {
@@ -14326,7 +14450,7 @@ type RebalanceSiteResponse struct {
 
 func (x *RebalanceSiteResponse) Reset() {
 	*x = RebalanceSiteResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[187]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[188]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14338,7 +14462,7 @@ func (x *RebalanceSiteResponse) String() string {
 func (*RebalanceSiteResponse) ProtoMessage() {}
 
 func (x *RebalanceSiteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[187]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[188]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14351,7 +14475,7 @@ func (x *RebalanceSiteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceSiteResponse.ProtoReflect.Descriptor instead.
 func (*RebalanceSiteResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{187}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{188}
 }
 
 type AssignDesktopRequest struct {
@@ -14372,7 +14496,7 @@ type AssignDesktopRequest struct {
 
 func (x *AssignDesktopRequest) Reset() {
 	*x = AssignDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[188]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[189]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14384,7 +14508,7 @@ func (x *AssignDesktopRequest) String() string {
 func (*AssignDesktopRequest) ProtoMessage() {}
 
 func (x *AssignDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[188]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[189]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14397,7 +14521,7 @@ func (x *AssignDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignDesktopRequest.ProtoReflect.Descriptor instead.
 func (*AssignDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{188}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{189}
 }
 
 func (x *AssignDesktopRequest) GetName() string {
@@ -14451,7 +14575,7 @@ type AssignDesktopResponse struct {
 
 func (x *AssignDesktopResponse) Reset() {
 	*x = AssignDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[189]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[190]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14463,7 +14587,7 @@ func (x *AssignDesktopResponse) String() string {
 func (*AssignDesktopResponse) ProtoMessage() {}
 
 func (x *AssignDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[189]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[190]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14476,7 +14600,7 @@ func (x *AssignDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignDesktopResponse.ProtoReflect.Descriptor instead.
 func (*AssignDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{189}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{190}
 }
 
 func (x *AssignDesktopResponse) GetDesktop() *Desktop {
@@ -14499,7 +14623,7 @@ type PinDesktopRequest struct {
 
 func (x *PinDesktopRequest) Reset() {
 	*x = PinDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[190]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[191]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14511,7 +14635,7 @@ func (x *PinDesktopRequest) String() string {
 func (*PinDesktopRequest) ProtoMessage() {}
 
 func (x *PinDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[190]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[191]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14524,7 +14648,7 @@ func (x *PinDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinDesktopRequest.ProtoReflect.Descriptor instead.
 func (*PinDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{190}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{191}
 }
 
 func (x *PinDesktopRequest) GetName() string {
@@ -14564,7 +14688,7 @@ type PinDesktopResponse struct {
 
 func (x *PinDesktopResponse) Reset() {
 	*x = PinDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[191]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14576,7 +14700,7 @@ func (x *PinDesktopResponse) String() string {
 func (*PinDesktopResponse) ProtoMessage() {}
 
 func (x *PinDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[191]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14589,7 +14713,7 @@ func (x *PinDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinDesktopResponse.ProtoReflect.Descriptor instead.
 func (*PinDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{191}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{192}
 }
 
 func (x *PinDesktopResponse) GetDesktop() *Desktop {
@@ -14623,7 +14747,7 @@ type IssueTokenRequest struct {
 
 func (x *IssueTokenRequest) Reset() {
 	*x = IssueTokenRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14635,7 +14759,7 @@ func (x *IssueTokenRequest) String() string {
 func (*IssueTokenRequest) ProtoMessage() {}
 
 func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14648,7 +14772,7 @@ func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{192}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{193}
 }
 
 func (x *IssueTokenRequest) GetUser() string {
@@ -14731,7 +14855,7 @@ type IssueTokenResponse struct {
 
 func (x *IssueTokenResponse) Reset() {
 	*x = IssueTokenResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[194]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14743,7 +14867,7 @@ func (x *IssueTokenResponse) String() string {
 func (*IssueTokenResponse) ProtoMessage() {}
 
 func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[194]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14756,7 +14880,7 @@ func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenResponse.ProtoReflect.Descriptor instead.
 func (*IssueTokenResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{193}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{194}
 }
 
 func (x *IssueTokenResponse) GetToken() *Token {
@@ -14804,7 +14928,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[194]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[195]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14816,7 +14940,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[194]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[195]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14829,7 +14953,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{194}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{195}
 }
 
 func (x *ListTokensRequest) GetUser() string {
@@ -14849,7 +14973,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[195]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[196]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14861,7 +14985,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[195]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[196]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14874,7 +14998,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{195}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{196}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -14907,7 +15031,7 @@ type RevokeTokensRequest struct {
 
 func (x *RevokeTokensRequest) Reset() {
 	*x = RevokeTokensRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[196]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[197]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14919,7 +15043,7 @@ func (x *RevokeTokensRequest) String() string {
 func (*RevokeTokensRequest) ProtoMessage() {}
 
 func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[196]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[197]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14932,7 +15056,7 @@ func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokensRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{196}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{197}
 }
 
 func (x *RevokeTokensRequest) GetUser() string {
@@ -14983,7 +15107,7 @@ type RevokeTokensResponse struct {
 
 func (x *RevokeTokensResponse) Reset() {
 	*x = RevokeTokensResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[197]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[198]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14995,7 +15119,7 @@ func (x *RevokeTokensResponse) String() string {
 func (*RevokeTokensResponse) ProtoMessage() {}
 
 func (x *RevokeTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[197]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[198]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15008,7 +15132,7 @@ func (x *RevokeTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokensResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{197}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{198}
 }
 
 func (x *RevokeTokensResponse) GetTokens() []*Token {
@@ -15054,7 +15178,7 @@ type RecordRevocationRequest struct {
 
 func (x *RecordRevocationRequest) Reset() {
 	*x = RecordRevocationRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[198]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[199]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15066,7 +15190,7 @@ func (x *RecordRevocationRequest) String() string {
 func (*RecordRevocationRequest) ProtoMessage() {}
 
 func (x *RecordRevocationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[198]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[199]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15079,7 +15203,7 @@ func (x *RecordRevocationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRevocationRequest.ProtoReflect.Descriptor instead.
 func (*RecordRevocationRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{198}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{199}
 }
 
 func (x *RecordRevocationRequest) GetSite() string {
@@ -15161,7 +15285,7 @@ type RecordRevocationResponse struct {
 
 func (x *RecordRevocationResponse) Reset() {
 	*x = RecordRevocationResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[199]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[200]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15173,7 +15297,7 @@ func (x *RecordRevocationResponse) String() string {
 func (*RecordRevocationResponse) ProtoMessage() {}
 
 func (x *RecordRevocationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[199]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[200]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15186,7 +15310,7 @@ func (x *RecordRevocationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRevocationResponse.ProtoReflect.Descriptor instead.
 func (*RecordRevocationResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{199}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{200}
 }
 
 func (x *RecordRevocationResponse) GetDesktops() []*Desktop {
@@ -15226,7 +15350,7 @@ type ListGatewaysRequest struct {
 
 func (x *ListGatewaysRequest) Reset() {
 	*x = ListGatewaysRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[200]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[201]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15238,7 +15362,7 @@ func (x *ListGatewaysRequest) String() string {
 func (*ListGatewaysRequest) ProtoMessage() {}
 
 func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[200]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[201]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15251,7 +15375,7 @@ func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysRequest.ProtoReflect.Descriptor instead.
 func (*ListGatewaysRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{200}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{201}
 }
 
 func (x *ListGatewaysRequest) GetName() string {
@@ -15270,7 +15394,7 @@ type ListGatewaysResponse struct {
 
 func (x *ListGatewaysResponse) Reset() {
 	*x = ListGatewaysResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[201]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[202]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15282,7 +15406,7 @@ func (x *ListGatewaysResponse) String() string {
 func (*ListGatewaysResponse) ProtoMessage() {}
 
 func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[201]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[202]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15295,7 +15419,7 @@ func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysResponse.ProtoReflect.Descriptor instead.
 func (*ListGatewaysResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{201}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{202}
 }
 
 func (x *ListGatewaysResponse) GetGateways() []*Gateway {
@@ -15319,7 +15443,7 @@ type Gateway struct {
 
 func (x *Gateway) Reset() {
 	*x = Gateway{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[202]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[203]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15331,7 +15455,7 @@ func (x *Gateway) String() string {
 func (*Gateway) ProtoMessage() {}
 
 func (x *Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[202]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[203]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15344,7 +15468,7 @@ func (x *Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gateway.ProtoReflect.Descriptor instead.
 func (*Gateway) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{202}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{203}
 }
 
 func (x *Gateway) GetNode() string {
@@ -15390,7 +15514,7 @@ type DeclareLostRequest struct {
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[203]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[204]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15402,7 +15526,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[203]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[204]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15415,7 +15539,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{203}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{204}
 }
 
 func (x *DeclareLostRequest) GetTarget() string {
@@ -15483,7 +15607,7 @@ type DeclareLostResponse struct {
 
 func (x *DeclareLostResponse) Reset() {
 	*x = DeclareLostResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[204]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[205]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15495,7 +15619,7 @@ func (x *DeclareLostResponse) String() string {
 func (*DeclareLostResponse) ProtoMessage() {}
 
 func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[204]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[205]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15508,7 +15632,7 @@ func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostResponse.ProtoReflect.Descriptor instead.
 func (*DeclareLostResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{204}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{205}
 }
 
 func (x *DeclareLostResponse) GetConsequences() []string {
@@ -15572,7 +15696,7 @@ type LostDesktop struct {
 
 func (x *LostDesktop) Reset() {
 	*x = LostDesktop{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[205]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[206]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15584,7 +15708,7 @@ func (x *LostDesktop) String() string {
 func (*LostDesktop) ProtoMessage() {}
 
 func (x *LostDesktop) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[205]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[206]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15597,7 +15721,7 @@ func (x *LostDesktop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostDesktop.ProtoReflect.Descriptor instead.
 func (*LostDesktop) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{205}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{206}
 }
 
 func (x *LostDesktop) GetName() string {
@@ -15693,7 +15817,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[206]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[207]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15705,7 +15829,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[206]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[207]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15718,7 +15842,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{206}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{207}
 }
 
 func (x *Checkpoint) GetDesktop() string {
@@ -15793,7 +15917,7 @@ type ListCheckpointsRequest struct {
 
 func (x *ListCheckpointsRequest) Reset() {
 	*x = ListCheckpointsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[207]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[208]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15805,7 +15929,7 @@ func (x *ListCheckpointsRequest) String() string {
 func (*ListCheckpointsRequest) ProtoMessage() {}
 
 func (x *ListCheckpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[207]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[208]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15818,7 +15942,7 @@ func (x *ListCheckpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCheckpointsRequest.ProtoReflect.Descriptor instead.
 func (*ListCheckpointsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{207}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{208}
 }
 
 func (x *ListCheckpointsRequest) GetNames() []string {
@@ -15837,7 +15961,7 @@ type ListCheckpointsResponse struct {
 
 func (x *ListCheckpointsResponse) Reset() {
 	*x = ListCheckpointsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[208]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[209]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15849,7 +15973,7 @@ func (x *ListCheckpointsResponse) String() string {
 func (*ListCheckpointsResponse) ProtoMessage() {}
 
 func (x *ListCheckpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[208]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[209]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15862,7 +15986,7 @@ func (x *ListCheckpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCheckpointsResponse.ProtoReflect.Descriptor instead.
 func (*ListCheckpointsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{208}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{209}
 }
 
 func (x *ListCheckpointsResponse) GetCheckpoints() []*Checkpoint {
@@ -15882,7 +16006,7 @@ type ListLostDesktopsRequest struct {
 
 func (x *ListLostDesktopsRequest) Reset() {
 	*x = ListLostDesktopsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[209]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[210]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15894,7 +16018,7 @@ func (x *ListLostDesktopsRequest) String() string {
 func (*ListLostDesktopsRequest) ProtoMessage() {}
 
 func (x *ListLostDesktopsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[209]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[210]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15907,7 +16031,7 @@ func (x *ListLostDesktopsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLostDesktopsRequest.ProtoReflect.Descriptor instead.
 func (*ListLostDesktopsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{209}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{210}
 }
 
 func (x *ListLostDesktopsRequest) GetSite() string {
@@ -15932,7 +16056,7 @@ type ListLostDesktopsResponse struct {
 
 func (x *ListLostDesktopsResponse) Reset() {
 	*x = ListLostDesktopsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[210]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[211]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15944,7 +16068,7 @@ func (x *ListLostDesktopsResponse) String() string {
 func (*ListLostDesktopsResponse) ProtoMessage() {}
 
 func (x *ListLostDesktopsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[210]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[211]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15957,7 +16081,7 @@ func (x *ListLostDesktopsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLostDesktopsResponse.ProtoReflect.Descriptor instead.
 func (*ListLostDesktopsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{210}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{211}
 }
 
 func (x *ListLostDesktopsResponse) GetDesktops() []*LostDesktop {
@@ -16002,7 +16126,7 @@ type RecoverDesktopRequest struct {
 
 func (x *RecoverDesktopRequest) Reset() {
 	*x = RecoverDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[211]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[212]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16014,7 +16138,7 @@ func (x *RecoverDesktopRequest) String() string {
 func (*RecoverDesktopRequest) ProtoMessage() {}
 
 func (x *RecoverDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[211]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[212]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16027,7 +16151,7 @@ func (x *RecoverDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverDesktopRequest.ProtoReflect.Descriptor instead.
 func (*RecoverDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{211}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{212}
 }
 
 func (x *RecoverDesktopRequest) GetDesktop() *LostDesktop {
@@ -16061,7 +16185,7 @@ type RecoverDesktopResponse struct {
 
 func (x *RecoverDesktopResponse) Reset() {
 	*x = RecoverDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[212]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[213]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16073,7 +16197,7 @@ func (x *RecoverDesktopResponse) String() string {
 func (*RecoverDesktopResponse) ProtoMessage() {}
 
 func (x *RecoverDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[212]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[213]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16086,7 +16210,7 @@ func (x *RecoverDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverDesktopResponse.ProtoReflect.Descriptor instead.
 func (*RecoverDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{212}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{213}
 }
 
 func (x *RecoverDesktopResponse) GetDesktop() *Desktop {
@@ -16107,7 +16231,7 @@ type PlanCopyRequest struct {
 
 func (x *PlanCopyRequest) Reset() {
 	*x = PlanCopyRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[213]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[214]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16119,7 +16243,7 @@ func (x *PlanCopyRequest) String() string {
 func (*PlanCopyRequest) ProtoMessage() {}
 
 func (x *PlanCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[213]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[214]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16132,7 +16256,7 @@ func (x *PlanCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanCopyRequest.ProtoReflect.Descriptor instead.
 func (*PlanCopyRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{213}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{214}
 }
 
 func (x *PlanCopyRequest) GetName() string {
@@ -16158,7 +16282,7 @@ type PlanCopyResponse struct {
 
 func (x *PlanCopyResponse) Reset() {
 	*x = PlanCopyResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[214]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[215]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16170,7 +16294,7 @@ func (x *PlanCopyResponse) String() string {
 func (*PlanCopyResponse) ProtoMessage() {}
 
 func (x *PlanCopyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[214]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[215]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16183,7 +16307,7 @@ func (x *PlanCopyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanCopyResponse.ProtoReflect.Descriptor instead.
 func (*PlanCopyResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{214}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{215}
 }
 
 func (x *PlanCopyResponse) GetDesktop() *LostDesktop {
@@ -16207,7 +16331,7 @@ type CopyCheckpointRequest struct {
 
 func (x *CopyCheckpointRequest) Reset() {
 	*x = CopyCheckpointRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[215]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[216]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16219,7 +16343,7 @@ func (x *CopyCheckpointRequest) String() string {
 func (*CopyCheckpointRequest) ProtoMessage() {}
 
 func (x *CopyCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[215]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[216]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16232,7 +16356,7 @@ func (x *CopyCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CopyCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{215}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{216}
 }
 
 func (x *CopyCheckpointRequest) GetCheckpoint() *Checkpoint {
@@ -16266,7 +16390,7 @@ type CopyCheckpointResponse struct {
 
 func (x *CopyCheckpointResponse) Reset() {
 	*x = CopyCheckpointResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[216]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[217]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16278,7 +16402,7 @@ func (x *CopyCheckpointResponse) String() string {
 func (*CopyCheckpointResponse) ProtoMessage() {}
 
 func (x *CopyCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[216]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[217]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16291,7 +16415,7 @@ func (x *CopyCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*CopyCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{216}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{217}
 }
 
 func (x *CopyCheckpointResponse) GetCreate() *CreateDesktopRequest {
@@ -16314,7 +16438,7 @@ type Recoveries struct {
 
 func (x *Recoveries) Reset() {
 	*x = Recoveries{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[217]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[218]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16326,7 +16450,7 @@ func (x *Recoveries) String() string {
 func (*Recoveries) ProtoMessage() {}
 
 func (x *Recoveries) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[217]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[218]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16339,7 +16463,7 @@ func (x *Recoveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recoveries.ProtoReflect.Descriptor instead.
 func (*Recoveries) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{217}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{218}
 }
 
 func (x *Recoveries) GetRecoveries() []*Recoveries_Recovery {
@@ -16373,7 +16497,7 @@ type RecordSightingsRequest struct {
 
 func (x *RecordSightingsRequest) Reset() {
 	*x = RecordSightingsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[218]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[219]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16385,7 +16509,7 @@ func (x *RecordSightingsRequest) String() string {
 func (*RecordSightingsRequest) ProtoMessage() {}
 
 func (x *RecordSightingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[218]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[219]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16398,7 +16522,7 @@ func (x *RecordSightingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordSightingsRequest.ProtoReflect.Descriptor instead.
 func (*RecordSightingsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{218}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{219}
 }
 
 func (x *RecordSightingsRequest) GetSite() string {
@@ -16423,7 +16547,7 @@ type RecordSightingsResponse struct {
 
 func (x *RecordSightingsResponse) Reset() {
 	*x = RecordSightingsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[219]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[220]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16435,7 +16559,7 @@ func (x *RecordSightingsResponse) String() string {
 func (*RecordSightingsResponse) ProtoMessage() {}
 
 func (x *RecordSightingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[219]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[220]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16448,7 +16572,7 @@ func (x *RecordSightingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordSightingsResponse.ProtoReflect.Descriptor instead.
 func (*RecordSightingsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{219}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{220}
 }
 
 // What one site knows of a name.
@@ -16468,7 +16592,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[220]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[221]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16480,7 +16604,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[220]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[221]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16493,7 +16617,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{220}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{221}
 }
 
 func (x *Sighting) GetDesktop() *LostDesktop {
@@ -16544,7 +16668,7 @@ type ListSightingsRequest struct {
 
 func (x *ListSightingsRequest) Reset() {
 	*x = ListSightingsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[221]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[222]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16556,7 +16680,7 @@ func (x *ListSightingsRequest) String() string {
 func (*ListSightingsRequest) ProtoMessage() {}
 
 func (x *ListSightingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[221]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[222]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16569,7 +16693,7 @@ func (x *ListSightingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSightingsRequest.ProtoReflect.Descriptor instead.
 func (*ListSightingsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{221}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{222}
 }
 
 func (x *ListSightingsRequest) GetSite() string {
@@ -16602,7 +16726,7 @@ type ListSightingsResponse struct {
 
 func (x *ListSightingsResponse) Reset() {
 	*x = ListSightingsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[222]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[223]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16614,7 +16738,7 @@ func (x *ListSightingsResponse) String() string {
 func (*ListSightingsResponse) ProtoMessage() {}
 
 func (x *ListSightingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[222]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[223]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16627,7 +16751,7 @@ func (x *ListSightingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSightingsResponse.ProtoReflect.Descriptor instead.
 func (*ListSightingsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{222}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{223}
 }
 
 func (x *ListSightingsResponse) GetSightings() []*Sighting {
@@ -16655,7 +16779,7 @@ type RecoverSiteRequest struct {
 
 func (x *RecoverSiteRequest) Reset() {
 	*x = RecoverSiteRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[223]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[224]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16667,7 +16791,7 @@ func (x *RecoverSiteRequest) String() string {
 func (*RecoverSiteRequest) ProtoMessage() {}
 
 func (x *RecoverSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[223]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[224]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16680,7 +16804,7 @@ func (x *RecoverSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverSiteRequest.ProtoReflect.Descriptor instead.
 func (*RecoverSiteRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{223}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{224}
 }
 
 func (x *RecoverSiteRequest) GetConfirm() bool {
@@ -16729,7 +16853,7 @@ type RecoverSiteResponse struct {
 
 func (x *RecoverSiteResponse) Reset() {
 	*x = RecoverSiteResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[224]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[225]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16741,7 +16865,7 @@ func (x *RecoverSiteResponse) String() string {
 func (*RecoverSiteResponse) ProtoMessage() {}
 
 func (x *RecoverSiteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[224]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[225]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16754,7 +16878,7 @@ func (x *RecoverSiteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverSiteResponse.ProtoReflect.Descriptor instead.
 func (*RecoverSiteResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{224}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{225}
 }
 
 func (x *RecoverSiteResponse) GetConsequences() []string {
@@ -16786,7 +16910,7 @@ type OffsiteReport_Entry struct {
 
 func (x *OffsiteReport_Entry) Reset() {
 	*x = OffsiteReport_Entry{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[225]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[226]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16798,7 +16922,7 @@ func (x *OffsiteReport_Entry) String() string {
 func (*OffsiteReport_Entry) ProtoMessage() {}
 
 func (x *OffsiteReport_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[225]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[226]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16811,7 +16935,7 @@ func (x *OffsiteReport_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffsiteReport_Entry.ProtoReflect.Descriptor instead.
 func (*OffsiteReport_Entry) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{3, 0}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{4, 0}
 }
 
 func (x *OffsiteReport_Entry) GetName() string {
@@ -16867,7 +16991,7 @@ type ListLayersResponse_Holding struct {
 
 func (x *ListLayersResponse_Holding) Reset() {
 	*x = ListLayersResponse_Holding{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[229]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[230]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16879,7 +17003,7 @@ func (x *ListLayersResponse_Holding) String() string {
 func (*ListLayersResponse_Holding) ProtoMessage() {}
 
 func (x *ListLayersResponse_Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[229]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[230]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16892,7 +17016,7 @@ func (x *ListLayersResponse_Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLayersResponse_Holding.ProtoReflect.Descriptor instead.
 func (*ListLayersResponse_Holding) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{71, 0}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{72, 0}
 }
 
 func (x *ListLayersResponse_Holding) GetNode() string {
@@ -16924,7 +17048,7 @@ type ListLayersResponse_Use struct {
 
 func (x *ListLayersResponse_Use) Reset() {
 	*x = ListLayersResponse_Use{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[230]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[231]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16936,7 +17060,7 @@ func (x *ListLayersResponse_Use) String() string {
 func (*ListLayersResponse_Use) ProtoMessage() {}
 
 func (x *ListLayersResponse_Use) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[230]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[231]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16949,7 +17073,7 @@ func (x *ListLayersResponse_Use) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLayersResponse_Use.ProtoReflect.Descriptor instead.
 func (*ListLayersResponse_Use) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{71, 1}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{72, 1}
 }
 
 func (x *ListLayersResponse_Use) GetImage() *Image {
@@ -17003,7 +17127,7 @@ type ImportImageRequest_Header struct {
 
 func (x *ImportImageRequest_Header) Reset() {
 	*x = ImportImageRequest_Header{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[231]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[232]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17015,7 +17139,7 @@ func (x *ImportImageRequest_Header) String() string {
 func (*ImportImageRequest_Header) ProtoMessage() {}
 
 func (x *ImportImageRequest_Header) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[231]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[232]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17028,7 +17152,7 @@ func (x *ImportImageRequest_Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageRequest_Header.ProtoReflect.Descriptor instead.
 func (*ImportImageRequest_Header) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{78, 0}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{79, 0}
 }
 
 func (x *ImportImageRequest_Header) GetName() string {
@@ -17078,7 +17202,7 @@ type ImportImageRequest_Extent struct {
 
 func (x *ImportImageRequest_Extent) Reset() {
 	*x = ImportImageRequest_Extent{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[232]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[233]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17090,7 +17214,7 @@ func (x *ImportImageRequest_Extent) String() string {
 func (*ImportImageRequest_Extent) ProtoMessage() {}
 
 func (x *ImportImageRequest_Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[232]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[233]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17103,7 +17227,7 @@ func (x *ImportImageRequest_Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageRequest_Extent.ProtoReflect.Descriptor instead.
 func (*ImportImageRequest_Extent) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{78, 1}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{79, 1}
 }
 
 func (x *ImportImageRequest_Extent) GetOffset() uint64 {
@@ -17139,7 +17263,7 @@ type Readiness_Trip struct {
 
 func (x *Readiness_Trip) Reset() {
 	*x = Readiness_Trip{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[235]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[236]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17151,7 +17275,7 @@ func (x *Readiness_Trip) String() string {
 func (*Readiness_Trip) ProtoMessage() {}
 
 func (x *Readiness_Trip) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[235]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[236]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17164,7 +17288,7 @@ func (x *Readiness_Trip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness_Trip.ProtoReflect.Descriptor instead.
 func (*Readiness_Trip) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{139, 0}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{140, 0}
 }
 
 func (x *Readiness_Trip) GetDesktop() string {
@@ -17235,7 +17359,7 @@ type Readiness_Site struct {
 
 func (x *Readiness_Site) Reset() {
 	*x = Readiness_Site{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[236]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[237]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17247,7 +17371,7 @@ func (x *Readiness_Site) String() string {
 func (*Readiness_Site) ProtoMessage() {}
 
 func (x *Readiness_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[236]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[237]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17260,7 +17384,7 @@ func (x *Readiness_Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness_Site.ProtoReflect.Descriptor instead.
 func (*Readiness_Site) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{139, 1}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{140, 1}
 }
 
 func (x *Readiness_Site) GetName() string {
@@ -17322,7 +17446,7 @@ type Readiness_Reason struct {
 
 func (x *Readiness_Reason) Reset() {
 	*x = Readiness_Reason{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[237]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[238]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17334,7 +17458,7 @@ func (x *Readiness_Reason) String() string {
 func (*Readiness_Reason) ProtoMessage() {}
 
 func (x *Readiness_Reason) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[237]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[238]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17347,7 +17471,7 @@ func (x *Readiness_Reason) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness_Reason.ProtoReflect.Descriptor instead.
 func (*Readiness_Reason) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{139, 2}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{140, 2}
 }
 
 func (x *Readiness_Reason) GetReason() string {
@@ -17377,7 +17501,7 @@ type Recoveries_Recovery struct {
 
 func (x *Recoveries_Recovery) Reset() {
 	*x = Recoveries_Recovery{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[240]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[241]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17389,7 +17513,7 @@ func (x *Recoveries_Recovery) String() string {
 func (*Recoveries_Recovery) ProtoMessage() {}
 
 func (x *Recoveries_Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[240]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[241]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17402,7 +17526,7 @@ func (x *Recoveries_Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recoveries_Recovery.ProtoReflect.Descriptor instead.
 func (*Recoveries_Recovery) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{217, 0}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{218, 0}
 }
 
 func (x *Recoveries_Recovery) GetLost() *LostDesktop {
@@ -17437,7 +17561,7 @@ var File_driftdesk_v1_driftdesk_proto protoreflect.FileDescriptor
 
 const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\n" +
-	"\x1cdriftdesk/v1/driftdesk.proto\x12\fdriftdesk.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xde\x05\n" +
+	"\x1cdriftdesk/v1/driftdesk.proto\x12\fdriftdesk.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x99\x06\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x16\n" +
@@ -17446,7 +17570,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\bdesktops\x18\x05 \x01(\rR\bdesktops\x12\x14\n" +
 	"\x05moves\x18\x06 \x01(\rR\x05moves\x12+\n" +
 	"\x11degraded_desktops\x18\a \x01(\rR\x10degradedDesktops\x12\x16\n" +
-	"\x06alarms\x18\b \x03(\tR\x06alarms\x12\x1a\n" +
+	"\x06alarms\x18\b \x03(\tR\x06alarms\x129\n" +
+	"\ralarm_details\x18\x86\x03 \x03(\v2\x13.driftdesk.v1.AlarmR\falarmDetails\x12\x1a\n" +
 	"\bdraining\x18\x14 \x01(\bR\bdraining\x12!\n" +
 	"\fmoves_paused\x18\x15 \x01(\bR\vmovesPaused\x12(\n" +
 	"\x03out\x18( \x01(\v2\x16.driftdesk.v1.LinkLoadR\x03out\x12&\n" +
@@ -17461,7 +17586,17 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\bprotocol\x18< \x01(\rR\bprotocol\x12\x1d\n" +
 	"\n" +
 	"lost_sites\x18E \x03(\tR\tlostSites\x126\n" +
-	"\aoffsite\x18\xd2\x01 \x01(\v2\x1b.driftdesk.v1.OffsiteCopiesR\aoffsite\"\x82\x02\n" +
+	"\aoffsite\x18\xd2\x01 \x01(\v2\x1b.driftdesk.v1.OffsiteCopiesR\aoffsite\"\xee\x01\n" +
+	"\x05Alarm\x12\x12\n" +
+	"\x04code\x18\x01 \x01(\tR\x04code\x12\x12\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\x12\x14\n" +
+	"\x05about\x18\x03 \x01(\tR\x05about\x12\x1a\n" +
+	"\bsubjects\x18\x04 \x03(\tR\bsubjects\x12#\n" +
+	"\rsubject_count\x18\x05 \x01(\rR\fsubjectCount\x12\x1a\n" +
+	"\bseverity\x18\x06 \x01(\tR\bseverity\x12\x18\n" +
+	"\ameaning\x18\a \x01(\tR\ameaning\x12\x16\n" +
+	"\x06advice\x18\b \x01(\tR\x06advice\x12\x18\n" +
+	"\arunbook\x18\t \x01(\tR\arunbook\"\x82\x02\n" +
 	"\rOffsiteCopies\x12-\n" +
 	"\x04goal\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x04goal\x12\"\n" +
 	"\rno_other_site\x18\x02 \x01(\bR\vnoOtherSite\x12\x16\n" +
@@ -18985,7 +19120,7 @@ func file_driftdesk_v1_driftdesk_proto_rawDescGZIP() []byte {
 }
 
 var file_driftdesk_v1_driftdesk_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_driftdesk_v1_driftdesk_proto_msgTypes = make([]protoimpl.MessageInfo, 241)
+var file_driftdesk_v1_driftdesk_proto_msgTypes = make([]protoimpl.MessageInfo, 242)
 var file_driftdesk_v1_driftdesk_proto_goTypes = []any{
 	(MemberState)(0),                   // 0: driftdesk.v1.MemberState
 	(DesktopState)(0),                  // 1: driftdesk.v1.DesktopState
@@ -18996,666 +19131,668 @@ var file_driftdesk_v1_driftdesk_proto_goTypes = []any{
 	(LayerState)(0),                    // 6: driftdesk.v1.LayerState
 	(MoveKind)(0),                      // 7: driftdesk.v1.MoveKind
 	(*Site)(nil),                       // 8: driftdesk.v1.Site
-	(*OffsiteCopies)(nil),              // 9: driftdesk.v1.OffsiteCopies
-	(*OffsiteCopy)(nil),                // 10: driftdesk.v1.OffsiteCopy
-	(*OffsiteReport)(nil),              // 11: driftdesk.v1.OffsiteReport
-	(*Node)(nil),                       // 12: driftdesk.v1.Node
-	(*Member)(nil),                     // 13: driftdesk.v1.Member
-	(*ListMembersRequest)(nil),         // 14: driftdesk.v1.ListMembersRequest
-	(*ListMembersResponse)(nil),        // 15: driftdesk.v1.ListMembersResponse
-	(*InviteNodeRequest)(nil),          // 16: driftdesk.v1.InviteNodeRequest
-	(*InviteNodeResponse)(nil),         // 17: driftdesk.v1.InviteNodeResponse
-	(*JoinClusterRequest)(nil),         // 18: driftdesk.v1.JoinClusterRequest
-	(*JoinClusterResponse)(nil),        // 19: driftdesk.v1.JoinClusterResponse
-	(*ReaddressNodeRequest)(nil),       // 20: driftdesk.v1.ReaddressNodeRequest
-	(*ReaddressNodeResponse)(nil),      // 21: driftdesk.v1.ReaddressNodeResponse
-	(*ExpelNodeRequest)(nil),           // 22: driftdesk.v1.ExpelNodeRequest
-	(*ExpelNodeResponse)(nil),          // 23: driftdesk.v1.ExpelNodeResponse
-	(*Credential)(nil),                 // 24: driftdesk.v1.Credential
-	(*IssueCredentialRequest)(nil),     // 25: driftdesk.v1.IssueCredentialRequest
-	(*IssueCredentialResponse)(nil),    // 26: driftdesk.v1.IssueCredentialResponse
-	(*ListCredentialsRequest)(nil),     // 27: driftdesk.v1.ListCredentialsRequest
-	(*ListCredentialsResponse)(nil),    // 28: driftdesk.v1.ListCredentialsResponse
-	(*RevokeCredentialsRequest)(nil),   // 29: driftdesk.v1.RevokeCredentialsRequest
-	(*RevokeCredentialsResponse)(nil),  // 30: driftdesk.v1.RevokeCredentialsResponse
-	(*Image)(nil),                      // 31: driftdesk.v1.Image
-	(*Desktop)(nil),                    // 32: driftdesk.v1.Desktop
-	(*HeldFlow)(nil),                   // 33: driftdesk.v1.HeldFlow
-	(*Deletion)(nil),                   // 34: driftdesk.v1.Deletion
-	(*Erasure)(nil),                    // 35: driftdesk.v1.Erasure
-	(*Pin)(nil),                        // 36: driftdesk.v1.Pin
-	(*Token)(nil),                      // 37: driftdesk.v1.Token
-	(*Stall)(nil),                      // 38: driftdesk.v1.Stall
-	(*Move)(nil),                       // 39: driftdesk.v1.Move
-	(*TimeSpent)(nil),                  // 40: driftdesk.v1.TimeSpent
-	(*Round)(nil),                      // 41: driftdesk.v1.Round
-	(*ObserveSiteRequest)(nil),         // 42: driftdesk.v1.ObserveSiteRequest
-	(*ObserveSiteResponse)(nil),        // 43: driftdesk.v1.ObserveSiteResponse
-	(*LinkLoad)(nil),                   // 44: driftdesk.v1.LinkLoad
-	(*WatchSitesRequest)(nil),          // 45: driftdesk.v1.WatchSitesRequest
-	(*WatchSitesResponse)(nil),         // 46: driftdesk.v1.WatchSitesResponse
-	(*SearchDesktopsRequest)(nil),      // 47: driftdesk.v1.SearchDesktopsRequest
-	(*SearchDesktopsResponse)(nil),     // 48: driftdesk.v1.SearchDesktopsResponse
-	(*DesktopSummary)(nil),             // 49: driftdesk.v1.DesktopSummary
-	(*ListMovesRequest)(nil),           // 50: driftdesk.v1.ListMovesRequest
-	(*ListMovesResponse)(nil),          // 51: driftdesk.v1.ListMovesResponse
-	(*Traffic)(nil),                    // 52: driftdesk.v1.Traffic
-	(*LinkUse)(nil),                    // 53: driftdesk.v1.LinkUse
-	(*ReportRushRequest)(nil),          // 54: driftdesk.v1.ReportRushRequest
-	(*ReportRushResponse)(nil),         // 55: driftdesk.v1.ReportRushResponse
-	(*MoveFigures)(nil),                // 56: driftdesk.v1.MoveFigures
-	(*Spread)(nil),                     // 57: driftdesk.v1.Spread
-	(*LinkReport)(nil),                 // 58: driftdesk.v1.LinkReport
-	(*MeasureRushRequest)(nil),         // 59: driftdesk.v1.MeasureRushRequest
-	(*MeasureRushResponse)(nil),        // 60: driftdesk.v1.MeasureRushResponse
-	(*SlowRoute)(nil),                  // 61: driftdesk.v1.SlowRoute
-	(*SiteMeasures)(nil),               // 62: driftdesk.v1.SiteMeasures
-	(*CoreUse)(nil),                    // 63: driftdesk.v1.CoreUse
-	(*DesktopMeasures)(nil),            // 64: driftdesk.v1.DesktopMeasures
-	(*ForecastRushRequest)(nil),        // 65: driftdesk.v1.ForecastRushRequest
-	(*ForecastRushResponse)(nil),       // 66: driftdesk.v1.ForecastRushResponse
-	(*SiteForecast)(nil),               // 67: driftdesk.v1.SiteForecast
-	(*LinkDemand)(nil),                 // 68: driftdesk.v1.LinkDemand
-	(*ListStandbysRequest)(nil),        // 69: driftdesk.v1.ListStandbysRequest
-	(*ListStandbysResponse)(nil),       // 70: driftdesk.v1.ListStandbysResponse
-	(*StandbyContent)(nil),             // 71: driftdesk.v1.StandbyContent
-	(*Standby)(nil),                    // 72: driftdesk.v1.Standby
-	(*GetImageSkewRequest)(nil),        // 73: driftdesk.v1.GetImageSkewRequest
-	(*GetImageSkewResponse)(nil),       // 74: driftdesk.v1.GetImageSkewResponse
-	(*ImageSkew)(nil),                  // 75: driftdesk.v1.ImageSkew
-	(*SiteSkew)(nil),                   // 76: driftdesk.v1.SiteSkew
-	(*Lack)(nil),                       // 77: driftdesk.v1.Lack
-	(*ListLayersRequest)(nil),          // 78: driftdesk.v1.ListLayersRequest
-	(*ListLayersResponse)(nil),         // 79: driftdesk.v1.ListLayersResponse
-	(*Checksums)(nil),                  // 80: driftdesk.v1.Checksums
-	(*Event)(nil),                      // 81: driftdesk.v1.Event
-	(*ListEventsRequest)(nil),          // 82: driftdesk.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),         // 83: driftdesk.v1.ListEventsResponse
-	(*StatusRequest)(nil),              // 84: driftdesk.v1.StatusRequest
-	(*StatusResponse)(nil),             // 85: driftdesk.v1.StatusResponse
-	(*ImportImageRequest)(nil),         // 86: driftdesk.v1.ImportImageRequest
-	(*ImportImageResponse)(nil),        // 87: driftdesk.v1.ImportImageResponse
-	(*StackImageRequest)(nil),          // 88: driftdesk.v1.StackImageRequest
-	(*StackImageResponse)(nil),         // 89: driftdesk.v1.StackImageResponse
-	(*InspectImageRequest)(nil),        // 90: driftdesk.v1.InspectImageRequest
-	(*InspectImageResponse)(nil),       // 91: driftdesk.v1.InspectImageResponse
-	(*PushImageRequest)(nil),           // 92: driftdesk.v1.PushImageRequest
-	(*PushImageResponse)(nil),          // 93: driftdesk.v1.PushImageResponse
-	(*RemoveImageRequest)(nil),         // 94: driftdesk.v1.RemoveImageRequest
-	(*RemoveImageResponse)(nil),        // 95: driftdesk.v1.RemoveImageResponse
-	(*FindImageRequest)(nil),           // 96: driftdesk.v1.FindImageRequest
-	(*FindImageResponse)(nil),          // 97: driftdesk.v1.FindImageResponse
-	(*RecordImageRequest)(nil),         // 98: driftdesk.v1.RecordImageRequest
-	(*RecordImageResponse)(nil),        // 99: driftdesk.v1.RecordImageResponse
-	(*LayerCheck)(nil),                 // 100: driftdesk.v1.LayerCheck
-	(*VerifyImageRequest)(nil),         // 101: driftdesk.v1.VerifyImageRequest
-	(*VerifyImageResponse)(nil),        // 102: driftdesk.v1.VerifyImageResponse
-	(*VerifyLayersRequest)(nil),        // 103: driftdesk.v1.VerifyLayersRequest
-	(*VerifyLayersResponse)(nil),       // 104: driftdesk.v1.VerifyLayersResponse
-	(*ListImagesRequest)(nil),          // 105: driftdesk.v1.ListImagesRequest
-	(*ListImagesResponse)(nil),         // 106: driftdesk.v1.ListImagesResponse
-	(*CreateDesktopRequest)(nil),       // 107: driftdesk.v1.CreateDesktopRequest
-	(*HoldNameRequest)(nil),            // 108: driftdesk.v1.HoldNameRequest
-	(*HoldNameResponse)(nil),           // 109: driftdesk.v1.HoldNameResponse
-	(*CreateDesktopResponse)(nil),      // 110: driftdesk.v1.CreateDesktopResponse
-	(*ListDesktopsRequest)(nil),        // 111: driftdesk.v1.ListDesktopsRequest
-	(*ListDesktopsResponse)(nil),       // 112: driftdesk.v1.ListDesktopsResponse
-	(*GetDesktopRequest)(nil),          // 113: driftdesk.v1.GetDesktopRequest
-	(*GetDesktopResponse)(nil),         // 114: driftdesk.v1.GetDesktopResponse
-	(*StartDesktopRequest)(nil),        // 115: driftdesk.v1.StartDesktopRequest
-	(*StartDesktopResponse)(nil),       // 116: driftdesk.v1.StartDesktopResponse
-	(*RestartDesktopRequest)(nil),      // 117: driftdesk.v1.RestartDesktopRequest
-	(*RestartDesktopResponse)(nil),     // 118: driftdesk.v1.RestartDesktopResponse
-	(*StopDesktopRequest)(nil),         // 119: driftdesk.v1.StopDesktopRequest
-	(*StopDesktopResponse)(nil),        // 120: driftdesk.v1.StopDesktopResponse
-	(*SetHardwareRequest)(nil),         // 121: driftdesk.v1.SetHardwareRequest
-	(*SetHardwareResponse)(nil),        // 122: driftdesk.v1.SetHardwareResponse
-	(*DeleteDesktopRequest)(nil),       // 123: driftdesk.v1.DeleteDesktopRequest
-	(*DeleteDesktopResponse)(nil),      // 124: driftdesk.v1.DeleteDesktopResponse
-	(*RestoreDesktopRequest)(nil),      // 125: driftdesk.v1.RestoreDesktopRequest
-	(*RestoreDesktopResponse)(nil),     // 126: driftdesk.v1.RestoreDesktopResponse
-	(*ConfirmRestoreRequest)(nil),      // 127: driftdesk.v1.ConfirmRestoreRequest
-	(*ConfirmRestoreResponse)(nil),     // 128: driftdesk.v1.ConfirmRestoreResponse
-	(*ChooseCopyRequest)(nil),          // 129: driftdesk.v1.ChooseCopyRequest
-	(*ChooseCopyResponse)(nil),         // 130: driftdesk.v1.ChooseCopyResponse
-	(*EraseDesktopRequest)(nil),        // 131: driftdesk.v1.EraseDesktopRequest
-	(*EraseDesktopResponse)(nil),       // 132: driftdesk.v1.EraseDesktopResponse
-	(*ListDeletedRequest)(nil),         // 133: driftdesk.v1.ListDeletedRequest
-	(*ListDeletedResponse)(nil),        // 134: driftdesk.v1.ListDeletedResponse
-	(*AsideCopy)(nil),                  // 135: driftdesk.v1.AsideCopy
-	(*SetCommuteRequest)(nil),          // 136: driftdesk.v1.SetCommuteRequest
-	(*Weekdays)(nil),                   // 137: driftdesk.v1.Weekdays
-	(*Outlook)(nil),                    // 138: driftdesk.v1.Outlook
-	(*ExpectedTrip)(nil),               // 139: driftdesk.v1.ExpectedTrip
-	(*Booking)(nil),                    // 140: driftdesk.v1.Booking
-	(*BookRequest)(nil),                // 141: driftdesk.v1.BookRequest
-	(*BookResponse)(nil),               // 142: driftdesk.v1.BookResponse
-	(*Span)(nil),                       // 143: driftdesk.v1.Span
-	(*ExpectRebootRequest)(nil),        // 144: driftdesk.v1.ExpectRebootRequest
-	(*ExpectRebootResponse)(nil),       // 145: driftdesk.v1.ExpectRebootResponse
-	(*SetCommuteResponse)(nil),         // 146: driftdesk.v1.SetCommuteResponse
-	(*Readiness)(nil),                  // 147: driftdesk.v1.Readiness
-	(*SiteSilent)(nil),                 // 148: driftdesk.v1.SiteSilent
-	(*KeptOut)(nil),                    // 149: driftdesk.v1.KeptOut
-	(*Overtaken)(nil),                  // 150: driftdesk.v1.Overtaken
-	(*Challenge)(nil),                  // 151: driftdesk.v1.Challenge
-	(*GetRevisionRequest)(nil),         // 152: driftdesk.v1.GetRevisionRequest
-	(*GetRevisionResponse)(nil),        // 153: driftdesk.v1.GetRevisionResponse
-	(*Snapshot)(nil),                   // 154: driftdesk.v1.Snapshot
-	(*ListSnapshotsRequest)(nil),       // 155: driftdesk.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),      // 156: driftdesk.v1.ListSnapshotsResponse
-	(*TakeSnapshotRequest)(nil),        // 157: driftdesk.v1.TakeSnapshotRequest
-	(*TakeSnapshotResponse)(nil),       // 158: driftdesk.v1.TakeSnapshotResponse
-	(*DeleteSnapshotRequest)(nil),      // 159: driftdesk.v1.DeleteSnapshotRequest
-	(*DeleteSnapshotResponse)(nil),     // 160: driftdesk.v1.DeleteSnapshotResponse
-	(*RollBackDesktopRequest)(nil),     // 161: driftdesk.v1.RollBackDesktopRequest
-	(*RollBackDesktopResponse)(nil),    // 162: driftdesk.v1.RollBackDesktopResponse
-	(*CloneSnapshotRequest)(nil),       // 163: driftdesk.v1.CloneSnapshotRequest
-	(*CloneSnapshotResponse)(nil),      // 164: driftdesk.v1.CloneSnapshotResponse
-	(*ExportDiskRequest)(nil),          // 165: driftdesk.v1.ExportDiskRequest
-	(*ExportDiskResponse)(nil),         // 166: driftdesk.v1.ExportDiskResponse
-	(*OpenDiskRequest)(nil),            // 167: driftdesk.v1.OpenDiskRequest
-	(*OpenDiskResponse)(nil),           // 168: driftdesk.v1.OpenDiskResponse
-	(*RequestMoveRequest)(nil),         // 169: driftdesk.v1.RequestMoveRequest
-	(*RequestMoveResponse)(nil),        // 170: driftdesk.v1.RequestMoveResponse
-	(*WatchMoveRequest)(nil),           // 171: driftdesk.v1.WatchMoveRequest
-	(*WatchMoveResponse)(nil),          // 172: driftdesk.v1.WatchMoveResponse
-	(*GetFullHashRequest)(nil),         // 173: driftdesk.v1.GetFullHashRequest
-	(*GetFullHashResponse)(nil),        // 174: driftdesk.v1.GetFullHashResponse
-	(*CancelMoveRequest)(nil),          // 175: driftdesk.v1.CancelMoveRequest
-	(*CancelMoveResponse)(nil),         // 176: driftdesk.v1.CancelMoveResponse
-	(*PrepareMoveRequest)(nil),         // 177: driftdesk.v1.PrepareMoveRequest
-	(*PrepareMoveResponse)(nil),        // 178: driftdesk.v1.PrepareMoveResponse
-	(*SetUplinkRequest)(nil),           // 179: driftdesk.v1.SetUplinkRequest
-	(*SetUplinkResponse)(nil),          // 180: driftdesk.v1.SetUplinkResponse
-	(*ForecastMoveRequest)(nil),        // 181: driftdesk.v1.ForecastMoveRequest
-	(*ForecastMoveResponse)(nil),       // 182: driftdesk.v1.ForecastMoveResponse
-	(*Drain)(nil),                      // 183: driftdesk.v1.Drain
-	(*StartDrainRequest)(nil),          // 184: driftdesk.v1.StartDrainRequest
-	(*StartDrainResponse)(nil),         // 185: driftdesk.v1.StartDrainResponse
-	(*EndDrainRequest)(nil),            // 186: driftdesk.v1.EndDrainRequest
-	(*EndDrainResponse)(nil),           // 187: driftdesk.v1.EndDrainResponse
-	(*ListDrainsRequest)(nil),          // 188: driftdesk.v1.ListDrainsRequest
-	(*ListDrainsResponse)(nil),         // 189: driftdesk.v1.ListDrainsResponse
-	(*PauseMovesRequest)(nil),          // 190: driftdesk.v1.PauseMovesRequest
-	(*PauseMovesResponse)(nil),         // 191: driftdesk.v1.PauseMovesResponse
-	(*RecordPauseRequest)(nil),         // 192: driftdesk.v1.RecordPauseRequest
-	(*RecordPauseResponse)(nil),        // 193: driftdesk.v1.RecordPauseResponse
-	(*RebalanceSiteRequest)(nil),       // 194: driftdesk.v1.RebalanceSiteRequest
-	(*RebalanceSiteResponse)(nil),      // 195: driftdesk.v1.RebalanceSiteResponse
-	(*AssignDesktopRequest)(nil),       // 196: driftdesk.v1.AssignDesktopRequest
-	(*AssignDesktopResponse)(nil),      // 197: driftdesk.v1.AssignDesktopResponse
-	(*PinDesktopRequest)(nil),          // 198: driftdesk.v1.PinDesktopRequest
-	(*PinDesktopResponse)(nil),         // 199: driftdesk.v1.PinDesktopResponse
-	(*IssueTokenRequest)(nil),          // 200: driftdesk.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),         // 201: driftdesk.v1.IssueTokenResponse
-	(*ListTokensRequest)(nil),          // 202: driftdesk.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),         // 203: driftdesk.v1.ListTokensResponse
-	(*RevokeTokensRequest)(nil),        // 204: driftdesk.v1.RevokeTokensRequest
-	(*RevokeTokensResponse)(nil),       // 205: driftdesk.v1.RevokeTokensResponse
-	(*RecordRevocationRequest)(nil),    // 206: driftdesk.v1.RecordRevocationRequest
-	(*RecordRevocationResponse)(nil),   // 207: driftdesk.v1.RecordRevocationResponse
-	(*ListGatewaysRequest)(nil),        // 208: driftdesk.v1.ListGatewaysRequest
-	(*ListGatewaysResponse)(nil),       // 209: driftdesk.v1.ListGatewaysResponse
-	(*Gateway)(nil),                    // 210: driftdesk.v1.Gateway
-	(*DeclareLostRequest)(nil),         // 211: driftdesk.v1.DeclareLostRequest
-	(*DeclareLostResponse)(nil),        // 212: driftdesk.v1.DeclareLostResponse
-	(*LostDesktop)(nil),                // 213: driftdesk.v1.LostDesktop
-	(*Checkpoint)(nil),                 // 214: driftdesk.v1.Checkpoint
-	(*ListCheckpointsRequest)(nil),     // 215: driftdesk.v1.ListCheckpointsRequest
-	(*ListCheckpointsResponse)(nil),    // 216: driftdesk.v1.ListCheckpointsResponse
-	(*ListLostDesktopsRequest)(nil),    // 217: driftdesk.v1.ListLostDesktopsRequest
-	(*ListLostDesktopsResponse)(nil),   // 218: driftdesk.v1.ListLostDesktopsResponse
-	(*RecoverDesktopRequest)(nil),      // 219: driftdesk.v1.RecoverDesktopRequest
-	(*RecoverDesktopResponse)(nil),     // 220: driftdesk.v1.RecoverDesktopResponse
-	(*PlanCopyRequest)(nil),            // 221: driftdesk.v1.PlanCopyRequest
-	(*PlanCopyResponse)(nil),           // 222: driftdesk.v1.PlanCopyResponse
-	(*CopyCheckpointRequest)(nil),      // 223: driftdesk.v1.CopyCheckpointRequest
-	(*CopyCheckpointResponse)(nil),     // 224: driftdesk.v1.CopyCheckpointResponse
-	(*Recoveries)(nil),                 // 225: driftdesk.v1.Recoveries
-	(*RecordSightingsRequest)(nil),     // 226: driftdesk.v1.RecordSightingsRequest
-	(*RecordSightingsResponse)(nil),    // 227: driftdesk.v1.RecordSightingsResponse
-	(*Sighting)(nil),                   // 228: driftdesk.v1.Sighting
-	(*ListSightingsRequest)(nil),       // 229: driftdesk.v1.ListSightingsRequest
-	(*ListSightingsResponse)(nil),      // 230: driftdesk.v1.ListSightingsResponse
-	(*RecoverSiteRequest)(nil),         // 231: driftdesk.v1.RecoverSiteRequest
-	(*RecoverSiteResponse)(nil),        // 232: driftdesk.v1.RecoverSiteResponse
-	(*OffsiteReport_Entry)(nil),        // 233: driftdesk.v1.OffsiteReport.Entry
-	nil,                                // 234: driftdesk.v1.LinkLoad.FromSitesEntry
-	nil,                                // 235: driftdesk.v1.DesktopMeasures.LackingBytesEntry
-	nil,                                // 236: driftdesk.v1.ForecastRushRequest.LinkMbitEntry
-	(*ListLayersResponse_Holding)(nil), // 237: driftdesk.v1.ListLayersResponse.Holding
-	(*ListLayersResponse_Use)(nil),     // 238: driftdesk.v1.ListLayersResponse.Use
-	(*ImportImageRequest_Header)(nil),  // 239: driftdesk.v1.ImportImageRequest.Header
-	(*ImportImageRequest_Extent)(nil),  // 240: driftdesk.v1.ImportImageRequest.Extent
-	nil,                                // 241: driftdesk.v1.ListDesktopsResponse.UserSitesEntry
-	nil,                                // 242: driftdesk.v1.ListDesktopsResponse.UserSequelsEntry
-	(*Readiness_Trip)(nil),             // 243: driftdesk.v1.Readiness.Trip
-	(*Readiness_Site)(nil),             // 244: driftdesk.v1.Readiness.Site
-	(*Readiness_Reason)(nil),           // 245: driftdesk.v1.Readiness.Reason
-	nil,                                // 246: driftdesk.v1.IssueTokenResponse.RevisionsEntry
-	nil,                                // 247: driftdesk.v1.RecordRevocationRequest.EndorsementsEntry
-	(*Recoveries_Recovery)(nil),        // 248: driftdesk.v1.Recoveries.Recovery
-	(*durationpb.Duration)(nil),        // 249: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),      // 250: google.protobuf.Timestamp
+	(*Alarm)(nil),                      // 9: driftdesk.v1.Alarm
+	(*OffsiteCopies)(nil),              // 10: driftdesk.v1.OffsiteCopies
+	(*OffsiteCopy)(nil),                // 11: driftdesk.v1.OffsiteCopy
+	(*OffsiteReport)(nil),              // 12: driftdesk.v1.OffsiteReport
+	(*Node)(nil),                       // 13: driftdesk.v1.Node
+	(*Member)(nil),                     // 14: driftdesk.v1.Member
+	(*ListMembersRequest)(nil),         // 15: driftdesk.v1.ListMembersRequest
+	(*ListMembersResponse)(nil),        // 16: driftdesk.v1.ListMembersResponse
+	(*InviteNodeRequest)(nil),          // 17: driftdesk.v1.InviteNodeRequest
+	(*InviteNodeResponse)(nil),         // 18: driftdesk.v1.InviteNodeResponse
+	(*JoinClusterRequest)(nil),         // 19: driftdesk.v1.JoinClusterRequest
+	(*JoinClusterResponse)(nil),        // 20: driftdesk.v1.JoinClusterResponse
+	(*ReaddressNodeRequest)(nil),       // 21: driftdesk.v1.ReaddressNodeRequest
+	(*ReaddressNodeResponse)(nil),      // 22: driftdesk.v1.ReaddressNodeResponse
+	(*ExpelNodeRequest)(nil),           // 23: driftdesk.v1.ExpelNodeRequest
+	(*ExpelNodeResponse)(nil),          // 24: driftdesk.v1.ExpelNodeResponse
+	(*Credential)(nil),                 // 25: driftdesk.v1.Credential
+	(*IssueCredentialRequest)(nil),     // 26: driftdesk.v1.IssueCredentialRequest
+	(*IssueCredentialResponse)(nil),    // 27: driftdesk.v1.IssueCredentialResponse
+	(*ListCredentialsRequest)(nil),     // 28: driftdesk.v1.ListCredentialsRequest
+	(*ListCredentialsResponse)(nil),    // 29: driftdesk.v1.ListCredentialsResponse
+	(*RevokeCredentialsRequest)(nil),   // 30: driftdesk.v1.RevokeCredentialsRequest
+	(*RevokeCredentialsResponse)(nil),  // 31: driftdesk.v1.RevokeCredentialsResponse
+	(*Image)(nil),                      // 32: driftdesk.v1.Image
+	(*Desktop)(nil),                    // 33: driftdesk.v1.Desktop
+	(*HeldFlow)(nil),                   // 34: driftdesk.v1.HeldFlow
+	(*Deletion)(nil),                   // 35: driftdesk.v1.Deletion
+	(*Erasure)(nil),                    // 36: driftdesk.v1.Erasure
+	(*Pin)(nil),                        // 37: driftdesk.v1.Pin
+	(*Token)(nil),                      // 38: driftdesk.v1.Token
+	(*Stall)(nil),                      // 39: driftdesk.v1.Stall
+	(*Move)(nil),                       // 40: driftdesk.v1.Move
+	(*TimeSpent)(nil),                  // 41: driftdesk.v1.TimeSpent
+	(*Round)(nil),                      // 42: driftdesk.v1.Round
+	(*ObserveSiteRequest)(nil),         // 43: driftdesk.v1.ObserveSiteRequest
+	(*ObserveSiteResponse)(nil),        // 44: driftdesk.v1.ObserveSiteResponse
+	(*LinkLoad)(nil),                   // 45: driftdesk.v1.LinkLoad
+	(*WatchSitesRequest)(nil),          // 46: driftdesk.v1.WatchSitesRequest
+	(*WatchSitesResponse)(nil),         // 47: driftdesk.v1.WatchSitesResponse
+	(*SearchDesktopsRequest)(nil),      // 48: driftdesk.v1.SearchDesktopsRequest
+	(*SearchDesktopsResponse)(nil),     // 49: driftdesk.v1.SearchDesktopsResponse
+	(*DesktopSummary)(nil),             // 50: driftdesk.v1.DesktopSummary
+	(*ListMovesRequest)(nil),           // 51: driftdesk.v1.ListMovesRequest
+	(*ListMovesResponse)(nil),          // 52: driftdesk.v1.ListMovesResponse
+	(*Traffic)(nil),                    // 53: driftdesk.v1.Traffic
+	(*LinkUse)(nil),                    // 54: driftdesk.v1.LinkUse
+	(*ReportRushRequest)(nil),          // 55: driftdesk.v1.ReportRushRequest
+	(*ReportRushResponse)(nil),         // 56: driftdesk.v1.ReportRushResponse
+	(*MoveFigures)(nil),                // 57: driftdesk.v1.MoveFigures
+	(*Spread)(nil),                     // 58: driftdesk.v1.Spread
+	(*LinkReport)(nil),                 // 59: driftdesk.v1.LinkReport
+	(*MeasureRushRequest)(nil),         // 60: driftdesk.v1.MeasureRushRequest
+	(*MeasureRushResponse)(nil),        // 61: driftdesk.v1.MeasureRushResponse
+	(*SlowRoute)(nil),                  // 62: driftdesk.v1.SlowRoute
+	(*SiteMeasures)(nil),               // 63: driftdesk.v1.SiteMeasures
+	(*CoreUse)(nil),                    // 64: driftdesk.v1.CoreUse
+	(*DesktopMeasures)(nil),            // 65: driftdesk.v1.DesktopMeasures
+	(*ForecastRushRequest)(nil),        // 66: driftdesk.v1.ForecastRushRequest
+	(*ForecastRushResponse)(nil),       // 67: driftdesk.v1.ForecastRushResponse
+	(*SiteForecast)(nil),               // 68: driftdesk.v1.SiteForecast
+	(*LinkDemand)(nil),                 // 69: driftdesk.v1.LinkDemand
+	(*ListStandbysRequest)(nil),        // 70: driftdesk.v1.ListStandbysRequest
+	(*ListStandbysResponse)(nil),       // 71: driftdesk.v1.ListStandbysResponse
+	(*StandbyContent)(nil),             // 72: driftdesk.v1.StandbyContent
+	(*Standby)(nil),                    // 73: driftdesk.v1.Standby
+	(*GetImageSkewRequest)(nil),        // 74: driftdesk.v1.GetImageSkewRequest
+	(*GetImageSkewResponse)(nil),       // 75: driftdesk.v1.GetImageSkewResponse
+	(*ImageSkew)(nil),                  // 76: driftdesk.v1.ImageSkew
+	(*SiteSkew)(nil),                   // 77: driftdesk.v1.SiteSkew
+	(*Lack)(nil),                       // 78: driftdesk.v1.Lack
+	(*ListLayersRequest)(nil),          // 79: driftdesk.v1.ListLayersRequest
+	(*ListLayersResponse)(nil),         // 80: driftdesk.v1.ListLayersResponse
+	(*Checksums)(nil),                  // 81: driftdesk.v1.Checksums
+	(*Event)(nil),                      // 82: driftdesk.v1.Event
+	(*ListEventsRequest)(nil),          // 83: driftdesk.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),         // 84: driftdesk.v1.ListEventsResponse
+	(*StatusRequest)(nil),              // 85: driftdesk.v1.StatusRequest
+	(*StatusResponse)(nil),             // 86: driftdesk.v1.StatusResponse
+	(*ImportImageRequest)(nil),         // 87: driftdesk.v1.ImportImageRequest
+	(*ImportImageResponse)(nil),        // 88: driftdesk.v1.ImportImageResponse
+	(*StackImageRequest)(nil),          // 89: driftdesk.v1.StackImageRequest
+	(*StackImageResponse)(nil),         // 90: driftdesk.v1.StackImageResponse
+	(*InspectImageRequest)(nil),        // 91: driftdesk.v1.InspectImageRequest
+	(*InspectImageResponse)(nil),       // 92: driftdesk.v1.InspectImageResponse
+	(*PushImageRequest)(nil),           // 93: driftdesk.v1.PushImageRequest
+	(*PushImageResponse)(nil),          // 94: driftdesk.v1.PushImageResponse
+	(*RemoveImageRequest)(nil),         // 95: driftdesk.v1.RemoveImageRequest
+	(*RemoveImageResponse)(nil),        // 96: driftdesk.v1.RemoveImageResponse
+	(*FindImageRequest)(nil),           // 97: driftdesk.v1.FindImageRequest
+	(*FindImageResponse)(nil),          // 98: driftdesk.v1.FindImageResponse
+	(*RecordImageRequest)(nil),         // 99: driftdesk.v1.RecordImageRequest
+	(*RecordImageResponse)(nil),        // 100: driftdesk.v1.RecordImageResponse
+	(*LayerCheck)(nil),                 // 101: driftdesk.v1.LayerCheck
+	(*VerifyImageRequest)(nil),         // 102: driftdesk.v1.VerifyImageRequest
+	(*VerifyImageResponse)(nil),        // 103: driftdesk.v1.VerifyImageResponse
+	(*VerifyLayersRequest)(nil),        // 104: driftdesk.v1.VerifyLayersRequest
+	(*VerifyLayersResponse)(nil),       // 105: driftdesk.v1.VerifyLayersResponse
+	(*ListImagesRequest)(nil),          // 106: driftdesk.v1.ListImagesRequest
+	(*ListImagesResponse)(nil),         // 107: driftdesk.v1.ListImagesResponse
+	(*CreateDesktopRequest)(nil),       // 108: driftdesk.v1.CreateDesktopRequest
+	(*HoldNameRequest)(nil),            // 109: driftdesk.v1.HoldNameRequest
+	(*HoldNameResponse)(nil),           // 110: driftdesk.v1.HoldNameResponse
+	(*CreateDesktopResponse)(nil),      // 111: driftdesk.v1.CreateDesktopResponse
+	(*ListDesktopsRequest)(nil),        // 112: driftdesk.v1.ListDesktopsRequest
+	(*ListDesktopsResponse)(nil),       // 113: driftdesk.v1.ListDesktopsResponse
+	(*GetDesktopRequest)(nil),          // 114: driftdesk.v1.GetDesktopRequest
+	(*GetDesktopResponse)(nil),         // 115: driftdesk.v1.GetDesktopResponse
+	(*StartDesktopRequest)(nil),        // 116: driftdesk.v1.StartDesktopRequest
+	(*StartDesktopResponse)(nil),       // 117: driftdesk.v1.StartDesktopResponse
+	(*RestartDesktopRequest)(nil),      // 118: driftdesk.v1.RestartDesktopRequest
+	(*RestartDesktopResponse)(nil),     // 119: driftdesk.v1.RestartDesktopResponse
+	(*StopDesktopRequest)(nil),         // 120: driftdesk.v1.StopDesktopRequest
+	(*StopDesktopResponse)(nil),        // 121: driftdesk.v1.StopDesktopResponse
+	(*SetHardwareRequest)(nil),         // 122: driftdesk.v1.SetHardwareRequest
+	(*SetHardwareResponse)(nil),        // 123: driftdesk.v1.SetHardwareResponse
+	(*DeleteDesktopRequest)(nil),       // 124: driftdesk.v1.DeleteDesktopRequest
+	(*DeleteDesktopResponse)(nil),      // 125: driftdesk.v1.DeleteDesktopResponse
+	(*RestoreDesktopRequest)(nil),      // 126: driftdesk.v1.RestoreDesktopRequest
+	(*RestoreDesktopResponse)(nil),     // 127: driftdesk.v1.RestoreDesktopResponse
+	(*ConfirmRestoreRequest)(nil),      // 128: driftdesk.v1.ConfirmRestoreRequest
+	(*ConfirmRestoreResponse)(nil),     // 129: driftdesk.v1.ConfirmRestoreResponse
+	(*ChooseCopyRequest)(nil),          // 130: driftdesk.v1.ChooseCopyRequest
+	(*ChooseCopyResponse)(nil),         // 131: driftdesk.v1.ChooseCopyResponse
+	(*EraseDesktopRequest)(nil),        // 132: driftdesk.v1.EraseDesktopRequest
+	(*EraseDesktopResponse)(nil),       // 133: driftdesk.v1.EraseDesktopResponse
+	(*ListDeletedRequest)(nil),         // 134: driftdesk.v1.ListDeletedRequest
+	(*ListDeletedResponse)(nil),        // 135: driftdesk.v1.ListDeletedResponse
+	(*AsideCopy)(nil),                  // 136: driftdesk.v1.AsideCopy
+	(*SetCommuteRequest)(nil),          // 137: driftdesk.v1.SetCommuteRequest
+	(*Weekdays)(nil),                   // 138: driftdesk.v1.Weekdays
+	(*Outlook)(nil),                    // 139: driftdesk.v1.Outlook
+	(*ExpectedTrip)(nil),               // 140: driftdesk.v1.ExpectedTrip
+	(*Booking)(nil),                    // 141: driftdesk.v1.Booking
+	(*BookRequest)(nil),                // 142: driftdesk.v1.BookRequest
+	(*BookResponse)(nil),               // 143: driftdesk.v1.BookResponse
+	(*Span)(nil),                       // 144: driftdesk.v1.Span
+	(*ExpectRebootRequest)(nil),        // 145: driftdesk.v1.ExpectRebootRequest
+	(*ExpectRebootResponse)(nil),       // 146: driftdesk.v1.ExpectRebootResponse
+	(*SetCommuteResponse)(nil),         // 147: driftdesk.v1.SetCommuteResponse
+	(*Readiness)(nil),                  // 148: driftdesk.v1.Readiness
+	(*SiteSilent)(nil),                 // 149: driftdesk.v1.SiteSilent
+	(*KeptOut)(nil),                    // 150: driftdesk.v1.KeptOut
+	(*Overtaken)(nil),                  // 151: driftdesk.v1.Overtaken
+	(*Challenge)(nil),                  // 152: driftdesk.v1.Challenge
+	(*GetRevisionRequest)(nil),         // 153: driftdesk.v1.GetRevisionRequest
+	(*GetRevisionResponse)(nil),        // 154: driftdesk.v1.GetRevisionResponse
+	(*Snapshot)(nil),                   // 155: driftdesk.v1.Snapshot
+	(*ListSnapshotsRequest)(nil),       // 156: driftdesk.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),      // 157: driftdesk.v1.ListSnapshotsResponse
+	(*TakeSnapshotRequest)(nil),        // 158: driftdesk.v1.TakeSnapshotRequest
+	(*TakeSnapshotResponse)(nil),       // 159: driftdesk.v1.TakeSnapshotResponse
+	(*DeleteSnapshotRequest)(nil),      // 160: driftdesk.v1.DeleteSnapshotRequest
+	(*DeleteSnapshotResponse)(nil),     // 161: driftdesk.v1.DeleteSnapshotResponse
+	(*RollBackDesktopRequest)(nil),     // 162: driftdesk.v1.RollBackDesktopRequest
+	(*RollBackDesktopResponse)(nil),    // 163: driftdesk.v1.RollBackDesktopResponse
+	(*CloneSnapshotRequest)(nil),       // 164: driftdesk.v1.CloneSnapshotRequest
+	(*CloneSnapshotResponse)(nil),      // 165: driftdesk.v1.CloneSnapshotResponse
+	(*ExportDiskRequest)(nil),          // 166: driftdesk.v1.ExportDiskRequest
+	(*ExportDiskResponse)(nil),         // 167: driftdesk.v1.ExportDiskResponse
+	(*OpenDiskRequest)(nil),            // 168: driftdesk.v1.OpenDiskRequest
+	(*OpenDiskResponse)(nil),           // 169: driftdesk.v1.OpenDiskResponse
+	(*RequestMoveRequest)(nil),         // 170: driftdesk.v1.RequestMoveRequest
+	(*RequestMoveResponse)(nil),        // 171: driftdesk.v1.RequestMoveResponse
+	(*WatchMoveRequest)(nil),           // 172: driftdesk.v1.WatchMoveRequest
+	(*WatchMoveResponse)(nil),          // 173: driftdesk.v1.WatchMoveResponse
+	(*GetFullHashRequest)(nil),         // 174: driftdesk.v1.GetFullHashRequest
+	(*GetFullHashResponse)(nil),        // 175: driftdesk.v1.GetFullHashResponse
+	(*CancelMoveRequest)(nil),          // 176: driftdesk.v1.CancelMoveRequest
+	(*CancelMoveResponse)(nil),         // 177: driftdesk.v1.CancelMoveResponse
+	(*PrepareMoveRequest)(nil),         // 178: driftdesk.v1.PrepareMoveRequest
+	(*PrepareMoveResponse)(nil),        // 179: driftdesk.v1.PrepareMoveResponse
+	(*SetUplinkRequest)(nil),           // 180: driftdesk.v1.SetUplinkRequest
+	(*SetUplinkResponse)(nil),          // 181: driftdesk.v1.SetUplinkResponse
+	(*ForecastMoveRequest)(nil),        // 182: driftdesk.v1.ForecastMoveRequest
+	(*ForecastMoveResponse)(nil),       // 183: driftdesk.v1.ForecastMoveResponse
+	(*Drain)(nil),                      // 184: driftdesk.v1.Drain
+	(*StartDrainRequest)(nil),          // 185: driftdesk.v1.StartDrainRequest
+	(*StartDrainResponse)(nil),         // 186: driftdesk.v1.StartDrainResponse
+	(*EndDrainRequest)(nil),            // 187: driftdesk.v1.EndDrainRequest
+	(*EndDrainResponse)(nil),           // 188: driftdesk.v1.EndDrainResponse
+	(*ListDrainsRequest)(nil),          // 189: driftdesk.v1.ListDrainsRequest
+	(*ListDrainsResponse)(nil),         // 190: driftdesk.v1.ListDrainsResponse
+	(*PauseMovesRequest)(nil),          // 191: driftdesk.v1.PauseMovesRequest
+	(*PauseMovesResponse)(nil),         // 192: driftdesk.v1.PauseMovesResponse
+	(*RecordPauseRequest)(nil),         // 193: driftdesk.v1.RecordPauseRequest
+	(*RecordPauseResponse)(nil),        // 194: driftdesk.v1.RecordPauseResponse
+	(*RebalanceSiteRequest)(nil),       // 195: driftdesk.v1.RebalanceSiteRequest
+	(*RebalanceSiteResponse)(nil),      // 196: driftdesk.v1.RebalanceSiteResponse
+	(*AssignDesktopRequest)(nil),       // 197: driftdesk.v1.AssignDesktopRequest
+	(*AssignDesktopResponse)(nil),      // 198: driftdesk.v1.AssignDesktopResponse
+	(*PinDesktopRequest)(nil),          // 199: driftdesk.v1.PinDesktopRequest
+	(*PinDesktopResponse)(nil),         // 200: driftdesk.v1.PinDesktopResponse
+	(*IssueTokenRequest)(nil),          // 201: driftdesk.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),         // 202: driftdesk.v1.IssueTokenResponse
+	(*ListTokensRequest)(nil),          // 203: driftdesk.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),         // 204: driftdesk.v1.ListTokensResponse
+	(*RevokeTokensRequest)(nil),        // 205: driftdesk.v1.RevokeTokensRequest
+	(*RevokeTokensResponse)(nil),       // 206: driftdesk.v1.RevokeTokensResponse
+	(*RecordRevocationRequest)(nil),    // 207: driftdesk.v1.RecordRevocationRequest
+	(*RecordRevocationResponse)(nil),   // 208: driftdesk.v1.RecordRevocationResponse
+	(*ListGatewaysRequest)(nil),        // 209: driftdesk.v1.ListGatewaysRequest
+	(*ListGatewaysResponse)(nil),       // 210: driftdesk.v1.ListGatewaysResponse
+	(*Gateway)(nil),                    // 211: driftdesk.v1.Gateway
+	(*DeclareLostRequest)(nil),         // 212: driftdesk.v1.DeclareLostRequest
+	(*DeclareLostResponse)(nil),        // 213: driftdesk.v1.DeclareLostResponse
+	(*LostDesktop)(nil),                // 214: driftdesk.v1.LostDesktop
+	(*Checkpoint)(nil),                 // 215: driftdesk.v1.Checkpoint
+	(*ListCheckpointsRequest)(nil),     // 216: driftdesk.v1.ListCheckpointsRequest
+	(*ListCheckpointsResponse)(nil),    // 217: driftdesk.v1.ListCheckpointsResponse
+	(*ListLostDesktopsRequest)(nil),    // 218: driftdesk.v1.ListLostDesktopsRequest
+	(*ListLostDesktopsResponse)(nil),   // 219: driftdesk.v1.ListLostDesktopsResponse
+	(*RecoverDesktopRequest)(nil),      // 220: driftdesk.v1.RecoverDesktopRequest
+	(*RecoverDesktopResponse)(nil),     // 221: driftdesk.v1.RecoverDesktopResponse
+	(*PlanCopyRequest)(nil),            // 222: driftdesk.v1.PlanCopyRequest
+	(*PlanCopyResponse)(nil),           // 223: driftdesk.v1.PlanCopyResponse
+	(*CopyCheckpointRequest)(nil),      // 224: driftdesk.v1.CopyCheckpointRequest
+	(*CopyCheckpointResponse)(nil),     // 225: driftdesk.v1.CopyCheckpointResponse
+	(*Recoveries)(nil),                 // 226: driftdesk.v1.Recoveries
+	(*RecordSightingsRequest)(nil),     // 227: driftdesk.v1.RecordSightingsRequest
+	(*RecordSightingsResponse)(nil),    // 228: driftdesk.v1.RecordSightingsResponse
+	(*Sighting)(nil),                   // 229: driftdesk.v1.Sighting
+	(*ListSightingsRequest)(nil),       // 230: driftdesk.v1.ListSightingsRequest
+	(*ListSightingsResponse)(nil),      // 231: driftdesk.v1.ListSightingsResponse
+	(*RecoverSiteRequest)(nil),         // 232: driftdesk.v1.RecoverSiteRequest
+	(*RecoverSiteResponse)(nil),        // 233: driftdesk.v1.RecoverSiteResponse
+	(*OffsiteReport_Entry)(nil),        // 234: driftdesk.v1.OffsiteReport.Entry
+	nil,                                // 235: driftdesk.v1.LinkLoad.FromSitesEntry
+	nil,                                // 236: driftdesk.v1.DesktopMeasures.LackingBytesEntry
+	nil,                                // 237: driftdesk.v1.ForecastRushRequest.LinkMbitEntry
+	(*ListLayersResponse_Holding)(nil), // 238: driftdesk.v1.ListLayersResponse.Holding
+	(*ListLayersResponse_Use)(nil),     // 239: driftdesk.v1.ListLayersResponse.Use
+	(*ImportImageRequest_Header)(nil),  // 240: driftdesk.v1.ImportImageRequest.Header
+	(*ImportImageRequest_Extent)(nil),  // 241: driftdesk.v1.ImportImageRequest.Extent
+	nil,                                // 242: driftdesk.v1.ListDesktopsResponse.UserSitesEntry
+	nil,                                // 243: driftdesk.v1.ListDesktopsResponse.UserSequelsEntry
+	(*Readiness_Trip)(nil),             // 244: driftdesk.v1.Readiness.Trip
+	(*Readiness_Site)(nil),             // 245: driftdesk.v1.Readiness.Site
+	(*Readiness_Reason)(nil),           // 246: driftdesk.v1.Readiness.Reason
+	nil,                                // 247: driftdesk.v1.IssueTokenResponse.RevisionsEntry
+	nil,                                // 248: driftdesk.v1.RecordRevocationRequest.EndorsementsEntry
+	(*Recoveries_Recovery)(nil),        // 249: driftdesk.v1.Recoveries.Recovery
+	(*durationpb.Duration)(nil),        // 250: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),      // 251: google.protobuf.Timestamp
 }
 var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
-	12,  // 0: driftdesk.v1.Site.nodes:type_name -> driftdesk.v1.Node
-	44,  // 1: driftdesk.v1.Site.out:type_name -> driftdesk.v1.LinkLoad
-	44,  // 2: driftdesk.v1.Site.in:type_name -> driftdesk.v1.LinkLoad
-	9,   // 3: driftdesk.v1.Site.offsite:type_name -> driftdesk.v1.OffsiteCopies
-	249, // 4: driftdesk.v1.OffsiteCopies.goal:type_name -> google.protobuf.Duration
-	249, // 5: driftdesk.v1.OffsiteCopies.oldest:type_name -> google.protobuf.Duration
-	250, // 6: driftdesk.v1.OffsiteCopy.as_of:type_name -> google.protobuf.Timestamp
-	250, // 7: driftdesk.v1.OffsiteCopy.none_since:type_name -> google.protobuf.Timestamp
-	233, // 8: driftdesk.v1.OffsiteReport.desktops:type_name -> driftdesk.v1.OffsiteReport.Entry
-	0,   // 9: driftdesk.v1.Member.state:type_name -> driftdesk.v1.MemberState
-	250, // 10: driftdesk.v1.Member.joined:type_name -> google.protobuf.Timestamp
-	13,  // 11: driftdesk.v1.ListMembersResponse.members:type_name -> driftdesk.v1.Member
-	249, // 12: driftdesk.v1.InviteNodeRequest.life:type_name -> google.protobuf.Duration
-	250, // 13: driftdesk.v1.InviteNodeResponse.expires:type_name -> google.protobuf.Timestamp
-	2,   // 14: driftdesk.v1.Credential.state:type_name -> driftdesk.v1.TokenState
-	250, // 15: driftdesk.v1.Credential.issued:type_name -> google.protobuf.Timestamp
-	250, // 16: driftdesk.v1.Credential.expires:type_name -> google.protobuf.Timestamp
-	250, // 17: driftdesk.v1.IssueCredentialRequest.expires:type_name -> google.protobuf.Timestamp
-	24,  // 18: driftdesk.v1.IssueCredentialResponse.credential:type_name -> driftdesk.v1.Credential
-	24,  // 19: driftdesk.v1.ListCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
-	24,  // 20: driftdesk.v1.RevokeCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
-	1,   // 21: driftdesk.v1.Desktop.state:type_name -> driftdesk.v1.DesktopState
-	39,  // 22: driftdesk.v1.Desktop.moves:type_name -> driftdesk.v1.Move
-	38,  // 23: driftdesk.v1.Desktop.stalls:type_name -> driftdesk.v1.Stall
-	37,  // 24: driftdesk.v1.Desktop.tokens:type_name -> driftdesk.v1.Token
-	36,  // 25: driftdesk.v1.Desktop.pin:type_name -> driftdesk.v1.Pin
-	249, // 26: driftdesk.v1.Desktop.leaves_home:type_name -> google.protobuf.Duration
-	249, // 27: driftdesk.v1.Desktop.leaves_work:type_name -> google.protobuf.Duration
-	137, // 28: driftdesk.v1.Desktop.usual_days:type_name -> driftdesk.v1.Weekdays
-	140, // 29: driftdesk.v1.Desktop.bookings:type_name -> driftdesk.v1.Booking
-	143, // 30: driftdesk.v1.Desktop.expected_reboot:type_name -> driftdesk.v1.Span
-	250, // 31: driftdesk.v1.Desktop.came_ahead:type_name -> google.protobuf.Timestamp
-	138, // 32: driftdesk.v1.Desktop.outlook:type_name -> driftdesk.v1.Outlook
-	34,  // 33: driftdesk.v1.Desktop.deletion:type_name -> driftdesk.v1.Deletion
-	250, // 34: driftdesk.v1.Desktop.fails_over:type_name -> google.protobuf.Timestamp
-	33,  // 35: driftdesk.v1.Desktop.held_flows:type_name -> driftdesk.v1.HeldFlow
-	10,  // 36: driftdesk.v1.Desktop.offsite:type_name -> driftdesk.v1.OffsiteCopy
-	250, // 37: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
-	250, // 38: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
-	250, // 39: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
-	250, // 40: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
-	2,   // 41: driftdesk.v1.Token.state:type_name -> driftdesk.v1.TokenState
-	250, // 42: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
-	250, // 43: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
-	250, // 44: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
-	249, // 45: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
-	249, // 46: driftdesk.v1.Stall.length_at_most:type_name -> google.protobuf.Duration
-	3,   // 47: driftdesk.v1.Move.state:type_name -> driftdesk.v1.MoveState
-	250, // 48: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
-	250, // 49: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
-	249, // 50: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
-	249, // 51: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
-	80,  // 52: driftdesk.v1.Move.source:type_name -> driftdesk.v1.Checksums
-	80,  // 53: driftdesk.v1.Move.destination:type_name -> driftdesk.v1.Checksums
-	249, // 54: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
-	41,  // 55: driftdesk.v1.Move.rounds:type_name -> driftdesk.v1.Round
-	38,  // 56: driftdesk.v1.Move.reboot:type_name -> driftdesk.v1.Stall
-	249, // 57: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
-	40,  // 58: driftdesk.v1.Move.time_spent:type_name -> driftdesk.v1.TimeSpent
-	4,   // 59: driftdesk.v1.Move.punctuality:type_name -> driftdesk.v1.Punctuality
-	7,   // 60: driftdesk.v1.Move.kind:type_name -> driftdesk.v1.MoveKind
-	249, // 61: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
-	249, // 62: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
-	249, // 63: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
-	249, // 64: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
-	8,   // 65: driftdesk.v1.ObserveSiteResponse.site:type_name -> driftdesk.v1.Site
-	44,  // 66: driftdesk.v1.ObserveSiteResponse.out:type_name -> driftdesk.v1.LinkLoad
-	44,  // 67: driftdesk.v1.ObserveSiteResponse.in:type_name -> driftdesk.v1.LinkLoad
-	39,  // 68: driftdesk.v1.ObserveSiteResponse.moves:type_name -> driftdesk.v1.Move
-	234, // 69: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
-	43,  // 70: driftdesk.v1.WatchSitesResponse.observations:type_name -> driftdesk.v1.ObserveSiteResponse
-	5,   // 71: driftdesk.v1.SearchDesktopsRequest.filter:type_name -> driftdesk.v1.DesktopFilter
-	49,  // 72: driftdesk.v1.SearchDesktopsResponse.desktops:type_name -> driftdesk.v1.DesktopSummary
-	1,   // 73: driftdesk.v1.DesktopSummary.state:type_name -> driftdesk.v1.DesktopState
-	39,  // 74: driftdesk.v1.DesktopSummary.move:type_name -> driftdesk.v1.Move
-	34,  // 75: driftdesk.v1.DesktopSummary.deletion:type_name -> driftdesk.v1.Deletion
-	10,  // 76: driftdesk.v1.DesktopSummary.offsite:type_name -> driftdesk.v1.OffsiteCopy
-	250, // 77: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
-	250, // 78: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
-	39,  // 79: driftdesk.v1.ListMovesResponse.moves:type_name -> driftdesk.v1.Move
-	52,  // 80: driftdesk.v1.ListMovesResponse.traffic:type_name -> driftdesk.v1.Traffic
-	250, // 81: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
-	249, // 82: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
-	53,  // 83: driftdesk.v1.Traffic.in:type_name -> driftdesk.v1.LinkUse
-	53,  // 84: driftdesk.v1.Traffic.out:type_name -> driftdesk.v1.LinkUse
-	249, // 85: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
-	250, // 86: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
-	250, // 87: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
-	250, // 88: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
-	250, // 89: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
-	249, // 90: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
-	56,  // 91: driftdesk.v1.ReportRushResponse.total:type_name -> driftdesk.v1.MoveFigures
-	58,  // 92: driftdesk.v1.ReportRushResponse.links:type_name -> driftdesk.v1.LinkReport
-	39,  // 93: driftdesk.v1.ReportRushResponse.slowest:type_name -> driftdesk.v1.Move
-	250, // 94: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
-	249, // 95: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
-	57,  // 96: driftdesk.v1.MoveFigures.wait:type_name -> driftdesk.v1.Spread
-	57,  // 97: driftdesk.v1.MoveFigures.freeze:type_name -> driftdesk.v1.Spread
-	40,  // 98: driftdesk.v1.MoveFigures.time_spent:type_name -> driftdesk.v1.TimeSpent
-	249, // 99: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
-	249, // 100: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
-	249, // 101: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
-	56,  // 102: driftdesk.v1.LinkReport.moves:type_name -> driftdesk.v1.MoveFigures
-	53,  // 103: driftdesk.v1.LinkReport.use:type_name -> driftdesk.v1.LinkUse
-	250, // 104: driftdesk.v1.MeasureRushResponse.time:type_name -> google.protobuf.Timestamp
-	249, // 105: driftdesk.v1.MeasureRushResponse.due_within:type_name -> google.protobuf.Duration
-	62,  // 106: driftdesk.v1.MeasureRushResponse.sites:type_name -> driftdesk.v1.SiteMeasures
-	64,  // 107: driftdesk.v1.MeasureRushResponse.desktops:type_name -> driftdesk.v1.DesktopMeasures
-	61,  // 108: driftdesk.v1.MeasureRushResponse.slow_routes:type_name -> driftdesk.v1.SlowRoute
-	249, // 109: driftdesk.v1.SlowRoute.wait:type_name -> google.protobuf.Duration
-	63,  // 110: driftdesk.v1.SiteMeasures.core_use:type_name -> driftdesk.v1.CoreUse
-	249, // 111: driftdesk.v1.SiteMeasures.move_cost:type_name -> google.protobuf.Duration
-	250, // 112: driftdesk.v1.CoreUse.start:type_name -> google.protobuf.Timestamp
-	249, // 113: driftdesk.v1.CoreUse.length:type_name -> google.protobuf.Duration
-	235, // 114: driftdesk.v1.DesktopMeasures.lacking_bytes:type_name -> driftdesk.v1.DesktopMeasures.LackingBytesEntry
-	249, // 115: driftdesk.v1.ForecastRushRequest.ahead:type_name -> google.protobuf.Duration
-	236, // 116: driftdesk.v1.ForecastRushRequest.link_mbit:type_name -> driftdesk.v1.ForecastRushRequest.LinkMbitEntry
-	55,  // 117: driftdesk.v1.ForecastRushResponse.expected:type_name -> driftdesk.v1.ReportRushResponse
-	67,  // 118: driftdesk.v1.ForecastRushResponse.sites:type_name -> driftdesk.v1.SiteForecast
-	39,  // 119: driftdesk.v1.ForecastRushResponse.late:type_name -> driftdesk.v1.Move
-	68,  // 120: driftdesk.v1.SiteForecast.in:type_name -> driftdesk.v1.LinkDemand
-	68,  // 121: driftdesk.v1.SiteForecast.out:type_name -> driftdesk.v1.LinkDemand
-	250, // 122: driftdesk.v1.LinkDemand.by:type_name -> google.protobuf.Timestamp
-	72,  // 123: driftdesk.v1.ListStandbysResponse.standbys:type_name -> driftdesk.v1.Standby
-	71,  // 124: driftdesk.v1.ListStandbysResponse.content:type_name -> driftdesk.v1.StandbyContent
-	250, // 125: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
-	250, // 126: driftdesk.v1.Standby.disk_as_of:type_name -> google.protobuf.Timestamp
-	75,  // 127: driftdesk.v1.GetImageSkewResponse.images:type_name -> driftdesk.v1.ImageSkew
-	76,  // 128: driftdesk.v1.ImageSkew.sites:type_name -> driftdesk.v1.SiteSkew
-	77,  // 129: driftdesk.v1.SiteSkew.lacks:type_name -> driftdesk.v1.Lack
-	237, // 130: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
-	238, // 131: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
-	250, // 132: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
-	249, // 133: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
-	249, // 134: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
-	250, // 135: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
-	250, // 136: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
-	81,  // 137: driftdesk.v1.ListEventsResponse.events:type_name -> driftdesk.v1.Event
-	8,   // 138: driftdesk.v1.StatusResponse.sites:type_name -> driftdesk.v1.Site
-	239, // 139: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
-	240, // 140: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
-	31,  // 141: driftdesk.v1.ImportImageResponse.image:type_name -> driftdesk.v1.Image
-	31,  // 142: driftdesk.v1.StackImageResponse.image:type_name -> driftdesk.v1.Image
-	31,  // 143: driftdesk.v1.PushImageResponse.images:type_name -> driftdesk.v1.Image
-	31,  // 144: driftdesk.v1.RemoveImageResponse.images:type_name -> driftdesk.v1.Image
-	31,  // 145: driftdesk.v1.FindImageResponse.image:type_name -> driftdesk.v1.Image
-	31,  // 146: driftdesk.v1.FindImageResponse.removed:type_name -> driftdesk.v1.Image
-	31,  // 147: driftdesk.v1.RecordImageRequest.image:type_name -> driftdesk.v1.Image
-	6,   // 148: driftdesk.v1.LayerCheck.state:type_name -> driftdesk.v1.LayerState
-	100, // 149: driftdesk.v1.VerifyImageResponse.checks:type_name -> driftdesk.v1.LayerCheck
-	31,  // 150: driftdesk.v1.VerifyImageResponse.missing:type_name -> driftdesk.v1.Image
-	100, // 151: driftdesk.v1.VerifyLayersResponse.checks:type_name -> driftdesk.v1.LayerCheck
-	31,  // 152: driftdesk.v1.ListImagesResponse.images:type_name -> driftdesk.v1.Image
-	32,  // 153: driftdesk.v1.CreateDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	32,  // 154: driftdesk.v1.ListDesktopsResponse.desktops:type_name -> driftdesk.v1.Desktop
-	37,  // 155: driftdesk.v1.ListDesktopsResponse.tokens:type_name -> driftdesk.v1.Token
-	241, // 156: driftdesk.v1.ListDesktopsResponse.user_sites:type_name -> driftdesk.v1.ListDesktopsResponse.UserSitesEntry
-	32,  // 157: driftdesk.v1.ListDesktopsResponse.departed:type_name -> driftdesk.v1.Desktop
-	242, // 158: driftdesk.v1.ListDesktopsResponse.user_sequels:type_name -> driftdesk.v1.ListDesktopsResponse.UserSequelsEntry
-	32,  // 159: driftdesk.v1.GetDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	32,  // 160: driftdesk.v1.StartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	32,  // 161: driftdesk.v1.RestartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	249, // 162: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
-	32,  // 163: driftdesk.v1.StopDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	32,  // 164: driftdesk.v1.SetHardwareResponse.desktop:type_name -> driftdesk.v1.Desktop
-	249, // 165: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
-	34,  // 166: driftdesk.v1.DeleteDesktopResponse.deletion:type_name -> driftdesk.v1.Deletion
-	35,  // 167: driftdesk.v1.DeleteDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
-	32,  // 168: driftdesk.v1.RestoreDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	35,  // 169: driftdesk.v1.EraseDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
-	32,  // 170: driftdesk.v1.ListDeletedResponse.desktops:type_name -> driftdesk.v1.Desktop
-	35,  // 171: driftdesk.v1.ListDeletedResponse.waiting:type_name -> driftdesk.v1.Erasure
-	135, // 172: driftdesk.v1.ListDeletedResponse.set_aside:type_name -> driftdesk.v1.AsideCopy
-	249, // 173: driftdesk.v1.SetCommuteRequest.leaves_home:type_name -> google.protobuf.Duration
-	249, // 174: driftdesk.v1.SetCommuteRequest.leaves_work:type_name -> google.protobuf.Duration
-	137, // 175: driftdesk.v1.SetCommuteRequest.usual_days:type_name -> driftdesk.v1.Weekdays
-	139, // 176: driftdesk.v1.Outlook.trips:type_name -> driftdesk.v1.ExpectedTrip
-	250, // 177: driftdesk.v1.Outlook.goes_ahead:type_name -> google.protobuf.Timestamp
-	250, // 178: driftdesk.v1.ExpectedTrip.time:type_name -> google.protobuf.Timestamp
-	250, // 179: driftdesk.v1.Booking.begins:type_name -> google.protobuf.Timestamp
-	250, // 180: driftdesk.v1.Booking.ends:type_name -> google.protobuf.Timestamp
-	140, // 181: driftdesk.v1.BookRequest.bookings:type_name -> driftdesk.v1.Booking
-	140, // 182: driftdesk.v1.BookResponse.bookings:type_name -> driftdesk.v1.Booking
-	250, // 183: driftdesk.v1.Span.from:type_name -> google.protobuf.Timestamp
-	250, // 184: driftdesk.v1.Span.until:type_name -> google.protobuf.Timestamp
-	143, // 185: driftdesk.v1.ExpectRebootRequest.reboot:type_name -> driftdesk.v1.Span
-	137, // 186: driftdesk.v1.SetCommuteResponse.usual_days:type_name -> driftdesk.v1.Weekdays
-	243, // 187: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
-	244, // 188: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
-	250, // 189: driftdesk.v1.Snapshot.taken:type_name -> google.protobuf.Timestamp
-	154, // 190: driftdesk.v1.ListSnapshotsResponse.snapshots:type_name -> driftdesk.v1.Snapshot
-	154, // 191: driftdesk.v1.TakeSnapshotResponse.snapshot:type_name -> driftdesk.v1.Snapshot
-	32,  // 192: driftdesk.v1.RollBackDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	154, // 193: driftdesk.v1.RollBackDesktopResponse.to:type_name -> driftdesk.v1.Snapshot
-	154, // 194: driftdesk.v1.RollBackDesktopResponse.undo:type_name -> driftdesk.v1.Snapshot
-	32,  // 195: driftdesk.v1.CloneSnapshotResponse.desktop:type_name -> driftdesk.v1.Desktop
-	249, // 196: driftdesk.v1.RequestMoveRequest.waited:type_name -> google.protobuf.Duration
-	39,  // 197: driftdesk.v1.RequestMoveResponse.move:type_name -> driftdesk.v1.Move
-	39,  // 198: driftdesk.v1.WatchMoveResponse.move:type_name -> driftdesk.v1.Move
-	39,  // 199: driftdesk.v1.CancelMoveResponse.move:type_name -> driftdesk.v1.Move
-	249, // 200: driftdesk.v1.SetUplinkRequest.offsite_goal:type_name -> google.protobuf.Duration
-	249, // 201: driftdesk.v1.SetUplinkResponse.offsite_goal:type_name -> google.protobuf.Duration
-	249, // 202: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
-	249, // 203: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
-	249, // 204: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
-	250, // 205: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
-	183, // 206: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
-	183, // 207: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
-	250, // 208: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
-	32,  // 209: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	32,  // 210: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	37,  // 211: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
-	246, // 212: driftdesk.v1.IssueTokenResponse.revisions:type_name -> driftdesk.v1.IssueTokenResponse.RevisionsEntry
-	37,  // 213: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	37,  // 214: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	250, // 215: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
-	249, // 216: driftdesk.v1.RecordRevocationRequest.sweep_age:type_name -> google.protobuf.Duration
-	247, // 217: driftdesk.v1.RecordRevocationRequest.endorsements:type_name -> driftdesk.v1.RecordRevocationRequest.EndorsementsEntry
-	32,  // 218: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
-	249, // 219: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
-	37,  // 220: driftdesk.v1.RecordRevocationResponse.tokens:type_name -> driftdesk.v1.Token
-	210, // 221: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
-	213, // 222: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	214, // 223: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	250, // 224: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
-	214, // 225: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	213, // 226: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	213, // 227: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
-	32,  // 228: driftdesk.v1.RecoverDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	213, // 229: driftdesk.v1.PlanCopyResponse.desktop:type_name -> driftdesk.v1.LostDesktop
-	214, // 230: driftdesk.v1.CopyCheckpointRequest.checkpoint:type_name -> driftdesk.v1.Checkpoint
-	107, // 231: driftdesk.v1.CopyCheckpointResponse.create:type_name -> driftdesk.v1.CreateDesktopRequest
-	248, // 232: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
-	228, // 233: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
-	213, // 234: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
-	228, // 235: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
-	10,  // 236: driftdesk.v1.OffsiteReport.Entry.offsite:type_name -> driftdesk.v1.OffsiteCopy
-	31,  // 237: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
-	72,  // 238: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
-	139, // 239: driftdesk.v1.Readiness.Trip.expected:type_name -> driftdesk.v1.ExpectedTrip
-	245, // 240: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
-	213, // 241: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
-	32,  // 242: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
-	84,  // 243: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
-	152, // 244: driftdesk.v1.DriftdeskService.GetRevision:input_type -> driftdesk.v1.GetRevisionRequest
-	82,  // 245: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
-	42,  // 246: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
-	45,  // 247: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
-	47,  // 248: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
-	50,  // 249: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
-	54,  // 250: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
-	59,  // 251: driftdesk.v1.DriftdeskService.MeasureRush:input_type -> driftdesk.v1.MeasureRushRequest
-	69,  // 252: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
-	73,  // 253: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
-	78,  // 254: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
-	86,  // 255: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
-	88,  // 256: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
-	90,  // 257: driftdesk.v1.DriftdeskService.InspectImage:input_type -> driftdesk.v1.InspectImageRequest
-	105, // 258: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
-	92,  // 259: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
-	94,  // 260: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
-	101, // 261: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
-	96,  // 262: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
-	98,  // 263: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
-	103, // 264: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
-	107, // 265: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
-	108, // 266: driftdesk.v1.DriftdeskService.HoldName:input_type -> driftdesk.v1.HoldNameRequest
-	111, // 267: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
-	113, // 268: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
-	115, // 269: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
-	119, // 270: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
-	117, // 271: driftdesk.v1.DriftdeskService.RestartDesktop:input_type -> driftdesk.v1.RestartDesktopRequest
-	121, // 272: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
-	123, // 273: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
-	125, // 274: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
-	129, // 275: driftdesk.v1.DriftdeskService.ChooseCopy:input_type -> driftdesk.v1.ChooseCopyRequest
-	131, // 276: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
-	133, // 277: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
-	136, // 278: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
-	141, // 279: driftdesk.v1.DriftdeskService.Book:input_type -> driftdesk.v1.BookRequest
-	144, // 280: driftdesk.v1.DriftdeskService.ExpectReboot:input_type -> driftdesk.v1.ExpectRebootRequest
-	165, // 281: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
-	167, // 282: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
-	155, // 283: driftdesk.v1.DriftdeskService.ListSnapshots:input_type -> driftdesk.v1.ListSnapshotsRequest
-	157, // 284: driftdesk.v1.DriftdeskService.TakeSnapshot:input_type -> driftdesk.v1.TakeSnapshotRequest
-	159, // 285: driftdesk.v1.DriftdeskService.DeleteSnapshot:input_type -> driftdesk.v1.DeleteSnapshotRequest
-	161, // 286: driftdesk.v1.DriftdeskService.RollBackDesktop:input_type -> driftdesk.v1.RollBackDesktopRequest
-	163, // 287: driftdesk.v1.DriftdeskService.CloneSnapshot:input_type -> driftdesk.v1.CloneSnapshotRequest
-	169, // 288: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
-	171, // 289: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
-	173, // 290: driftdesk.v1.DriftdeskService.GetFullHash:input_type -> driftdesk.v1.GetFullHashRequest
-	175, // 291: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
-	177, // 292: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
-	179, // 293: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
-	181, // 294: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
-	184, // 295: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
-	186, // 296: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
-	188, // 297: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
-	190, // 298: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
-	192, // 299: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
-	194, // 300: driftdesk.v1.DriftdeskService.RebalanceSite:input_type -> driftdesk.v1.RebalanceSiteRequest
-	196, // 301: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
-	198, // 302: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
-	200, // 303: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
-	202, // 304: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
-	204, // 305: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
-	206, // 306: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
-	208, // 307: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
-	14,  // 308: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
-	16,  // 309: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
-	18,  // 310: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
-	20,  // 311: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
-	22,  // 312: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
-	25,  // 313: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
-	27,  // 314: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
-	29,  // 315: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
-	211, // 316: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
-	229, // 317: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
-	215, // 318: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
-	226, // 319: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
-	217, // 320: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
-	219, // 321: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
-	221, // 322: driftdesk.v1.DriftdeskService.PlanCopy:input_type -> driftdesk.v1.PlanCopyRequest
-	223, // 323: driftdesk.v1.DriftdeskService.CopyCheckpoint:input_type -> driftdesk.v1.CopyCheckpointRequest
-	231, // 324: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
-	127, // 325: driftdesk.v1.DriftdeskService.ConfirmRestore:input_type -> driftdesk.v1.ConfirmRestoreRequest
-	65,  // 326: driftdesk.v1.ForecastService.ForecastRush:input_type -> driftdesk.v1.ForecastRushRequest
-	85,  // 327: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
-	153, // 328: driftdesk.v1.DriftdeskService.GetRevision:output_type -> driftdesk.v1.GetRevisionResponse
-	83,  // 329: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
-	43,  // 330: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
-	46,  // 331: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
-	48,  // 332: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
-	51,  // 333: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
-	55,  // 334: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
-	60,  // 335: driftdesk.v1.DriftdeskService.MeasureRush:output_type -> driftdesk.v1.MeasureRushResponse
-	70,  // 336: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
-	74,  // 337: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
-	79,  // 338: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
-	87,  // 339: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
-	89,  // 340: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
-	91,  // 341: driftdesk.v1.DriftdeskService.InspectImage:output_type -> driftdesk.v1.InspectImageResponse
-	106, // 342: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
-	93,  // 343: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
-	95,  // 344: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
-	102, // 345: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
-	97,  // 346: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
-	99,  // 347: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
-	104, // 348: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
-	110, // 349: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
-	109, // 350: driftdesk.v1.DriftdeskService.HoldName:output_type -> driftdesk.v1.HoldNameResponse
-	112, // 351: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
-	114, // 352: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
-	116, // 353: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
-	120, // 354: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
-	118, // 355: driftdesk.v1.DriftdeskService.RestartDesktop:output_type -> driftdesk.v1.RestartDesktopResponse
-	122, // 356: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
-	124, // 357: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
-	126, // 358: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
-	130, // 359: driftdesk.v1.DriftdeskService.ChooseCopy:output_type -> driftdesk.v1.ChooseCopyResponse
-	132, // 360: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
-	134, // 361: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
-	146, // 362: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
-	142, // 363: driftdesk.v1.DriftdeskService.Book:output_type -> driftdesk.v1.BookResponse
-	145, // 364: driftdesk.v1.DriftdeskService.ExpectReboot:output_type -> driftdesk.v1.ExpectRebootResponse
-	166, // 365: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
-	168, // 366: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
-	156, // 367: driftdesk.v1.DriftdeskService.ListSnapshots:output_type -> driftdesk.v1.ListSnapshotsResponse
-	158, // 368: driftdesk.v1.DriftdeskService.TakeSnapshot:output_type -> driftdesk.v1.TakeSnapshotResponse
-	160, // 369: driftdesk.v1.DriftdeskService.DeleteSnapshot:output_type -> driftdesk.v1.DeleteSnapshotResponse
-	162, // 370: driftdesk.v1.DriftdeskService.RollBackDesktop:output_type -> driftdesk.v1.RollBackDesktopResponse
-	164, // 371: driftdesk.v1.DriftdeskService.CloneSnapshot:output_type -> driftdesk.v1.CloneSnapshotResponse
-	170, // 372: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
-	172, // 373: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
-	174, // 374: driftdesk.v1.DriftdeskService.GetFullHash:output_type -> driftdesk.v1.GetFullHashResponse
-	176, // 375: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
-	178, // 376: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
-	180, // 377: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
-	182, // 378: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
-	185, // 379: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
-	187, // 380: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
-	189, // 381: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
-	191, // 382: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
-	193, // 383: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
-	195, // 384: driftdesk.v1.DriftdeskService.RebalanceSite:output_type -> driftdesk.v1.RebalanceSiteResponse
-	197, // 385: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
-	199, // 386: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
-	201, // 387: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
-	203, // 388: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
-	205, // 389: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
-	207, // 390: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
-	209, // 391: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
-	15,  // 392: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
-	17,  // 393: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
-	19,  // 394: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
-	21,  // 395: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
-	23,  // 396: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
-	26,  // 397: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
-	28,  // 398: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
-	30,  // 399: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
-	212, // 400: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
-	230, // 401: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
-	216, // 402: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
-	227, // 403: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
-	218, // 404: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
-	220, // 405: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
-	222, // 406: driftdesk.v1.DriftdeskService.PlanCopy:output_type -> driftdesk.v1.PlanCopyResponse
-	224, // 407: driftdesk.v1.DriftdeskService.CopyCheckpoint:output_type -> driftdesk.v1.CopyCheckpointResponse
-	232, // 408: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
-	128, // 409: driftdesk.v1.DriftdeskService.ConfirmRestore:output_type -> driftdesk.v1.ConfirmRestoreResponse
-	66,  // 410: driftdesk.v1.ForecastService.ForecastRush:output_type -> driftdesk.v1.ForecastRushResponse
-	327, // [327:411] is the sub-list for method output_type
-	243, // [243:327] is the sub-list for method input_type
-	243, // [243:243] is the sub-list for extension type_name
-	243, // [243:243] is the sub-list for extension extendee
-	0,   // [0:243] is the sub-list for field type_name
+	13,  // 0: driftdesk.v1.Site.nodes:type_name -> driftdesk.v1.Node
+	9,   // 1: driftdesk.v1.Site.alarm_details:type_name -> driftdesk.v1.Alarm
+	45,  // 2: driftdesk.v1.Site.out:type_name -> driftdesk.v1.LinkLoad
+	45,  // 3: driftdesk.v1.Site.in:type_name -> driftdesk.v1.LinkLoad
+	10,  // 4: driftdesk.v1.Site.offsite:type_name -> driftdesk.v1.OffsiteCopies
+	250, // 5: driftdesk.v1.OffsiteCopies.goal:type_name -> google.protobuf.Duration
+	250, // 6: driftdesk.v1.OffsiteCopies.oldest:type_name -> google.protobuf.Duration
+	251, // 7: driftdesk.v1.OffsiteCopy.as_of:type_name -> google.protobuf.Timestamp
+	251, // 8: driftdesk.v1.OffsiteCopy.none_since:type_name -> google.protobuf.Timestamp
+	234, // 9: driftdesk.v1.OffsiteReport.desktops:type_name -> driftdesk.v1.OffsiteReport.Entry
+	0,   // 10: driftdesk.v1.Member.state:type_name -> driftdesk.v1.MemberState
+	251, // 11: driftdesk.v1.Member.joined:type_name -> google.protobuf.Timestamp
+	14,  // 12: driftdesk.v1.ListMembersResponse.members:type_name -> driftdesk.v1.Member
+	250, // 13: driftdesk.v1.InviteNodeRequest.life:type_name -> google.protobuf.Duration
+	251, // 14: driftdesk.v1.InviteNodeResponse.expires:type_name -> google.protobuf.Timestamp
+	2,   // 15: driftdesk.v1.Credential.state:type_name -> driftdesk.v1.TokenState
+	251, // 16: driftdesk.v1.Credential.issued:type_name -> google.protobuf.Timestamp
+	251, // 17: driftdesk.v1.Credential.expires:type_name -> google.protobuf.Timestamp
+	251, // 18: driftdesk.v1.IssueCredentialRequest.expires:type_name -> google.protobuf.Timestamp
+	25,  // 19: driftdesk.v1.IssueCredentialResponse.credential:type_name -> driftdesk.v1.Credential
+	25,  // 20: driftdesk.v1.ListCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
+	25,  // 21: driftdesk.v1.RevokeCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
+	1,   // 22: driftdesk.v1.Desktop.state:type_name -> driftdesk.v1.DesktopState
+	40,  // 23: driftdesk.v1.Desktop.moves:type_name -> driftdesk.v1.Move
+	39,  // 24: driftdesk.v1.Desktop.stalls:type_name -> driftdesk.v1.Stall
+	38,  // 25: driftdesk.v1.Desktop.tokens:type_name -> driftdesk.v1.Token
+	37,  // 26: driftdesk.v1.Desktop.pin:type_name -> driftdesk.v1.Pin
+	250, // 27: driftdesk.v1.Desktop.leaves_home:type_name -> google.protobuf.Duration
+	250, // 28: driftdesk.v1.Desktop.leaves_work:type_name -> google.protobuf.Duration
+	138, // 29: driftdesk.v1.Desktop.usual_days:type_name -> driftdesk.v1.Weekdays
+	141, // 30: driftdesk.v1.Desktop.bookings:type_name -> driftdesk.v1.Booking
+	144, // 31: driftdesk.v1.Desktop.expected_reboot:type_name -> driftdesk.v1.Span
+	251, // 32: driftdesk.v1.Desktop.came_ahead:type_name -> google.protobuf.Timestamp
+	139, // 33: driftdesk.v1.Desktop.outlook:type_name -> driftdesk.v1.Outlook
+	35,  // 34: driftdesk.v1.Desktop.deletion:type_name -> driftdesk.v1.Deletion
+	251, // 35: driftdesk.v1.Desktop.fails_over:type_name -> google.protobuf.Timestamp
+	34,  // 36: driftdesk.v1.Desktop.held_flows:type_name -> driftdesk.v1.HeldFlow
+	11,  // 37: driftdesk.v1.Desktop.offsite:type_name -> driftdesk.v1.OffsiteCopy
+	251, // 38: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
+	251, // 39: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
+	251, // 40: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
+	251, // 41: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
+	2,   // 42: driftdesk.v1.Token.state:type_name -> driftdesk.v1.TokenState
+	251, // 43: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
+	251, // 44: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
+	251, // 45: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
+	250, // 46: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
+	250, // 47: driftdesk.v1.Stall.length_at_most:type_name -> google.protobuf.Duration
+	3,   // 48: driftdesk.v1.Move.state:type_name -> driftdesk.v1.MoveState
+	251, // 49: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
+	251, // 50: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
+	250, // 51: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
+	250, // 52: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
+	81,  // 53: driftdesk.v1.Move.source:type_name -> driftdesk.v1.Checksums
+	81,  // 54: driftdesk.v1.Move.destination:type_name -> driftdesk.v1.Checksums
+	250, // 55: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
+	42,  // 56: driftdesk.v1.Move.rounds:type_name -> driftdesk.v1.Round
+	39,  // 57: driftdesk.v1.Move.reboot:type_name -> driftdesk.v1.Stall
+	250, // 58: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
+	41,  // 59: driftdesk.v1.Move.time_spent:type_name -> driftdesk.v1.TimeSpent
+	4,   // 60: driftdesk.v1.Move.punctuality:type_name -> driftdesk.v1.Punctuality
+	7,   // 61: driftdesk.v1.Move.kind:type_name -> driftdesk.v1.MoveKind
+	250, // 62: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
+	250, // 63: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
+	250, // 64: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
+	250, // 65: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
+	8,   // 66: driftdesk.v1.ObserveSiteResponse.site:type_name -> driftdesk.v1.Site
+	45,  // 67: driftdesk.v1.ObserveSiteResponse.out:type_name -> driftdesk.v1.LinkLoad
+	45,  // 68: driftdesk.v1.ObserveSiteResponse.in:type_name -> driftdesk.v1.LinkLoad
+	40,  // 69: driftdesk.v1.ObserveSiteResponse.moves:type_name -> driftdesk.v1.Move
+	235, // 70: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
+	44,  // 71: driftdesk.v1.WatchSitesResponse.observations:type_name -> driftdesk.v1.ObserveSiteResponse
+	5,   // 72: driftdesk.v1.SearchDesktopsRequest.filter:type_name -> driftdesk.v1.DesktopFilter
+	50,  // 73: driftdesk.v1.SearchDesktopsResponse.desktops:type_name -> driftdesk.v1.DesktopSummary
+	1,   // 74: driftdesk.v1.DesktopSummary.state:type_name -> driftdesk.v1.DesktopState
+	40,  // 75: driftdesk.v1.DesktopSummary.move:type_name -> driftdesk.v1.Move
+	35,  // 76: driftdesk.v1.DesktopSummary.deletion:type_name -> driftdesk.v1.Deletion
+	11,  // 77: driftdesk.v1.DesktopSummary.offsite:type_name -> driftdesk.v1.OffsiteCopy
+	251, // 78: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
+	251, // 79: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
+	40,  // 80: driftdesk.v1.ListMovesResponse.moves:type_name -> driftdesk.v1.Move
+	53,  // 81: driftdesk.v1.ListMovesResponse.traffic:type_name -> driftdesk.v1.Traffic
+	251, // 82: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
+	250, // 83: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
+	54,  // 84: driftdesk.v1.Traffic.in:type_name -> driftdesk.v1.LinkUse
+	54,  // 85: driftdesk.v1.Traffic.out:type_name -> driftdesk.v1.LinkUse
+	250, // 86: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
+	251, // 87: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
+	251, // 88: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
+	251, // 89: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
+	251, // 90: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
+	250, // 91: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
+	57,  // 92: driftdesk.v1.ReportRushResponse.total:type_name -> driftdesk.v1.MoveFigures
+	59,  // 93: driftdesk.v1.ReportRushResponse.links:type_name -> driftdesk.v1.LinkReport
+	40,  // 94: driftdesk.v1.ReportRushResponse.slowest:type_name -> driftdesk.v1.Move
+	251, // 95: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
+	250, // 96: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
+	58,  // 97: driftdesk.v1.MoveFigures.wait:type_name -> driftdesk.v1.Spread
+	58,  // 98: driftdesk.v1.MoveFigures.freeze:type_name -> driftdesk.v1.Spread
+	41,  // 99: driftdesk.v1.MoveFigures.time_spent:type_name -> driftdesk.v1.TimeSpent
+	250, // 100: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
+	250, // 101: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
+	250, // 102: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
+	57,  // 103: driftdesk.v1.LinkReport.moves:type_name -> driftdesk.v1.MoveFigures
+	54,  // 104: driftdesk.v1.LinkReport.use:type_name -> driftdesk.v1.LinkUse
+	251, // 105: driftdesk.v1.MeasureRushResponse.time:type_name -> google.protobuf.Timestamp
+	250, // 106: driftdesk.v1.MeasureRushResponse.due_within:type_name -> google.protobuf.Duration
+	63,  // 107: driftdesk.v1.MeasureRushResponse.sites:type_name -> driftdesk.v1.SiteMeasures
+	65,  // 108: driftdesk.v1.MeasureRushResponse.desktops:type_name -> driftdesk.v1.DesktopMeasures
+	62,  // 109: driftdesk.v1.MeasureRushResponse.slow_routes:type_name -> driftdesk.v1.SlowRoute
+	250, // 110: driftdesk.v1.SlowRoute.wait:type_name -> google.protobuf.Duration
+	64,  // 111: driftdesk.v1.SiteMeasures.core_use:type_name -> driftdesk.v1.CoreUse
+	250, // 112: driftdesk.v1.SiteMeasures.move_cost:type_name -> google.protobuf.Duration
+	251, // 113: driftdesk.v1.CoreUse.start:type_name -> google.protobuf.Timestamp
+	250, // 114: driftdesk.v1.CoreUse.length:type_name -> google.protobuf.Duration
+	236, // 115: driftdesk.v1.DesktopMeasures.lacking_bytes:type_name -> driftdesk.v1.DesktopMeasures.LackingBytesEntry
+	250, // 116: driftdesk.v1.ForecastRushRequest.ahead:type_name -> google.protobuf.Duration
+	237, // 117: driftdesk.v1.ForecastRushRequest.link_mbit:type_name -> driftdesk.v1.ForecastRushRequest.LinkMbitEntry
+	56,  // 118: driftdesk.v1.ForecastRushResponse.expected:type_name -> driftdesk.v1.ReportRushResponse
+	68,  // 119: driftdesk.v1.ForecastRushResponse.sites:type_name -> driftdesk.v1.SiteForecast
+	40,  // 120: driftdesk.v1.ForecastRushResponse.late:type_name -> driftdesk.v1.Move
+	69,  // 121: driftdesk.v1.SiteForecast.in:type_name -> driftdesk.v1.LinkDemand
+	69,  // 122: driftdesk.v1.SiteForecast.out:type_name -> driftdesk.v1.LinkDemand
+	251, // 123: driftdesk.v1.LinkDemand.by:type_name -> google.protobuf.Timestamp
+	73,  // 124: driftdesk.v1.ListStandbysResponse.standbys:type_name -> driftdesk.v1.Standby
+	72,  // 125: driftdesk.v1.ListStandbysResponse.content:type_name -> driftdesk.v1.StandbyContent
+	251, // 126: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
+	251, // 127: driftdesk.v1.Standby.disk_as_of:type_name -> google.protobuf.Timestamp
+	76,  // 128: driftdesk.v1.GetImageSkewResponse.images:type_name -> driftdesk.v1.ImageSkew
+	77,  // 129: driftdesk.v1.ImageSkew.sites:type_name -> driftdesk.v1.SiteSkew
+	78,  // 130: driftdesk.v1.SiteSkew.lacks:type_name -> driftdesk.v1.Lack
+	238, // 131: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
+	239, // 132: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
+	251, // 133: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
+	250, // 134: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
+	250, // 135: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
+	251, // 136: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
+	251, // 137: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
+	82,  // 138: driftdesk.v1.ListEventsResponse.events:type_name -> driftdesk.v1.Event
+	8,   // 139: driftdesk.v1.StatusResponse.sites:type_name -> driftdesk.v1.Site
+	240, // 140: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
+	241, // 141: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
+	32,  // 142: driftdesk.v1.ImportImageResponse.image:type_name -> driftdesk.v1.Image
+	32,  // 143: driftdesk.v1.StackImageResponse.image:type_name -> driftdesk.v1.Image
+	32,  // 144: driftdesk.v1.PushImageResponse.images:type_name -> driftdesk.v1.Image
+	32,  // 145: driftdesk.v1.RemoveImageResponse.images:type_name -> driftdesk.v1.Image
+	32,  // 146: driftdesk.v1.FindImageResponse.image:type_name -> driftdesk.v1.Image
+	32,  // 147: driftdesk.v1.FindImageResponse.removed:type_name -> driftdesk.v1.Image
+	32,  // 148: driftdesk.v1.RecordImageRequest.image:type_name -> driftdesk.v1.Image
+	6,   // 149: driftdesk.v1.LayerCheck.state:type_name -> driftdesk.v1.LayerState
+	101, // 150: driftdesk.v1.VerifyImageResponse.checks:type_name -> driftdesk.v1.LayerCheck
+	32,  // 151: driftdesk.v1.VerifyImageResponse.missing:type_name -> driftdesk.v1.Image
+	101, // 152: driftdesk.v1.VerifyLayersResponse.checks:type_name -> driftdesk.v1.LayerCheck
+	32,  // 153: driftdesk.v1.ListImagesResponse.images:type_name -> driftdesk.v1.Image
+	33,  // 154: driftdesk.v1.CreateDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	33,  // 155: driftdesk.v1.ListDesktopsResponse.desktops:type_name -> driftdesk.v1.Desktop
+	38,  // 156: driftdesk.v1.ListDesktopsResponse.tokens:type_name -> driftdesk.v1.Token
+	242, // 157: driftdesk.v1.ListDesktopsResponse.user_sites:type_name -> driftdesk.v1.ListDesktopsResponse.UserSitesEntry
+	33,  // 158: driftdesk.v1.ListDesktopsResponse.departed:type_name -> driftdesk.v1.Desktop
+	243, // 159: driftdesk.v1.ListDesktopsResponse.user_sequels:type_name -> driftdesk.v1.ListDesktopsResponse.UserSequelsEntry
+	33,  // 160: driftdesk.v1.GetDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	33,  // 161: driftdesk.v1.StartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	33,  // 162: driftdesk.v1.RestartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	250, // 163: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
+	33,  // 164: driftdesk.v1.StopDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	33,  // 165: driftdesk.v1.SetHardwareResponse.desktop:type_name -> driftdesk.v1.Desktop
+	250, // 166: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
+	35,  // 167: driftdesk.v1.DeleteDesktopResponse.deletion:type_name -> driftdesk.v1.Deletion
+	36,  // 168: driftdesk.v1.DeleteDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
+	33,  // 169: driftdesk.v1.RestoreDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	36,  // 170: driftdesk.v1.EraseDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
+	33,  // 171: driftdesk.v1.ListDeletedResponse.desktops:type_name -> driftdesk.v1.Desktop
+	36,  // 172: driftdesk.v1.ListDeletedResponse.waiting:type_name -> driftdesk.v1.Erasure
+	136, // 173: driftdesk.v1.ListDeletedResponse.set_aside:type_name -> driftdesk.v1.AsideCopy
+	250, // 174: driftdesk.v1.SetCommuteRequest.leaves_home:type_name -> google.protobuf.Duration
+	250, // 175: driftdesk.v1.SetCommuteRequest.leaves_work:type_name -> google.protobuf.Duration
+	138, // 176: driftdesk.v1.SetCommuteRequest.usual_days:type_name -> driftdesk.v1.Weekdays
+	140, // 177: driftdesk.v1.Outlook.trips:type_name -> driftdesk.v1.ExpectedTrip
+	251, // 178: driftdesk.v1.Outlook.goes_ahead:type_name -> google.protobuf.Timestamp
+	251, // 179: driftdesk.v1.ExpectedTrip.time:type_name -> google.protobuf.Timestamp
+	251, // 180: driftdesk.v1.Booking.begins:type_name -> google.protobuf.Timestamp
+	251, // 181: driftdesk.v1.Booking.ends:type_name -> google.protobuf.Timestamp
+	141, // 182: driftdesk.v1.BookRequest.bookings:type_name -> driftdesk.v1.Booking
+	141, // 183: driftdesk.v1.BookResponse.bookings:type_name -> driftdesk.v1.Booking
+	251, // 184: driftdesk.v1.Span.from:type_name -> google.protobuf.Timestamp
+	251, // 185: driftdesk.v1.Span.until:type_name -> google.protobuf.Timestamp
+	144, // 186: driftdesk.v1.ExpectRebootRequest.reboot:type_name -> driftdesk.v1.Span
+	138, // 187: driftdesk.v1.SetCommuteResponse.usual_days:type_name -> driftdesk.v1.Weekdays
+	244, // 188: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
+	245, // 189: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
+	251, // 190: driftdesk.v1.Snapshot.taken:type_name -> google.protobuf.Timestamp
+	155, // 191: driftdesk.v1.ListSnapshotsResponse.snapshots:type_name -> driftdesk.v1.Snapshot
+	155, // 192: driftdesk.v1.TakeSnapshotResponse.snapshot:type_name -> driftdesk.v1.Snapshot
+	33,  // 193: driftdesk.v1.RollBackDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	155, // 194: driftdesk.v1.RollBackDesktopResponse.to:type_name -> driftdesk.v1.Snapshot
+	155, // 195: driftdesk.v1.RollBackDesktopResponse.undo:type_name -> driftdesk.v1.Snapshot
+	33,  // 196: driftdesk.v1.CloneSnapshotResponse.desktop:type_name -> driftdesk.v1.Desktop
+	250, // 197: driftdesk.v1.RequestMoveRequest.waited:type_name -> google.protobuf.Duration
+	40,  // 198: driftdesk.v1.RequestMoveResponse.move:type_name -> driftdesk.v1.Move
+	40,  // 199: driftdesk.v1.WatchMoveResponse.move:type_name -> driftdesk.v1.Move
+	40,  // 200: driftdesk.v1.CancelMoveResponse.move:type_name -> driftdesk.v1.Move
+	250, // 201: driftdesk.v1.SetUplinkRequest.offsite_goal:type_name -> google.protobuf.Duration
+	250, // 202: driftdesk.v1.SetUplinkResponse.offsite_goal:type_name -> google.protobuf.Duration
+	250, // 203: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
+	250, // 204: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
+	250, // 205: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
+	251, // 206: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
+	184, // 207: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
+	184, // 208: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
+	251, // 209: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
+	33,  // 210: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	33,  // 211: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	38,  // 212: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
+	247, // 213: driftdesk.v1.IssueTokenResponse.revisions:type_name -> driftdesk.v1.IssueTokenResponse.RevisionsEntry
+	38,  // 214: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
+	38,  // 215: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
+	251, // 216: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
+	250, // 217: driftdesk.v1.RecordRevocationRequest.sweep_age:type_name -> google.protobuf.Duration
+	248, // 218: driftdesk.v1.RecordRevocationRequest.endorsements:type_name -> driftdesk.v1.RecordRevocationRequest.EndorsementsEntry
+	33,  // 219: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
+	250, // 220: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
+	38,  // 221: driftdesk.v1.RecordRevocationResponse.tokens:type_name -> driftdesk.v1.Token
+	211, // 222: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
+	214, // 223: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	215, // 224: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	251, // 225: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
+	215, // 226: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	214, // 227: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	214, // 228: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
+	33,  // 229: driftdesk.v1.RecoverDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	214, // 230: driftdesk.v1.PlanCopyResponse.desktop:type_name -> driftdesk.v1.LostDesktop
+	215, // 231: driftdesk.v1.CopyCheckpointRequest.checkpoint:type_name -> driftdesk.v1.Checkpoint
+	108, // 232: driftdesk.v1.CopyCheckpointResponse.create:type_name -> driftdesk.v1.CreateDesktopRequest
+	249, // 233: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
+	229, // 234: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
+	214, // 235: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
+	229, // 236: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
+	11,  // 237: driftdesk.v1.OffsiteReport.Entry.offsite:type_name -> driftdesk.v1.OffsiteCopy
+	32,  // 238: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
+	73,  // 239: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
+	140, // 240: driftdesk.v1.Readiness.Trip.expected:type_name -> driftdesk.v1.ExpectedTrip
+	246, // 241: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
+	214, // 242: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
+	33,  // 243: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
+	85,  // 244: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
+	153, // 245: driftdesk.v1.DriftdeskService.GetRevision:input_type -> driftdesk.v1.GetRevisionRequest
+	83,  // 246: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
+	43,  // 247: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
+	46,  // 248: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
+	48,  // 249: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
+	51,  // 250: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
+	55,  // 251: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
+	60,  // 252: driftdesk.v1.DriftdeskService.MeasureRush:input_type -> driftdesk.v1.MeasureRushRequest
+	70,  // 253: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
+	74,  // 254: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
+	79,  // 255: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
+	87,  // 256: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
+	89,  // 257: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
+	91,  // 258: driftdesk.v1.DriftdeskService.InspectImage:input_type -> driftdesk.v1.InspectImageRequest
+	106, // 259: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
+	93,  // 260: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
+	95,  // 261: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
+	102, // 262: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
+	97,  // 263: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
+	99,  // 264: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
+	104, // 265: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
+	108, // 266: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
+	109, // 267: driftdesk.v1.DriftdeskService.HoldName:input_type -> driftdesk.v1.HoldNameRequest
+	112, // 268: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
+	114, // 269: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
+	116, // 270: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
+	120, // 271: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
+	118, // 272: driftdesk.v1.DriftdeskService.RestartDesktop:input_type -> driftdesk.v1.RestartDesktopRequest
+	122, // 273: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
+	124, // 274: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
+	126, // 275: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
+	130, // 276: driftdesk.v1.DriftdeskService.ChooseCopy:input_type -> driftdesk.v1.ChooseCopyRequest
+	132, // 277: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
+	134, // 278: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
+	137, // 279: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
+	142, // 280: driftdesk.v1.DriftdeskService.Book:input_type -> driftdesk.v1.BookRequest
+	145, // 281: driftdesk.v1.DriftdeskService.ExpectReboot:input_type -> driftdesk.v1.ExpectRebootRequest
+	166, // 282: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
+	168, // 283: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
+	156, // 284: driftdesk.v1.DriftdeskService.ListSnapshots:input_type -> driftdesk.v1.ListSnapshotsRequest
+	158, // 285: driftdesk.v1.DriftdeskService.TakeSnapshot:input_type -> driftdesk.v1.TakeSnapshotRequest
+	160, // 286: driftdesk.v1.DriftdeskService.DeleteSnapshot:input_type -> driftdesk.v1.DeleteSnapshotRequest
+	162, // 287: driftdesk.v1.DriftdeskService.RollBackDesktop:input_type -> driftdesk.v1.RollBackDesktopRequest
+	164, // 288: driftdesk.v1.DriftdeskService.CloneSnapshot:input_type -> driftdesk.v1.CloneSnapshotRequest
+	170, // 289: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
+	172, // 290: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
+	174, // 291: driftdesk.v1.DriftdeskService.GetFullHash:input_type -> driftdesk.v1.GetFullHashRequest
+	176, // 292: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
+	178, // 293: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
+	180, // 294: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
+	182, // 295: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
+	185, // 296: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
+	187, // 297: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
+	189, // 298: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
+	191, // 299: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
+	193, // 300: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
+	195, // 301: driftdesk.v1.DriftdeskService.RebalanceSite:input_type -> driftdesk.v1.RebalanceSiteRequest
+	197, // 302: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
+	199, // 303: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
+	201, // 304: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
+	203, // 305: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
+	205, // 306: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
+	207, // 307: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
+	209, // 308: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
+	15,  // 309: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
+	17,  // 310: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
+	19,  // 311: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
+	21,  // 312: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
+	23,  // 313: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
+	26,  // 314: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
+	28,  // 315: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
+	30,  // 316: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
+	212, // 317: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
+	230, // 318: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
+	216, // 319: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
+	227, // 320: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
+	218, // 321: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
+	220, // 322: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
+	222, // 323: driftdesk.v1.DriftdeskService.PlanCopy:input_type -> driftdesk.v1.PlanCopyRequest
+	224, // 324: driftdesk.v1.DriftdeskService.CopyCheckpoint:input_type -> driftdesk.v1.CopyCheckpointRequest
+	232, // 325: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
+	128, // 326: driftdesk.v1.DriftdeskService.ConfirmRestore:input_type -> driftdesk.v1.ConfirmRestoreRequest
+	66,  // 327: driftdesk.v1.ForecastService.ForecastRush:input_type -> driftdesk.v1.ForecastRushRequest
+	86,  // 328: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
+	154, // 329: driftdesk.v1.DriftdeskService.GetRevision:output_type -> driftdesk.v1.GetRevisionResponse
+	84,  // 330: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
+	44,  // 331: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
+	47,  // 332: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
+	49,  // 333: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
+	52,  // 334: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
+	56,  // 335: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
+	61,  // 336: driftdesk.v1.DriftdeskService.MeasureRush:output_type -> driftdesk.v1.MeasureRushResponse
+	71,  // 337: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
+	75,  // 338: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
+	80,  // 339: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
+	88,  // 340: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
+	90,  // 341: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
+	92,  // 342: driftdesk.v1.DriftdeskService.InspectImage:output_type -> driftdesk.v1.InspectImageResponse
+	107, // 343: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
+	94,  // 344: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
+	96,  // 345: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
+	103, // 346: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
+	98,  // 347: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
+	100, // 348: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
+	105, // 349: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
+	111, // 350: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
+	110, // 351: driftdesk.v1.DriftdeskService.HoldName:output_type -> driftdesk.v1.HoldNameResponse
+	113, // 352: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
+	115, // 353: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
+	117, // 354: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
+	121, // 355: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
+	119, // 356: driftdesk.v1.DriftdeskService.RestartDesktop:output_type -> driftdesk.v1.RestartDesktopResponse
+	123, // 357: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
+	125, // 358: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
+	127, // 359: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
+	131, // 360: driftdesk.v1.DriftdeskService.ChooseCopy:output_type -> driftdesk.v1.ChooseCopyResponse
+	133, // 361: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
+	135, // 362: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
+	147, // 363: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
+	143, // 364: driftdesk.v1.DriftdeskService.Book:output_type -> driftdesk.v1.BookResponse
+	146, // 365: driftdesk.v1.DriftdeskService.ExpectReboot:output_type -> driftdesk.v1.ExpectRebootResponse
+	167, // 366: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
+	169, // 367: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
+	157, // 368: driftdesk.v1.DriftdeskService.ListSnapshots:output_type -> driftdesk.v1.ListSnapshotsResponse
+	159, // 369: driftdesk.v1.DriftdeskService.TakeSnapshot:output_type -> driftdesk.v1.TakeSnapshotResponse
+	161, // 370: driftdesk.v1.DriftdeskService.DeleteSnapshot:output_type -> driftdesk.v1.DeleteSnapshotResponse
+	163, // 371: driftdesk.v1.DriftdeskService.RollBackDesktop:output_type -> driftdesk.v1.RollBackDesktopResponse
+	165, // 372: driftdesk.v1.DriftdeskService.CloneSnapshot:output_type -> driftdesk.v1.CloneSnapshotResponse
+	171, // 373: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
+	173, // 374: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
+	175, // 375: driftdesk.v1.DriftdeskService.GetFullHash:output_type -> driftdesk.v1.GetFullHashResponse
+	177, // 376: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
+	179, // 377: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
+	181, // 378: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
+	183, // 379: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
+	186, // 380: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
+	188, // 381: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
+	190, // 382: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
+	192, // 383: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
+	194, // 384: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
+	196, // 385: driftdesk.v1.DriftdeskService.RebalanceSite:output_type -> driftdesk.v1.RebalanceSiteResponse
+	198, // 386: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
+	200, // 387: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
+	202, // 388: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
+	204, // 389: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
+	206, // 390: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
+	208, // 391: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
+	210, // 392: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
+	16,  // 393: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
+	18,  // 394: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
+	20,  // 395: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
+	22,  // 396: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
+	24,  // 397: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
+	27,  // 398: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
+	29,  // 399: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
+	31,  // 400: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
+	213, // 401: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
+	231, // 402: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
+	217, // 403: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
+	228, // 404: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
+	219, // 405: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
+	221, // 406: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
+	223, // 407: driftdesk.v1.DriftdeskService.PlanCopy:output_type -> driftdesk.v1.PlanCopyResponse
+	225, // 408: driftdesk.v1.DriftdeskService.CopyCheckpoint:output_type -> driftdesk.v1.CopyCheckpointResponse
+	233, // 409: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
+	129, // 410: driftdesk.v1.DriftdeskService.ConfirmRestore:output_type -> driftdesk.v1.ConfirmRestoreResponse
+	67,  // 411: driftdesk.v1.ForecastService.ForecastRush:output_type -> driftdesk.v1.ForecastRushResponse
+	328, // [328:412] is the sub-list for method output_type
+	244, // [244:328] is the sub-list for method input_type
+	244, // [244:244] is the sub-list for extension type_name
+	244, // [244:244] is the sub-list for extension extendee
+	0,   // [0:244] is the sub-list for field type_name
 }
 
 func init() { file_driftdesk_v1_driftdesk_proto_init() }
@@ -19663,16 +19800,16 @@ func file_driftdesk_v1_driftdesk_proto_init() {
 	if File_driftdesk_v1_driftdesk_proto != nil {
 		return
 	}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[48].OneofWrappers = []any{}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[59].OneofWrappers = []any{}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[78].OneofWrappers = []any{
+	file_driftdesk_v1_driftdesk_proto_msgTypes[49].OneofWrappers = []any{}
+	file_driftdesk_v1_driftdesk_proto_msgTypes[60].OneofWrappers = []any{}
+	file_driftdesk_v1_driftdesk_proto_msgTypes[79].OneofWrappers = []any{
 		(*ImportImageRequest_Header_)(nil),
 		(*ImportImageRequest_Extent_)(nil),
 		(*ImportImageRequest_End)(nil),
 	}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[113].OneofWrappers = []any{}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[119].OneofWrappers = []any{}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[144].OneofWrappers = []any{
+	file_driftdesk_v1_driftdesk_proto_msgTypes[114].OneofWrappers = []any{}
+	file_driftdesk_v1_driftdesk_proto_msgTypes[120].OneofWrappers = []any{}
+	file_driftdesk_v1_driftdesk_proto_msgTypes[145].OneofWrappers = []any{
 		(*GetRevisionRequest_Site)(nil),
 		(*GetRevisionRequest_EverySite)(nil),
 		(*GetRevisionRequest_DesktopName)(nil),
@@ -19680,16 +19817,16 @@ func file_driftdesk_v1_driftdesk_proto_init() {
 		(*GetRevisionRequest_Roster)(nil),
 		(*GetRevisionRequest_Recovery)(nil),
 	}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[169].OneofWrappers = []any{}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[171].OneofWrappers = []any{}
+	file_driftdesk_v1_driftdesk_proto_msgTypes[170].OneofWrappers = []any{}
 	file_driftdesk_v1_driftdesk_proto_msgTypes[172].OneofWrappers = []any{}
+	file_driftdesk_v1_driftdesk_proto_msgTypes[173].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftdesk_v1_driftdesk_proto_rawDesc), len(file_driftdesk_v1_driftdesk_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   241,
+			NumMessages:   242,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

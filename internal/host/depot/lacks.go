@@ -99,6 +99,11 @@ func (d *Depot) ask(ctx context.Context, node cluster.Node, service string, laye
 	return readLacks(conn)
 }
 
+// LackedBy returns the layers that another node's site needs, and of which that node has no sound copy.
+func (d *Depot) LackedBy(ctx context.Context, node cluster.Node) ([]page.Hash, error) {
+	return d.ask(ctx, node, lackService)
+}
+
 // lackedAt returns those of the layers that a site needs and that none of its nodes has, leaving this one out.
 // It returns them all if no node answers.
 func (d *Depot) lackedAt(ctx context.Context, site cluster.Site, layers []page.Hash) []page.Hash {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/wan"
@@ -80,15 +81,14 @@ func (k *Keeper) certify(node cluster.Node) (answer renewed) {
 // Speaks returns the protocol version that a node was last heard to speak, or zero.
 func (k *Keeper) Speaks(node cluster.Node) int { return k.cfg.Transport.Speaks(node) }
 
-// Alarms returns what an operator should know about this node's standing in the cluster.
-func (k *Keeper) Alarms() (alarms []string) {
+// Alarms adds what an operator should know about this node's standing in the cluster.
+func (k *Keeper) Alarms(found *alarm.List) {
 	if k.certificateAge() >= overdueAfter {
-		alarms = append(alarms, fmt.Sprintf("the certificate of %s ends on %s, and no signer has renewed it; run 'driftdesk key restore' on a node that it can reach",
-			k.self, k.cfg.Identity.Expires().UTC().Format(time.DateOnly)))
+		found.Raise(alarm.CertificateOverdue, k.self, "the certificate of %s ends on %s, and no signer has renewed it; run 'driftdesk key restore' on a node that it can reach",
+			k.self, k.cfg.Identity.Expires().UTC().Format(time.DateOnly))
 	}
 	if nodes := k.cfg.Transport.Incompatible(); len(nodes) > 0 {
-		alarms = append(alarms, fmt.Sprintf("%s speaks protocol version %d, and %s speaks %d (nodes refused: %d): %v",
-			nodes[0], k.Speaks(nodes[0]), k.self, k.Speaks(k.self), len(nodes), wan.ErrVersion))
+		found.Raise(alarm.UpgradeUnfinished, nodes[0].Site(), "%s speaks protocol version %d, and %s speaks %d (nodes refused: %d): %v",
+			nodes[0], k.Speaks(nodes[0]), k.self, k.Speaks(k.self), len(nodes), wan.ErrVersion)
 	}
-	return alarms
 }

@@ -1,10 +1,12 @@
 package metrics
 
 import (
+	"context"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/release"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -38,6 +40,7 @@ func truth(b bool) float64 {
 func (g gauges) Collect(out chan<- prometheus.Metric) {
 	var r reading
 	g.Site.Do(func() { g.readLedger(&r) })
+	g.readAlarms(&r)
 	g.readUplink(&r)
 	g.readPunctuality(&r)
 	count, bytes, quota := g.Shelf.Usage()
@@ -53,6 +56,13 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	}
 	for _, m := range r {
 		out <- m
+	}
+}
+
+func (g gauges) readAlarms(r *reading) {
+	counts := alarm.Count(g.Alarms(context.Background()))
+	for _, k := range alarm.Kinds {
+		r.add("alarms", "The subjects that have an alarm of this code, as this node sees its site.", float64(counts[k]), "code", k.Code, "severity", string(k.Severity))
 	}
 }
 

@@ -6,6 +6,7 @@
 package metrics
 
 import (
+	"context"
 	"net/http"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
@@ -39,6 +41,7 @@ type Node struct {
 	Shelf     *standby.Shelf
 	Gateway   *gateway.Gateway
 	Disk      *Disk
+	Alarms    func(context.Context) []alarm.Alarm
 }
 
 // Handler answers scrapes, whoever asks.

@@ -4,7 +4,7 @@
 import { drain, undrain } from './actions.js'
 import { h } from './dom.js'
 import { bytes, count, num, plural, rate } from './format.js'
-import { badge, button, card, carried, empty, health, lastHeard, legend, meter, muted, notice, row, shares, table } from './parts.js'
+import { adviceOf, alarmsOf, badge, button, card, carried, empty, health, isCritical, lastHeard, legend, meter, muted, notice, row, shares, table } from './parts.js'
 import { cluster, href, isOld, may, poll } from './state.js'
 
 /** @typedef {import('./state.js').Known} Known */
@@ -55,7 +55,7 @@ function siteCard(known) {
   const element = card([site.name, ' ', h('span', { id: `health ${site.name}` }, badge(health(known)))],
     [known.heard && h('a', { href: href('desktops', { site: site.name }) }, plural(site.desktops ?? 0, 'desktop')), drainButton(known, site)],
     old && notice(known.error ? 'bad' : '', h('b', {}, `Old: ${lastHeard(known)}. `), known.error),
-    site.alarms?.map(text => notice('warn', text)),
+    alarmsOf(site).map(a => notice(isCritical(a) ? 'bad' : 'warn', a.text, adviceOf(a))),
     drains?.map(drainNotice),
     h('div.uplink', {}, direction('In', known.in), direction('Out', known.out)),
     table(['Node', 'State', '#Desktops', 'Memory', '#'], nodes.map(n => nodeRow(known, n, drains?.find(d => d.target === n.name)))))

@@ -128,6 +128,18 @@ export const key = colours => h('span.legend', {}, colours.map(({ tone, label })
 
 export const legend = () => key(traffic.map(([tone, , label]) => ({ tone, label })))
 
+/**
+ * Returns a site's alarms. A node of an earlier release sends only their sentences.
+ * @param {Site} site @returns {Alarm[]}
+ */
+export const alarmsOf = site => site.alarms?.map(text => site.alarmDetails?.find(a => a.text === text) ?? { text }) ?? []
+
+/** @param {Alarm} alarm */
+export const isCritical = alarm => alarm.severity === 'critical'
+
+/** @param {Alarm | undefined} alarm */
+export const adviceOf = alarm => alarm?.code && h('small.line', {}, h('code', {}, alarm.code), ` ${alarm.advice} See ${alarm.runbook}`)
+
 /** @param {Known} known */
 export function health(known) {
   const { site } = known

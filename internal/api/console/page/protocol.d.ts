@@ -11,9 +11,11 @@ interface ClusterNode { name: string, up?: boolean, voter?: boolean, release?: s
 interface OffsiteCopy { site?: string, asOf?: Timestamp, noneSince?: Timestamp, missesGoal?: boolean }
 interface OffsiteCopies { goal?: Duration, noOtherSite?: boolean, copied?: number, uncopied?: number, fresh?: number, missingGoal?: number, oldest?: Duration }
 
+interface Alarm { code?: string, text: string, severity?: string, advice?: string, runbook?: string }
+
 interface Site {
   offsite?: OffsiteCopies
-  name: string, error?: string, leader?: string, nodes?: ClusterNode[], alarms?: string[]
+  name: string, error?: string, leader?: string, nodes?: ClusterNode[], alarms?: string[], alarmDetails?: Alarm[]
   desktops?: number, moves?: number, degradedDesktops?: number, draining?: boolean, movesPaused?: boolean
   copyAheadOff?: boolean, uplinkMbit?: number, downlinkMbit?: number, rebootedDesktops?: number, unreachableDesktops?: number
 }

@@ -1,0 +1,57 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/alarm"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+// gatheredFor is how long a console makes do with the alarms that take a question to every node of the site.
+const gatheredFor = 5 * time.Second
+
+// gatherAlarms returns the alarms that only the site's other nodes can tell of.
+func (s *server) gatherAlarms(ctx context.Context) []alarm.Alarm {
+	var found alarm.List
+	s.stockAlarms(ctx, s.layersOf, &found)
+	if ctx.Err() == nil {
+		s.gathered.put(struct{}{}, found.All(), gatheredFor)
+	}
+	return found.All()
+}
+
+func (s *server) recentlyGathered(ctx context.Context) []alarm.Alarm {
+	if alarms, ok := s.gathered.get(struct{}{}); ok {
+		return alarms
+	}
+	return s.gatherAlarms(ctx)
+}
+
+// meteredAlarms returns this node's alarms for its metrics. It leaves to the leader what would take a question to others.
+func (s *server) meteredAlarms(ctx context.Context) []alarm.Alarm {
+	var found alarm.List
+	status := new(apiv1.Site)
+	s.Site.Do(func() { s.surveyLedger(status, silence{}, &found) })
+	s.ownAlarms(&found)
+	if err := s.forming(s.self.Site()); err != nil {
+		found = alarm.List{} // as in Status, since it has no ledger yet
+		found.Raise(alarm.SiteForming, s.self.Site(), "%v", err)
+	}
+	if status.GetLeader() == string(s.self) {
+		s.stockAlarms(ctx, s.neededLayersOf, &found)
+	}
+	unobtainable := texts(s.Maintainer.Unobtainable())
+	s.Site.Read(func(state *ledger.State) {
+		imageAlarms(state.Images, unobtainable, &found)
+		silentSiteAlarms(state, &found)
+	})
+	return found.All()
+}
+
+// ownAlarms adds what no ledger knows of this node.
+func (s *server) ownAlarms(found *alarm.List) {
+	s.Members.Alarms(found)
+	s.lookupAlarm(found)
+}
