@@ -15,6 +15,7 @@ type Situation struct {
 	Free bool
 
 	Connected bool           // its user is, from anywhere
+	Asleep    bool           // so that none of it changes
 	Declined  []cluster.Site // that have refused or failed a move ahead, within AheadDeclinedFor
 	Booted    time.Time      // when its memory began, or zero if that was before it came to this host
 }

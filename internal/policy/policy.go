@@ -3,6 +3,7 @@
 // and the day simulator does the same on a virtual clock.
 //
 //   - A Routine says where a desktop is likely to go next, and when.
+//   - A Routine and a Vigil say when an idle desktop sleeps, wakes and is loaded ahead of its user.
 //   - A Refresh decides when to copy a desktop ahead to one such site, and which pages wait.
 //   - A Move decides when to send another round, to sprint, to pause or to refuse.
 //   - A Claim is a transfer's place at its two uplinks, and a Schedule shares out one direction of one uplink.

@@ -263,9 +263,7 @@ func (r *Routine) guess(now time.Time, scale Scale) time.Time {
 		given = c.LeavesHome
 	}
 	if given > 0 {
-		day := scale.Clock(Day)
-		early := now.Add(-scale.Clock(lateBy))
-		return early.Add(((scale.Clock(given)-time.Duration(early.UnixNano()))%day + day) % day)
+		return scale.next(given, now.Add(-scale.Clock(lateBy)))
 	}
 	for _, b := range r.Bookings {
 		if at := b.From.Time().Add(scale.Clock(guessedStart)); r.office(b) != "" && r.atHome() && b.Until.Time().After(now) {
