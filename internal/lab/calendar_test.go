@@ -14,6 +14,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/probe"
 	"github.com/driftdesk/driftdesk/internal/lab/report"
+	"github.com/driftdesk/driftdesk/internal/lab/scenario"
 	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
@@ -129,6 +130,25 @@ published = "0s"`, 0)
 		require.Equal(t, aheadPhase, result.Moves[1].Phase)
 		require.Len(t, result.Moves[1].Pauses, 1, "its freeze counts")
 	})
+}
+
+func TestAUserTakesABreakAndTravelsHome(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		result, f := playFake(t, commuter+"office = 'b'\ntravel = '30m'\nbreaks = 1\nbreak_length = '1h'", 0)
+		require.NoError(t, result.Err())
+		require.Len(t, result.Trips, 3)
+		require.Equal(t, report.Sitting, result.Trips[1].Kind)
+		require.Equal(t, new(report.Millis(0)), result.Trips[1].Wait)
+		require.Equal(t, report.Millis(175*time.Second), result.Trips[2].At)
+		require.Contains(t, f.ordered("spread")[2], "over 10s", "the break has the churn of an idle hour")
+	})
+}
+
+func TestRealNodesRefuseSleepers(t *testing.T) {
+	s, err := scenario.Parse([]byte(strings.Replace(commuter, `habit = "daily"`, `habit = "daily", sleep_after = "30m"`, 1) + "office = 'b'"))
+	require.NoError(t, err)
+	_, err = Run(t.Context(), s, Options{})
+	require.ErrorContains(t, err, "group user has sleep_after, but real nodes do not")
 }
 
 func TestAUserAsksAgainUntilTheyLeave(t *testing.T) {

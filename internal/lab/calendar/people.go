@@ -3,6 +3,7 @@ package calendar
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -66,6 +67,7 @@ type Habit struct {
 	Usual
 	Office, SecondOffice cluster.Site // the second may be empty
 	Books, Early         bool
+	Travel, BreakLength  time.Duration // true times
 }
 
 // A use is a stretch in which a user is connected. Its times are true ones, from the calendar's beginning.
@@ -73,6 +75,7 @@ type use struct {
 	from, until time.Duration
 	day         int
 	office      cluster.Site // empty at home
+	shift       bool
 }
 
 func chance(rng *rand.Rand, percent float64) bool { return rng.Float64()*100 < percent }
@@ -96,20 +99,22 @@ func (t *Timeline) drawHabit(d *scenario.Desktop) (h Habit, inSheet bool) {
 	h.Arrive = of.Arrive.At(rng.Float64())
 	h.Leave = scenario.Span{max(of.Leave[0], h.Arrive), of.Leave[1]}.At(rng.Float64())
 	h.Books, h.Early = chance(rng, of.BooksPercent), chance(rng, of.EarlyPercent)
-	return h, chance(rng, of.SheetPercent)
+	inSheet = chance(rng, of.SheetPercent)
+	h.Travel, h.BreakLength = of.Travel.At(rng.Float64()), of.BreakLength.At(rng.Float64())
+	return h, inSheet
 }
 
 // shift returns a person's working hours on a day.
 func (t *Timeline) shift(p *Person, day int, rng *rand.Rand) use {
 	jitter := scenario.Span{-p.Group.Habit.Jitter, p.Group.Habit.Jitter}.At(rng.Float64())
-	return use{from: t.Calendar.Since(day, p.Habit.Arrive+jitter), until: t.Calendar.Since(day, p.Habit.Leave+jitter), day: day}
+	return use{from: t.Calendar.Since(day, p.Habit.Arrive+jitter), until: t.Calendar.Since(day, p.Habit.Leave+jitter), day: day, shift: true}
 }
 
 // drawRegular adds a person and all their days, and counts their arrivals at an office by day.
 func (t *Timeline) drawRegular(d *scenario.Desktop, arrivals map[int]int) {
 	p := t.addPerson(d)
 	if p.Sheet = (&Row{Home: d.Home, Office: d.Home}); d.Group.Habit == nil {
-		t.addUses(p, t.residentsUses())
+		t.addUses(p, t.residentsUses(p))
 		return
 	}
 	var inSheet bool
@@ -123,12 +128,14 @@ func (t *Timeline) drawRegular(d *scenario.Desktop, arrivals map[int]int) {
 			continue
 		}
 		early, shift, evening := t.drawDay(p, day)
+		setsOut := shift.from
 		if shift.office != "" {
 			arrivals[day]++
+			setsOut -= p.Habit.Travel
 		}
 		// Where days run into each other, a shift cuts short what came before it, and other uses wait their turn.
-		uses = follow(cut(follow(uses, early), shift.from), shift)
-		uses = follow(uses, evening)
+		uses = p.follow(cut(p.follow(uses, early), setsOut), shift)
+		uses = p.follow(uses, evening)
 	}
 	t.addUses(p, uses)
 	if other := map[bool]cluster.Site{true: p.Habit.Office, false: p.Home}[p.Start == p.Home]; t.Calendar.Standbys && other != p.Start {
@@ -160,15 +167,18 @@ func (t *Timeline) drawDay(p *Person, day int) (early, shift, evening use) {
 		early = use{from: shift.from - earlyFrom, until: shift.from - earlyUntil, day: day}
 	}
 	if from := shift.until + eveningAfter.At(rng.Float64()); chance(rng, of.EveningPercent) {
+		if comes {
+			from = max(from, shift.until+p.Habit.Travel)
+		}
 		evening = use{from: from, until: from + eveningUse, day: day}
 	}
 	return early, shift, evening
 }
 
-// follow appends what is left of a use once the others have ended.
-func follow(uses []use, u use) []use {
-	if len(uses) > 0 {
-		u.from = max(u.from, uses[len(uses)-1].until)
+// follow appends what is left of a use once the others have ended, and the user is home from them.
+func (p *Person) follow(uses []use, u use) []use {
+	if n := len(uses); n > 0 {
+		u.from = max(u.from, p.homeFrom(uses[n-1]))
 	}
 	if u.from >= u.until || u.until <= 0 {
 		return uses
@@ -176,20 +186,27 @@ func follow(uses []use, u use) []use {
 	return append(uses, u)
 }
 
+func (p *Person) homeFrom(u use) time.Duration {
+	if u.office == "" {
+		return u.until
+	}
+	return u.until + p.Habit.Travel
+}
+
 // cut ends all uses by a time.
 func cut(uses []use, at time.Duration) []use {
-	for len(uses) > 0 && uses[len(uses)-1].until > at {
-		last := uses[len(uses)-1]
-		last.until = at
-		uses = follow(uses[:len(uses)-1], last)
+	for n := len(uses); n > 0 && uses[n-1].until > at; n = len(uses) {
+		if uses[n-1].until = at; uses[n-1].from >= at || at <= 0 {
+			uses = uses[:n-1]
+		}
 	}
 	return uses
 }
 
-func (t *Timeline) residentsUses() (uses []use) {
+func (t *Timeline) residentsUses(p *Person) (uses []use) {
 	for day := range t.Calendar.LastDay() + 1 {
 		if t.Weekday(day) < residentsDays {
-			uses = follow(uses, use{from: t.Calendar.Since(day, residentsBegin), until: t.Calendar.Since(day, residentsEnd), day: day})
+			uses = p.follow(uses, use{from: t.Calendar.Since(day, residentsBegin), until: t.Calendar.Since(day, residentsEnd), day: day})
 		}
 	}
 	return uses
@@ -205,11 +222,37 @@ func (t *Timeline) addUses(p *Person, uses []use) {
 		default:
 			begin.Action, begin.Site = Arrive, u.office
 		}
-		t.add(u.from, begin)
+		from := u.from
+		for _, pause := range t.drawBreaks(p, u) {
+			if pause[0] > 0 {
+				t.add(from, begin)
+				t.add(pause[0], Step{Action: Rest, Day: u.day, Person: p, Site: begin.Site})
+			}
+			from, begin.Action = pause[1], Sit
+		}
+		t.add(from, begin)
 		if t.add(u.until, Step{Action: Rest, Day: u.day, Person: p, Site: begin.Site}); u.office != "" {
-			t.add(u.until, Step{Action: Return, Day: u.day, Person: p, Site: p.Home})
+			t.add(p.homeFrom(u), Step{Action: Return, Day: u.day, Person: p, Site: p.Home})
 		}
 	}
+}
+
+// drawBreaks spreads a shift's at random, in order and apart. One that is too short for them all has as many as fit.
+func (t *Timeline) drawBreaks(p *Person, u use) (breaks []scenario.Span) {
+	length := p.Habit.BreakLength
+	if !u.shift || p.Group.Habit.Breaks == 0 || length == 0 {
+		return nil
+	}
+	rng, worked := t.Rand("breaks", p.Name, u.day), make([]time.Duration, min(p.Group.Habit.Breaks, int((u.until-u.from-1)/length)))
+	for i := range worked {
+		worked[i] = scenario.Span{0, u.until - u.from - time.Duration(len(worked))*length}.At(rng.Float64())
+	}
+	slices.Sort(worked)
+	for i, before := range worked {
+		from := u.from + before + time.Duration(i)*length
+		breaks = append(breaks, scenario.Span{from, from + length})
+	}
+	return breaks
 }
 
 // drawVisitors adds a share of each day's arrivals, rounded up or down at random.
@@ -219,7 +262,7 @@ func (t *Timeline) drawVisitors(g *scenario.Group, arrivals map[int]int) {
 		for i := range int(float64(arrivals[day])*g.Habit.FirstVisitPercent/100 + rng.Float64()) {
 			p := Person{Desktop: t.NewDesktop(g, fmt.Sprintf("%s-v%d.%d", g.Name, day, i+1), g.Sites[rng.IntN(len(g.Sites))])}
 			drawn, _ := t.drawHabit(p.Desktop)
-			p.Habit = Habit{Office: drawn.Office, Usual: Usual{Arrive: drawn.Arrive, Leave: drawn.Leave}}
+			p.Habit = Habit{Office: drawn.Office, Usual: Usual{Arrive: drawn.Arrive, Leave: drawn.Leave}, Travel: drawn.Travel, BreakLength: drawn.BreakLength}
 			visit := t.shift(&p, day, rng)
 			if visit.office = p.Habit.Office; visit.from < 0 || visit.from >= t.Calendar.Length {
 				continue
@@ -228,7 +271,7 @@ func (t *Timeline) drawVisitors(g *scenario.Group, arrivals map[int]int) {
 			visitor.FirstVisit, visitor.Habit = true, p.Habit
 			t.add(min(t.Calendar.Since(day, eveningBefore), visit.from), Step{Action: Create, Day: day, Person: visitor, Site: visitor.Home})
 			t.addUses(visitor, []use{visit})
-			t.add(max(t.Calendar.Since(day, nightAfter), visit.until+leftFor), Step{Action: Delete, Day: day, Person: visitor})
+			t.add(max(t.Calendar.Since(day, nightAfter), p.homeFrom(visit)+leftFor), Step{Action: Delete, Day: day, Person: visitor})
 		}
 	}
 }

@@ -20,6 +20,9 @@ type Run struct {
 
 	// Asked says that a user's request brought it here. It matters only if the run before it was at another site.
 	Asked bool
+
+	// Waking, unless it is zero, says that it slept throughout, and would have taken so long to wake. A trip home wakes nothing, and counts that too.
+	Waking time.Duration
 }
 
 // Score gives a report its Trips and MovedWhileConnected. It takes each person's runs, by their Index and in order of time.
@@ -67,7 +70,7 @@ func (t *Timeline) trip(steps []*Step, index int, runs []Run) report.Trip {
 		ended = steps[index+next].At
 	}
 	if came := slices.IndexFunc(runs[now:], func(r Run) bool { return r.Site == s.Site && r.Until > s.At }); came >= 0 && runs[now+came].From <= ended {
-		ended = max(runs[now+came].From, s.At)
+		ended = max(runs[now+came].From, s.At) + runs[now+came].Waking
 		trip.Wait = new(report.Millis(ended - s.At))
 	}
 	trip.InFailure = slices.ContainsFunc(t.Events, func(e *Event) bool {

@@ -43,26 +43,30 @@ func TestATripWaitsUntilItsDesktopRunsAtItsSite(t *testing.T) {
 		moved        int
 	}{
 		{
-			"fifteen minutes is on time", "", []Run{{"north-1", 0, 8*h + 15*m, false}, {"town", 8*h + 15*m, 17*h + 16*m, true}, {"north-1", 17*h + 16*m, Forever, true}},
+			"fifteen minutes is on time", "", []Run{{"north-1", 0, 8*h + 15*m, false, 0}, {"town", 8*h + 15*m, 17*h + 16*m, true, 0}, {"north-1", 17*h + 16*m, Forever, true, 0}},
 			"morning 15m0s; evening 16m0s; sitting 0s; ", 50, 0,
 		},
 		{
-			"it comes once its user has gone", "", []Run{{"north-1", 0, 18 * h, false}, {"town", 18 * h, 33 * h, true}, {"north-1", 33 * h, Forever, true}},
+			"it comes once its user has gone", "", []Run{{"north-1", 0, 18 * h, false, 0}, {"town", 18 * h, 33 * h, true, 0}, {"north-1", 33 * h, Forever, true, 0}},
 			"morning never; evening 0s; sitting 1h0m0s; ", 0, 0,
 		},
 		{
-			"it goes ahead, and once under its user", "", []Run{{"north-1", 0, h, false}, {"town", h, 16 * h, false}, {"north-1", 16 * h, Forever, false}},
+			"it goes ahead, and once under its user", "", []Run{{"north-1", 0, h, false, 0}, {"town", h, 16 * h, false, 0}, {"north-1", 16 * h, Forever, false, 0}},
 			"morning 0s; evening 0s; sitting 0s; ", 100, 1,
 		},
 		{
+			"a sleeper's waking counts", "", []Run{{"town", 0, 17*h + m, false, 0}, {"north-1", 17*h + m, Forever, true, m}},
+			"morning 0s; evening 2m0s; sitting 1m0s; ", 100, 0,
+		},
+		{
 			"it is there, but does not run", "event = [{kind = 'power-cut', target = 'north-1', day = 1, at = '7h', for = '2h'}]",
-			[]Run{{"north-1", 0, 8 * h, false}, {"town", 8 * h, 17 * h, true}, {"north-1", 17 * h, 31 * h, true}, {"north-1", 33 * h, Forever, false}},
+			[]Run{{"north-1", 0, 8 * h, false, 0}, {"town", 8 * h, 17 * h, true, 0}, {"north-1", 17 * h, 31 * h, true, 0}, {"north-1", 33 * h, Forever, false, 0}},
 			"morning 0s; evening 0s; sitting 1h0m0s in failure; ", 50, 0,
 		},
 		{
 			"only a fault at one of its sites counts", `event = [{kind = 'kill', target = 'north-1', at = '8h5m'}, {kind = 'kill', target = 'annex', at = '17h'},
 				{kind = 'kill', target = 'town', at = '18h'}, {kind = 'patch', target = 'staff', mib = 1, at = '17h'}]`,
-			[]Run{{"north-1", 0, 8*h + 9*m, false}, {"town", 8*h + 9*m, 17*h + m, true}, {"north-1", 17*h + m, Forever, true}},
+			[]Run{{"north-1", 0, 8*h + 9*m, false, 0}, {"town", 8*h + 9*m, 17*h + m, true, 0}, {"north-1", 17*h + m, Forever, true, 0}},
 			"morning 9m0s in failure; evening 1m0s; sitting 0s; ", 100, 0,
 		},
 	} {

@@ -50,7 +50,7 @@ const (
 	// Rest ends a use. The user disconnects, and the desktop churns as idle.
 	Rest
 
-	// Return is a trip from an office to the home at Site. It follows a Rest at once. The user asks for the desktop, and does not connect.
+	// Return is a trip from an office to the home at Site. It follows a Rest, by the length of the journey. The user asks for the desktop, and does not connect.
 	Return
 
 	// Patch has the desktop write the event's patch, and then reboot.

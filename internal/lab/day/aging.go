@@ -17,6 +17,8 @@ type agingStandIn struct {
 	factor     float64 // for those
 	fullScreen int64   // while its user is connected
 	aged       clock.Time
+
+	inUse, waking bool // the second while it catches up after a sleep
 }
 
 func newAgingStandIn(w *world, number int, d *scenario.Desktop, size float64, o Options) *agingStandIn {
@@ -33,10 +35,18 @@ func (s *agingStandIn) use(connected bool) {
 	if connected {
 		churn, screen = s.churns.InUse, s.fullScreen
 	}
-	s.screen = screen
-	for i, percent := range [...]float64{memoryPool: churn.MemoryPercent, overlayPool: churn.OverlayPercent} {
+	s.screen, s.inUse = screen, connected
+	s.state.pools[memoryPool].spread, s.state.pools[overlayPool].spread = 0, 0
+	if s.spread(churn, policy.Hour); s.waking {
+		s.spread(s.churns.Waking, policy.DayTime(scenario.WakingFor))
+	}
+}
+
+// spread adds the rates that rewrite some shares in a time.
+func (s *agingStandIn) spread(shares scenario.HourlyChurn, over policy.DayTime) {
+	for i, percent := range [...]float64{memoryPool: shares.MemoryPercent, overlayPool: shares.OverlayPercent} {
 		p := &s.state.pools[i]
-		p.spread, p.until = -math.Log1p(-min(percent*s.factor/100, 0.999))/s.world.scale.Clock(policy.Hour).Seconds(), math.MaxInt64
+		p.spread, p.until = p.spread-math.Log1p(-min(percent*s.factor/100, 0.999))/s.world.scale.Clock(over).Seconds(), math.MaxInt64
 	}
 }
 
@@ -50,7 +60,7 @@ func (s *agingStandIn) age() {
 	}
 	pages, elapsed := memory.size/memory.perPage, now.Sub(s.aged).Seconds()
 	rewrites, touched := memory.replaced+memory.spread, touches.replaced
-	if rate := rewrites + touched; rate > 0 {
+	if rate := rewrites + touched; rate > 0 && !s.state.still {
 		settled := pages * (rewrites*memory.perPage + touched*page.Size) / rate
 		grown := (settled - s.whole.memory) * -math.Expm1(-rate*elapsed)
 		s.whole = bulk{s.whole.bytes + grown, s.whole.memory + grown}

@@ -44,6 +44,7 @@ type bounder struct {
 	stays           map[visitDay][]stay
 	left            map[*replica]time.Duration // when its desktop last left it behind
 	returns         map[shiftOf]time.Duration
+	worked          map[shiftOf][]scenario.Span // at an office
 }
 
 type (
@@ -62,7 +63,7 @@ func BoundOf(s *scenario.Scenario, within policy.DayTime) (Bound, error) {
 	b := bounder{
 		month:  &month{world: worldOf(s, startOf(s)), timeline: calendar.Draw(s)},
 		visits: map[visitDay][]job{}, all: map[*site][]job{}, left: map[*replica]time.Duration{}, returns: map[shiftOf]time.Duration{},
-		stays: map[visitDay][]stay{},
+		stays: map[visitDay][]stay{}, worked: map[shiftOf][]scenario.Span{},
 	}
 	b.due = b.scale.Clock(within)
 	b.collect()
@@ -87,9 +88,16 @@ func BoundOf(s *scenario.Scenario, within policy.DayTime) (Bound, error) {
 
 func (b *bounder) collect() {
 	t := b.timeline
+	sat := make([]time.Duration, len(t.People))
 	for _, s := range t.Steps {
-		if s.Action == calendar.Return {
+		switch {
+		case s.Action == calendar.Return:
 			b.returns[shiftOf{s.Person.Index, s.Day}] = s.At
+		case s.Action.Asks():
+			sat[s.Person.Index] = s.At
+		case s.Action == calendar.Rest && s.Site != s.Person.Home:
+			shift := shiftOf{s.Person.Index, s.Day}
+			b.worked[shift] = append(b.worked[shift], scenario.Span{sat[s.Person.Index], s.At})
 		}
 	}
 	b.began = b.now
@@ -107,11 +115,13 @@ func (b *bounder) collect() {
 		}
 		switch s.Action {
 		case calendar.Arrive, calendar.Sit:
-			if d.use(true); s.Action == calendar.Arrive && s.At >= t.MeasuredAfter && s.Site != s.Person.Home {
+			d.use(true)
+			if d.state.still = false; s.Action == calendar.Arrive && s.At >= t.MeasuredAfter && s.Site != s.Person.Home {
 				b.arrive(d, s)
 			}
 		case calendar.Rest:
-			if d.use(false); s.Site != s.Person.Home {
+			d.use(false)
+			if d.state.still = s.Person.Group.SleepAfter > 0; s.Site != s.Person.Home {
 				office := b.sites[s.Site]
 				d.state.copies = slices.DeleteFunc(d.state.copies, func(r *replica) bool { return r.site == office })
 				b.left[d.state.copyAt(office, bulk{})] = s.At
@@ -145,14 +155,17 @@ func (b *bounder) arrive(d *agingStandIn, s calendar.Step) {
 			b.all[office] = append(b.all[office], job{b.left[d.state.copies[i]], s.At + b.due, lack})
 		}
 		if key := (visitDay{office, s.Day}); returns && back > s.At+b.due {
-			b.stays[key] = append(b.stays[key], b.stayOf(d, office.nodes[s.Person.Index%len(office.nodes)], s.At+b.due, back))
+			stay := b.stayOf(d, office.nodes[s.Person.Index%len(office.nodes)], s.At+b.due, back)
+			stay.worked = b.worked[shiftOf{s.Person.Index, s.Day}]
+			b.stays[key] = append(b.stays[key], stay)
 		}
 	}
 }
 
 // stayOf describes the time in which a desktop is in use on a node. If that dies, only the memory that it boots with need leave.
+// Breaks and journeys change nothing.
 func (b *bounder) stayOf(d *agingStandIn, host cluster.Node, from, leaves time.Duration) stay {
-	s, booted, memory := stay{from: from, leaves: leaves, by: leaves + b.due}, from, &d.state.pools[memoryPool]
+	s, booted, memory := stay{from: from, by: leaves + b.due}, from, &d.state.pools[memoryPool]
 	for _, e := range b.timeline.Events {
 		if slices.Contains(fatal, e.Kind) && slices.Contains(e.HitNodes, host) && e.From < leaves {
 			booted = max(booted, e.From)

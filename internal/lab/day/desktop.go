@@ -37,6 +37,7 @@ type desktop struct {
 	review   timer
 	pending  *request
 	watched  clock.Time // since when its host has
+	ready    clock.Time // when it last finished waking, or will
 
 	situation policy.Situation
 	arrived   func()         // if not nil, is called after each move

@@ -170,16 +170,15 @@ func (m *month) take(s *calendar.Step) {
 	case calendar.Delete:
 		u.leaving = true
 		u.check()
-	case calendar.Arrive, calendar.Sit:
-		u.connect(true)
+	case calendar.Arrive, calendar.Sit, calendar.Return:
 		u.goTo(s)
 	case calendar.Rest:
-		u.connect(false)
-		u.noteUse()
-	case calendar.Return:
-		u.goTo(s)
+		u.seated = false
+		u.listen()
 	case calendar.Patch:
+		u.wake()
 		u.update(s.Event.Rollout, func(at *site) bool { return m.layers[layerAt{s.Event, at}] })
+		u.booted()
 	case calendar.Fail:
 		m.outages.begin(s.Event)
 	case calendar.Recover:
@@ -192,6 +191,7 @@ func (m *month) take(s *calendar.Step) {
 			u := m.users[w.Person.Index]
 			u.routine.Reboot = travel.Reboot{From: m.wallAt(w.From), Until: m.wallAt(w.Until)}
 			u.aim()
+			u.keepVigil()
 		}
 	}
 }

@@ -65,7 +65,7 @@ func (m *migration) next() {
 	bytes, pages := st.lack(s.replica, nil)
 	trip := s.flow.roundTrip()
 	m.policy.Observe(policy.Outlook{
-		At: w.wall(), Pages: int(pages), Bytes: int64(bytes), Loaded: m.reached(m.loaded),
+		At: w.wall(), Pages: int(pages), Bytes: int64(bytes), Loaded: st.still || m.reached(m.loaded),
 		Path: policy.Path{RTT: trip, MinRTT: trip}, Link: s.flow.claim.Status(w.now), Echo: trip, Answered: m.reached(m.answered),
 	})
 	if m.opened != 0 && w.now.Sub(m.opened) > handoff.SettleAfter {
@@ -100,7 +100,9 @@ func (m *migration) next() {
 		m.sprint(bytes)
 		r := s.request
 		r.expires.stop()
-		r.pauses = append(r.pauses, report.Millis(m.policy.Freeze()))
+		if !st.still {
+			r.pauses = append(r.pauses, report.Millis(m.policy.Freeze()))
+		}
 		s.look.set(w, m.policy.Freeze(), func() { s.desktop.arrive(r.to, r.asked, r.bytes+float64(s.refresh.SentAhead())) })
 	}
 }
@@ -110,7 +112,7 @@ func (m *migration) round(bytes float64) {
 	s, w, st := m.sender, m.sender.world, &m.sender.desktop.state
 	cold, now := make(choice, len(st.pools)), w.wall()
 	for i := range st.pools {
-		if !typical(now, math.MaxInt, max(st.pools[i].gap(), time.Second)).Hot(now) {
+		if st.still || !typical(now, math.MaxInt, max(st.pools[i].gap(), time.Second)).Hot(now) {
 			cold[i] = everyHistory
 		}
 	}
@@ -122,12 +124,12 @@ func (m *migration) round(bytes float64) {
 	}
 	began := w.now
 	r.done = func() {
-		if m.loaded == 0 { // the receiver was asked for that when the end came near, which is no sooner than it had a session
+		if m.loaded == 0 && !st.still { // the receiver was asked for that when the end came near, which is no sooner than it had a session
 			load := startTime + policy.OnLink(s.desktop.memory, loadRate)
-			m.loaded = max(began, s.connected).Add(load)
+			m.loaded = max(began, s.connected, s.desktop.ready).Add(load)
 		}
 		wait := m.policy.NextRound(true).Sub(w.wall())
-		if !m.policy.Loaded {
+		if !m.policy.Loaded && m.loaded != 0 {
 			wait = min(wait, m.loaded.Sub(w.now))
 		}
 		if m.policy.Brief() {

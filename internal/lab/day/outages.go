@@ -44,9 +44,10 @@ type outages struct {
 
 // A stop is a desktop's, by a fault.
 type stop struct {
-	since    clock.Time
-	fault    *calendar.Event
-	rebooted bool
+	since clock.Time
+	fault *calendar.Event
+	lost  bool // its process is
+	saved bool // it was asleep, so two nodes have its memory
 }
 
 func newOutages(m *month) outages {
@@ -101,6 +102,7 @@ func (o *outages) assess() {
 	for _, u := range o.users {
 		if u != nil && (o.assessDesktop(u) || changed) {
 			o.assessMove(u)
+			u.listen()
 			u.aim()
 			u.pursue()
 		}
@@ -119,6 +121,8 @@ func (o *outages) assessSites() (changed bool) {
 		silent := o.paralysis(s) != nil || len(o.hitting(s, scenario.IsolateSite)) > 0
 		if s.silent {
 			s.reached = o.now
+		} else {
+			s.silenced = o.now
 		}
 		all, changed, s.silent = append(all, s), changed || silent != s.silent, silent
 	}
@@ -170,7 +174,7 @@ func (o *outages) liveNode(s *site, number int) int {
 func (o *outages) assessDesktop(u *user) bool {
 	host, paralysis, halt := u.site.nodes[u.host], o.paralysis(u.site), o.stops[u]
 	if halt != nil && o.down[host] != nil && paralysis == nil && o.now.Sub(halt.since) >= o.timeline.FailoverAfter+bootTime {
-		u.host, halt.rebooted = o.liveNode(u.site, u.number), true
+		u.host, halt.lost = o.liveNode(u.site, u.number), true
 		host = u.site.nodes[u.host]
 	}
 	fault := o.down[host]
@@ -179,18 +183,21 @@ func (o *outages) assessDesktop(u *user) bool {
 	}
 	switch {
 	case fault != nil && halt == nil:
-		o.stops[u], u.stopped = &stop{since: o.now, fault: fault, rebooted: o.dead(host)}, true
+		o.stops[u], u.stopped = &stop{since: o.now, fault: fault, lost: o.dead(host), saved: u.situation.Asleep}, true
 	case fault != nil:
-		halt.rebooted = halt.rebooted || o.dead(host)
+		halt.lost = halt.lost || o.dead(host)
 		return false
 	case halt != nil:
+		rebooted := halt.lost && !halt.saved
 		o.report.Outages = append(o.report.Outages, report.Outage{
-			Desktop: u.person.Name, Cause: report.OwnerFault, Fault: o.indexes[halt.fault], Rebooted: halt.rebooted, Length: report.Millis(o.now.Sub(halt.since)),
+			Desktop: u.person.Name, Cause: report.OwnerFault, Fault: o.indexes[halt.fault], Rebooted: rebooted, Length: report.Millis(o.now.Sub(halt.since)),
 		})
-		if delete(o.stops, u); halt.rebooted {
+		if delete(o.stops, u); rebooted {
 			u.boot()
+			u.booted()
 		}
 		u.stopped = false
+		u.keepVigil()
 	default:
 		if o.full[host] && o.liveNode(u.site, u.number) != u.host { // the site moves it, with its memory
 			u.host = o.liveNode(u.site, u.number)
@@ -215,6 +222,9 @@ func (o *outages) assessMove(u *user) {
 	}
 	if retries == nil {
 		return
+	}
+	if u.site.reached == o.now { // its own site has been the silent one
+		retries.Unheard(o.wall(), o.now.Sub(u.site.silenced))
 	}
 	if _, giveUp := retries.Move(o.wall(), policy.Broken, 0); giveUp && !cut {
 		u.end(report.Failed, "it could send nothing for too long")

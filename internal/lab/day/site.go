@@ -21,9 +21,9 @@ type site struct {
 	up, down direction
 	reported report.Traffic
 
-	silent  bool       // no other site can reach it
-	held    bool       // its desktops may not leave, nor be copied ahead
-	reached clock.Time // when it last ceased to be silent
+	silent            bool       // no other site can reach it
+	held              bool       // its desktops may not leave, nor be copied ahead
+	silenced, reached clock.Time // when it last began to be silent, and ceased to be
 
 	nodeMemory, used int64 // both are zero if it has all the memory that it wants
 }

@@ -55,6 +55,7 @@ type state struct {
 	pools  []pool
 	copies []*replica
 	at     clock.Time // up to which it has changed
+	still  bool       // it does not change for now
 
 	// overwrites says that a page of the memoryPool that is replaced takes with it all else that a copy lacked of that page.
 	// That is a few percent in a day, which phases leave out, and half of what a copy lacks after some weeks.
@@ -84,7 +85,8 @@ func (s *state) add(p pool) int {
 // advance changes the state as the time since the last scan has. However often a page has changed, a scan sees one change.
 func (s *state) advance(now clock.Time) {
 	elapsed := now.Sub(s.at).Seconds()
-	if elapsed <= 0 {
+	if elapsed <= 0 || s.still {
+		s.at = max(s.at, now)
 		return
 	}
 	for i := range s.pools {

@@ -25,12 +25,18 @@ type user struct {
 
 	at      *site     // where the user is
 	since   time.Time // when they last came there, or sat down
+	seated  bool      // they are connected, or would be if they could reach the desktop
 	trip    *calendar.Step
 	waits   bool
 	leaving bool // the desktop is to be deleted
 
+	heardSince time.Time // by the host, in the latest connection
+	silence    timer     // ends one that a cut has broken
+
 	retry   timer
 	backoff time.Duration
+
+	sleeper
 }
 
 func newUser(m *month, p *calendar.Person) *user {
@@ -49,6 +55,7 @@ func newUser(m *month, p *calendar.Person) *user {
 		u.cover.made(m.sites[p.Standby], m.wall())
 		u.state.copyAt(m.sites[p.Standby], bulk{})
 	}
+	u.vigil = policy.Vigil{After: policy.DayTime(p.Group.SleepAfter), Since: u.world.wall()}
 	u.settle()
 	u.aim()
 	return u
@@ -60,16 +67,22 @@ func (u *user) elapsed() time.Duration { return u.world.now.Sub(u.month.began) }
 func (u *user) settle() {
 	u.host = u.month.outages.liveNode(u.site, u.number)
 	u.noteRun()
+	u.listen()
+	u.keepVigil()
 }
 
-// noteRun records that the desktop has stopped, started or moved.
+// noteRun records that the desktop has stopped, started, moved, gone to sleep or woken.
 func (u *user) noteRun() {
 	runs, now := &u.month.runs[u.person.Index], u.elapsed()
 	if last := len(*runs) - 1; last >= 0 {
 		(*runs)[last].Until = min((*runs)[last].Until, now)
 	}
 	if !u.stopped {
-		*runs = append(*runs, calendar.Run{Site: u.site.name, From: now, Until: calendar.Forever, Asked: u.routine.Came.IsZero()})
+		run := calendar.Run{Site: u.site.name, From: max(now, u.ready.Sub(u.month.began)), Until: calendar.Forever, Asked: u.routine.Came.IsZero()}
+		if u.situation.Asleep {
+			run.Waking = u.wakingTime(false)
+		}
+		*runs = append(*runs, run)
 	}
 	u.check()
 }
@@ -90,23 +103,53 @@ func (u *user) check() {
 	if u.leaving && !u.waits {
 		u.leaving, u.stopped, m.users[u.person.Index] = false, true, nil
 		u.aim()
+		u.alarm.stop()
+		u.silence.stop()
 		u.state.copies = nil
 		u.site.hold(-u.memory)
 	}
 }
 
-func (u *user) connect(connected bool) {
-	u.use(connected)
-	u.situation.Connected = connected
+// reaches reports whether the desktop's host can hear the user.
+func (u *user) reaches() bool { return u.at == u.site || !u.at.silent && !u.site.silent }
+
+// listen brings the host's idea of the user up to date, after they have sat down or got up, or a cut has begun or ended.
+// Behind a cut the host hears no farewell, so it counts them as connected for a while.
+func (u *user) listen() {
+	w, heard := u.world, u.seated && u.reaches()
+	if heard == u.inUse {
+		return
+	}
+	if u.use(heard); heard {
+		u.heardSince = w.wall()
+		u.silence.stop()
+		u.setConnected(true)
+	} else if u.reaches() {
+		u.setConnected(false)
+	} else {
+		u.silence.set(w, w.scale.Clock(policy.UseGap), func() {
+			u.setConnected(false)
+			u.aim()
+		})
+	}
+	u.noteUse(u.heardSince)
 }
 
-// noteUse records that the user has wanted the desktop until now.
-func (u *user) noteUse() {
+func (u *user) setConnected(connected bool) {
+	u.situation.Connected, u.vigil.Busy, u.vigil.Since = connected, connected, u.world.wall()
+	if connected {
+		u.wake()
+	}
+	u.keepVigil()
+}
+
+// noteUse records that the user has wanted the desktop from a time until now.
+func (u *user) noteUse(from time.Time) {
 	w := u.world
 	if u.pending != nil && u.pending.ahead {
 		u.end(report.Superseded, "")
 	}
-	u.routine.Uses = travel.WithUse(u.routine.Uses, travel.UseOf(u.at.name, u.since, w.wall()), w.scale.Clock(policy.UseGap))
+	u.routine.Uses = travel.WithUse(u.routine.Uses, travel.UseOf(u.at.name, from, w.wall()), w.scale.Clock(policy.UseGap))
 	u.aim()
 }
 
@@ -121,9 +164,8 @@ func (u *user) book(b travel.Booking) {
 // goTo takes a trip or a sitting.
 func (u *user) goTo(step *calendar.Step) {
 	u.at, u.trip, u.backoff = u.month.sites[step.Site], step, firstBackoff
-	if u.since = u.world.wall(); u.situation.Connected || u.site != u.at { // otherwise nodes hear nothing
-		u.noteUse()
-	}
+	u.since, u.seated = u.world.wall(), step.Action != calendar.Return
+	u.listen()
 	u.check()
 	if u.waits && step.At >= u.month.timeline.MeasuredAfter {
 		u.month.causes.Store(tripKey{u.person.Name, step.At}, u.cause())
@@ -137,8 +179,11 @@ func (u *user) pursue() {
 		u.end(report.Superseded, "")
 		u.aim()
 	}
-	if u.pending != nil || !u.parted() || u.site.silent || u.at.silent {
+	if u.pending != nil && !u.pending.ahead || !u.parted() || !u.reaches() {
 		return
+	}
+	if !u.inUse { // the request is all that nodes hear
+		u.noteUse(u.world.wall())
 	}
 	u.request(&request{to: u.at}, string(u.trip.Action.Kind()), u.trip.Day, u.trip.At)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/lab/scenario"
 	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
@@ -13,8 +14,9 @@ const priceRounds, firstPriceStep, lastPriceStep = 2000, 0.01, 0.0001
 
 // A stay is the time for which a desktop must be at an office, and all that must have left there for it to be home in time.
 type stay struct {
-	from, leaves, by time.Duration
-	stocks           []stock
+	from, by time.Duration
+	worked   []scenario.Span // in which it changes
+	stocks   []stock
 }
 
 // A stock is bytes that a standby comes to lack at random, from some time on.
@@ -95,7 +97,10 @@ func (s *stay) chains(edges []time.Duration) (chains []chain) {
 		next, _ := slices.BinarySearch(edges, stock.from+1)
 		c := chain{first: next - 1, bytes: stock.bytes, lacking: stock.lacking}
 		for i := c.first; edges[i] < s.by; i++ {
-			seconds, rate := max(min(edges[i+1], s.leaves)-max(edges[i], stock.from), 0).Seconds(), max(stock.spoilt+stock.excused, 1e-18)
+			seconds, rate := 0.0, max(stock.spoilt+stock.excused, 1e-18)
+			for _, use := range s.worked {
+				seconds += max(min(edges[i+1], use[1])-max(edges[i], use[0], stock.from), 0).Seconds()
+			}
 			mixed := -math.Expm1(-rate*seconds) / rate
 			c.spoilt, c.excused = append(c.spoilt, mixed*stock.spoilt), append(c.excused, mixed*stock.excused)
 		}

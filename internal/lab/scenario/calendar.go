@@ -15,6 +15,7 @@ const Day = 24 * time.Hour
 const (
 	longestCalendar = 366 * Day
 	mostDesktopDays = 20_000_000 // each takes a few steps of a timeline, which is held in memory
+	mostBreaks      = 24
 )
 
 // A Calendar is an unbroken stretch of working life, which package calendar draws. All its times are true times.
@@ -53,6 +54,9 @@ type Habit struct {
 	Arrive, Leave Span // since midnight
 	Jitter        time.Duration
 
+	Travel, BreakLength Span
+	Breaks              int // in each shift
+
 	SheetPercent, BooksPercent, WrongBookingPercent float64
 	EarlyPercent, EveningPercent, FirstVisitPercent float64
 }
@@ -61,7 +65,18 @@ type Habit struct {
 type HourlyChurn struct{ MemoryPercent, OverlayPercent float64 }
 
 // UseChurn is a desktop's churn while its user is connected, and otherwise.
-type UseChurn struct{ InUse, Idle HourlyChurn }
+type UseChurn struct {
+	InUse, Idle HourlyChurn
+
+	// Waking is not hourly. It is rewritten once, in the WakingFor after a sleep of over LongSleep.
+	Waking HourlyChurn
+}
+
+// True times of a sleeper's catching up.
+const (
+	WakingFor = 10 * time.Minute
+	LongSleep = time.Hour
+)
 
 var weekdays = []string{"monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday"}
 
@@ -103,12 +118,14 @@ func (p *parser) completeCalendar(t *table, events []*table) {
 	}
 	var desktops float64
 	for _, g := range p.Groups {
-		if desktops += float64(g.Count); g.Habit != nil {
-			desktops += float64(g.Count) * g.Habit.FirstVisitPercent / 100
+		weight := 1.0
+		if h := g.Habit; h != nil {
+			weight = (1 + h.FirstVisitPercent/100) * float64(1+h.Breaks/2)
 		}
+		desktops += float64(g.Count) * weight
 	}
 	if days := p.Calendar.LastDay() + 1; desktops*float64(days) > mostDesktopDays {
-		t.fail("calendar", "has %.0f desktops for %d days, and their product may be at most %d", desktops, days, mostDesktopDays)
+		t.fail("calendar", "has %.0f desktops for %d days, and their product may be at most %d; each two breaks count as another desktop", desktops, days, mostDesktopDays)
 	}
 	for _, event := range events {
 		p.Calendar.Events = append(p.Calendar.Events, p.readEvent(event))
@@ -126,6 +143,9 @@ func (p *parser) readHabit(t *table) *Habit {
 		Arrive:              t.timeSpan("arrive", Span{7 * time.Hour, 9 * time.Hour}, Day),
 		Leave:               t.timeSpan("leave", Span{16*time.Hour + 30*time.Minute, 18*time.Hour + 30*time.Minute}, 2*Day),
 		Jitter:              t.durationWithin("jitter", 20*time.Minute, 0, Day/2),
+		Travel:              t.timeSpan("travel", Span{}, Day/2),
+		Breaks:              t.count("breaks", 0, 0, mostBreaks),
+		BreakLength:         t.timeSpan("break_length", Span{10 * time.Minute, 70 * time.Minute}, Day/2),
 		SheetPercent:        percent("sheet_percent", 0),
 		BooksPercent:        percent("books_percent", 0),
 		WrongBookingPercent: percent("wrong_booking_percent", 15),
@@ -190,5 +210,5 @@ func (p *profile) drawChurn(rng *rand.Rand) UseChurn {
 			least.OverlayPercent + overlay*(most.OverlayPercent-least.OverlayPercent),
 		}
 	}
-	return UseChurn{between(p.use[0].InUse, p.use[1].InUse), between(p.use[0].Idle, p.use[1].Idle)}
+	return UseChurn{between(p.use[0].InUse, p.use[1].InUse), between(p.use[0].Idle, p.use[1].Idle), between(p.use[0].Waking, p.use[1].Waking)}
 }

@@ -35,7 +35,7 @@ target = "town/2"
 	require.Nil(t, p.Groups[0].Habit)
 	require.Equal(t, &Habit{
 		Office: []cluster.Site{"town", Home}, AttendPercent: [7]float64{45, 60, 60, 55, 33}, UsualPercent: 80, WrongBookingPercent: 15,
-		Arrive: Span{7 * time.Hour, 9 * time.Hour}, Leave: Span{990 * time.Minute, 1110 * time.Minute}, Jitter: 20 * time.Minute,
+		Arrive: Span{7 * time.Hour, 9 * time.Hour}, Leave: Span{990 * time.Minute, 1110 * time.Minute}, Jitter: 20 * time.Minute, BreakLength: Span{10 * time.Minute, 70 * time.Minute},
 	}, p.Groups[1].Habit)
 }
 
@@ -91,6 +91,12 @@ func TestACalendarsErrorsNameKeyAndLine(t *testing.T) {
 		week + "[habit.h]":                                                   "line 14: habit.h.office: must name a site",
 		habit + "attend_percent = [1, 2, 3, 4, 5]":                           "line 16: habit.h.attend_percent: must be seven numbers",
 		habit + "attend_percent = [1, 2, 3, 4, 5, 6, 101]":                   "line 16: habit.h.attend_percent: must be a number from 0 to 100",
+		habit + "travel = ['45m', '15m']":                                    "line 16: habit.h.travel: a pair must have its earlier time first",
+		habit + "breaks = 25":                                                "line 16: habit.h.breaks: must be",
+		habit + "break_length = '13h'":                                       "line 16: habit.h.break_length: must be a duration from 0s to 12h",
+		bare + "churn_on_waking.memory_percent = 1":                          "line 12: profile.p.churn_on_waking: needs a [calendar]",
+		bare + "[[group]]\nname = 'g'\nsite = 'town'\nsleep_after = '1h'":    "line 15: group.sleep_after: needs a [calendar]",
+		week + "[[group]]\nname = 'g'\nsite = 'town'\nsleep_after = '0s'":    "line 17: group.sleep_after: must be a duration from 1s",
 		habit + "second_percent = 5":                                         "line 16: habit.h.second_percent: needs second_office",
 		habit + "arrive = ['9h', '7h']":                                      "line 16: habit.h.arrive: a pair must have its earlier time first",
 		habit + "arrive = ['07:00', '09:00']":                                `line 16: habit.h.arrive: must be a duration from 0s to 24h, such as "5s" or "7h30m", not "07:00"`,

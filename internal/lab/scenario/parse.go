@@ -80,7 +80,7 @@ func (p *parser) read(t *table) {
 	for _, name := range profiles.keys() {
 		profile := profiles.sub(name)
 		p.profiles[name] = readProfile(profile)
-		p.needCalendar(profile, "churn_in_use", "churn_idle")
+		p.needCalendar(profile, "churn_in_use", "churn_idle", "churn_on_waking")
 	}
 	p.needCalendar(t, "habit", "event")
 	for _, name := range habits.keys() {
@@ -181,6 +181,10 @@ func (p *parser) readGroup(t *table) {
 	}
 	if t.get("habit") != nil {
 		g.Habit = lookUp(t, "habit", "habit", p.habits)
+	}
+	p.needCalendar(t, "sleep_after")
+	if t.get("sleep_after") != nil {
+		g.SleepAfter = t.durationWithin("sleep_after", 0, time.Second, longestCalendar)
 	}
 	if p.groups[g.Name] != nil {
 		t.fail("name", "there is already a group named %q", g.Name)

@@ -107,6 +107,7 @@ func readProfile(t *table) *profile {
 	inUse, idle := t.sub("churn_in_use"), t.sub("churn_idle")
 	inUse.churn(&p.use[0].InUse, &p.use[1].InUse)
 	idle.churn(&p.use[0].Idle, &p.use[1].Idle)
+	t.sub("churn_on_waking").churn(&p.use[0].Waking, &p.use[1].Waking)
 
 	burst := t.sub("burst")
 	burst.span("factor", &least.Burst.Factor, &most.Burst.Factor)

@@ -56,6 +56,8 @@ type Group struct {
 	Sites   []cluster.Site // dealt in turn
 	Habit   *Habit         // nil if its desktops never move, or if there is no calendar
 	profile *profile
+
+	SleepAfter time.Duration // in true time; zero if its desktops never sleep
 }
 
 // Trace returns the name of the one that the group's desktops boot from, if any.
