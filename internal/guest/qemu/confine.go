@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 
 	"github.com/landlock-lsm/go-landlock/landlock"
@@ -49,9 +50,9 @@ func confine(variable string) error {
 	}
 	runtime.LockOSThread() // the signal at the supervisor's death is the thread's
 	err = landlock.V3.BestEffort().RestrictPaths(
-		landlock.RODirs(readable...).IgnoreIfMissing(),
-		landlock.ROFiles("/etc/ld.so.cache", "/etc/localtime").IgnoreIfMissing(),
-		landlock.RWFiles("/dev/null", "/dev/zero", "/dev/urandom", "/dev/kvm").IgnoreIfMissing(),
+		landlock.RODirs(reachable(readable, true)...),
+		landlock.ROFiles(reachable([]string{"/etc/ld.so.cache", "/etc/localtime"}, false)...),
+		landlock.RWFiles(reachable([]string{"/dev/null", "/dev/zero", "/dev/urandom", "/dev/kvm"}, false)...),
 		landlock.PathAccess(rights.AccessFSMakeSock, sockets), // and no link, which would lead the supervisor elsewhere
 	)
 	if err == nil {
@@ -61,6 +62,14 @@ func confine(variable string) error {
 		err = unix.Exec(command[0], command, os.Environ())
 	}
 	return fmt.Errorf("start %s: %w", command[0], err)
+}
+
+// reachable returns those of the paths that lead this user to a folder, or else to a file. The program could not use the others unconfined either.
+func reachable(paths []string, folders bool) []string {
+	return slices.DeleteFunc(paths, func(path string) bool {
+		info, err := os.Stat(path)
+		return err != nil || info.IsDir() != folders
+	})
 }
 
 func isScript(program string) bool {

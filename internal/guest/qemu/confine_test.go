@@ -3,9 +3,11 @@
 package qemu
 
 import (
+	"errors"
 	"net"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	landlock "github.com/landlock-lsm/go-landlock/landlock/syscall"
@@ -44,6 +46,33 @@ func TestAConfinedProgramMayBeALinkToAnotherPrefix(t *testing.T) {
 	cmd.Dir = t.TempDir()
 	output, err := cmd.CombinedOutput()
 	require.NoError(t, err, "%s", output)
+}
+
+func TestAFolderThatAConfinedProgramCannotReachDoesNotStopIt(t *testing.T) {
+	for name, spoil := range map[string]func(share string) error{
+		"a file in its place": func(share string) error { return os.WriteFile(share, nil, 0o600) },
+		"a link to itself":    func(share string) error { return os.Symlink(share, share) },
+		"behind a closed one": func(share string) error {
+			closed := filepath.Join(filepath.Dir(share), "closed")
+			return errors.Join(os.Mkdir(closed, 0), os.Symlink(filepath.Join(closed, "share"), share))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			prefix := t.TempDir()
+			program := filepath.Join(prefix, "bin", "program")
+			require.NoError(t, os.Mkdir(filepath.Dir(program), 0o700))
+			require.NoError(t, os.WriteFile(program, []byte("#!/bin/sh\n"), 0o700))
+			require.NoError(t, spoil(filepath.Join(prefix, "share")))
+			cmd := confined(program)
+			cmd.Dir = t.TempDir()
+			cmd.SysProcAttr = &unix.SysProcAttr{ // where it owns these files, and is not root
+				Cloneflags:  unix.CLONE_NEWUSER,
+				UidMappings: []syscall.SysProcIDMap{{ContainerID: 1, HostID: os.Getuid(), Size: 1}},
+			}
+			output, err := cmd.CombinedOutput()
+			require.NoError(t, err, "%s", output)
+		})
+	}
 }
 
 // neighbourVariable has the folder of a mock desktop, for the confined half of the test below.
