@@ -79,7 +79,9 @@ func (id *Identity) Node() cluster.Node { return nodeOf(id.cert.Load()) }
 func (id *Identity) Expires() time.Time { return id.cert.Load().NotAfter }
 
 // Postdated reports whether the certificate lasts longer than any may, as one does whose signer's clock was ahead.
-func (id *Identity) Postdated() bool { return time.Until(id.Expires()) > NodeLifetime+backdate }
+func (id *Identity) Postdated() bool {
+	return time.Until(id.Expires()) > NodeLifetime+backdate && id.trust.CheckDate(time.Now()) == nil
+}
 
 // Trust returns the public half of the authority that issued the identity.
 func (id *Identity) Trust() *Trust { return id.trust }
@@ -107,7 +109,16 @@ func (id *Identity) APIServerTLS() *tls.Config {
 const passingProtocol = "driftdesk-node"
 
 // Introduce changes [Trust.APIClientTLS] for a node that passes calls on, so that [Caller] names it.
+// As in [Identity.PeerTLS], dates are not checked.
 func (id *Identity) Introduce(c *tls.Config) {
+	c.InsecureSkipVerify = true // VerifyPeerCertificate does it, and no session is resumed
+	c.VerifyPeerCertificate = func(chain [][]byte, _ [][]*x509.Certificate) error {
+		cert, err := x509.ParseCertificate(chain[0])
+		if err != nil {
+			return err
+		}
+		return id.trust.certified(cert)
+	}
 	c.NextProtos = append(c.NextProtos, passingProtocol)
 	c.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return new(id.chain()), nil }
 }

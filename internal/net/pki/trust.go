@@ -7,7 +7,9 @@ import (
 	"crypto/x509"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"sync"
+	"time"
 )
 
 // serverName is in every node's certificate. Clients ask for it in place of the
@@ -60,6 +62,14 @@ func (t *Trust) Open(signed []byte) ([]byte, error) {
 		return nil, errors.New("not signed by this cluster's key")
 	}
 	return signed[size:], nil
+}
+
+// CheckDate refuses a date from before the cluster was made, such as a flat clock battery leaves.
+func (t *Trust) CheckDate(now time.Time) error {
+	if now.Before(t.cert.NotBefore) {
+		return fmt.Errorf("this node's date is %s, which is before the cluster was made: set its clock", now.UTC().Format(time.DateOnly))
+	}
+	return nil
 }
 
 // certified says why cert has never been that of one of the cluster's nodes, if it has not.

@@ -70,6 +70,9 @@ func (k *Keeper) renewAt(ctx context.Context, signer cluster.Node) (err error) {
 func (k *Keeper) certify(node cluster.Node) (answer renewed) {
 	signer, err := k.Signer()
 	if err == nil {
+		err = k.cfg.Identity.Trust().CheckDate(time.Now())
+	}
+	if err == nil {
 		answer.Certificate, err = signer.authority.Certify(node, k.View().Members[node].TLSKey, time.Now())
 	}
 	if err != nil {
