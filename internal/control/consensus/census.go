@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -79,29 +80,45 @@ func (m *Member) takeCensus(now clock.Time) {
 	}
 }
 
+// An asker is one daemon of a node. A copy of the node's machine is another, which asks for ever, since the answers go to the real one.
+type asker struct {
+	node  cluster.Node
+	nonce uint64
+}
+
 // A retirement says that a node which waits to be admitted no longer leads in any term up to this one.
 // It runs out, since the census that it came from may itself have been late.
 type retirement struct {
-	nonce, term uint64
-	until       clock.Time
+	term  uint64
+	until clock.Time
 }
 
 func (m *Member) retire(from cluster.Node, q Census) {
 	if q.Term == 0 {
 		return
 	}
-	r := m.retired[from]
-	if r.nonce != q.Nonce {
-		r = retirement{nonce: q.Nonce, term: max(q.Term, m.Term())}
+	now := m.cfg.Loop.Now()
+	r, known := m.retired[asker{from, q.Nonce}]
+	if !known {
+		maps.DeleteFunc(m.retired, func(a asker, r retirement) bool { return a.node == from && now >= r.until })
+		r.term = max(q.Term, m.Term())
 	}
-	r.until = m.cfg.Loop.Now().Add(Lease)
-	m.retired[from] = r
+	r.until = now.Add(Lease)
+	m.retired[asker{from, q.Nonce}] = r
 }
 
-// overtaken reports whether entries were sent before their sender's census. They would make the answer to it untrue.
+// overtaken reports whether a leader's message was sent before its census. Entries would make the answer to that untrue.
+// Heartbeats go with them, so that a leader which lives on beside a copy of itself is replaced, and not followed in vain.
 func (m *Member) overtaken(from cluster.Node, msg *pb.Message) bool {
-	r := m.retired[from]
-	return (msg.GetType() == pb.MsgApp || msg.GetType() == pb.MsgSnap) && msg.GetTerm() <= r.term && m.cfg.Loop.Now() < r.until
+	if kind := msg.GetType(); kind != pb.MsgApp && kind != pb.MsgSnap && kind != pb.MsgHeartbeat && kind != pb.MsgReadIndexResp {
+		return false
+	}
+	for a, r := range m.retired {
+		if a.node == from && msg.GetTerm() <= r.term && m.cfg.Loop.Now() < r.until {
+			return true
+		}
+	}
+	return false
 }
 
 // answer ignores repeats while a large log is still on its way, since copying it for each would fill the loop.

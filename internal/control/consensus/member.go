@@ -140,9 +140,9 @@ type Member struct {
 	forcing  bool   // its log is one that it has forced, and has yet to store
 
 	answering map[cluster.Node]clock.Time // until when the last answer to each node's census may be on its way
-	retired   map[cluster.Node]retirement // by each node's last census
-	behind    map[cluster.Node]bool       // voters that have lacked a committed entry since the last lease
-	akin      clock.Time                  // until when the leader's last word on its history holds
+	retired   map[asker]retirement
+	behind    map[cluster.Node]bool // voters that have lacked a committed entry since the last lease
+	akin      clock.Time            // until when the leader's last word on its history holds
 
 	notes  map[cluster.Node]note // of other voters
 	holder cluster.Node          // of the last daemon's note, until this member is admitted
@@ -173,7 +173,7 @@ type Member struct {
 func Open(cfg Config) (*Member, error) {
 	cfg.SnapshotEvery = cmp.Or(cfg.SnapshotEvery, snapshotEvery)
 	m := &Member{cfg: cfg, id: raftID(cfg.Self), nonce: cfg.Rand.Uint64(), names: map[uint64]cluster.Node{}, answering: map[cluster.Node]clock.Time{}}
-	m.behind, m.notes, m.retired = map[cluster.Node]bool{}, map[cluster.Node]note{}, map[cluster.Node]retirement{}
+	m.behind, m.notes, m.retired = map[cluster.Node]bool{}, map[cluster.Node]note{}, map[asker]retirement{}
 	m.holder = m.readHolder()
 	m.learn(cfg.Site)
 	log, found, err := openStorage(cfg)

@@ -41,6 +41,12 @@ func (m *Member) handleReady() {
 	}
 }
 
+// A reply is the kind and the recipient of a message that waits for the disk. Raft needs only the latest of each.
+type reply struct {
+	kind pb.MessageType
+	to   uint64
+}
+
 // append saves entries. Only votes and acknowledgements wait for the disk,
 // so a slow or full one does not keep this node from following the log and holding its lease.
 func (m *Member) append(msg *pb.Message) {
@@ -62,7 +68,7 @@ func (m *Member) append(msg *pb.Message) {
 			m.deliver(response)
 			continue
 		}
-		m.log.whenDurable(func() {
+		m.log.latestWhenDurable(reply{response.GetType(), response.GetTo()}, func() {
 			if m.raft == node {
 				m.deliver(response)
 				m.handleReady()

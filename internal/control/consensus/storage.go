@@ -16,7 +16,18 @@ import (
 	"github.com/driftdesk/driftdesk/internal/storage/record"
 )
 
-const retryWrite = 250 * time.Millisecond
+const (
+	retryWrite = 250 * time.Millisecond
+
+	// mostWaiting is far more than waits for one write of a disk that works.
+	mostWaiting = 256
+)
+
+// A waiter is called once all that memory held as it came is durable.
+type waiter struct {
+	topic any // unless it is nil, a later waiter with the same one may take its place
+	call  func()
+}
 
 // storage is the log in memory, which changes at once, and its file, which follows.
 type storage struct {
@@ -27,8 +38,8 @@ type storage struct {
 	lost          bool        // the node has had a log, and the file no longer holds it
 
 	unwritten [][]byte
-	rewrite   bool     // the file must be replaced, not appended to
-	waiting   []func() // for all that memory now holds to be durable
+	rewrite   bool // the file must be replaced, not appended to
+	waiting   []waiter
 	busy      bool
 	err       error // of the last write
 
@@ -112,7 +123,7 @@ func (s *storage) compact(index uint64, conf *pb.ConfState, state []byte) error 
 		return fmt.Errorf("snapshot the ledger: %w", err)
 	}
 	s.snapshotIndex, s.rewrite = index, true
-	s.whenDurable(func() {}) // an idle ledger writes nothing else, and a census reads the group from the file
+	s.latestWhenDurable("compaction", func() {}) // an idle ledger writes nothing else, and a census reads the group from the file
 	kept := s.cfg.SnapshotEvery / keptPart
 	if first, _ := s.memory.FirstIndex(); index > first+kept {
 		return s.memory.Compact(index - kept)
@@ -121,8 +132,14 @@ func (s *storage) compact(index uint64, conf *pb.ConfState, state []byte) error 
 }
 
 // whenDurable calls f, never before returning, once all that memory now holds is on disk.
-func (s *storage) whenDurable(f func()) {
-	s.waiting = append(s.waiting, f)
+func (s *storage) whenDurable(f func()) { s.latestWhenDurable(nil, f) }
+
+// latestWhenDurable is whenDurable for a call that may be lost if one on the same topic follows. So a disk may fail or hang for weeks.
+func (s *storage) latestWhenDurable(topic any, f func()) {
+	if topic != nil && len(s.waiting) >= mostWaiting {
+		s.waiting = slices.DeleteFunc(s.waiting, func(w waiter) bool { return w.topic == topic })
+	}
+	s.waiting = append(s.waiting, waiter{topic, f})
 	s.write()
 }
 
@@ -147,8 +164,8 @@ func (s *storage) write() {
 			return
 		}
 		written()
-		for _, f := range waiting {
-			f()
+		for _, w := range waiting {
+			w.call()
 		}
 		s.resume()
 	})
