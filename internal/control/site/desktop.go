@@ -84,7 +84,8 @@ func (d *desktop) reconcile() {
 	} else {
 		delete(d.agent.failing, d.name)
 	}
-	if d.held.Replica() == nil && d.machine == nil && d.blank == nil && d.retiring == nil && d.departure == nil && d.arrival == nil {
+	hosted := d.record.HostedBy(d.agent.cfg.Self) // its waits are timed even while its replica is closed, which a disk that hangs may never end (X8)
+	if !hosted && d.held.Replica() == nil && d.machine == nil && d.blank == nil && d.retiring == nil && d.departure == nil && d.arrival == nil {
 		delete(d.agent.desktops, d.name)
 		d.held.End()
 	}
