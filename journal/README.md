@@ -352,7 +352,9 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [clock-ahead-forgets-tokens](bugs/clock-ahead-forgets-tokens.md) | A clock that was briefly ahead made a site forget tokens and revocations |
 | [clock-ahead-locks-clients-out](bugs/clock-ahead-locks-clients-out.md) | A clock that was briefly ahead locked clients out for months |
 | [clock-stands-still](bugs/clock-stands-still.md) | A node whose clock stood still runs a stale desktop |
+| [clone-of-leader-stops-ledger](bugs/clone-of-leader-stops-ledger.md) | A copy of the leader stopped its site's ledger |
 | [closed-client-loses-input](bugs/closed-client-loses-input.md) | The end of what a client wrote before it closed was dropped |
+| [closed-folder-stops-vms](bugs/closed-folder-stops-vms.md) | A closed folder that QEMU did not need stopped every virtual machine |
 | [closed-viewer-loses-last-keys](bugs/closed-viewer-loses-last-keys.md) | A viewer that typed and closed lost its last keys if QEMU was late |
 | [closed-viewers-fill-desktop](bugs/closed-viewers-fill-desktop.md) | Clients that had left in good order filled a desktop |
 | [cold-guest-drops-keys](bugs/cold-guest-drops-keys.md) | A guest that had just moved dropped ten keys |
@@ -395,6 +397,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [damaged-standby-folder-stays](bugs/damaged-standby-folder-stays.md) | A folder that nothing needed could stay on a node |
 | [datagram-replayed-after-restart](bugs/datagram-replayed-after-restart.md) | A recorded datagram is accepted once more after a restart |
 | [dead-client-blocks-console](bugs/dead-client-blocks-console.md) | A client that died in a paste blocked the console |
+| [dead-clock-node-refuses-users](bugs/dead-clock-node-refuses-users.md) | A node with a dead clock refused calls for other sites |
 | [dead-leader-understates-reboot](bugs/dead-leader-understates-reboot.md) | A dead leader's desktops had their stop listed too short |
 | [dead-site-holds-uplink](bugs/dead-site-holds-uplink.md) | Moves to a dead site took the uplink |
 | [dead-site-keeps-client](bugs/dead-site-keeps-client.md) | `connect` took ten seconds to leave a site that had died |
@@ -472,6 +475,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [export-replaces-file](bugs/export-replaces-file.md) | An export replaced a file that appeared meanwhile |
 | [export-revives-erased-layer](bugs/export-revives-erased-layer.md) | An export brought an erased desktop's disk back |
 | [export-saves-namesake](bugs/export-saves-namesake.md) | An export saved another desktop of the same name |
+| [failed-disk-leaks-ledger-replies](bugs/failed-disk-leaks-ledger-replies.md) | A daemon whose disk had failed grew without end |
 | [failed-sync-layer-trusted](bugs/failed-sync-layer-trusted.md) | A layer whose sync failed counted as a good copy |
 | [failing-boot-stays](bugs/failing-boot-stays.md) | A boot that kept failing stayed on its node, with no alarm |
 | [failover-to-node-without-layer](bugs/failover-to-node-without-layer.md) | A desktop was given to a node that had no room for its image |
@@ -533,6 +537,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [hung-desktop-looks-well](bugs/hung-desktop-looks-well.md) | A desktop whose process had hung was shown as running |
 | [hung-disk-blocks-import](bugs/hung-disk-blocks-import.md) | One hung disk blocked every import at its site |
 | [hung-host-disk](bugs/hung-host-disk.md) | A disk that hung held its desktops' writes for ever |
+| [hung-host-holds-resize](bugs/hung-host-holds-resize.md) | A desktop whose disk was grown on a hung host ran nowhere |
 | [hung-keeper-holds-move](bugs/hung-keeper-holds-move.md) | A move waited for ever for a keeper whose disk hung |
 | [hung-log-reboots-desktops](bugs/hung-log-reboots-desktops.md) | A log that blocked stopped the daemon, and rebooted its desktops |
 | [hung-new-process-holds-moves](bugs/hung-new-process-holds-moves.md) | A guest's process that hung as it started was waited for without limit |
