@@ -140,7 +140,9 @@ func (e *task) assign() {
 		return
 	}
 	heard := ledger.NodesOf(answered)
-	others := slices.DeleteFunc(slices.Clone(answered), func(m cluster.Member) bool { return slices.Contains(rec.Shunned, m.Node) })
+	others := slices.DeleteFunc(slices.Clone(answered), func(m cluster.Member) bool { // one whose disk is out would only resign again, for as long as it was ahead
+		return slices.Contains(rec.Shunned, m.Node) || e.agent.ledger.Nodes[m.Node].Ailment.Urgent
+	})
 	if len(others) > 0 && handoff.Quorum(rec.Replicas, others) {
 		answered = others
 	}

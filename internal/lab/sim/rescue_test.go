@@ -115,7 +115,8 @@ func TestAMoveThatGaveWayToARescueCanBeCancelled(t *testing.T) {
 			playOn(t, smallSpills, *plays, func(s stage) {
 				s.command("b", pause(true, wall(s.now), "b"))
 				s.command("a", ledger.RequestMove{Name: s.d.name, ID: "trip", To: "b"})
-				s.hangs()
+				s.stormy = true
+				s.node("a/1").slowDisk(never) // the rescue may be over before the site has heard that writes wait
 				s.until("the move gives way", restWithin, func() bool {
 					return s.record("a/2").Move("trip") != nil && s.record("a/2").Move("trip").Outcome == ledger.Superseded
 				})
