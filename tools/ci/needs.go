@@ -36,6 +36,7 @@ var needs = map[string]turn.Need{
 	"TestACrowdOfRequestsArrivesAndRebootsNobody":           {Cores: 8},
 	"TestRestartingEveryDaemonOnANewBinaryRebootsNoDesktop": {Cores: 4},
 	"TestAnUpgradeFromTheLastReleaseRebootsNoDesktop":       {Cores: 4},
+	"TestTenSitesAreUpgradedWhileUsersComeAndGo":            {Cores: 4, Length: 150 * time.Second},
 
 	// These are only long.
 	"./internal/guest/qemu":                                       {Length: 170 * time.Second},

@@ -37,7 +37,7 @@ var (
 	scripts = []string{"internal/guest/standin/apps/web", "internal/api/console"}
 
 	// These are another test's child, or a measurement that runs on request. Any other skip would pass for a check that was made.
-	maySkip = regexp.MustCompile(`\.(TestChild|TestNetemIsExact|TestMeasureTheGateway\w*)$`)
+	maySkip = regexp.MustCompile(`\.(TestChild|TestNetemIsExact|TestMeasure\w+)$`)
 
 	// The simulation's scripts run on one goroutine, so they are not played under the race detector.
 	maySkipInRace = regexp.MustCompile(maySkip.String() + `|/lab/sim\.`)

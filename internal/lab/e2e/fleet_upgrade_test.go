@@ -17,15 +17,12 @@ import (
 
 // With over eight sites nodes poll each other, and the last release answers no poll.
 func TestTenSitesAreUpgradedWhileUsersComeAndGo(t *testing.T) {
-	if *upgradeFrom == "" {
-		t.Skip("it takes minutes, and so runs only with -upgrade-from")
-	}
 	var more []testbed.Site
 	for i := range 7 {
 		more = append(more, testbed.Site{Name: cluster.Site(fmt.Sprint("site", i)), Nodes: 3})
 	}
 	built := buildDriftdesk(t, repository)
-	w, install := onBinary(t, *upgradeFrom, more...)
+	w, install := onBinary(t, lastReleaseBinary(t), more...)
 	w.must("image", "push", "base")
 	install(built)
 	made := 0
