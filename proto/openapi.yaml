@@ -3119,6 +3119,10 @@ components:
           type: boolean
           title: deleted
           description: The desktop was deleted then, and would come back so.
+        earlierUser:
+          type: string
+          title: earlier_user
+          description: Whose the disk was then, if the desktop has since been given to somebody else, who may have the same name.
       title: Checkpoint
       additionalProperties: false
       description: A desktop's disk as it was at one moment, which one node of a standby has kept.

@@ -33,12 +33,7 @@ type removal interface {
 }
 
 func (s *server) errIfUnrecordable(ctx context.Context, q removal, d *ledger.Desktop) error {
-	var recalled bool // no other site has a copy left
-	s.Site.Do(func() {
-		e, _ := s.Site.Agent.State().Erasure(d.Name, d.Spec.ID)
-		recalled = d.Deletion != nil && len(e.Sites) == 0
-	})
-	if q.GetHereOnly() || recalled {
+	if q.GetHereOnly() {
 		return nil
 	} else if why := s.whyNoneWouldHear(ctx, d); why != "" {
 		return errorf(connect.CodeFailedPrecondition, "desktop %s is left as it is, since %s: if this site were lost before another had recorded the order, "+

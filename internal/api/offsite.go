@@ -51,7 +51,7 @@ func whyUncopied(state *ledger.State, d *ledger.Desktop) string {
 	if err := state.ErrIfNoCopies(d); err != nil {
 		return err.Error()
 	}
-	return "a copy needs time on both links, and a site that answers, has disk free and runs this release"
+	return "a copy needs time on both links, and a site that answers, has disk free, runs this release and grants a site_lease of a day or more"
 }
 
 // describeOffsite returns nil for a desktop of which the ledger says nothing.

@@ -15,7 +15,7 @@ import (
 )
 
 // poll spares a call to another site, unless its answer is empty. Each new desktop has a question for its name's registrar, and each
-// sign-in or change of user one for every site. A connection for each would swamp a large cluster. In a small one they are mostly open already.
+// erasure may have one for every site. A connection for each would swamp a large cluster. In a small one they are mostly open already.
 func (s *server) poll(ctx context.Context, site cluster.Site, q directory.Poll) (directory.Polled, error) {
 	if q == (directory.Poll{}) || site == s.self.Site() || len(s.Roster.Sites()) <= manySites {
 		return directory.Polled{}, nil

@@ -25,6 +25,7 @@ func describeLost(d recovery.Lost) *apiv1.LostDesktop {
 		Checkpoints: convert(d.Checkpoints, func(c recovery.Checkpoint) *apiv1.Checkpoint {
 			return &apiv1.Checkpoint{
 				Desktop: d.Name, Node: string(c.Node), AsOf: timestamppb.New(c.At), Epoch: uint64(c.Epoch), Root: c.Root, User: c.User, Layers: c.Layers, Keeper: c.Keeper, Deleted: c.Deleted,
+				EarlierUser: c.EarlierUser,
 			}
 		}),
 	}
@@ -37,7 +38,7 @@ func lostOf(d *apiv1.LostDesktop) recovery.Lost {
 		Checkpoints: convert(d.GetCheckpoints(), func(c *apiv1.Checkpoint) recovery.Checkpoint {
 			return recovery.Checkpoint{
 				Node: cluster.Node(c.GetNode()), At: c.GetAsOf().AsTime(), Epoch: cluster.Epoch(c.GetEpoch()),
-				Root: c.GetRoot(), User: c.GetUser(), Layers: c.GetLayers(), Keeper: c.GetKeeper(), Deleted: c.GetDeleted(),
+				Root: c.GetRoot(), User: c.GetUser(), Layers: c.GetLayers(), Keeper: c.GetKeeper(), Deleted: c.GetDeleted(), EarlierUser: c.GetEarlierUser(),
 			}
 		}),
 	}

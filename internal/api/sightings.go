@@ -138,7 +138,7 @@ func (s *server) checkpoints(names ...string) (kept []*apiv1.Checkpoint) {
 			if c, ok := s.Site.Agent.Copies().Checkpoint(name, d.Spec.ID); ok {
 				kept = append(kept, &apiv1.Checkpoint{
 					Desktop: name, Node: string(s.self), AsOf: timestamppb.New(c.At), Epoch: uint64(c.Epoch),
-					Root: c.Root.String(), User: d.RecoveredAccess(c).User, Keeper: d.Host.Node == s.self, Deleted: c.Deleted,
+					Root: c.Root.String(), User: d.RecoveredAccess(c).User, Keeper: d.Host.Node == s.self, Deleted: c.Deleted, EarlierUser: d.EarlierUser(c),
 				})
 				if !s.Maintainer.Holds(d.Spec.Layers) {
 					kept[len(kept)-1].Layers = texts(d.Spec.Layers)

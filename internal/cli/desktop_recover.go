@@ -188,6 +188,9 @@ func printRecoveryPlan(w io.Writer, lost []*apiv1.LostDesktop, discard bool) {
 		show.Line(w, "%d of %d can be recovered. Each loses its memory, and what it wrote since the time shown.", len(able), len(lost))
 	}
 	for _, d := range lost {
+		if c := bestCheckpoint(d); c.GetEarlierUser() != "" && !discard {
+			show.Line(w, "%s goes back to before it was given to %s, and then has the files of its earlier user %s.", d.GetName(), c.GetUser(), c.GetEarlierUser())
+		}
 		if nodes := d.GetAsideNodes(); len(nodes) > 0 {
 			show.Line(w, "%s has a disk set aside on %s, which may be later: see 'driftdesk node export'.%s", d.GetName(), strings.Join(nodes, ", "),
 				either(discard, " It cannot be discarded until those folders are gone.", ""))
@@ -207,6 +210,8 @@ func printRecoveries(w io.Writer, all []*apiv1.Recoveries_Recovery) {
 				row[1], row[4] = "deleted", "it had been deleted, and no token opens it: see 'driftdesk desktop restore'"
 			case d.GetUser() == "" && bestCheckpoint(r.GetLost()).GetUser() != "":
 				row[4] = "it belongs to nobody, since its user may have left: see 'driftdesk desktop assign'"
+			case bestCheckpoint(r.GetLost()).GetEarlierUser() != "":
+				row[4] = "it has the files of its earlier user " + bestCheckpoint(r.GetLost()).GetEarlierUser()
 			case d.GetState() == apiv1.DesktopState_DESKTOP_STATE_STOPPED:
 				row[4] = "it was stopped, or its host lacks the memory: see 'driftdesk desktop start'"
 			}

@@ -46,9 +46,6 @@ type Config struct {
 	// Express carries a message to another node's Receiver.Express, paced and with parity.
 	Express func(ctx context.Context, to cluster.Node, payload []byte, pacing wan.Pacing) error
 
-	// Tethered reports whether a move to a site would now break a connection that a guest has opened. It does not block.
-	Tethered func(guestID string, to cluster.Site) bool
-
 	// MayMoveUnverified lets a desktop leave although its pause has no room to read all of its memory.
 	MayMoveUnverified bool
 

@@ -205,7 +205,6 @@ func (n *node) run(ctx context.Context) error {
 	transfers := move.Config{
 		Self: n.cfg.Name, Roster: n.roster, Site: n.site, Transport: n.mail.transport, Depot: n.depot, Machines: n.machines, Presence: n.presence, Log: n.log,
 		Link: n.mail.link, Shelf: n.shelf, Express: n.mail.express, Checking: n.hook.checking, Scale: policy.Scale(n.cfg.TimeScale), Catalog: n.newCatalog(),
-		Tethered:  func(string, cluster.Site) bool { return false },
 		Verifying: n.hook.verifying, MayMoveUnverified: n.cfg.MoveUnverified,
 	}
 	streams := session.NewStreams(transfers)
@@ -311,9 +310,11 @@ func (n *node) open(ctx context.Context) error {
 		Boot:    func(d *ledger.Desktop, done func(guest.Control, error)) { n.boot(ctx, d, done) },
 		PutBack: n.witness.putBack, Served: n.hasServed(), Admitted: n.admitted, Rest: pace.RestAfter, Remaining: n.remaining, Stuck: n.stuck, Lull: n.cfg.Lull(), Schedule: n.schedule(), Ship: n.ship,
 		Erase:     func(e ledger.Erasure) error { return n.erase(ctx, e) },
-		Stays:     func(d *ledger.Desktop, to cluster.Site) error { return n.mover.ErrIfStays(d, to) },
+		Stays:     func(d *ledger.Desktop) error { return n.mover.ErrIfStays(d) },
 		Speaks:    func(node cluster.Node) int { return n.mail.transport.Speaks(node) },
 		HasLayers: func(layers []page.Hash) bool { return n.maintainer.Holds(layers) },
+
+		OffsiteLease: policy.OffsiteLease,
 	})
 	if err != nil {
 		return err

@@ -16,6 +16,9 @@ import (
 // OffsiteGoal is the greatest age that a copy should have, unless an operator has set another. Nearly all should be within a quarter of it.
 const OffsiteGoal = 4 * Hour
 
+// OffsiteLease is the shortest lease between sites that outlasts any ordinary cut. Under a shorter one, no copy is better than one that pauses its desktop.
+const OffsiteLease = 24 * time.Hour
+
 // OffsiteGoal returns the goal on the clock, given what an operator has set, if anything.
 func (s Scale) OffsiteGoal(set time.Duration) time.Duration {
 	return s.Clock(cmp.Or(DayTime(set), OffsiteGoal))
@@ -70,6 +73,9 @@ type Offsite struct {
 	AsOf time.Time
 	None bool
 
+	// HandedOver is when the desktop last changed hands. An older copy has the last user's files, and so is due at once.
+	HandedOver time.Time
+
 	// Alone is as OffsiteChoice.Alone last said. Such a copy bids from offsiteConfirmAt, since its desktop is seldom behind an office's full way out.
 	Alone bool
 
@@ -104,6 +110,9 @@ func (o *Offsite) Due(changed bool) time.Time {
 		part = offsiteRenewAt * (1 - o.stagger/8)
 	}
 	due := o.AsOf.Add(partOf(o.Goal, part))
+	if !o.None && o.HandedOver.After(o.AsOf) && o.HandedOver.Before(due) {
+		due = o.HandedOver
+	}
 	if again := o.tried.Add(partOf(o.Goal, offsiteRetry)); again.After(due) {
 		return again
 	}

@@ -15810,7 +15810,9 @@ type Checkpoint struct {
 	// The node keeps the standby, and so was chosen to run the desktop.
 	Keeper bool `protobuf:"varint,7,opt,name=keeper,proto3" json:"keeper,omitempty"`
 	// The desktop was deleted then, and would come back so.
-	Deleted       bool `protobuf:"varint,13,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Deleted bool `protobuf:"varint,13,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// Whose the disk was then, if the desktop has since been given to somebody else, who may have the same name.
+	EarlierUser   string `protobuf:"bytes,400,opt,name=earlier_user,json=earlierUser,proto3" json:"earlier_user,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -15906,6 +15908,13 @@ func (x *Checkpoint) GetDeleted() bool {
 		return x.Deleted
 	}
 	return false
+}
+
+func (x *Checkpoint) GetEarlierUser() string {
+	if x != nil {
+		return x.EarlierUser
+	}
+	return ""
 }
 
 type ListCheckpointsRequest struct {
@@ -18863,7 +18872,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\vaside_nodes\x18\t \x03(\tR\n" +
 	"asideNodes\x12!\n" +
 	"\fabsent_nodes\x18\n" +
-	" \x03(\tR\vabsentNodes\"\xf3\x01\n" +
+	" \x03(\tR\vabsentNodes\"\x97\x02\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\adesktop\x18\x01 \x01(\tR\adesktop\x12\x12\n" +
@@ -18874,7 +18883,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04user\x18\x06 \x01(\tR\x04user\x12\x16\n" +
 	"\x06layers\x18\f \x03(\tR\x06layers\x12\x16\n" +
 	"\x06keeper\x18\a \x01(\bR\x06keeper\x12\x18\n" +
-	"\adeleted\x18\r \x01(\bR\adeleted\".\n" +
+	"\adeleted\x18\r \x01(\bR\adeleted\x12\"\n" +
+	"\fearlier_user\x18\x90\x03 \x01(\tR\vearlierUser\".\n" +
 	"\x16ListCheckpointsRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"U\n" +
 	"\x17ListCheckpointsResponse\x12:\n" +

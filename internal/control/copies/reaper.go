@@ -179,7 +179,10 @@ func (s *reaper) erase(e ledger.Erasure, c *chore) {
 	c.busy, s.busy = true, s.busy+1
 	finish := func(error) { c.busy, s.busy = false, s.busy-1 }
 	confirm := func() { s.node.Propose(ledger.Erased{Name: e.Name, ID: e.ID, Index: e.Index}, finish) }
-	if wanted { // again, since a restore
+	if wanted && rec.DiskOnly {
+		s.eraseMemory(e, confirm, finish)
+		return
+	} else if wanted { // again, since a restore
 		confirm()
 		return
 	}
@@ -203,6 +206,19 @@ func (s *reaper) erase(e ledger.Erasure, c *chore) {
 		if finish(err); !c.warned && s.node.Now().Sub(c.since) > port.RepeatAtMost {
 			c.warned = true
 			s.node.Log.Warn("cannot erase a deleted desktop's copy yet, and will keep trying", "desktop", e.Name, "error", err)
+		}
+	})
+}
+
+// eraseMemory is erase for an off-site copy, whose disk and layers stay.
+func (s *reaper) eraseMemory(e ledger.Erasure, erased func(), failed func(error)) {
+	var err error
+	e.Layer = page.Absent
+	s.node.Loop.Go(func() { err = s.folders.cfg.Erase(e) }, func() {
+		if err == nil {
+			erased()
+		} else {
+			failed(err)
 		}
 	})
 }

@@ -1,12 +1,10 @@
 package directory
 
 import (
-	"strings"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
 const (
@@ -16,12 +14,10 @@ const (
 
 // A poll's messages. Any node answers for its site.
 type (
-	// Poll asks whether a site has a desktop or an erasure of that Name, any desktop or token of that User, or a desktop that the Token opens.
-	// Letter case does not count, and nor does a field that is empty.
+	// Poll asks whether a site has a desktop or an erasure of a name.
 	Poll struct {
-		Search     uint64
-		Name, User string      `cbor:",omitempty"`
-		Token      pki.TokenID `cbor:",omitzero"`
+		Search uint64
+		Name   string
 	}
 
 	// Polled answers it. It says nothing unless the ledger is fresh.
@@ -69,11 +65,5 @@ func (d *Directory) polled(from cluster.Node, q Poll) {
 }
 
 func (q Poll) matches(state *ledger.State) bool {
-	same := func(wanted, name string) bool { return wanted != "" && strings.EqualFold(wanted, name) }
-	for _, d := range state.Desktops {
-		if d.Presence == ledger.Resident && (same(q.Name, d.Name) || same(q.User, d.User) || !q.Token.IsOperator() && d.Standing(q.Token) == ledger.Welcome) {
-			return true
-		}
-	}
-	return len(state.Users[q.User]) > 0 || len(state.ErasuresOf(func(e ledger.Erasure) bool { return e.Name == q.Name })) > 0
+	return state.Desktop(q.Name).Presence == ledger.Resident || len(state.ErasuresOf(func(e ledger.Erasure) bool { return e.Name == q.Name })) > 0
 }

@@ -39,7 +39,7 @@ func (a *Agenda) forgetUser() { a.Uses, a.Bookings, a.Seat, a.Awaits = nil, nil,
 func (h *History) withoutAgenda() {
 	h.Agenda, h.Commute.Days = Agenda{}, 0
 	for i := range h.Moves {
-		h.Moves[i].Kind, h.Moves[i].Waited = Asked, 0
+		h.Moves[i].Kind, h.Moves[i].Waited, h.Moves[i].Rebalance = Asked, 0, false
 	}
 }
 

@@ -78,7 +78,7 @@ func cameAhead(t *testing.T, version int) fixture {
 	f := busyFixture(t)
 	f.Version = version
 	history := History{
-		Moves: []Move{{ID: "g", From: "b", To: "a", Kind: Ahead}}, Commute: Commute{Home: "b", Work: "a", Days: travel.WeekdaysOf(time.Monday)},
+		Moves: []Move{{ID: "g", From: "b", To: "a", Kind: Ahead, Rebalance: version < Version6}}, Commute: Commute{Home: "b", Work: "a", Days: travel.WeekdaysOf(time.Monday)},
 		Agenda: Agenda{Uses: []travel.Use{travel.UseOf("b", noon.Add(-time.Hour), noon)}},
 	}
 	f.do(Accept{Name: "bob", ID: "bob0", Attempt: Attempt{Epoch: 2, From: cluster.Member{Node: "b/1"}, To: "a/1", Replicas: f.Desktop("bob").Replicas, History: history}})
@@ -125,6 +125,7 @@ func TestAnOlderLedgerKeepsNothingThatItsOlderNodesWouldDrop(t *testing.T) {
 	require.Zero(t, d.Agenda)
 	require.Zero(t, d.Commute.Days)
 	require.Zero(t, d.Moves[1].Waited)
+	require.False(t, d.Moves[0].Rebalance)
 	require.Equal(t, []Kind{Asked, Asked}, []Kind{d.Moves[0].Kind, d.Moves[1].Kind})
 }
 

@@ -195,6 +195,7 @@ type Purge struct{ Sighting }
 func (c Purge) apply(t *txn) error { return t.purge(c, false) }
 
 // PurgeMemory is Purge for the standby that is the desktop's off-site copy, whose disk stays until the desktop is erased.
+// Its nodes must still say that the memory has gone.
 type PurgeMemory Purge
 
 func (PurgeMemory) needs() int { return Version6 }
@@ -215,6 +216,9 @@ func (t *txn) purge(c Purge, sparesDisk bool) error {
 		}
 		err := d.learn(c.Sighting)
 		if sparesDisk && d.Presence == Away && len(d.Replicas) > 0 {
+			if !d.DiskOnly && err == nil {
+				t.amend(d.Name, d.Spec.ID, func(e *Erasure) { e.Nodes, e.Index = slices.Concat(e.Nodes, d.Copies()), t.Index })
+			}
 			d.Purged, d.DiskOnly, d.Worth, d.Valued = c.Epoch, true, OffsiteWorth, t.now
 			return err
 		}

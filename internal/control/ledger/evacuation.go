@@ -163,7 +163,7 @@ func (s *State) wayOut(d *Desktop, now time.Time) (move Move, obstacle string) {
 		return Move{}, obstacle
 	}
 	tries := 0
-	if last := d.Move(""); last != nil && last.Drain > 0 && last.Outcome != Arrived && (last.To == s.Site || !s.rescuing(d)) {
+	if last := d.Move(""); last != nil && last.Drain > 0 && !last.Rebalance && last.Outcome != Arrived && (last.To == s.Site || !s.rescuing(d)) {
 		if tries = last.Drain; tries%len(ways) == 0 && now.Sub(last.Ended) < retryDrain && !s.reordered(last.Ended) {
 			return Move{}, fmt.Sprintf("its move to %s did not arrive, and will be tried again: %s", last.Target(), last.Reason)
 		}

@@ -116,6 +116,14 @@ func (d *Desktop) RecoveredAccess(c Checkpoint) Access {
 	return a
 }
 
+// EarlierUser returns whose files a checkpoint has, if its recovery would give them to somebody else.
+func (d *Desktop) EarlierUser(c Checkpoint) string {
+	if now, was := d.RecoveredAccess(c), c.Access.Tenant(); now.User != "" && !was.Is(now.User, now.Generation) {
+		return was.User
+	}
+	return ""
+}
+
 // supplants reports whether the handover is to another name, or to a later user of the same.
 func (h Handover) supplants(a *Access) bool { return h.User != a.User || h.Generation > a.Generation }
 

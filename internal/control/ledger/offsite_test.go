@@ -24,7 +24,12 @@ func TestAnOffsiteCopyTakesNothingFromAStandbyAndOutlivesADeletion(t *testing.T)
 	f.do(PurgeMemory{at(2)})
 	require.True(t, f.Heeded(at(2)) && f.Desktop("ann").DiskOnly)
 	require.Len(t, f.Desktop("ann").Replicas, Replication)
+	require.Len(t, f.erasure("ann").Nodes, Replication, "each may have the memory")
 	require.ErrorIs(t, f.try(disk), ErrStale)
+	for _, node := range f.erasure("ann").Nodes {
+		require.NoError(t, f.commit(f.batch(node, Erased{"ann", "ann0", f.erasure("ann").Index}))[0])
+	}
+	require.Empty(t, f.Erasures)
 	erased := at(3)
 	erased.Deleted = true
 	f.do(Purge{erased})

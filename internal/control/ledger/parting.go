@@ -19,7 +19,7 @@ func (c NotePause) apply(t *txn) error {
 		if a := d.Attempt; a == nil || a.Epoch != c.Epoch || a.From != t.by {
 			return ErrStale
 		}
-		d.Attempt.Paused = &c.Checkpoint
+		d.Attempt.Paused = new(t.keptCheckpoint(c.Checkpoint))
 		return nil
 	})
 }

@@ -47,6 +47,14 @@ func (d *Desktop) Checkpoint(root page.Hash, at time.Time) Checkpoint {
 	}
 }
 
+// keptCheckpoint leaves out what some of the site's nodes would drop.
+func (t *txn) keptCheckpoint(c Checkpoint) Checkpoint {
+	if t.Version < Version6 {
+		c.Commute.Days, c.Deleted = 0, false
+	}
+	return c
+}
+
 // Orphaned reports whether the site holds a standby of a desktop that was lost with another site.
 // Such a copy stays as it is until an operator decides (R2).
 func (s *State) Orphaned(d *Desktop) bool {
@@ -124,9 +132,7 @@ func (c Recover) apply(t *txn) error {
 	if t.Version < Version5 {
 		c.Recovery.Checkpoint.Access.Tenancy = Tenancy{}
 	}
-	if t.Version < Version6 { // some nodes would drop them
-		c.Recovery.Checkpoint.Commute.Days, c.Recovery.Checkpoint.Deleted = 0, false
-	}
+	c.Recovery.Checkpoint = t.keptCheckpoint(c.Recovery.Checkpoint)
 	// A site that has only snapshots, of which its ledger knows nothing, may discard the desktop too.
 	return t.editOrphan(c.Sighting, c.Recovery.Discard && t.Version >= Version6, func(d *Desktop) error {
 		if d.Recovery = &c.Recovery; c.Recovery.Discard {

@@ -40,7 +40,8 @@ type Checkpoint struct {
 	Layers []string // under the disk, if the node lacks any
 	Keeper bool
 
-	Deleted bool // the desktop was, then
+	Deleted     bool   // the desktop was, then
+	EarlierUser string // whose the disk was, if User is somebody else
 }
 
 // A Report is what one site knows of a name.

@@ -65,6 +65,9 @@ type Config struct {
 	// HasLayers, unless it is nil, reports whether the node has all of an image's layers.
 	HasLayers func([]page.Hash) bool
 
+	// OffsiteLease is the shortest lease from another site under which an off-site copy is begun there.
+	OffsiteLease time.Duration
+
 	// Schedule says which snapshots are taken unasked.
 	Schedule snapshots.Schedule
 
@@ -86,8 +89,8 @@ type Config struct {
 	// Stuck, unless it is nil, reports whether a desktop's move cannot send, for anything but its turn on a link.
 	Stuck func(name string) bool
 
-	// Stays, unless it is nil, says why a desktop may not go ahead of its user to a site. It is asked just before the pause.
-	Stays func(*ledger.Desktop, cluster.Site) error
+	// Stays, unless it is nil, says why a desktop may not go ahead of its user. It is asked just before the pause.
+	Stays func(*ledger.Desktop) error
 
 	// PutBack, unless it is nil, reports whether the machine is known to have been loaded from a snapshot in this incarnation.
 	PutBack func() bool

@@ -167,7 +167,7 @@ func (p *Departure) Pause(trip time.Duration, done func(paused bool)) {
 
 func (p *Departure) errIfUnwanted() error {
 	if rec, stays := p.d.record, p.d.agent.cfg.Stays; rec.GoingAhead() && stays != nil {
-		return stays(rec, rec.Pending().To)
+		return stays(rec)
 	}
 	return nil
 }

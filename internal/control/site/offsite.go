@@ -23,7 +23,11 @@ func (a *Agent) reportEviction(was, rec *ledger.Desktop) {
 		return
 	}
 	if turn := slices.Index(was.Copies(), a.cfg.Self.Node); turn >= 0 {
-		a.cfg.Loop.After(time.Duration(turn)*evictedGap, func() { a.node.SendSite(rec.Site, turn, Evicted{rec.Name, rec.Spec.ID}) })
+		a.cfg.Loop.After(time.Duration(turn)*evictedGap, func() {
+			if _, again := a.folders.Checkpoint(rec.Name, rec.Spec.ID); !again || len(a.ledger.Desktop(rec.Name).Replicas) == 0 { // or the news would disown a later copy
+				a.node.SendSite(rec.Site, turn, Evicted{rec.Name, rec.Spec.ID})
+			}
+		})
 	}
 }
 

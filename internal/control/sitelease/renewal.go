@@ -57,3 +57,6 @@ func (h *Holder) Waning() (silent []cluster.Site, left time.Duration) {
 func (h *Holder) Lapsed(sites []cluster.Site) []cluster.Site {
 	return slices.DeleteFunc(slices.Clone(sites), func(site cluster.Site) bool { return h.ends[site] > h.node.Now() })
 }
+
+// Granted returns the length of the last lease that this node has from a site, or zero.
+func (h *Holder) Granted(site cluster.Site) time.Duration { return h.ends[site].Sub(h.renewed[site]) }

@@ -202,7 +202,7 @@ func TestEveryCopyIsErasedInTimeAlsoOnNodesThatWereOffline(t *testing.T) {
 	peer := w.others(cluster.Node(m.show().GetHost()))[0]
 	restartKeeper, restartPeer := w.hit(w.Kill, keeper), w.hit(w.Kill, peer)
 	w.must("desktop", "delete", "alice")
-	require.Len(t, w.waitsOn().GetDesktops(), 1)
+	require.Len(t, w.waitsOn("north", string(keeper)).GetDesktops(), 1)
 	require.Equal(t, both, w.having("alice", written), "north has its off-site copy")
 
 	w.must("desktop", "delete", "alice", "--keep", "1s")

@@ -14,9 +14,9 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
-var lostDesktops = flag.Int("lost-desktops", 0, "how many desktops TestTheLossOfAWholeSiteIsTimed loses")
+var lostDesktops = flag.Int("lost-desktops", 0, "how many desktops TestMeasureTheLossOfASite loses")
 
-func TestTheLossOfAWholeSiteIsTimed(t *testing.T) {
+func TestMeasureTheLossOfASite(t *testing.T) {
 	if *lostDesktops == 0 {
 		t.Skip("a measurement: give -lost-desktops")
 	}
@@ -57,6 +57,7 @@ func TestOffsiteCopiesGoOnlyToSitesThatAreUpgraded(t *testing.T) {
 	}
 	require.EqualValues(t, west, w.offsite(north, time.Now())["bob"].GetSite())
 	require.Subset(t, slices.Concat(w.Nodes(north), w.Nodes(west)), w.having("bob"))
+	require.NotContains(t, w.must("desktop", "standbys", "bob"), "south", "whose lease of a minute would then bind it")
 }
 
 func TestAnOffsiteCopyLeavesASiteThatIsDrainedOrSilent(t *testing.T) {

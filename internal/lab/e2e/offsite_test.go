@@ -107,8 +107,8 @@ func (w *world) loseBusyNorth(desktops int) map[string]*apiv1.Recoveries_Recover
 	for _, r := range decode(w.on(desk), new(apiv1.Recoveries), "desktop", "recover", "--yes", "--any-plan").GetRecoveries() {
 		recovered[r.GetLost().GetName()] = r
 	}
-	t.Logf("declaring the loss took %v, and recovering %d desktops %v", declared.Sub(ordered), len(recovered), time.Since(declared))
-	hosts, oldest := map[string]int{}, time.Duration(0)
+	t.Logf("%d desktops ran %v after the order, of which declaring the loss took %v", len(recovered), time.Since(ordered), declared.Sub(ordered))
+	hosts, oldest, writes := map[string]int{}, time.Duration(0), 0
 	for _, d := range diarists {
 		r := recovered[d.name]
 		require.Equal(t, apiv1.DesktopState_DESKTOP_STATE_RUNNING, r.GetDesktop().GetState(), d.name)
@@ -116,9 +116,9 @@ func (w *world) loseBusyNorth(desktops int) map[string]*apiv1.Recoveries_Recover
 		require.False(t, shown.Before(promised[d.name].GetAsOf().AsTime()), "%s has an older copy than its site said", d.name)
 		d.recoveredAsOf(shown)
 		hosts[r.GetDesktop().GetHost()]++
-		oldest = max(oldest, lost.Sub(shown))
+		oldest, writes = max(oldest, lost.Sub(shown)), writes+len(d.acknowledged)
 	}
-	t.Logf("they lost at most %v, and run on %v", oldest, hosts)
+	t.Logf("they had made %d writes, lost at most %v, and run on %v", writes, oldest, hosts)
 	return recovered
 }
 
@@ -223,4 +223,38 @@ func TestADiskThatOutrunsTheLinkStillGetsAnOffsiteCopy(t *testing.T) {
 	})
 	w.must("site", "uplink", "north", "--copy-ahead")
 	w.offsite(north, time.Now())
+}
+
+func TestAnOffsiteCopyFollowsAChangeOfUserOrItsRecoverySaysWhoseFilesItHas(t *testing.T) {
+	w := onLoopback(t)
+	w.must("offsite", "goal", "10s")
+	for _, name := range []string{"early", "late"} {
+		w.give("ann", name, north)
+	}
+	w.offsite(north, time.Now())
+	w.must("offsite", "goal", "4h")
+	assigned := time.Now()
+	w.must("desktop", "assign", "early", "--user", "bob", "--keep-memory")
+	w.eventually(func(c *assert.CollectT) {
+		assert.True(c, w.desktop("early").show().GetOffsite().GetAsOf().AsTime().After(assigned))
+	})
+	w.must("site", "uplink", "north", "--copy-ahead=false")
+	w.must("desktop", "assign", "late", "--user", "bob", "--keep-memory")
+
+	w.hit(w.Kill, w.Nodes(north)...)
+	w.must("site", "declare-lost", "north", "--switched-off", "--yes", "--any-plan")
+	plan := w.must("desktop", "recover")
+	require.Contains(t, plan, "late goes back to before it was given to bob, and then has the files of its earlier user ann")
+	require.NotContains(t, plan, "early goes back")
+}
+
+func TestADeletedDesktopIsNotErasedInACutWhileItsOffsiteCopyCouldBeRecovered(t *testing.T) {
+	w := onLoopback(t)
+	w.must("offsite", "goal", "10s")
+	w.idle("alice")
+	w.offsite(north, time.Now())
+	w.must("desktop", "delete", "alice")
+	w.waitsOn()
+	defer w.hit(w.KillDaemon, slices.Concat(w.Nodes(south), w.Nodes(west))...)()
+	require.Contains(t, w.on("north/1").fails(refused, "desktop", "erase", "alice"), "add --here-only")
 }

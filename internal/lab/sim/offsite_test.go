@@ -7,6 +7,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
 // renews waits until the ledger has an off-site copy of the disk as it is now, and returns that copy's time.
@@ -99,5 +103,62 @@ func TestNoOffsiteCopyIsBegunThatWouldPauseItsDesktop(t *testing.T) {
 		require.Empty(s, s.d.record.Standbys)
 		s.keepsWriting(soon)
 		cut.heal()
+	})
+}
+
+func TestNoOffsiteCopyIsBegunUnderAShortLease(t *testing.T) {
+	cfg := leasing(3)
+	cfg.offsiteLease = policy.OffsiteLease
+	playOn(t, cfg, *plays, func(s stage) { s.outlastsACutUncopied(shortSiteLease) })
+}
+
+// The desktop's site is upgraded first, and then one other.
+func TestAnOffsiteCopyPausesNothingInACutDuringAnUpgrade(t *testing.T) {
+	cfg := leasing(3)
+	cfg.version, cfg.siteLease, cfg.offsiteLease = ledger.Version5, time.Minute, policy.OffsiteLease
+	playOn(t, cfg, *plays, func(s stage) {
+		s.siteLease = week
+		upgrade := func(site cluster.Site) {
+			for _, n := range s.site(site) {
+				n.speaks = 0
+				n.crashDaemon().heal()
+				s.run(soon)
+			}
+			s.run(2 * soon)
+		}
+		upgrade("a")
+		s.outlastsACutUncopied(time.Minute)
+		upgrade("b")
+		s.renews()
+		s.d.copyDisk("c")
+		s.run(soon)
+		require.Equal(s, []cluster.Site{"b"}, s.d.record.Standbys)
+		s.worksThroughACutOf(2 * time.Minute)
+		s.dropsStandbys()
+	})
+}
+
+func (s stage) outlastsACutUncopied(lease time.Duration) {
+	s.d.copyDisk("b")
+	s.run(soon)
+	s.worksThroughACutOf(2 * lease)
+	require.Empty(s, s.d.record.Standbys)
+}
+
+func (s stage) worksThroughACutOf(length time.Duration) {
+	cut := s.cut("a", "", bothWays)
+	s.run(length)
+	s.keepsWriting(soon)
+	cut.heal()
+}
+
+func TestTheNewsOfAnEvictionDisownsNoLaterCopy(t *testing.T) {
+	playPast(t, realDays, threeOfThree, func(s stage) {
+		s.renews()
+		s.d.evict("b")
+		s.until("the site hears of it", soon, func() bool { return s.d.record.Offsite.Site == "" })
+		s.renews()
+		s.run(3 * soon)
+		require.EqualValues(s, "b", s.d.record.Offsite.Site)
 	})
 }

@@ -218,7 +218,7 @@ func (c *cutover) repeat(last round) {
 }
 
 // stays keeps a desktop from going ahead of a user who is at it.
-func (d *daemon) stays(rec *ledger.Desktop, _ cluster.Site) error {
+func (d *daemon) stays(rec *ledger.Desktop) error {
 	if desktop := d.w.named(rec.Name); desktop != nil && desktop.attended {
 		return ledger.ErrInUse
 	}

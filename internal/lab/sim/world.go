@@ -26,6 +26,7 @@ type config struct {
 	sites         []int // the number of nodes in each
 	failoverAfter time.Duration
 	siteLease     time.Duration // zero for the default
+	offsiteLease  time.Duration // zero lets scripts have off-site copies under a lease that they can wait out
 	snapshotEvery uint64
 	spillLimit    int           // bytes for one desktop; zero for the default
 	slowSyncs     float64       // the share of disk jobs that may take up to maxSync

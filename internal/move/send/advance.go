@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
-	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/policy"
@@ -22,19 +21,16 @@ const notesApart = 250 * time.Millisecond
 
 var (
 	errUnsure     = errors.New("its host cannot yet tell whether anybody is connected")
-	errTethered   = errors.New("the move would break a connection of its own")
 	errUnexpected = errors.New("its user is no longer expected there")
 )
 
-// ErrIfStays says why a desktop that this node hosts may not go to a site ahead of its user now. It is called on the agent's loop.
-func (m *Mover) ErrIfStays(record *ledger.Desktop, to cluster.Site) error {
-	switch present, g := m.cfg.Presence.Of(time.Now(), record), m.cfg.Site.Agent.Hosting(record.Name).Machine; {
+// ErrIfStays says why a desktop that this node hosts may not go ahead of its user now. It is called on the agent's loop.
+func (m *Mover) ErrIfStays(record *ledger.Desktop) error {
+	switch present := m.cfg.Presence.Of(time.Now(), record); {
 	case present.Connected:
 		return ledger.ErrInUse
 	case present.Unsure:
 		return errUnsure
-	case g != nil && m.cfg.Tethered(g.Config().ID, to):
-		return errTethered
 	}
 	return m.cfg.Site.Agent.State().ErrIfStays(record)
 }
@@ -46,15 +42,7 @@ func (m *Mover) prospects(record *ledger.Desktop) []policy.Prospect {
 		Free: m.cfg.Site.Agent.State().ErrIfBound(record) == nil, Connected: m.cfg.Presence.Of(now, record).Connected || record.Seat.Use.Site != "",
 		Declined: record.Declined(now.Add(-link.Scale.Clock(policy.AheadDeclinedFor))), Booted: record.BootedAt,
 	}
-	routine := (*policy.Routine)(record.Travels())
-	prospects := routine.Plan(now, link.Scale, link.OnTime, s)
-	if slices.ContainsFunc(prospects, func(p policy.Prospect) bool {
-		return !p.Goes.IsZero() && errors.Is(m.ErrIfStays(record, p.Site), errTethered)
-	}) {
-		s.Free = false
-		return routine.Plan(now, link.Scale, link.OnTime, s)
-	}
-	return prospects
+	return (*policy.Routine)(record.Travels()).Plan(now, link.Scale, link.OnTime, s)
 }
 
 // Advance returns the prospect to which a desktop will move ahead, if any, or why it may not now. Both are zero unless this node hosts it, and it has somewhere to go.
@@ -64,7 +52,7 @@ func (m *Mover) Advance(name string) (next policy.Prospect, stays error) {
 		if record := m.cfg.Site.Agent.State().Desktop(name); m.hosts(record) {
 			for i, p := range m.prospects(record) {
 				if i == 0 || !p.Goes.IsZero() {
-					next, stays = p, m.ErrIfStays(record, p.Site)
+					next, stays = p, m.ErrIfStays(record)
 				}
 			}
 		}
@@ -84,7 +72,7 @@ func (m *Mover) review(record *ledger.Desktop) (goals map[target]goal, note ledg
 		if !slices.ContainsFunc(prospects, func(p policy.Prospect) bool { return p.Site == move.To && !p.Goes.IsZero() }) {
 			calledOff = errUnexpected
 		}
-		if calledOff = cmp.Or(m.ErrIfStays(record, move.To), calledOff); calledOff != nil {
+		if calledOff = cmp.Or(m.ErrIfStays(record), calledOff); calledOff != nil {
 			note = ledger.EndMove{Name: record.Name, ID: move.ID, Outcome: ledger.Cancelled, Reason: calledOff.Error()}
 		}
 	}
@@ -133,7 +121,7 @@ func (t *transfer) goAhead(lacking int64) {
 		return
 	}
 	err := cfg.Site.Wait(s.ctx, func(done func(error)) {
-		if err := s.mover.ErrIfStays(cfg.Site.Agent.State().Desktop(record.Name), s.to.site); err != nil {
+		if err := s.mover.ErrIfStays(cfg.Site.Agent.State().Desktop(record.Name)); err != nil {
 			done(err)
 		} else {
 			cfg.Site.Agent.Propose(ledger.MoveAhead{Name: record.Name, Epoch: record.Epoch, ID: "ahead-" + strings.ToLower(rand.Text()[:8]), To: s.to.site}, done)

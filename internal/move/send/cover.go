@@ -39,9 +39,11 @@ func (c *cover) aim(state *ledger.State, record *ledger.Desktop, goals map[targe
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now, others := time.Now(), slices.DeleteFunc(slices.Clone(c.mover.cfg.Roster.Sites()), func(site cluster.Site) bool { return !state.IsOther(site) })
-	c.schedule.Goal = c.mover.cfg.Scale.OffsiteGoal(state.Uplink.OffsiteGoal)
+	c.schedule.Goal, c.schedule.HandedOver = c.mover.cfg.Scale.OffsiteGoal(state.Uplink.OffsiteGoal), record.HandedOver.Before
 	if c.follow(now, record.Offsite); c.holder != "" && !slices.Contains(others, c.holder) {
 		c.note(ledger.Offsite{At: now})
+	} else if c.holder == "" && record.Offsite.At.IsZero() { // it is from before the upgrade, and no alarm counts without a time
+		c.note(ledger.Offsite{At: c.schedule.AsOf})
 	}
 	move := record.Pending()
 	if move == nil || !slices.Contains(others, c.site) { // a move hides the desktop's prospects
@@ -67,6 +69,7 @@ func (c *cover) aim(state *ledger.State, record *ledger.Desktop, goals map[targe
 		}
 	}
 	g.duty = duty{goal: c.schedule.Goal, first: c.holder == "", untried: !slices.Contains(record.Standbys, c.site) && len(others) > 1}
+	g.duty.handedOver = record.HandedOver.Before
 	if move != nil {
 		g.duty.after = c.schedule.BesideMove(move.Requested)
 	}

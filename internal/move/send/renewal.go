@@ -21,6 +21,8 @@ type duty struct {
 	first   bool          // there is no copy
 	untried bool          // the site has nothing of the disk, and another would do
 	after   time.Time     // a move has the desktop to itself until then
+
+	handedOver time.Time // as in policy.Offsite, so that a change wakes the sender
 }
 
 func (d duty) on() bool { return d.goal > 0 }

@@ -54,6 +54,7 @@ type sender struct {
 	shortfall   policy.Shortfall
 	detour      policy.Detour
 	checkpoints policy.Checkpoints
+	declined    string         // the last reason that the log has
 	looked      time.Time      // when its latest transfer began
 	renewalNext bool           // the off-site copy bids at the next look, since a refresh may outbid it at every one
 	covered     store.Position // of the last checkpoint that the site's witnesses have covered
@@ -172,7 +173,8 @@ func (s *sender) failed(g goal, err error) time.Duration {
 	}
 	sent := s.tracker.update(func(*Progress) {}).BytesSent
 	if g.move == "" {
-		if failure == policy.Declined {
+		if failure == policy.Declined && r.Reason != s.declined {
+			s.declined = r.Reason
 			s.log.Info("a site will not keep a standby", "reason", err)
 		} else {
 			s.log.Debug("copying ahead broke off", "error", err)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/move/protocol"
 	"github.com/driftdesk/driftdesk/internal/move/session"
 	"github.com/driftdesk/driftdesk/internal/net/uplink"
@@ -200,19 +201,23 @@ func (s *sender) pricesHold() bool {
 
 // announce tells the ledger of a site before anything is sent there.
 func (t *transfer) announce(ctx context.Context) error {
-	cfg, name, site := t.sender.mover.cfg, t.sender.source.Record.Name, t.sender.to.site
+	cfg, name, to := t.sender.mover.cfg, t.sender.source.Record.Name, t.sender.to.site
 	var outdated error
-	if cfg.Site.Do(func() { outdated = cfg.Site.Agent.ErrIfOutdated(site) }); outdated != nil {
+	if cfg.Site.Do(func() { outdated = cfg.Site.Agent.ErrIfOutdated(to) }); outdated != nil {
 		return protocol.Refuse("%v", outdated)
 	}
-	if site == cfg.Self.Site() || slices.Contains(cfg.Site.Record(name).Standbys, site) {
+	if to == cfg.Self.Site() || slices.Contains(cfg.Site.Record(name).Standbys, to) {
 		return nil
 	}
 	spread := cfg.Site.Agent.Spread
 	if t.sender.to.diskOnly {
 		spread = cfg.Site.Agent.SpreadDisk
 	}
-	return cfg.Site.Wait(ctx, func(done func(error)) { spread(name, site, done) })
+	err := cfg.Site.Wait(ctx, func(done func(error)) { spread(name, to, done) })
+	if errors.Is(err, site.ErrShortLease) {
+		return protocol.Refuse("%v", err)
+	}
+	return err
 }
 
 // want tells the schedulers what the transfer needs, besides what is already encoded.
