@@ -478,6 +478,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [failed-disk-leaks-ledger-replies](bugs/failed-disk-leaks-ledger-replies.md) | A daemon whose disk had failed grew without end |
 | [failed-sync-layer-trusted](bugs/failed-sync-layer-trusted.md) | A layer whose sync failed counted as a good copy |
 | [failing-boot-stays](bugs/failing-boot-stays.md) | A boot that kept failing stayed on its node, with no alarm |
+| [failover-returns-to-hung-host](bugs/failover-returns-to-hung-host.md) | A failover went back to the host whose disk hung, for ever |
 | [failover-to-node-without-layer](bugs/failover-to-node-without-layer.md) | A desktop was given to a node that had no room for its image |
 | [false-lost-writes-alarm](bugs/false-lost-writes-alarm.md) | Two sound machines that restarted together raised an alarm about lost writes |
 | [far-guests-starved](bugs/far-guests-starved.md) | Moves of distant emulated guests were refused in CI |

@@ -42,8 +42,23 @@ Bytes a second on an uplink for each of eight idle standbys, by `TestUnchangedSt
 I had guessed that a knock a second was too small to matter. Hearing a peer shows only the way in. But if the way out is cut, that peer hears nothing, and its knocks through a third node tell this one to look too.
 Inside a site every way in use is tried four times a second, since a detour must be there before the leader takes a node for down at 1.2 s.
 
+## Through a third site
+
+Two sites that had lost each other left a user without their desktop until the path healed, although both reached every other site. Third sites had been left out because a relay there spends an uplink that no scheduler has granted.
+
+| Option | Verdict |
+|---|---|
+| The client tries a gateway at a third site, and the desktop makes two moves | Two freezes and a first visit, and nothing else between the two sites is mended |
+| The third node meters what it relays, as it does guests' traffic | That ranks with users, so a stranger's copying ahead would go before the site's own moves |
+| **The transport tries third sites last, and the flow also asks that site's scheduler, for both directions** | Chosen. `policy.Passage` is a second claim with the same need, so the scheduler has no new rule |
+
+A third site is tried only after a second in which no nearer way has answered, one in each round of knocks. That adds a third to the knocks for a site that is dead. Pairs of nodes begin at different sites, which spreads a cut's load.
+At 100 Mbit/s, on a machine at a load of 85, a connected user worked again 3.8 s after the cut, and their small desktop came in 2.2 s. That is one run.
+The choice ignores how fast or busy the third site's link is, and the simulator of days still has a cut wait.
+
+Leases between sites take the same way. That is safe, since a lease counts from its holder's request whatever path the answer takes, and the third node can only delay or drop it.
+
 ## What was left out
 
 - **Two third nodes**, for a node off the WAN at each end. An answer would then take another way than its knock, and a way that works in one direction only could be chosen. I thought that asking for another keeper after 15 s covered it, and a tester showed a host that could not hear the far scheduler. So a grant also goes back through the receiver once its flow's demands have come that way for 500 ms.
-- **Third sites.** A relay there would spend an uplink that no scheduler has granted.
 - **A wrong MTU.** Such a path [is sent small packets](bugs/wrong-mtu-reboots.md).

@@ -60,6 +60,31 @@ The second row's CPU would be 3.6 cores for 50,000, if it is not noise. It was n
   With 55 late moves in day-crowded.toml, that left 35% of the link idle. The copy now waits without bidding, and so grows older until that move arrives. Sending it inside the move's session, at its own rank, was not built. The move now [gives way](snapshots-closing.md#a-copy-beside-a-late-move) instead.
 - Status.Far was meant to show that the other site's link is the full one. In a crowd both ends offer nothing, so it did not, which the simulator found.
 
+## Under the week's lease, witnesses and generations
+
+The copies were written before those rules. This is what holding them against each found.
+
+**A copy binds its desktop to that site's lease (R10), and the list of such sites never shrinks.** In an upgrade the host listed each site before it learned that the site was too old. That site grants a minute, so a cut of a minute would have paused every desktop, and none would have had a copy.
+
+| Option | Against |
+|---|---|
+| A copy that needs no lease, and boots only after `--switched-off` or under a new name | Two kinds of checkpoint in R3, and the kind changes whenever a standby takes the copy over |
+| Take a site off the list once it has erased its copy | A new exchange that must outlast restores of both sites |
+| Leave sites with short leases out of the choice | The choice is reviewed every 15 minutes, and leases lengthen seconds after an upgrade. A host that has heard from one site would also send it every disk |
+| **Refuse at the one place that lists a site, if that grants under a day** | Chosen. The host passes the site over as after any refusal. A lease that is shortened later still binds the copies that exist |
+
+**What it costs that every desktop now has a standby.** Less than I feared. A user's token already needs the leases of all sites (R13), so a copy pauses a desktop only when its user is shut out anyway. After a power cut, the review holds a desktop whether or not it has one (N5).
+`desktop delete`, `erase` and `assign` are now refused for all desktops in a total cut. That stays: the reason was that a recovery would undo the order and revive a leaver's tokens, and an off-site copy does just that. `--here-only` and `token revoke` remain.
+
+| Fault | Now |
+|---|---|
+| A deleted desktop could be erased in a cut, since its standbys were taken to be gone. Its off-site copy could then be recovered | Refused like any other |
+| A deletion said that the standbys were gone while a silent keeper still had the memory | The keepers confirm that, as they do a whole copy |
+| A desktop from before the upgrade had no time in its record, so no alarm ever named it | Its host notes one |
+| The three nodes report an eviction 3 s apart. The last report disowned a copy that had been made again, and sent the disk afresh to another site | A node that has a checkpoint again says nothing |
+| A disk is wiped and assigned, and its site is lost. The new user gets the last one's files | The change of user renews the copy at once, and the plan names the earlier user. To give the desktop to nobody would be stricter, and would change R7 |
+| `Move.Rebalance` and `Checkpoint.Deleted` reached a ledger in version 5, whose older nodes drop them | Left out there. A dump of every field of the state and the commands, by reflection and for both releases, found them |
+
 ## Increments for the operator's tools
 
 A qcow2 cluster hides all beneath it. With the usual 64 KiB, one changed block in each hundred would bring fifteen others along, and the node would have to send those. An increment's clusters are 4 KiB instead, which limits its disk to 8 TiB.
