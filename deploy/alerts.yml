@@ -373,7 +373,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.site }}: Desktops have no recent copy at another site. See why with 'driftdesk offsite list --missing'."
-          runbook: docs/lost-site.md#how-old-a-checkpoint-is
+          runbook: docs/lost-site.md#off-site-copies
       - alert: DriftdeskLayerScarce
         expr: max by (site, code) (driftdesk_alarms{code="layer-scarce"}) > 0
         for: 15m

@@ -27,7 +27,7 @@ tests:
           - exp_labels: {site: a, code: offsite-copies-old, severity: warning}
             exp_annotations:
               summary: "a: Desktops have no recent copy at another site. See why with 'driftdesk offsite list --missing'."
-              runbook: docs/lost-site.md#how-old-a-checkpoint-is
+              runbook: docs/lost-site.md#off-site-copies
   - name: one snapshot that is thinned matters
     interval: 1m
     input_series:
