@@ -80,7 +80,7 @@ func printRushForecast(w io.Writer, f *apiv1.ForecastRushResponse) {
 		rows[1][1] = fmt.Sprintf("%s: %d of %d should arrive within %s", percent(total.OnTimePercent), total.GetOnTime(), total.GetOnTime()+total.GetLate(), show.Duration(r.GetDueWithin()))
 		rows = append(rows, []string{"wait", spreadText(total.GetWait())})
 	}
-	rows = append(rows, []string{"covers", "links only: it cannot foresee the first day on which nodes are short of cores"})
+	rows = append(rows, []string{"covers", "links, and cores at sites where past moves have shown their cost; not disks or faults"})
 	var ends uint32
 	for _, s := range f.GetSites() {
 		ends += s.GetLateWithRoom()

@@ -12,5 +12,5 @@ import (
 func TestAForecastSaysThatItCoversLinksOnly(t *testing.T) {
 	var out strings.Builder
 	printRushForecast(&out, &apiv1.ForecastRushResponse{Expected: &apiv1.ReportRushResponse{Total: &apiv1.MoveFigures{OnTimePercent: new(100.0)}}})
-	require.Regexp(t, "on time +100.*\n(.*\n)?covers +links only", out.String())
+	require.Regexp(t, "on time +100.*\n(.*\n)?covers +links, and cores", out.String())
 }
