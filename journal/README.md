@@ -135,6 +135,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [assumptions](assumptions.md) | Eight bugs that no design removes, checked again |
 | [logbooks](logbooks.md) | Telling disks that went back from a power cut |
 | [off-site-copies](off-site-copies.md) | A copy of every disk at another site |
+| [only-copies](only-copies.md) | Which snapshots may go, whose they are, and how they are scrubbed and saved |
 | [snapshots](snapshots.md) | Yesterday's disk |
 | [snapshots-closing](snapshots-closing.md) | What was left open of snapshots and off-site copies |
 

@@ -3123,6 +3123,10 @@ components:
           type: string
           title: earlier_user
           description: Whose the disk was then, if the desktop has since been given to somebody else, who may have the same name.
+        behindSnapshot:
+          type: boolean
+          title: behind_snapshot
+          description: The lost desktop's snapshot has later writes.
       title: Checkpoint
       additionalProperties: false
       description: A desktop's disk as it was at one moment, which one node of a standby has kept.
@@ -3187,6 +3191,10 @@ components:
         snapshot:
           type: string
           title: snapshot
+        sameUser:
+          type: boolean
+          title: same_user
+          description: As in AssignDesktop.
         seen:
           type: string
           title: seen
@@ -3197,7 +3205,11 @@ components:
       properties:
         desktop:
           title: desktop
+          description: A virtual machine has no outward network.
           $ref: '#/components/schemas/driftdesk.v1.Desktop'
+        notice:
+          type: string
+          title: notice
       title: CloneSnapshotResponse
       additionalProperties: false
     driftdesk.v1.ConfirmRestoreRequest:
@@ -5018,6 +5030,36 @@ components:
           description: No node of the site that answered has it, so it would have to cross the uplink.
       title: Lack
       additionalProperties: false
+    driftdesk.v1.LatestSnapshot:
+      type: object
+      properties:
+        desktopId:
+          type: string
+          title: desktop_id
+        snapshot:
+          title: snapshot
+          $ref: '#/components/schemas/driftdesk.v1.Snapshot'
+        serial:
+          type:
+            - integer
+            - string
+          title: serial
+          format: int64
+          description: Rises with each snapshot of the desktop, whatever the clocks say.
+        epoch:
+          type:
+            - integer
+            - string
+          title: epoch
+          format: int64
+          description: That of its last write.
+        root:
+          type: string
+          title: root
+          description: As in Checkpoint.
+      title: LatestSnapshot
+      additionalProperties: false
+      description: The newest that one node has of one desktop.
     driftdesk.v1.LayerCheck:
       type: object
       properties:
@@ -5245,6 +5287,11 @@ components:
           items:
             $ref: '#/components/schemas/driftdesk.v1.Checkpoint'
           title: checkpoints
+        snapshots:
+          type: array
+          items:
+            $ref: '#/components/schemas/driftdesk.v1.LatestSnapshot'
+          title: snapshots
       title: ListCheckpointsResponse
       additionalProperties: false
     driftdesk.v1.ListCredentialsRequest:
@@ -5974,6 +6021,10 @@ components:
             type: string
           title: absent_nodes
           description: The nodes that are away from the site whose ledger has forgotten it, and may have its disk. The same holds for these.
+        snapshot:
+          title: snapshot
+          description: The latest that a node which answers has, if any. Only a plan has it.
+          $ref: '#/components/schemas/driftdesk.v1.Snapshot'
       title: LostDesktop
       additionalProperties: false
     driftdesk.v1.MeasureRushRequest:
@@ -7439,6 +7490,10 @@ components:
         snapshot:
           type: string
           title: snapshot
+        otherUser:
+          type: boolean
+          title: other_user
+          description: An admin's word that the desktop's user may have the files of a snapshot from another's time.
         seen:
           type: string
           title: seen
@@ -7997,6 +8052,14 @@ components:
           type: boolean
           title: stray
           description: It may have writes that the disk lost in a recovery or a restore.
+        user:
+          type: string
+          title: user
+          description: Whose desktop it was then, or had last been.
+        otherUser:
+          type: boolean
+          title: other_user
+          description: That is another person than the desktop's present or last user, even if the name is the same.
       title: Snapshot
       additionalProperties: false
     driftdesk.v1.Span:

@@ -29,7 +29,10 @@ func (s *server) PlanCopy(ctx context.Context, q *apiv1.PlanCopyRequest) (*apiv1
 	err := s.read(func(state *ledger.State) {
 		lost, refusal = recovery.PlanCopy(state, known, q.GetName(), q.GetNewName())
 	})
-	return &apiv1.PlanCopyResponse{Desktop: describeLost(lost)}, coded(cmp.Or(err, refusal))
+	if err := cmp.Or(err, refusal); err != nil {
+		return nil, coded(err)
+	}
+	return &apiv1.PlanCopyResponse{Desktop: s.planLost(ctx, known, lost)[0]}, nil
 }
 
 func (s *server) CopyCheckpoint(ctx context.Context, q *apiv1.CopyCheckpointRequest) (*apiv1.CopyCheckpointResponse, error) {
@@ -59,17 +62,22 @@ func (s *server) CopyCheckpoint(ctx context.Context, q *apiv1.CopyCheckpointRequ
 	if err := cmp.Or(err, refusal); err != nil {
 		return nil, err
 	}
-	create := &apiv1.CreateDesktopRequest{Site: string(s.self.Site()), Image: name, PrivateImage: true, Guest: spec.Guest, GuestArgs: spec.Args, MemoryBytes: uint64(spec.MemoryBytes)}
-	if spec.Guest == qemu.Command {
-		settings, err := qemu.ParseSettings(spec.Args)
-		if err := cmp.Or(err, s.errIfCannotIsolate()); err != nil {
-			return nil, err
-		}
-		settings.NoOutward = true
-		create.GuestArgs = settings.Args()
+	create := &apiv1.CreateDesktopRequest{Site: string(s.self.Site()), Image: name, PrivateImage: true, Guest: spec.Guest, MemoryBytes: uint64(spec.MemoryBytes)}
+	if create.GuestArgs, err = s.argsOfCopy(spec); err != nil {
+		return nil, err
 	}
 	s.note(ctx, "desktop.copy", c.GetDesktop(), "from its checkpoint on "+string(s.self))
 	return &apiv1.CopyCheckpointResponse{Create: create}, s.imageOfCheckpoint(ctx, name, spec, checkpoint)
+}
+
+// argsOfCopy gives a virtual machine no outward network, since its original may be running with the same keys and jobs.
+func (s *server) argsOfCopy(original ledger.Spec) (string, error) {
+	if original.Guest != qemu.Command {
+		return original.Args, nil
+	}
+	settings, err := qemu.ParseSettings(original.Args)
+	settings.NoOutward = true
+	return settings.Args(), cmp.Or(err, s.errIfCannotIsolate())
 }
 
 // errIfCannotIsolate refuses a guest with no outward network while some node of the site could not boot one.

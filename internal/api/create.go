@@ -74,29 +74,23 @@ func (s *server) CreateDesktop(ctx context.Context, q *apiv1.CreateDesktopReques
 		}
 	}
 	return atDesktop(ctx, s, peer.CreateDesktop, q, func() (*apiv1.CreateDesktopResponse, error) {
-		first := &apiv1.AssignDesktopRequest{Name: q.GetName(), User: q.GetUser(), SameUser: q.GetSameUser(), Seen: revisionOf(&ledger.Desktop{Spec: ledger.Spec{ID: id}})}
-		if err := errIfAnother(first, s.Site.Record(q.GetName())); err != nil {
-			return nil, err
-		}
-		ofUser, err := s.assignCreated(ctx, first)
-		if err != nil {
-			return nil, err
-		}
-		d, err := s.booted(ctx, q.GetName())
+		d, ofUser, err := s.handOver(ctx, q, id)
 		notices := slices.DeleteFunc([]string{notice(q, d), ofUser, s.Immobile(int64(d.GetMemoryBytes()))}, func(n string) bool { return n == "" })
 		return &apiv1.CreateDesktopResponse{Desktop: d, Notice: strings.Join(notices, "; ")}, err
 	})
 }
 
-// handOver gives a new desktop to its user, if it has one, and waits for its boot.
-func (s *server) handOver(ctx context.Context, name, id, user string) (*apiv1.Desktop, error) {
-	if user != "" {
-		first := &apiv1.AssignDesktopRequest{Name: name, User: user, Seen: revisionOf(&ledger.Desktop{Spec: ledger.Spec{ID: id}})}
-		if _, err := s.assignCreated(ctx, first); err != nil {
-			return nil, err
-		}
+// handOver gives a new desktop to its user, if it has one, and waits for its boot. The notice is about that user.
+func (s *server) handOver(ctx context.Context, q *apiv1.CreateDesktopRequest, id string) (_ *apiv1.Desktop, notice string, err error) {
+	first := &apiv1.AssignDesktopRequest{Name: q.GetName(), User: q.GetUser(), SameUser: q.GetSameUser(), Seen: revisionOf(&ledger.Desktop{Spec: ledger.Spec{ID: id}})}
+	if err := errIfAnother(first, s.Site.Record(q.GetName())); err != nil {
+		return nil, "", err
 	}
-	return s.booted(ctx, name)
+	if notice, err = s.assignCreated(ctx, first); err != nil {
+		return nil, "", err
+	}
+	d, err := s.booted(ctx, q.GetName())
+	return d, notice, err
 }
 
 // createElsewhere passes the request to a node that may be able to run its kind of guest, since this one cannot.

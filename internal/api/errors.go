@@ -71,6 +71,7 @@ var codes = []struct {
 	{image.ErrWrongParent, connect.CodeInvalidArgument},
 	{snapshots.ErrNameTaken, connect.CodeAlreadyExists},
 	{snapshots.ErrTooMany, connect.CodeResourceExhausted},
+	{snapshots.ErrTooLarge, connect.CodeResourceExhausted},
 	{snapshots.ErrNoRoom, connect.CodeResourceExhausted},
 	{snapshots.ErrUnsteady, connect.CodeUnavailable},
 	{ledger.ErrRollingBack, connect.CodeUnavailable},

@@ -70,7 +70,7 @@ func (s *server) DeclareLost(ctx context.Context, q *apiv1.DeclareLostRequest) (
 		s.tellStandbys(ctx, known)
 	}
 	answer.Risks = p.Risks.List()
-	if answer.Desktops = convert(known.Lost(), describeLost); len(known.Unreachable) > 0 {
+	if answer.Desktops = s.planLost(ctx, known, known.Lost()...); len(known.Unreachable) > 0 {
 		answer.Consequences = append(answer.Consequences, fmt.Sprintf("the list of its desktops lacks what only %s knows", enumerate(known.Unreachable)))
 	}
 	if q.GetConfirm() {

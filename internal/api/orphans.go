@@ -50,7 +50,7 @@ func (s *server) ListLostDesktops(ctx context.Context, q *apiv1.ListLostDesktops
 	}
 	if len(lost) > 0 {
 		known := s.sightingsAt(ctx, lost, nil)
-		answer.Desktops, answer.UnreachableSites = convert(known.Lost(), describeLost), texts(known.Unreachable)
+		answer.Desktops, answer.UnreachableSites = s.planLost(ctx, known, known.Lost()...), texts(known.Unreachable)
 		s.noteLackedLayers(ctx, answer.GetDesktops())
 	}
 	return answer, nil

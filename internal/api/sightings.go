@@ -127,7 +127,7 @@ func (s *server) siteCheckpoints(ctx context.Context, nodes []cluster.Node, name
 }
 
 func (s *server) ListCheckpoints(_ context.Context, q *apiv1.ListCheckpointsRequest) (*apiv1.ListCheckpointsResponse, error) {
-	return &apiv1.ListCheckpointsResponse{Checkpoints: s.checkpoints(q.GetNames()...)}, nil
+	return &apiv1.ListCheckpointsResponse{Checkpoints: s.checkpoints(q.GetNames()...), Snapshots: s.latestSnapshots(q.GetNames())}, nil
 }
 
 // checkpoints describes those that this node has kept.

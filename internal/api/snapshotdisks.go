@@ -67,7 +67,7 @@ func (s *server) atSnapshots(ctx context.Context, name string, which []string, h
 	}
 	return s.route(ctx, name, func() error {
 		for _, id := range ids {
-			if _, err := s.bringSnapshot(ctx, name, snapshotID(id)); err != nil {
+			if _, err := s.bringSnapshot(ctx, name, id.String()); err != nil {
 				return err
 			}
 		}
@@ -108,7 +108,7 @@ func (s *server) readSnapshots(ctx context.Context, of snapshots.Desktop, ids []
 
 func (s *server) serveSnapshot(ctx context.Context, name, which string, conn net.Conn, there func(context.Context, peer) error) error {
 	return s.atSnapshots(ctx, name, []string{which}, func(ctx context.Context, open []*disk.Snapshot) error {
-		s.note(ctx, "disk.open", name, "its snapshot "+which)
+		s.note(ctx, ledger.ActionOpenDisk, name, "its snapshot "+which)
 		return nbd.Serve(ctx, conn, func(string) (nbd.Device, error) { return open[0], nil })
 	}, there)
 }
@@ -120,6 +120,7 @@ func (s *server) exportSnapshot(ctx context.Context, name, which, since string, 
 	}
 	return s.atSnapshots(ctx, name, wanted, func(ctx context.Context, open []*disk.Snapshot) error {
 		s.Log.Info("an operator is exporting a snapshot", "operator", callerOf(ctx).Name, "desktop", name, "snapshot", which)
+		s.note(ctx, "disk.export", name, "its snapshot "+which)
 		head := &apiv1.ExportDiskResponse{SizeBytes: uint64(open[0].Size()), Content: open[0].Content()}
 		if since != "" {
 			head.SinceContent = open[1].Content()
@@ -160,15 +161,40 @@ func (s *server) CloneSnapshot(ctx context.Context, q *apiv1.CloneSnapshotReques
 		if v, err := s.anyView(q.GetName()); err != nil || v.Spec.ID != id {
 			return nil, cmp.Or(err, s.nameKept(ctx, q.GetName()), fmt.Errorf("desktop %s %w", q.GetName(), ledger.ErrExists))
 		}
-		d, err := s.handOver(ctx, q.GetName(), id, q.GetUser())
-		return &apiv1.CloneSnapshotResponse{Desktop: d}, err
+		d, notice, err := s.handOver(ctx, creationOf(q), id)
+		return &apiv1.CloneSnapshotResponse{Desktop: d, Notice: notice}, err
 	})
+}
+
+func creationOf(q *apiv1.CloneSnapshotRequest) *apiv1.CreateDesktopRequest {
+	return &apiv1.CreateDesktopRequest{Name: q.GetName(), User: q.GetUser(), SameUser: q.GetSameUser(), Seen: q.GetSeen()}
+}
+
+// errIfNamesake refuses a clone to a user who only has the name of the snapshot's, since whoever types that name means the other.
+func (s *server) errIfNamesake(ctx context.Context, q *apiv1.CloneSnapshotRequest, of ledger.Tenant) error {
+	if q.GetUser() == "" {
+		return nil
+	}
+	known := s.namesakes(ctx, q.GetUser())
+	c, err := known.assign(&ledger.Desktop{Name: q.GetName()}, q.GetSameUser())
+	switch {
+	case err != nil || of.User != q.GetUser() || known.is(of, c.Generation):
+		return err
+	case known.is(of, known.last()):
+		return errorf(connect.CodeFailedPrecondition, "user %s has no desktop, so would be taken to be new, and the snapshot is the last one's of that name: add --same-user if it is that person", of.User)
+	}
+	return errorf(connect.CodeFailedPrecondition, "the snapshot is of an earlier user named %s: to give their files to the present one, leave --user out, and then run 'driftdesk desktop assign'", of.User)
 }
 
 // clone makes the snapshot a private layer, as an import would. So the new desktop is whole from its first moment, and needs nothing that is erased with the old one.
 func (s *server) clone(ctx context.Context, id string, q *apiv1.CloneSnapshotRequest, from *disk.Snapshot) error {
 	old := from.Spec
-	spec := ledger.Spec{ID: id, Guest: old.Guest, Args: old.Args, MemoryBytes: old.MemoryBytes, DiskBytes: old.DiskBytes, Image: cluster.ImportName(client.NewID()), Private: true}
+	args, err := s.argsOfCopy(old)
+	if err := cmp.Or(err, s.errIfNamesake(ctx, q, from.Tenant)); err != nil {
+		return err
+	}
+	s.note(ctx, "desktop.copy", q.GetSource(), fmt.Sprintf("its snapshot %s, as %s", q.GetSnapshot(), q.GetName()))
+	spec := ledger.Spec{ID: id, Guest: old.Guest, Args: args, MemoryBytes: old.MemoryBytes, DiskBytes: old.DiskBytes, Image: cluster.ImportName(client.NewID()), Private: true}
 	parent := old.Layers
 	if old.Private || len(parent) >= maxLayers {
 		parent = parent[:len(parent)-1]
@@ -177,7 +203,6 @@ func (s *server) clone(ctx context.Context, id string, q *apiv1.CloneSnapshotReq
 	defer s.uploading(spec.Image)()
 	errands := s.newErrands()
 	defer errands.end()
-	var err error
 	spec.Layers, err = s.store(ctx, errands, spec.Image, ledger.Image{Size: spec.DiskBytes, Private: true},
 		func() ([]page.Hash, error) { return parent, nil }, func(write func(int64, []byte) error) error { return from.Export(ctx, write) })
 	if err != nil {
@@ -186,5 +211,5 @@ func (s *server) clone(ctx context.Context, id string, q *apiv1.CloneSnapshotReq
 	if err := s.spread(ctx, &apiv1.StackImageRequest{Name: q.GetName(), Layers: texts(spec.Layers)}); err != nil { // the name that the caller has signed
 		return err
 	}
-	return s.create(ctx, ctx.Err, spec, &apiv1.CreateDesktopRequest{Name: q.GetName(), User: q.GetUser(), Seen: q.GetSeen()})
+	return s.create(ctx, ctx.Err, spec, creationOf(q))
 }

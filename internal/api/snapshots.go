@@ -19,9 +19,11 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
+	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/snapshots"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
 // offsiteWithin is how long a call that has taken a snapshot waits for a second site to have it.
@@ -37,11 +39,9 @@ type listing struct {
 	shown []*apiv1.Snapshot
 }
 
-func snapshotID(id snapshots.ID) string { return fmt.Sprintf("%016x", uint64(id)) }
-
 // parseSnapshotID returns zero for what is no ID.
 func parseSnapshotID(text string) snapshots.ID {
-	if id, err := strconv.ParseUint(text, 16, 64); err == nil && len(text) == len(snapshotID(0)) {
+	if id, err := strconv.ParseUint(text, 16, 64); err == nil && len(text) == len(snapshots.ID(0).String()) {
 		return snapshots.ID(id)
 	}
 	return 0
@@ -69,21 +69,26 @@ func (s *server) listingOf(ctx context.Context, d *ledger.Desktop, found *snapsh
 	tiers := s.Site.Agent.Snapshots().Schedule().Tiers(found.Spec.ID, found.Snapshots)
 	for _, snap := range found.Snapshots {
 		nodes := found.Nodes(snap.ID)
-		out := &apiv1.Snapshot{
-			Id: snapshotID(snap.ID), Name: snap.Name, Taken: timestamppb.New(snap.At), By: snap.By.Name, ByUser: snap.By.User, DiskBytes: uint64(snap.DiskBytes),
-			Kind:  map[snapshots.Kind]string{snapshots.Named: "named", snapshots.Undo: "undo", snapshots.Scheduled: max(tiers[snap.ID], snapshots.Hourly).String()}[snap.Kind],
-			Nodes: texts(nodes), Sites: texts(snapshots.SitesOf(nodes)), Stray: snap.Stray(d.Lineage),
-		}
+		out := describeSnapshot(snap, tiers[snap.ID])
+		out.Nodes, out.Sites, out.Stray = texts(nodes), texts(snapshots.SitesOf(nodes)), snap.Stray(d.Lineage)
+		out.OtherUser = !snap.IsOf(d)
 		if l.user {
 			if out.Nodes = nil; !snap.By.User {
 				out.By = ""
 			}
 		}
-		if !l.user || snap.IsOf(d) {
+		if snap.ShowsTo(l.user, d) {
 			l.shown = append(l.shown, out)
 		}
 	}
 	return l
+}
+
+func describeSnapshot(snap snapshots.Snapshot, tier snapshots.Tier) *apiv1.Snapshot {
+	return &apiv1.Snapshot{
+		Id: snap.ID.String(), Name: snap.Name, Taken: timestamppb.New(snap.At), By: snap.By.Name, ByUser: snap.By.User, User: snap.User, DiskBytes: uint64(snap.DiskBytes),
+		Kind: map[snapshots.Kind]string{snapshots.Named: "named", snapshots.Undo: "undo", snapshots.Scheduled: max(tier, snapshots.Hourly).String()}[snap.Kind],
+	}
 }
 
 // pickSnapshot returns the one with an ID or a name.
@@ -119,7 +124,9 @@ func (s *server) ListSnapshots(ctx context.Context, q *apiv1.ListSnapshotsReques
 	if failure != nil || len(found.Snapshots) == 0 {
 		return nil, err
 	}
-	answer = s.listingOf(ctx, &ledger.Desktop{Name: q.GetName()}, found).response()
+	last := &ledger.Desktop{Name: q.GetName()}
+	last.Predecessor = found.Snapshots[0].Tenant()
+	answer = s.listingOf(ctx, last, found).response()
 	answer.Hostless = client.Message(err)
 	return answer, nil
 }
@@ -130,6 +137,9 @@ func (l listing) response() *apiv1.ListSnapshotsResponse {
 		if answer.Bytes = max(answer.GetBytes(), uint64(h.Bytes)); len(h.Suspect) > 0 && !l.user {
 			answer.DamagedNodes = append(answer.DamagedNodes, string(h.Node))
 		}
+	}
+	if len(l.shown) < len(l.Snapshots) { // it would count another person's
+		answer.Bytes = 0
 	}
 	return answer
 }
@@ -169,7 +179,7 @@ func (s *server) TakeSnapshot(ctx context.Context, q *apiv1.TakeSnapshotRequest)
 		}
 		answer := new(apiv1.TakeSnapshotResponse)
 		err = s.awaitSnapshots(ctx, name, func(l listing, waited time.Duration) (_ bool, err error) {
-			switch answer.Snapshot, err = pickSnapshot(l.shown, name, snapshotID(id)); {
+			switch answer.Snapshot, err = pickSnapshot(l.shown, name, id.String()); {
 			case err != nil || len(l.Nodes(id)) >= 2:
 				return len(answer.GetSnapshot().GetSites()) >= min(len(l.Takers()), 2) || waited > offsiteWithin, err
 			case waited > settleWithin:
@@ -260,7 +270,7 @@ func (s *server) RollBackDesktop(ctx context.Context, q *apiv1.RollBackDesktopRe
 		}
 		answer := &apiv1.RollBackDesktopResponse{To: to}
 		if l, err := s.listSnapshots(ctx, name); err == nil {
-			answer.Undo, _ = pickSnapshot(l.shown, name, snapshotID(snapshots.ID(v.Rollback.Undo)))
+			answer.Undo, _ = pickSnapshot(l.shown, name, snapshots.ID(v.Rollback.Undo).String())
 		}
 		d, err := s.booted(ctx, name)
 		if errors.Is(err, ledger.ErrDeleted) {
@@ -294,14 +304,32 @@ func (s *server) prepareRollback(ctx context.Context, q *apiv1.RollBackDesktopRe
 	if err != nil {
 		return nil, err
 	}
-	if err := l.ErrIfNoUndo(v.Desktop, l.user); err != nil {
+	to, err := pickSnapshot(l.shown, v.Name, q.GetSnapshot())
+	if err != nil {
+		return nil, err
+	}
+	if s.Site.Do(func() { err = s.Site.Agent.Snapshots().ErrIfNoRollback(v.Name, l.Catalog, l.user) }); err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
-	to, err := s.bringSnapshot(ctx, v.Name, q.GetSnapshot())
-	if err == nil && int64(to.GetDiskBytes()) > v.Spec.DiskBytes {
-		err = errorf(connect.CodeFailedPrecondition, "snapshot %s is of a disk of %d bytes: first grow that of %s again, with 'driftdesk desktop set'", to.GetName(), to.GetDiskBytes(), v.Name)
+	if err := errIfUnfit(ctx, q, v.Desktop, to); err != nil {
+		return nil, err
 	}
-	return to, err
+	if to, err = s.bringSnapshot(ctx, v.Name, to.GetId()); err != nil {
+		return nil, err
+	}
+	return to, errIfUnfit(ctx, q, v.Desktop, to) // it may have been assigned meanwhile
+}
+
+// errIfUnfit refuses a snapshot that a desktop may not go back to. One from another person's time hands over their files, which only an admin may.
+func errIfUnfit(ctx context.Context, q *apiv1.RollBackDesktopRequest, d *ledger.Desktop, to *apiv1.Snapshot) error {
+	switch c := callerOf(ctx); {
+	case to.GetOtherUser() && (!q.GetOtherUser() || c.isUser() || !c.Role.Allows(pki.Admin)):
+		whose := prose.Either(to.GetUser() == "", "from before it had a user", "from the time of an earlier user, "+to.GetUser())
+		return errorf(connect.CodePermissionDenied, "snapshot %s of desktop %s is %s, and may have files that its user must not see: only an admin can go back to it, with --other-user", to.GetName(), d.Name, whose)
+	case int64(to.GetDiskBytes()) > d.Spec.DiskBytes:
+		return errorf(connect.CodeFailedPrecondition, "snapshot %s is of a disk of %d bytes: first grow that of %s again, with 'driftdesk desktop set'", to.GetName(), to.GetDiskBytes(), d.Name)
+	}
+	return nil
 }
 
 // recallSnapshot is for the repeat of a rollback, which nothing that has happened since may refuse. Of a snapshot that has gone, it returns only the name.
@@ -351,6 +379,6 @@ func shortageAlarms(node cluster.Node, n ledger.Node, found *alarm.List) {
 			"'driftdesk snapshot list' shows what is left", node, short.Dropped)
 	}
 	if n.Shortage.Cramped && n.Health == ledger.Up {
-		found.Raise(alarm.SnapshotsThinned, node, "%s is short of disk space, so it takes no more snapshots, and will drop some before any write waits; free some space, or erase or move desktops", node)
+		found.Raise(alarm.SnapshotsThinned, node, "%s is short of disk space, so it takes no more snapshots, and drops only scheduled ones before writes wait; free some space, delete other snapshots, or erase or move desktops", node)
 	}
 }

@@ -32,6 +32,7 @@ func recoverAs(ctx context.Context, api *client.Client, names []string, as, from
 			printLostDesktops(w, lost)
 			show.Line(w, "")
 			show.Line(w, "%s would boot from that checkpoint, with no user. %s and its standbys stay as they are.", as, names[0])
+			printLaterSnapshots(w, lost, cloneAdvice)
 			show.Line(w, "Nothing has changed. Add --yes to go ahead.")
 		})
 	}
@@ -49,10 +50,15 @@ func recoverAs(ctx context.Context, api *client.Client, names []string, as, from
 		printState(w, r.GetDesktop())
 		show.Line(w, "It has the disk of %s as of %s.", names[0], show.Time(bestCheckpoint(r.GetLost()).GetAsOf()))
 		show.Line(w, "No token opens it. Give it to a new user with 'driftdesk desktop assign %s --user USER', and then run 'driftdesk token issue USER'.", as)
-		if r.GetDesktop().GetNoOutward() {
-			show.Line(w, "It has no outward network, since the original may be running. To allow that, stop it and run 'driftdesk desktop set %s --outward'.", as)
-		}
+		printIsolation(w, r.GetDesktop())
+		printLaterSnapshots(w, lost, cloneAdvice)
 	})
+}
+
+func printIsolation(w io.Writer, d *apiv1.Desktop) {
+	if d.GetNoOutward() {
+		show.Line(w, "It has no outward network, since the original may be running. To allow that, stop it and run 'driftdesk desktop set %s --outward'.", d.GetName())
+	}
 }
 
 // copyCheckpoint makes an image of a desktop's best checkpoint, on the next node that has the same if one's is unsound or it is away.

@@ -187,6 +187,7 @@ func printRecoveryPlan(w io.Writer, lost []*apiv1.LostDesktop, discard bool) {
 	} else {
 		show.Line(w, "%d of %d can be recovered. Each loses its memory, and what it wrote since the time shown.", len(able), len(lost))
 	}
+	printLaterSnapshots(w, lost, either(discard, cloneAdvice, rollbackAdvice))
 	for _, d := range lost {
 		if c := bestCheckpoint(d); c.GetEarlierUser() != "" && !discard {
 			show.Line(w, "%s goes back to before it was given to %s, and then has the files of its earlier user %s.", d.GetName(), c.GetUser(), c.GetEarlierUser())
@@ -219,4 +220,24 @@ func printRecoveries(w io.Writer, all []*apiv1.Recoveries_Recovery) {
 		rows = append(rows, row)
 	}
 	show.Table(w, rows)
+	for _, r := range all {
+		if !r.GetDiscarded() {
+			printLaterSnapshots(w, []*apiv1.LostDesktop{r.GetLost()}, rollbackAdvice)
+		}
+	}
+}
+
+// These take the names of a desktop and its snapshot.
+const (
+	rollbackAdvice = "To get them back once it is recovered: driftdesk snapshot rollback %s %s"
+	cloneAdvice    = "To boot a copy that has them: driftdesk snapshot clone %s %s NEW"
+)
+
+// printLaterSnapshots names those that have writes which a desktop's best checkpoint lacks.
+func printLaterSnapshots(w io.Writer, lost []*apiv1.LostDesktop, advice string) {
+	for _, d := range lost {
+		if c, snap := bestCheckpoint(d), d.GetSnapshot(); snap != nil && (c == nil || c.GetBehindSnapshot()) {
+			show.Line(w, "%s has a later snapshot, with its writes up to %s. %s", d.GetName(), show.Time(snap.GetTaken()), fmt.Sprintf(either(c == nil, cloneAdvice, advice), d.GetName(), snap.GetName()))
+		}
+	}
 }

@@ -18,13 +18,15 @@ func newNodeExportCommand() *cobra.Command {
 	var open func(path string) (*source.Source, error)
 	cmd := &cobra.Command{
 		Use:   "export FOLDER FILE",
-		Short: "Save a disk that a node has set aside to a raw file",
+		Short: "Save a disk or a snapshot from a node's folder to a raw file",
 		Long: `Save the disk in a desktop's folder to a new raw file, for 'desktop import'. Run it on the node's machine.
 
 The folder is in the data folder's "aside", or in the "desktops" of a data folder that no daemon uses.
+For one in "snapshots", give --snapshot too. Without that, the command lists them.
 It needs no cluster, and changes nothing there. Of a damaged copy it saves what can be read, and says so.`,
-		Example: "  driftdesk node export /var/lib/driftdesk/aside/alice.3f9c@unlisted-0-1 alice.raw",
-		Args:    takes("FOLDER", "FILE"),
+		Example: `  driftdesk node export /var/lib/driftdesk/aside/alice.3f9c@unlisted-0-1 alice.raw
+  driftdesk node export /var/lib/driftdesk/snapshots/alice.3f9c alice.raw --snapshot before-upgrade`,
+		Args: takes("FOLDER", "FILE"),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			export.Folder = args[0]
 			if _, err := os.Stat(export.Folder); err != nil {
@@ -55,7 +57,9 @@ It needs no cluster, and changes nothing there. Of a damaged copy it saves what 
 			} else {
 				show.Line(out, "the folder has no label, so its image and its size could not be checked: check the file systems on it")
 			}
-			if c := got.Checkpoint; c != nil {
+			if s := got.Snapshot; s != nil {
+				show.Line(out, "it is snapshot %s, of the disk as it was at %s", s.Name, show.Time(timestamppb.New(s.At)))
+			} else if c := got.Checkpoint; c != nil {
 				show.Line(out, "it is a checkpoint, of the disk as it was at %s, in epoch %d", show.Time(timestamppb.New(c.At)), c.Epoch)
 			} else if got.Label != nil && got.Label.Standby {
 				show.Line(out, "it is a standby with no checkpoint, so it is a mixture of moments, and some blocks may be the image's: prefer any other copy")
@@ -74,6 +78,7 @@ It needs no cluster, and changes nothing there. Of a damaged copy it saves what 
 			return nil
 		},
 	}
+	cmd.Flags().StringVar(&export.Snapshot, "snapshot", "", "the `NAME` or ID of the one to save, from a folder of snapshots")
 	cmd.Flags().StringArrayVar(&export.Layers, "layers", nil, "another `FOLDER` to look for layers in")
 	cmd.Flags().StringVar(&imageFile, "image", "", "the `FILE` that the desktop's image was imported from, in place of its layer")
 	cmd.Flags().TextVar((*config.Size)(&export.Size), "size", config.Size(0), "the `SIZE` of a disk that had been grown, if the folder has no label")

@@ -139,6 +139,7 @@ or more are lost, each needs --switched-off. To leave a site as it is, see 'drif
 		return cmp.Or(output(answer, func(w io.Writer) {
 			if len(answer.GetDesktops()) > 0 {
 				printLostDesktops(w, answer.GetDesktops())
+				printLaterSnapshots(w, answer.GetDesktops(), rollbackAdvice)
 				show.Line(w, "")
 			}
 			printConsequences(w, "Declaring "+args[0]+" lost", answer.GetConsequences(), *given.yes, plan)

@@ -23,16 +23,24 @@ func newSnapshotCloneCommand() *cobra.Command {
 		Short: "Create a desktop from a snapshot of another, and boot it",
 		Long: `Create a desktop from a snapshot of another, and boot it at a site that keeps the snapshot.
 
-It has the same hardware and guest as the other, and no user, commute or snapshots. Either can be erased without the other.`,
+It has the same hardware and guest as the other, and no commute or snapshots. Either can be erased without the other.
+Without --user, no token opens it. A virtual machine has no outward network until 'desktop set --outward', since the other has the same keys and jobs.`,
 		Example: "  driftdesk snapshot clone alice before-upgrade alice-old --user alice",
 		Args:    takes("NAME", "SNAPSHOT", "NEW"),
 	}
-	user, output := ownerFlag(cmd), jsonFlag(cmd)
+	user, who, output := ownerFlag(cmd), namesakeFlags(cmd), jsonFlag(cmd)
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
-		answer, err := api.CloneSnapshot(cmd.Context(), &apiv1.CloneSnapshotRequest{RequestId: client.NewID(), Source: args[0], Snapshot: args[1], Name: args[2], User: *user})
+		if err := who.settle(cmd.Context(), api, *user); err != nil {
+			return err
+		}
+		answer, err := api.CloneSnapshot(cmd.Context(), &apiv1.CloneSnapshotRequest{RequestId: client.NewID(), Source: args[0], Snapshot: args[1], Name: args[2], User: *user, SameUser: who.same})
 		if err != nil {
 			return err
 		}
-		return output(answer.GetDesktop(), func(w io.Writer) { printState(w, answer.GetDesktop()) })
+		printNotice(cmd, answer)
+		return output(answer.GetDesktop(), func(w io.Writer) {
+			printState(w, answer.GetDesktop())
+			printIsolation(w, answer.GetDesktop())
+		})
 	})
 }

@@ -8,6 +8,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
 	"github.com/driftdesk/driftdesk/internal/base/page"
@@ -15,15 +18,20 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/control/copies"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/snapshots"
 	"github.com/driftdesk/driftdesk/internal/host/disk"
+	"github.com/driftdesk/driftdesk/internal/storage/archive"
 	"github.com/driftdesk/driftdesk/internal/storage/image"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
 // An Export is the saving of a disk from a desktop's folder that no daemon uses. It needs no cluster, and changes nothing in the data folder.
 type Export struct {
-	Folder string   // in a data folder's aside or desktops
+	Folder string   // in a data folder's aside, desktops or snapshots
 	Layers []string // folders to look for layers in, besides that data folder's
+
+	// Snapshot is the name or the ID of one in a folder of snapshots.
+	Snapshot string
 
 	// Image, unless it is nil, is the disk that the desktop was made from. It stands in for a layer that is missing, or for all if there is no label.
 	Image *image.Source
@@ -47,13 +55,22 @@ type Exported struct {
 
 	// Checkpoint takes its place for a standby's, whose position says nothing of the desktop.
 	Checkpoint *ledger.Checkpoint
+
+	// Snapshot does so too.
+	Snapshot *snapshots.Snapshot
 }
 
 // To writes the disk to an empty raw file.
 func (e Export) To(ctx context.Context, f *os.File) (got Exported, err error) {
-	if got.Label, err = copies.ReadLabel(vfs.Reading, e.Folder); err != nil && (e.Image == nil || !e.Unchecked) {
-		return got, fmt.Errorf("the folder does not say which image it lies on, and any other would corrupt the disk, so give the right one with --image and --unchecked: %w", err)
+	open := e.openCopy
+	if _, err := os.Stat(filepath.Join(e.Folder, archive.IndexName)); err == nil || e.Snapshot != "" {
+		open = e.openSnapshot
 	}
+	overlay, closeOverlay, err := open(&got)
+	if err != nil {
+		return got, err
+	}
+	defer closeOverlay()
 	scratch, err := os.MkdirTemp(filepath.Dir(f.Name()), ".driftdesk-export-") // a library tidies its own folder, and only reads the others
 	if err != nil {
 		return got, err
@@ -63,12 +80,6 @@ func (e Export) To(ctx context.Context, f *os.File) (got Exported, err error) {
 	if err != nil {
 		return got, err
 	}
-	overlay, err := copies.OpenCopy(vfs.Reading, e.Folder, hashtree.MaxPages*page.Size)
-	if err != nil {
-		return got, err
-	}
-	defer overlay.Close()
-	got.Whole, got.Position, got.Checkpoint = overlay.Whole, overlay.Stamp().Position, overlay.Checkpoint
 	size := max(base.Size(), int64(page.Count(e.Size))*page.Size)
 	if got.Label != nil {
 		size = max(size, got.Label.DiskBytes)
@@ -77,7 +88,7 @@ func (e Export) To(ctx context.Context, f *os.File) (got Exported, err error) {
 		return got, fmt.Errorf("the disk has writes beyond %s, so it had been grown: give its size with --size", show.Bytes(uint64(size)))
 	}
 	block := make([]byte, page.Size)
-	for n := range disk.Held(base, overlay.Store, size) {
+	for n := range disk.Held(base, overlay, size) {
 		var hashes []page.Hash
 		hashes, err = overlay.Read(n, block)
 		_, rotten := errors.AsType[*store.RotError](err)
@@ -99,6 +110,46 @@ func (e Export) To(ctx context.Context, f *os.File) (got Exported, err error) {
 		}
 	}
 	return got, f.Truncate(size)
+}
+
+func (e Export) openCopy(got *Exported) (_ disk.Overlay, closeIt func(), err error) {
+	if got.Label, err = copies.ReadLabel(vfs.Reading, e.Folder); err != nil && (e.Image == nil || !e.Unchecked) {
+		return nil, nil, fmt.Errorf("the folder does not say which image it lies on, and any other would corrupt the disk, so give the right one with --image and --unchecked: %w", err)
+	}
+	c, err := copies.OpenCopy(vfs.Reading, e.Folder, hashtree.MaxPages*page.Size)
+	if err != nil {
+		return nil, nil, err
+	}
+	got.Whole, got.Position, got.Checkpoint = c.Whole, c.Stamp().Position, c.Checkpoint
+	return c.Store, func() { _ = c.Close() }, nil // it was only read
+}
+
+func (e Export) openSnapshot(got *Exported) (_ disk.Overlay, closeIt func(), err error) {
+	dir, err := filepath.Abs(e.Folder)
+	if err != nil {
+		return nil, nil, err
+	}
+	folder, err := snapshots.OpenFolder(vfs.Reading, dir)
+	if err != nil {
+		return nil, nil, err
+	} else if len(folder.Snapshots) == 0 {
+		return nil, nil, fmt.Errorf("%s has no snapshots: a desktop's are in a folder of the data folder's %q", e.Folder, snapshots.DirName)
+	}
+	named := slices.DeleteFunc(slices.Clone(folder.Snapshots), func(s snapshots.Snapshot) bool { return s.Name != e.Snapshot && s.ID.String() != e.Snapshot })
+	if len(named) != 1 {
+		rows, list := [][]string{{"SNAPSHOT", "ID", "TAKEN", "USER"}}, new(strings.Builder)
+		for _, s := range folder.Snapshots {
+			rows = append(rows, []string{s.Name, s.ID.String(), show.Time(timestamppb.New(s.At)), s.User})
+		}
+		show.Table(list, rows)
+		return nil, nil, fmt.Errorf("give --snapshot the name or the ID of just one of these:\n%s", strings.TrimSpace(list.String()))
+	}
+	r, label, err := folder.Read(named[0])
+	if err != nil {
+		return nil, nil, fmt.Errorf("this copy of the snapshot cannot be read, so take another node's: %w", err)
+	}
+	got.Label, got.Whole, got.Snapshot = label, true, &named[0]
+	return r, r.Close, nil
 }
 
 // openBase returns the blocks beneath the overlay. With a label they are always those of its layers, which go by their hashes.

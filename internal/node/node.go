@@ -308,7 +308,7 @@ func (n *node) open(ctx context.Context) error {
 		SpillFS: vfs.Unsynced, SpillDir: filepath.Join(n.cfg.RunDir, "spills"), MarkDir: filepath.Join(n.cfg.RunDir, "marks"),
 		Intact: n.witness.intact, Adopted: adopted, Stragglers: n.machines.Stragglers(), Send: n.mail.send, Changed: n.changed, Failed: n.fail,
 		Boot:    func(d *ledger.Desktop, done func(guest.Control, error)) { n.boot(ctx, d, done) },
-		PutBack: n.witness.putBack, Served: n.hasServed(), Admitted: n.admitted, Rest: pace.RestAfter, Remaining: n.remaining, Stuck: n.stuck, Lull: n.cfg.Lull(), Schedule: n.schedule(), Ship: n.ship,
+		PutBack: n.witness.putBack, Served: n.hasServed(), Admitted: n.admitted, Rest: pace.RestAfter, Remaining: n.remaining, Stuck: n.stuck, Lull: n.cfg.Lull(), Schedule: n.schedule(), Ship: n.ship, ScrubEvery: time.Duration(n.cfg.ScrubEvery),
 		Erase:     func(e ledger.Erasure) error { return n.erase(ctx, e) },
 		Stays:     func(d *ledger.Desktop) error { return n.mover.ErrIfStays(d) },
 		Speaks:    func(node cluster.Node) int { return n.mail.transport.Speaks(node) },

@@ -11699,7 +11699,11 @@ type Snapshot struct {
 	Sites []string `protobuf:"bytes,8,rep,name=sites,proto3" json:"sites,omitempty"`
 	Nodes []string `protobuf:"bytes,9,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// It may have writes that the disk lost in a recovery or a restore.
-	Stray         bool `protobuf:"varint,10,opt,name=stray,proto3" json:"stray,omitempty"`
+	Stray bool `protobuf:"varint,10,opt,name=stray,proto3" json:"stray,omitempty"`
+	// Whose desktop it was then, or had last been.
+	User string `protobuf:"bytes,410,opt,name=user,proto3" json:"user,omitempty"`
+	// That is another person than the desktop's present or last user, even if the name is the same.
+	OtherUser     bool `protobuf:"varint,411,opt,name=other_user,json=otherUser,proto3" json:"other_user,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -11800,6 +11804,20 @@ func (x *Snapshot) GetNodes() []string {
 func (x *Snapshot) GetStray() bool {
 	if x != nil {
 		return x.Stray
+	}
+	return false
+}
+
+func (x *Snapshot) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *Snapshot) GetOtherUser() bool {
+	if x != nil {
+		return x.OtherUser
 	}
 	return false
 }
@@ -12155,10 +12173,12 @@ func (x *DeleteSnapshotResponse) GetUnreachableSites() []string {
 }
 
 type RollBackDesktopRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Snapshot      string                 `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Seen          string                 `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Snapshot string                 `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// An admin's word that the desktop's user may have the files of a snapshot from another's time.
+	OtherUser     bool   `protobuf:"varint,410,opt,name=other_user,json=otherUser,proto3" json:"other_user,omitempty"`
+	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -12205,6 +12225,13 @@ func (x *RollBackDesktopRequest) GetSnapshot() string {
 		return x.Snapshot
 	}
 	return ""
+}
+
+func (x *RollBackDesktopRequest) GetOtherUser() bool {
+	if x != nil {
+		return x.OtherUser
+	}
+	return false
 }
 
 func (x *RollBackDesktopRequest) GetSeen() string {
@@ -12282,8 +12309,10 @@ type CloneSnapshotRequest struct {
 	Name      string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	User      string `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
 	// The desktop whose snapshot it is.
-	Source        string `protobuf:"bytes,4,opt,name=source,proto3" json:"source,omitempty"`
-	Snapshot      string `protobuf:"bytes,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Source   string `protobuf:"bytes,4,opt,name=source,proto3" json:"source,omitempty"`
+	Snapshot string `protobuf:"bytes,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// As in AssignDesktop.
+	SameUser      bool   `protobuf:"varint,410,opt,name=same_user,json=sameUser,proto3" json:"same_user,omitempty"`
 	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -12354,6 +12383,13 @@ func (x *CloneSnapshotRequest) GetSnapshot() string {
 	return ""
 }
 
+func (x *CloneSnapshotRequest) GetSameUser() bool {
+	if x != nil {
+		return x.SameUser
+	}
+	return false
+}
+
 func (x *CloneSnapshotRequest) GetSeen() string {
 	if x != nil {
 		return x.Seen
@@ -12362,8 +12398,10 @@ func (x *CloneSnapshotRequest) GetSeen() string {
 }
 
 type CloneSnapshotResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Desktop       *Desktop               `protobuf:"bytes,1,opt,name=desktop,proto3" json:"desktop,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A virtual machine has no outward network.
+	Desktop       *Desktop `protobuf:"bytes,1,opt,name=desktop,proto3" json:"desktop,omitempty"`
+	Notice        string   `protobuf:"bytes,410,opt,name=notice,proto3" json:"notice,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -12403,6 +12441,13 @@ func (x *CloneSnapshotResponse) GetDesktop() *Desktop {
 		return x.Desktop
 	}
 	return nil
+}
+
+func (x *CloneSnapshotResponse) GetNotice() string {
+	if x != nil {
+		return x.Notice
+	}
+	return ""
 }
 
 type ExportDiskRequest struct {
@@ -15689,7 +15734,9 @@ type LostDesktop struct {
 	// The nodes that have set a copy of its disk aside, which may be later than any checkpoint. It cannot be discarded while there are any.
 	AsideNodes []string `protobuf:"bytes,9,rep,name=aside_nodes,json=asideNodes,proto3" json:"aside_nodes,omitempty"`
 	// The nodes that are away from the site whose ledger has forgotten it, and may have its disk. The same holds for these.
-	AbsentNodes   []string `protobuf:"bytes,10,rep,name=absent_nodes,json=absentNodes,proto3" json:"absent_nodes,omitempty"`
+	AbsentNodes []string `protobuf:"bytes,10,rep,name=absent_nodes,json=absentNodes,proto3" json:"absent_nodes,omitempty"`
+	// The latest that a node which answers has, if any. Only a plan has it.
+	Snapshot      *Snapshot `protobuf:"bytes,410,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -15794,6 +15841,13 @@ func (x *LostDesktop) GetAbsentNodes() []string {
 	return nil
 }
 
+func (x *LostDesktop) GetSnapshot() *Snapshot {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
 // A desktop's disk as it was at one moment, which one node of a standby has kept.
 type Checkpoint struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -15812,9 +15866,11 @@ type Checkpoint struct {
 	// The desktop was deleted then, and would come back so.
 	Deleted bool `protobuf:"varint,13,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// Whose the disk was then, if the desktop has since been given to somebody else, who may have the same name.
-	EarlierUser   string `protobuf:"bytes,400,opt,name=earlier_user,json=earlierUser,proto3" json:"earlier_user,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EarlierUser string `protobuf:"bytes,400,opt,name=earlier_user,json=earlierUser,proto3" json:"earlier_user,omitempty"`
+	// The lost desktop's snapshot has later writes.
+	BehindSnapshot bool `protobuf:"varint,410,opt,name=behind_snapshot,json=behindSnapshot,proto3" json:"behind_snapshot,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
@@ -15917,6 +15973,13 @@ func (x *Checkpoint) GetEarlierUser() string {
 	return ""
 }
 
+func (x *Checkpoint) GetBehindSnapshot() bool {
+	if x != nil {
+		return x.BehindSnapshot
+	}
+	return false
+}
+
 type ListCheckpointsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
@@ -15964,6 +16027,7 @@ func (x *ListCheckpointsRequest) GetNames() []string {
 type ListCheckpointsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Checkpoints   []*Checkpoint          `protobuf:"bytes,1,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	Snapshots     []*LatestSnapshot      `protobuf:"bytes,410,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -16005,6 +16069,93 @@ func (x *ListCheckpointsResponse) GetCheckpoints() []*Checkpoint {
 	return nil
 }
 
+func (x *ListCheckpointsResponse) GetSnapshots() []*LatestSnapshot {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
+// The newest that one node has of one desktop.
+type LatestSnapshot struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	DesktopId string                 `protobuf:"bytes,1,opt,name=desktop_id,json=desktopId,proto3" json:"desktop_id,omitempty"`
+	Snapshot  *Snapshot              `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// Rises with each snapshot of the desktop, whatever the clocks say.
+	Serial int64 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`
+	// That of its last write.
+	Epoch uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// As in Checkpoint.
+	Root          string `protobuf:"bytes,5,opt,name=root,proto3" json:"root,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LatestSnapshot) Reset() {
+	*x = LatestSnapshot{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[210]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LatestSnapshot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LatestSnapshot) ProtoMessage() {}
+
+func (x *LatestSnapshot) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[210]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LatestSnapshot.ProtoReflect.Descriptor instead.
+func (*LatestSnapshot) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{210}
+}
+
+func (x *LatestSnapshot) GetDesktopId() string {
+	if x != nil {
+		return x.DesktopId
+	}
+	return ""
+}
+
+func (x *LatestSnapshot) GetSnapshot() *Snapshot {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
+func (x *LatestSnapshot) GetSerial() int64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *LatestSnapshot) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *LatestSnapshot) GetRoot() string {
+	if x != nil {
+		return x.Root
+	}
+	return ""
+}
+
 type ListLostDesktopsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty means every site that has been declared lost.
@@ -16015,7 +16166,7 @@ type ListLostDesktopsRequest struct {
 
 func (x *ListLostDesktopsRequest) Reset() {
 	*x = ListLostDesktopsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[210]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[211]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16027,7 +16178,7 @@ func (x *ListLostDesktopsRequest) String() string {
 func (*ListLostDesktopsRequest) ProtoMessage() {}
 
 func (x *ListLostDesktopsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[210]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[211]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16040,7 +16191,7 @@ func (x *ListLostDesktopsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLostDesktopsRequest.ProtoReflect.Descriptor instead.
 func (*ListLostDesktopsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{210}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{211}
 }
 
 func (x *ListLostDesktopsRequest) GetSite() string {
@@ -16065,7 +16216,7 @@ type ListLostDesktopsResponse struct {
 
 func (x *ListLostDesktopsResponse) Reset() {
 	*x = ListLostDesktopsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[211]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[212]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16077,7 +16228,7 @@ func (x *ListLostDesktopsResponse) String() string {
 func (*ListLostDesktopsResponse) ProtoMessage() {}
 
 func (x *ListLostDesktopsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[211]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[212]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16090,7 +16241,7 @@ func (x *ListLostDesktopsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLostDesktopsResponse.ProtoReflect.Descriptor instead.
 func (*ListLostDesktopsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{211}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{212}
 }
 
 func (x *ListLostDesktopsResponse) GetDesktops() []*LostDesktop {
@@ -16135,7 +16286,7 @@ type RecoverDesktopRequest struct {
 
 func (x *RecoverDesktopRequest) Reset() {
 	*x = RecoverDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[212]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[213]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16147,7 +16298,7 @@ func (x *RecoverDesktopRequest) String() string {
 func (*RecoverDesktopRequest) ProtoMessage() {}
 
 func (x *RecoverDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[212]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[213]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16160,7 +16311,7 @@ func (x *RecoverDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverDesktopRequest.ProtoReflect.Descriptor instead.
 func (*RecoverDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{212}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{213}
 }
 
 func (x *RecoverDesktopRequest) GetDesktop() *LostDesktop {
@@ -16194,7 +16345,7 @@ type RecoverDesktopResponse struct {
 
 func (x *RecoverDesktopResponse) Reset() {
 	*x = RecoverDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[213]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[214]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16206,7 +16357,7 @@ func (x *RecoverDesktopResponse) String() string {
 func (*RecoverDesktopResponse) ProtoMessage() {}
 
 func (x *RecoverDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[213]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[214]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16219,7 +16370,7 @@ func (x *RecoverDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverDesktopResponse.ProtoReflect.Descriptor instead.
 func (*RecoverDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{213}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{214}
 }
 
 func (x *RecoverDesktopResponse) GetDesktop() *Desktop {
@@ -16240,7 +16391,7 @@ type PlanCopyRequest struct {
 
 func (x *PlanCopyRequest) Reset() {
 	*x = PlanCopyRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[214]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[215]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16252,7 +16403,7 @@ func (x *PlanCopyRequest) String() string {
 func (*PlanCopyRequest) ProtoMessage() {}
 
 func (x *PlanCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[214]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[215]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16265,7 +16416,7 @@ func (x *PlanCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanCopyRequest.ProtoReflect.Descriptor instead.
 func (*PlanCopyRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{214}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{215}
 }
 
 func (x *PlanCopyRequest) GetName() string {
@@ -16291,7 +16442,7 @@ type PlanCopyResponse struct {
 
 func (x *PlanCopyResponse) Reset() {
 	*x = PlanCopyResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[215]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[216]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16303,7 +16454,7 @@ func (x *PlanCopyResponse) String() string {
 func (*PlanCopyResponse) ProtoMessage() {}
 
 func (x *PlanCopyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[215]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[216]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16316,7 +16467,7 @@ func (x *PlanCopyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanCopyResponse.ProtoReflect.Descriptor instead.
 func (*PlanCopyResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{215}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{216}
 }
 
 func (x *PlanCopyResponse) GetDesktop() *LostDesktop {
@@ -16340,7 +16491,7 @@ type CopyCheckpointRequest struct {
 
 func (x *CopyCheckpointRequest) Reset() {
 	*x = CopyCheckpointRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[216]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[217]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16352,7 +16503,7 @@ func (x *CopyCheckpointRequest) String() string {
 func (*CopyCheckpointRequest) ProtoMessage() {}
 
 func (x *CopyCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[216]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[217]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16365,7 +16516,7 @@ func (x *CopyCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CopyCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{216}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{217}
 }
 
 func (x *CopyCheckpointRequest) GetCheckpoint() *Checkpoint {
@@ -16399,7 +16550,7 @@ type CopyCheckpointResponse struct {
 
 func (x *CopyCheckpointResponse) Reset() {
 	*x = CopyCheckpointResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[217]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[218]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16411,7 +16562,7 @@ func (x *CopyCheckpointResponse) String() string {
 func (*CopyCheckpointResponse) ProtoMessage() {}
 
 func (x *CopyCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[217]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[218]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16424,7 +16575,7 @@ func (x *CopyCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*CopyCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{217}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{218}
 }
 
 func (x *CopyCheckpointResponse) GetCreate() *CreateDesktopRequest {
@@ -16447,7 +16598,7 @@ type Recoveries struct {
 
 func (x *Recoveries) Reset() {
 	*x = Recoveries{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[218]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[219]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16459,7 +16610,7 @@ func (x *Recoveries) String() string {
 func (*Recoveries) ProtoMessage() {}
 
 func (x *Recoveries) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[218]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[219]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16472,7 +16623,7 @@ func (x *Recoveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recoveries.ProtoReflect.Descriptor instead.
 func (*Recoveries) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{218}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{219}
 }
 
 func (x *Recoveries) GetRecoveries() []*Recoveries_Recovery {
@@ -16506,7 +16657,7 @@ type RecordSightingsRequest struct {
 
 func (x *RecordSightingsRequest) Reset() {
 	*x = RecordSightingsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[219]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[220]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16518,7 +16669,7 @@ func (x *RecordSightingsRequest) String() string {
 func (*RecordSightingsRequest) ProtoMessage() {}
 
 func (x *RecordSightingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[219]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[220]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16531,7 +16682,7 @@ func (x *RecordSightingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordSightingsRequest.ProtoReflect.Descriptor instead.
 func (*RecordSightingsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{219}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{220}
 }
 
 func (x *RecordSightingsRequest) GetSite() string {
@@ -16556,7 +16707,7 @@ type RecordSightingsResponse struct {
 
 func (x *RecordSightingsResponse) Reset() {
 	*x = RecordSightingsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[220]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[221]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16568,7 +16719,7 @@ func (x *RecordSightingsResponse) String() string {
 func (*RecordSightingsResponse) ProtoMessage() {}
 
 func (x *RecordSightingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[220]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[221]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16581,7 +16732,7 @@ func (x *RecordSightingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordSightingsResponse.ProtoReflect.Descriptor instead.
 func (*RecordSightingsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{220}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{221}
 }
 
 // What one site knows of a name.
@@ -16601,7 +16752,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[221]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[222]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16613,7 +16764,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[221]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[222]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16626,7 +16777,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{221}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{222}
 }
 
 func (x *Sighting) GetDesktop() *LostDesktop {
@@ -16677,7 +16828,7 @@ type ListSightingsRequest struct {
 
 func (x *ListSightingsRequest) Reset() {
 	*x = ListSightingsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[222]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[223]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16689,7 +16840,7 @@ func (x *ListSightingsRequest) String() string {
 func (*ListSightingsRequest) ProtoMessage() {}
 
 func (x *ListSightingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[222]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[223]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16702,7 +16853,7 @@ func (x *ListSightingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSightingsRequest.ProtoReflect.Descriptor instead.
 func (*ListSightingsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{222}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{223}
 }
 
 func (x *ListSightingsRequest) GetSite() string {
@@ -16735,7 +16886,7 @@ type ListSightingsResponse struct {
 
 func (x *ListSightingsResponse) Reset() {
 	*x = ListSightingsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[223]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[224]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16747,7 +16898,7 @@ func (x *ListSightingsResponse) String() string {
 func (*ListSightingsResponse) ProtoMessage() {}
 
 func (x *ListSightingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[223]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[224]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16760,7 +16911,7 @@ func (x *ListSightingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSightingsResponse.ProtoReflect.Descriptor instead.
 func (*ListSightingsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{223}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{224}
 }
 
 func (x *ListSightingsResponse) GetSightings() []*Sighting {
@@ -16788,7 +16939,7 @@ type RecoverSiteRequest struct {
 
 func (x *RecoverSiteRequest) Reset() {
 	*x = RecoverSiteRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[224]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[225]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16800,7 +16951,7 @@ func (x *RecoverSiteRequest) String() string {
 func (*RecoverSiteRequest) ProtoMessage() {}
 
 func (x *RecoverSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[224]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[225]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16813,7 +16964,7 @@ func (x *RecoverSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverSiteRequest.ProtoReflect.Descriptor instead.
 func (*RecoverSiteRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{224}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{225}
 }
 
 func (x *RecoverSiteRequest) GetConfirm() bool {
@@ -16862,7 +17013,7 @@ type RecoverSiteResponse struct {
 
 func (x *RecoverSiteResponse) Reset() {
 	*x = RecoverSiteResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[225]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[226]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16874,7 +17025,7 @@ func (x *RecoverSiteResponse) String() string {
 func (*RecoverSiteResponse) ProtoMessage() {}
 
 func (x *RecoverSiteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[225]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[226]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16887,7 +17038,7 @@ func (x *RecoverSiteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverSiteResponse.ProtoReflect.Descriptor instead.
 func (*RecoverSiteResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{225}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{226}
 }
 
 func (x *RecoverSiteResponse) GetConsequences() []string {
@@ -16919,7 +17070,7 @@ type OffsiteReport_Entry struct {
 
 func (x *OffsiteReport_Entry) Reset() {
 	*x = OffsiteReport_Entry{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[226]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[227]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16931,7 +17082,7 @@ func (x *OffsiteReport_Entry) String() string {
 func (*OffsiteReport_Entry) ProtoMessage() {}
 
 func (x *OffsiteReport_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[226]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[227]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17000,7 +17151,7 @@ type ListLayersResponse_Holding struct {
 
 func (x *ListLayersResponse_Holding) Reset() {
 	*x = ListLayersResponse_Holding{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[230]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[231]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17012,7 +17163,7 @@ func (x *ListLayersResponse_Holding) String() string {
 func (*ListLayersResponse_Holding) ProtoMessage() {}
 
 func (x *ListLayersResponse_Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[230]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[231]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17057,7 +17208,7 @@ type ListLayersResponse_Use struct {
 
 func (x *ListLayersResponse_Use) Reset() {
 	*x = ListLayersResponse_Use{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[231]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[232]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17069,7 +17220,7 @@ func (x *ListLayersResponse_Use) String() string {
 func (*ListLayersResponse_Use) ProtoMessage() {}
 
 func (x *ListLayersResponse_Use) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[231]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[232]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17136,7 +17287,7 @@ type ImportImageRequest_Header struct {
 
 func (x *ImportImageRequest_Header) Reset() {
 	*x = ImportImageRequest_Header{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[232]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[233]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17148,7 +17299,7 @@ func (x *ImportImageRequest_Header) String() string {
 func (*ImportImageRequest_Header) ProtoMessage() {}
 
 func (x *ImportImageRequest_Header) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[232]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[233]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17211,7 +17362,7 @@ type ImportImageRequest_Extent struct {
 
 func (x *ImportImageRequest_Extent) Reset() {
 	*x = ImportImageRequest_Extent{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[233]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[234]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17223,7 +17374,7 @@ func (x *ImportImageRequest_Extent) String() string {
 func (*ImportImageRequest_Extent) ProtoMessage() {}
 
 func (x *ImportImageRequest_Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[233]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[234]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17272,7 +17423,7 @@ type Readiness_Trip struct {
 
 func (x *Readiness_Trip) Reset() {
 	*x = Readiness_Trip{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[236]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[237]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17284,7 +17435,7 @@ func (x *Readiness_Trip) String() string {
 func (*Readiness_Trip) ProtoMessage() {}
 
 func (x *Readiness_Trip) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[236]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[237]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17368,7 +17519,7 @@ type Readiness_Site struct {
 
 func (x *Readiness_Site) Reset() {
 	*x = Readiness_Site{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[237]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[238]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17380,7 +17531,7 @@ func (x *Readiness_Site) String() string {
 func (*Readiness_Site) ProtoMessage() {}
 
 func (x *Readiness_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[237]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[238]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17455,7 +17606,7 @@ type Readiness_Reason struct {
 
 func (x *Readiness_Reason) Reset() {
 	*x = Readiness_Reason{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[238]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[239]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17467,7 +17618,7 @@ func (x *Readiness_Reason) String() string {
 func (*Readiness_Reason) ProtoMessage() {}
 
 func (x *Readiness_Reason) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[238]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[239]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17510,7 +17661,7 @@ type Recoveries_Recovery struct {
 
 func (x *Recoveries_Recovery) Reset() {
 	*x = Recoveries_Recovery{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[241]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[242]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17522,7 +17673,7 @@ func (x *Recoveries_Recovery) String() string {
 func (*Recoveries_Recovery) ProtoMessage() {}
 
 func (x *Recoveries_Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[241]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[242]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17535,7 +17686,7 @@ func (x *Recoveries_Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recoveries_Recovery.ProtoReflect.Descriptor instead.
 func (*Recoveries_Recovery) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{218, 0}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{219, 0}
 }
 
 func (x *Recoveries_Recovery) GetLost() *LostDesktop {
@@ -18551,7 +18702,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\brecovery\x18\x06 \x01(\bH\x00R\brecoveryB\t\n" +
 	"\asubject\"1\n" +
 	"\x13GetRevisionResponse\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\tR\brevision\"\xfe\x01\n" +
+	"\brevision\x18\x01 \x01(\tR\brevision\"\xb3\x02\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -18564,7 +18715,10 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x05sites\x18\b \x03(\tR\x05sites\x12\x14\n" +
 	"\x05nodes\x18\t \x03(\tR\x05nodes\x12\x14\n" +
 	"\x05stray\x18\n" +
-	" \x01(\bR\x05stray\"*\n" +
+	" \x01(\bR\x05stray\x12\x13\n" +
+	"\x04user\x18\x9a\x03 \x01(\tR\x04user\x12\x1e\n" +
+	"\n" +
+	"other_user\x18\x9b\x03 \x01(\bR\totherUser\"*\n" +
 	"\x14ListSnapshotsRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\xf0\x01\n" +
 	"\x15ListSnapshotsResponse\x124\n" +
@@ -18588,25 +18742,29 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"E\n" +
 	"\x16DeleteSnapshotResponse\x12+\n" +
-	"\x11unreachable_sites\x18\x01 \x03(\tR\x10unreachableSites\"\\\n" +
+	"\x11unreachable_sites\x18\x01 \x03(\tR\x10unreachableSites\"|\n" +
 	"\x16RollBackDesktopRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
-	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x12\n" +
+	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x1e\n" +
+	"\n" +
+	"other_user\x18\x9a\x03 \x01(\bR\totherUser\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"\x9e\x01\n" +
 	"\x17RollBackDesktopResponse\x12/\n" +
 	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\x12&\n" +
 	"\x02to\x18\x02 \x01(\v2\x16.driftdesk.v1.SnapshotR\x02to\x12*\n" +
-	"\x04undo\x18\x03 \x01(\v2\x16.driftdesk.v1.SnapshotR\x04undo\"\xa5\x01\n" +
+	"\x04undo\x18\x03 \x01(\v2\x16.driftdesk.v1.SnapshotR\x04undo\"\xc3\x01\n" +
 	"\x14CloneSnapshotRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04user\x18\x03 \x01(\tR\x04user\x12\x16\n" +
 	"\x06source\x18\x04 \x01(\tR\x06source\x12\x1a\n" +
-	"\bsnapshot\x18\x05 \x01(\tR\bsnapshot\x12\x12\n" +
-	"\x04seen\x18\x0f \x01(\tR\x04seen\"H\n" +
+	"\bsnapshot\x18\x05 \x01(\tR\bsnapshot\x12\x1c\n" +
+	"\tsame_user\x18\x9a\x03 \x01(\bR\bsameUser\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"a\n" +
 	"\x15CloneSnapshotResponse\x12/\n" +
-	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"=\n" +
+	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\x12\x17\n" +
+	"\x06notice\x18\x9a\x03 \x01(\tR\x06notice\"=\n" +
 	"\x11ExportDiskRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\tR\x05since\"\x9e\x01\n" +
@@ -18859,7 +19017,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x125\n" +
 	"\bdesktops\x18\x03 \x03(\v2\x19.driftdesk.v1.LostDesktopR\bdesktops\x12\x14\n" +
 	"\x05risks\x18\x04 \x03(\tR\x05risks\x12\x13\n" +
-	"\x04plan\x18\xd4\x02 \x01(\tR\x04plan\"\xc8\x02\n" +
+	"\x04plan\x18\xd4\x02 \x01(\tR\x04plan\"\xfd\x02\n" +
 	"\vLostDesktop\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
@@ -18872,7 +19030,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\vaside_nodes\x18\t \x03(\tR\n" +
 	"asideNodes\x12!\n" +
 	"\fabsent_nodes\x18\n" +
-	" \x03(\tR\vabsentNodes\"\x97\x02\n" +
+	" \x03(\tR\vabsentNodes\x123\n" +
+	"\bsnapshot\x18\x9a\x03 \x01(\v2\x16.driftdesk.v1.SnapshotR\bsnapshot\"\xc1\x02\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\adesktop\x18\x01 \x01(\tR\adesktop\x12\x12\n" +
@@ -18884,11 +19043,20 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x06layers\x18\f \x03(\tR\x06layers\x12\x16\n" +
 	"\x06keeper\x18\a \x01(\bR\x06keeper\x12\x18\n" +
 	"\adeleted\x18\r \x01(\bR\adeleted\x12\"\n" +
-	"\fearlier_user\x18\x90\x03 \x01(\tR\vearlierUser\".\n" +
+	"\fearlier_user\x18\x90\x03 \x01(\tR\vearlierUser\x12(\n" +
+	"\x0fbehind_snapshot\x18\x9a\x03 \x01(\bR\x0ebehindSnapshot\".\n" +
 	"\x16ListCheckpointsRequest\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"U\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\x92\x01\n" +
 	"\x17ListCheckpointsResponse\x12:\n" +
-	"\vcheckpoints\x18\x01 \x03(\v2\x18.driftdesk.v1.CheckpointR\vcheckpoints\"-\n" +
+	"\vcheckpoints\x18\x01 \x03(\v2\x18.driftdesk.v1.CheckpointR\vcheckpoints\x12;\n" +
+	"\tsnapshots\x18\x9a\x03 \x03(\v2\x1c.driftdesk.v1.LatestSnapshotR\tsnapshots\"\xa5\x01\n" +
+	"\x0eLatestSnapshot\x12\x1d\n" +
+	"\n" +
+	"desktop_id\x18\x01 \x01(\tR\tdesktopId\x122\n" +
+	"\bsnapshot\x18\x02 \x01(\v2\x16.driftdesk.v1.SnapshotR\bsnapshot\x12\x16\n" +
+	"\x06serial\x18\x03 \x01(\x03R\x06serial\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04root\x18\x05 \x01(\tR\x04root\"-\n" +
 	"\x17ListLostDesktopsRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\"\xb8\x01\n" +
 	"\x18ListLostDesktopsResponse\x125\n" +
@@ -19130,7 +19298,7 @@ func file_driftdesk_v1_driftdesk_proto_rawDescGZIP() []byte {
 }
 
 var file_driftdesk_v1_driftdesk_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_driftdesk_v1_driftdesk_proto_msgTypes = make([]protoimpl.MessageInfo, 242)
+var file_driftdesk_v1_driftdesk_proto_msgTypes = make([]protoimpl.MessageInfo, 243)
 var file_driftdesk_v1_driftdesk_proto_goTypes = []any{
 	(MemberState)(0),                   // 0: driftdesk.v1.MemberState
 	(DesktopState)(0),                  // 1: driftdesk.v1.DesktopState
@@ -19350,40 +19518,41 @@ var file_driftdesk_v1_driftdesk_proto_goTypes = []any{
 	(*Checkpoint)(nil),                 // 215: driftdesk.v1.Checkpoint
 	(*ListCheckpointsRequest)(nil),     // 216: driftdesk.v1.ListCheckpointsRequest
 	(*ListCheckpointsResponse)(nil),    // 217: driftdesk.v1.ListCheckpointsResponse
-	(*ListLostDesktopsRequest)(nil),    // 218: driftdesk.v1.ListLostDesktopsRequest
-	(*ListLostDesktopsResponse)(nil),   // 219: driftdesk.v1.ListLostDesktopsResponse
-	(*RecoverDesktopRequest)(nil),      // 220: driftdesk.v1.RecoverDesktopRequest
-	(*RecoverDesktopResponse)(nil),     // 221: driftdesk.v1.RecoverDesktopResponse
-	(*PlanCopyRequest)(nil),            // 222: driftdesk.v1.PlanCopyRequest
-	(*PlanCopyResponse)(nil),           // 223: driftdesk.v1.PlanCopyResponse
-	(*CopyCheckpointRequest)(nil),      // 224: driftdesk.v1.CopyCheckpointRequest
-	(*CopyCheckpointResponse)(nil),     // 225: driftdesk.v1.CopyCheckpointResponse
-	(*Recoveries)(nil),                 // 226: driftdesk.v1.Recoveries
-	(*RecordSightingsRequest)(nil),     // 227: driftdesk.v1.RecordSightingsRequest
-	(*RecordSightingsResponse)(nil),    // 228: driftdesk.v1.RecordSightingsResponse
-	(*Sighting)(nil),                   // 229: driftdesk.v1.Sighting
-	(*ListSightingsRequest)(nil),       // 230: driftdesk.v1.ListSightingsRequest
-	(*ListSightingsResponse)(nil),      // 231: driftdesk.v1.ListSightingsResponse
-	(*RecoverSiteRequest)(nil),         // 232: driftdesk.v1.RecoverSiteRequest
-	(*RecoverSiteResponse)(nil),        // 233: driftdesk.v1.RecoverSiteResponse
-	(*OffsiteReport_Entry)(nil),        // 234: driftdesk.v1.OffsiteReport.Entry
-	nil,                                // 235: driftdesk.v1.LinkLoad.FromSitesEntry
-	nil,                                // 236: driftdesk.v1.DesktopMeasures.LackingBytesEntry
-	nil,                                // 237: driftdesk.v1.ForecastRushRequest.LinkMbitEntry
-	(*ListLayersResponse_Holding)(nil), // 238: driftdesk.v1.ListLayersResponse.Holding
-	(*ListLayersResponse_Use)(nil),     // 239: driftdesk.v1.ListLayersResponse.Use
-	(*ImportImageRequest_Header)(nil),  // 240: driftdesk.v1.ImportImageRequest.Header
-	(*ImportImageRequest_Extent)(nil),  // 241: driftdesk.v1.ImportImageRequest.Extent
-	nil,                                // 242: driftdesk.v1.ListDesktopsResponse.UserSitesEntry
-	nil,                                // 243: driftdesk.v1.ListDesktopsResponse.UserSequelsEntry
-	(*Readiness_Trip)(nil),             // 244: driftdesk.v1.Readiness.Trip
-	(*Readiness_Site)(nil),             // 245: driftdesk.v1.Readiness.Site
-	(*Readiness_Reason)(nil),           // 246: driftdesk.v1.Readiness.Reason
-	nil,                                // 247: driftdesk.v1.IssueTokenResponse.RevisionsEntry
-	nil,                                // 248: driftdesk.v1.RecordRevocationRequest.EndorsementsEntry
-	(*Recoveries_Recovery)(nil),        // 249: driftdesk.v1.Recoveries.Recovery
-	(*durationpb.Duration)(nil),        // 250: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),      // 251: google.protobuf.Timestamp
+	(*LatestSnapshot)(nil),             // 218: driftdesk.v1.LatestSnapshot
+	(*ListLostDesktopsRequest)(nil),    // 219: driftdesk.v1.ListLostDesktopsRequest
+	(*ListLostDesktopsResponse)(nil),   // 220: driftdesk.v1.ListLostDesktopsResponse
+	(*RecoverDesktopRequest)(nil),      // 221: driftdesk.v1.RecoverDesktopRequest
+	(*RecoverDesktopResponse)(nil),     // 222: driftdesk.v1.RecoverDesktopResponse
+	(*PlanCopyRequest)(nil),            // 223: driftdesk.v1.PlanCopyRequest
+	(*PlanCopyResponse)(nil),           // 224: driftdesk.v1.PlanCopyResponse
+	(*CopyCheckpointRequest)(nil),      // 225: driftdesk.v1.CopyCheckpointRequest
+	(*CopyCheckpointResponse)(nil),     // 226: driftdesk.v1.CopyCheckpointResponse
+	(*Recoveries)(nil),                 // 227: driftdesk.v1.Recoveries
+	(*RecordSightingsRequest)(nil),     // 228: driftdesk.v1.RecordSightingsRequest
+	(*RecordSightingsResponse)(nil),    // 229: driftdesk.v1.RecordSightingsResponse
+	(*Sighting)(nil),                   // 230: driftdesk.v1.Sighting
+	(*ListSightingsRequest)(nil),       // 231: driftdesk.v1.ListSightingsRequest
+	(*ListSightingsResponse)(nil),      // 232: driftdesk.v1.ListSightingsResponse
+	(*RecoverSiteRequest)(nil),         // 233: driftdesk.v1.RecoverSiteRequest
+	(*RecoverSiteResponse)(nil),        // 234: driftdesk.v1.RecoverSiteResponse
+	(*OffsiteReport_Entry)(nil),        // 235: driftdesk.v1.OffsiteReport.Entry
+	nil,                                // 236: driftdesk.v1.LinkLoad.FromSitesEntry
+	nil,                                // 237: driftdesk.v1.DesktopMeasures.LackingBytesEntry
+	nil,                                // 238: driftdesk.v1.ForecastRushRequest.LinkMbitEntry
+	(*ListLayersResponse_Holding)(nil), // 239: driftdesk.v1.ListLayersResponse.Holding
+	(*ListLayersResponse_Use)(nil),     // 240: driftdesk.v1.ListLayersResponse.Use
+	(*ImportImageRequest_Header)(nil),  // 241: driftdesk.v1.ImportImageRequest.Header
+	(*ImportImageRequest_Extent)(nil),  // 242: driftdesk.v1.ImportImageRequest.Extent
+	nil,                                // 243: driftdesk.v1.ListDesktopsResponse.UserSitesEntry
+	nil,                                // 244: driftdesk.v1.ListDesktopsResponse.UserSequelsEntry
+	(*Readiness_Trip)(nil),             // 245: driftdesk.v1.Readiness.Trip
+	(*Readiness_Site)(nil),             // 246: driftdesk.v1.Readiness.Site
+	(*Readiness_Reason)(nil),           // 247: driftdesk.v1.Readiness.Reason
+	nil,                                // 248: driftdesk.v1.IssueTokenResponse.RevisionsEntry
+	nil,                                // 249: driftdesk.v1.RecordRevocationRequest.EndorsementsEntry
+	(*Recoveries_Recovery)(nil),        // 250: driftdesk.v1.Recoveries.Recovery
+	(*durationpb.Duration)(nil),        // 251: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),      // 252: google.protobuf.Timestamp
 }
 var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	13,  // 0: driftdesk.v1.Site.nodes:type_name -> driftdesk.v1.Node
@@ -19391,20 +19560,20 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	45,  // 2: driftdesk.v1.Site.out:type_name -> driftdesk.v1.LinkLoad
 	45,  // 3: driftdesk.v1.Site.in:type_name -> driftdesk.v1.LinkLoad
 	10,  // 4: driftdesk.v1.Site.offsite:type_name -> driftdesk.v1.OffsiteCopies
-	250, // 5: driftdesk.v1.OffsiteCopies.goal:type_name -> google.protobuf.Duration
-	250, // 6: driftdesk.v1.OffsiteCopies.oldest:type_name -> google.protobuf.Duration
-	251, // 7: driftdesk.v1.OffsiteCopy.as_of:type_name -> google.protobuf.Timestamp
-	251, // 8: driftdesk.v1.OffsiteCopy.none_since:type_name -> google.protobuf.Timestamp
-	234, // 9: driftdesk.v1.OffsiteReport.desktops:type_name -> driftdesk.v1.OffsiteReport.Entry
+	251, // 5: driftdesk.v1.OffsiteCopies.goal:type_name -> google.protobuf.Duration
+	251, // 6: driftdesk.v1.OffsiteCopies.oldest:type_name -> google.protobuf.Duration
+	252, // 7: driftdesk.v1.OffsiteCopy.as_of:type_name -> google.protobuf.Timestamp
+	252, // 8: driftdesk.v1.OffsiteCopy.none_since:type_name -> google.protobuf.Timestamp
+	235, // 9: driftdesk.v1.OffsiteReport.desktops:type_name -> driftdesk.v1.OffsiteReport.Entry
 	0,   // 10: driftdesk.v1.Member.state:type_name -> driftdesk.v1.MemberState
-	251, // 11: driftdesk.v1.Member.joined:type_name -> google.protobuf.Timestamp
+	252, // 11: driftdesk.v1.Member.joined:type_name -> google.protobuf.Timestamp
 	14,  // 12: driftdesk.v1.ListMembersResponse.members:type_name -> driftdesk.v1.Member
-	250, // 13: driftdesk.v1.InviteNodeRequest.life:type_name -> google.protobuf.Duration
-	251, // 14: driftdesk.v1.InviteNodeResponse.expires:type_name -> google.protobuf.Timestamp
+	251, // 13: driftdesk.v1.InviteNodeRequest.life:type_name -> google.protobuf.Duration
+	252, // 14: driftdesk.v1.InviteNodeResponse.expires:type_name -> google.protobuf.Timestamp
 	2,   // 15: driftdesk.v1.Credential.state:type_name -> driftdesk.v1.TokenState
-	251, // 16: driftdesk.v1.Credential.issued:type_name -> google.protobuf.Timestamp
-	251, // 17: driftdesk.v1.Credential.expires:type_name -> google.protobuf.Timestamp
-	251, // 18: driftdesk.v1.IssueCredentialRequest.expires:type_name -> google.protobuf.Timestamp
+	252, // 16: driftdesk.v1.Credential.issued:type_name -> google.protobuf.Timestamp
+	252, // 17: driftdesk.v1.Credential.expires:type_name -> google.protobuf.Timestamp
+	252, // 18: driftdesk.v1.IssueCredentialRequest.expires:type_name -> google.protobuf.Timestamp
 	25,  // 19: driftdesk.v1.IssueCredentialResponse.credential:type_name -> driftdesk.v1.Credential
 	25,  // 20: driftdesk.v1.ListCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
 	25,  // 21: driftdesk.v1.RevokeCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
@@ -19413,50 +19582,50 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	39,  // 24: driftdesk.v1.Desktop.stalls:type_name -> driftdesk.v1.Stall
 	38,  // 25: driftdesk.v1.Desktop.tokens:type_name -> driftdesk.v1.Token
 	37,  // 26: driftdesk.v1.Desktop.pin:type_name -> driftdesk.v1.Pin
-	250, // 27: driftdesk.v1.Desktop.leaves_home:type_name -> google.protobuf.Duration
-	250, // 28: driftdesk.v1.Desktop.leaves_work:type_name -> google.protobuf.Duration
+	251, // 27: driftdesk.v1.Desktop.leaves_home:type_name -> google.protobuf.Duration
+	251, // 28: driftdesk.v1.Desktop.leaves_work:type_name -> google.protobuf.Duration
 	138, // 29: driftdesk.v1.Desktop.usual_days:type_name -> driftdesk.v1.Weekdays
 	141, // 30: driftdesk.v1.Desktop.bookings:type_name -> driftdesk.v1.Booking
 	144, // 31: driftdesk.v1.Desktop.expected_reboot:type_name -> driftdesk.v1.Span
-	251, // 32: driftdesk.v1.Desktop.came_ahead:type_name -> google.protobuf.Timestamp
+	252, // 32: driftdesk.v1.Desktop.came_ahead:type_name -> google.protobuf.Timestamp
 	139, // 33: driftdesk.v1.Desktop.outlook:type_name -> driftdesk.v1.Outlook
 	35,  // 34: driftdesk.v1.Desktop.deletion:type_name -> driftdesk.v1.Deletion
-	251, // 35: driftdesk.v1.Desktop.fails_over:type_name -> google.protobuf.Timestamp
+	252, // 35: driftdesk.v1.Desktop.fails_over:type_name -> google.protobuf.Timestamp
 	34,  // 36: driftdesk.v1.Desktop.held_flows:type_name -> driftdesk.v1.HeldFlow
 	11,  // 37: driftdesk.v1.Desktop.offsite:type_name -> driftdesk.v1.OffsiteCopy
-	251, // 38: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
-	251, // 39: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
-	251, // 40: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
-	251, // 41: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
+	252, // 38: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
+	252, // 39: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
+	252, // 40: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
+	252, // 41: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
 	2,   // 42: driftdesk.v1.Token.state:type_name -> driftdesk.v1.TokenState
-	251, // 43: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
-	251, // 44: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
-	251, // 45: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
-	250, // 46: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
-	250, // 47: driftdesk.v1.Stall.length_at_most:type_name -> google.protobuf.Duration
+	252, // 43: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
+	252, // 44: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
+	252, // 45: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
+	251, // 46: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
+	251, // 47: driftdesk.v1.Stall.length_at_most:type_name -> google.protobuf.Duration
 	3,   // 48: driftdesk.v1.Move.state:type_name -> driftdesk.v1.MoveState
-	251, // 49: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
-	251, // 50: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
-	250, // 51: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
-	250, // 52: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
+	252, // 49: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
+	252, // 50: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
+	251, // 51: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
+	251, // 52: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
 	81,  // 53: driftdesk.v1.Move.source:type_name -> driftdesk.v1.Checksums
 	81,  // 54: driftdesk.v1.Move.destination:type_name -> driftdesk.v1.Checksums
-	250, // 55: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
+	251, // 55: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
 	42,  // 56: driftdesk.v1.Move.rounds:type_name -> driftdesk.v1.Round
 	39,  // 57: driftdesk.v1.Move.reboot:type_name -> driftdesk.v1.Stall
-	250, // 58: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
+	251, // 58: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
 	41,  // 59: driftdesk.v1.Move.time_spent:type_name -> driftdesk.v1.TimeSpent
 	4,   // 60: driftdesk.v1.Move.punctuality:type_name -> driftdesk.v1.Punctuality
 	7,   // 61: driftdesk.v1.Move.kind:type_name -> driftdesk.v1.MoveKind
-	250, // 62: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
-	250, // 63: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
-	250, // 64: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
-	250, // 65: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
+	251, // 62: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
+	251, // 63: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
+	251, // 64: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
+	251, // 65: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
 	8,   // 66: driftdesk.v1.ObserveSiteResponse.site:type_name -> driftdesk.v1.Site
 	45,  // 67: driftdesk.v1.ObserveSiteResponse.out:type_name -> driftdesk.v1.LinkLoad
 	45,  // 68: driftdesk.v1.ObserveSiteResponse.in:type_name -> driftdesk.v1.LinkLoad
 	40,  // 69: driftdesk.v1.ObserveSiteResponse.moves:type_name -> driftdesk.v1.Move
-	235, // 70: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
+	236, // 70: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
 	44,  // 71: driftdesk.v1.WatchSitesResponse.observations:type_name -> driftdesk.v1.ObserveSiteResponse
 	5,   // 72: driftdesk.v1.SearchDesktopsRequest.filter:type_name -> driftdesk.v1.DesktopFilter
 	50,  // 73: driftdesk.v1.SearchDesktopsResponse.desktops:type_name -> driftdesk.v1.DesktopSummary
@@ -19464,70 +19633,70 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	40,  // 75: driftdesk.v1.DesktopSummary.move:type_name -> driftdesk.v1.Move
 	35,  // 76: driftdesk.v1.DesktopSummary.deletion:type_name -> driftdesk.v1.Deletion
 	11,  // 77: driftdesk.v1.DesktopSummary.offsite:type_name -> driftdesk.v1.OffsiteCopy
-	251, // 78: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
-	251, // 79: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
+	252, // 78: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
+	252, // 79: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
 	40,  // 80: driftdesk.v1.ListMovesResponse.moves:type_name -> driftdesk.v1.Move
 	53,  // 81: driftdesk.v1.ListMovesResponse.traffic:type_name -> driftdesk.v1.Traffic
-	251, // 82: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
-	250, // 83: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
+	252, // 82: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
+	251, // 83: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
 	54,  // 84: driftdesk.v1.Traffic.in:type_name -> driftdesk.v1.LinkUse
 	54,  // 85: driftdesk.v1.Traffic.out:type_name -> driftdesk.v1.LinkUse
-	250, // 86: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
-	251, // 87: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
-	251, // 88: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
-	251, // 89: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
-	251, // 90: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
-	250, // 91: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
+	251, // 86: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
+	252, // 87: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
+	252, // 88: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
+	252, // 89: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
+	252, // 90: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
+	251, // 91: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
 	57,  // 92: driftdesk.v1.ReportRushResponse.total:type_name -> driftdesk.v1.MoveFigures
 	59,  // 93: driftdesk.v1.ReportRushResponse.links:type_name -> driftdesk.v1.LinkReport
 	40,  // 94: driftdesk.v1.ReportRushResponse.slowest:type_name -> driftdesk.v1.Move
-	251, // 95: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
-	250, // 96: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
+	252, // 95: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
+	251, // 96: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
 	58,  // 97: driftdesk.v1.MoveFigures.wait:type_name -> driftdesk.v1.Spread
 	58,  // 98: driftdesk.v1.MoveFigures.freeze:type_name -> driftdesk.v1.Spread
 	41,  // 99: driftdesk.v1.MoveFigures.time_spent:type_name -> driftdesk.v1.TimeSpent
-	250, // 100: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
-	250, // 101: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
-	250, // 102: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
+	251, // 100: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
+	251, // 101: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
+	251, // 102: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
 	57,  // 103: driftdesk.v1.LinkReport.moves:type_name -> driftdesk.v1.MoveFigures
 	54,  // 104: driftdesk.v1.LinkReport.use:type_name -> driftdesk.v1.LinkUse
-	251, // 105: driftdesk.v1.MeasureRushResponse.time:type_name -> google.protobuf.Timestamp
-	250, // 106: driftdesk.v1.MeasureRushResponse.due_within:type_name -> google.protobuf.Duration
+	252, // 105: driftdesk.v1.MeasureRushResponse.time:type_name -> google.protobuf.Timestamp
+	251, // 106: driftdesk.v1.MeasureRushResponse.due_within:type_name -> google.protobuf.Duration
 	63,  // 107: driftdesk.v1.MeasureRushResponse.sites:type_name -> driftdesk.v1.SiteMeasures
 	65,  // 108: driftdesk.v1.MeasureRushResponse.desktops:type_name -> driftdesk.v1.DesktopMeasures
 	62,  // 109: driftdesk.v1.MeasureRushResponse.slow_routes:type_name -> driftdesk.v1.SlowRoute
-	250, // 110: driftdesk.v1.SlowRoute.wait:type_name -> google.protobuf.Duration
+	251, // 110: driftdesk.v1.SlowRoute.wait:type_name -> google.protobuf.Duration
 	64,  // 111: driftdesk.v1.SiteMeasures.core_use:type_name -> driftdesk.v1.CoreUse
-	250, // 112: driftdesk.v1.SiteMeasures.move_cost:type_name -> google.protobuf.Duration
-	251, // 113: driftdesk.v1.CoreUse.start:type_name -> google.protobuf.Timestamp
-	250, // 114: driftdesk.v1.CoreUse.length:type_name -> google.protobuf.Duration
-	236, // 115: driftdesk.v1.DesktopMeasures.lacking_bytes:type_name -> driftdesk.v1.DesktopMeasures.LackingBytesEntry
-	250, // 116: driftdesk.v1.ForecastRushRequest.ahead:type_name -> google.protobuf.Duration
-	237, // 117: driftdesk.v1.ForecastRushRequest.link_mbit:type_name -> driftdesk.v1.ForecastRushRequest.LinkMbitEntry
+	251, // 112: driftdesk.v1.SiteMeasures.move_cost:type_name -> google.protobuf.Duration
+	252, // 113: driftdesk.v1.CoreUse.start:type_name -> google.protobuf.Timestamp
+	251, // 114: driftdesk.v1.CoreUse.length:type_name -> google.protobuf.Duration
+	237, // 115: driftdesk.v1.DesktopMeasures.lacking_bytes:type_name -> driftdesk.v1.DesktopMeasures.LackingBytesEntry
+	251, // 116: driftdesk.v1.ForecastRushRequest.ahead:type_name -> google.protobuf.Duration
+	238, // 117: driftdesk.v1.ForecastRushRequest.link_mbit:type_name -> driftdesk.v1.ForecastRushRequest.LinkMbitEntry
 	56,  // 118: driftdesk.v1.ForecastRushResponse.expected:type_name -> driftdesk.v1.ReportRushResponse
 	68,  // 119: driftdesk.v1.ForecastRushResponse.sites:type_name -> driftdesk.v1.SiteForecast
 	40,  // 120: driftdesk.v1.ForecastRushResponse.late:type_name -> driftdesk.v1.Move
 	69,  // 121: driftdesk.v1.SiteForecast.in:type_name -> driftdesk.v1.LinkDemand
 	69,  // 122: driftdesk.v1.SiteForecast.out:type_name -> driftdesk.v1.LinkDemand
-	251, // 123: driftdesk.v1.LinkDemand.by:type_name -> google.protobuf.Timestamp
+	252, // 123: driftdesk.v1.LinkDemand.by:type_name -> google.protobuf.Timestamp
 	73,  // 124: driftdesk.v1.ListStandbysResponse.standbys:type_name -> driftdesk.v1.Standby
 	72,  // 125: driftdesk.v1.ListStandbysResponse.content:type_name -> driftdesk.v1.StandbyContent
-	251, // 126: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
-	251, // 127: driftdesk.v1.Standby.disk_as_of:type_name -> google.protobuf.Timestamp
+	252, // 126: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
+	252, // 127: driftdesk.v1.Standby.disk_as_of:type_name -> google.protobuf.Timestamp
 	76,  // 128: driftdesk.v1.GetImageSkewResponse.images:type_name -> driftdesk.v1.ImageSkew
 	77,  // 129: driftdesk.v1.ImageSkew.sites:type_name -> driftdesk.v1.SiteSkew
 	78,  // 130: driftdesk.v1.SiteSkew.lacks:type_name -> driftdesk.v1.Lack
-	238, // 131: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
-	239, // 132: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
-	251, // 133: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
-	250, // 134: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
-	250, // 135: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
-	251, // 136: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
-	251, // 137: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
+	239, // 131: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
+	240, // 132: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
+	252, // 133: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
+	251, // 134: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
+	251, // 135: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
+	252, // 136: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
+	252, // 137: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
 	82,  // 138: driftdesk.v1.ListEventsResponse.events:type_name -> driftdesk.v1.Event
 	8,   // 139: driftdesk.v1.StatusResponse.sites:type_name -> driftdesk.v1.Site
-	240, // 140: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
-	241, // 141: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
+	241, // 140: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
+	242, // 141: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
 	32,  // 142: driftdesk.v1.ImportImageResponse.image:type_name -> driftdesk.v1.Image
 	32,  // 143: driftdesk.v1.StackImageResponse.image:type_name -> driftdesk.v1.Image
 	32,  // 144: driftdesk.v1.PushImageResponse.images:type_name -> driftdesk.v1.Image
@@ -19543,16 +19712,16 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	33,  // 154: driftdesk.v1.CreateDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	33,  // 155: driftdesk.v1.ListDesktopsResponse.desktops:type_name -> driftdesk.v1.Desktop
 	38,  // 156: driftdesk.v1.ListDesktopsResponse.tokens:type_name -> driftdesk.v1.Token
-	242, // 157: driftdesk.v1.ListDesktopsResponse.user_sites:type_name -> driftdesk.v1.ListDesktopsResponse.UserSitesEntry
+	243, // 157: driftdesk.v1.ListDesktopsResponse.user_sites:type_name -> driftdesk.v1.ListDesktopsResponse.UserSitesEntry
 	33,  // 158: driftdesk.v1.ListDesktopsResponse.departed:type_name -> driftdesk.v1.Desktop
-	243, // 159: driftdesk.v1.ListDesktopsResponse.user_sequels:type_name -> driftdesk.v1.ListDesktopsResponse.UserSequelsEntry
+	244, // 159: driftdesk.v1.ListDesktopsResponse.user_sequels:type_name -> driftdesk.v1.ListDesktopsResponse.UserSequelsEntry
 	33,  // 160: driftdesk.v1.GetDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	33,  // 161: driftdesk.v1.StartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	33,  // 162: driftdesk.v1.RestartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	250, // 163: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
+	251, // 163: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
 	33,  // 164: driftdesk.v1.StopDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	33,  // 165: driftdesk.v1.SetHardwareResponse.desktop:type_name -> driftdesk.v1.Desktop
-	250, // 166: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
+	251, // 166: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
 	35,  // 167: driftdesk.v1.DeleteDesktopResponse.deletion:type_name -> driftdesk.v1.Deletion
 	36,  // 168: driftdesk.v1.DeleteDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
 	33,  // 169: driftdesk.v1.RestoreDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
@@ -19560,249 +19729,252 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	33,  // 171: driftdesk.v1.ListDeletedResponse.desktops:type_name -> driftdesk.v1.Desktop
 	36,  // 172: driftdesk.v1.ListDeletedResponse.waiting:type_name -> driftdesk.v1.Erasure
 	136, // 173: driftdesk.v1.ListDeletedResponse.set_aside:type_name -> driftdesk.v1.AsideCopy
-	250, // 174: driftdesk.v1.SetCommuteRequest.leaves_home:type_name -> google.protobuf.Duration
-	250, // 175: driftdesk.v1.SetCommuteRequest.leaves_work:type_name -> google.protobuf.Duration
+	251, // 174: driftdesk.v1.SetCommuteRequest.leaves_home:type_name -> google.protobuf.Duration
+	251, // 175: driftdesk.v1.SetCommuteRequest.leaves_work:type_name -> google.protobuf.Duration
 	138, // 176: driftdesk.v1.SetCommuteRequest.usual_days:type_name -> driftdesk.v1.Weekdays
 	140, // 177: driftdesk.v1.Outlook.trips:type_name -> driftdesk.v1.ExpectedTrip
-	251, // 178: driftdesk.v1.Outlook.goes_ahead:type_name -> google.protobuf.Timestamp
-	251, // 179: driftdesk.v1.ExpectedTrip.time:type_name -> google.protobuf.Timestamp
-	251, // 180: driftdesk.v1.Booking.begins:type_name -> google.protobuf.Timestamp
-	251, // 181: driftdesk.v1.Booking.ends:type_name -> google.protobuf.Timestamp
+	252, // 178: driftdesk.v1.Outlook.goes_ahead:type_name -> google.protobuf.Timestamp
+	252, // 179: driftdesk.v1.ExpectedTrip.time:type_name -> google.protobuf.Timestamp
+	252, // 180: driftdesk.v1.Booking.begins:type_name -> google.protobuf.Timestamp
+	252, // 181: driftdesk.v1.Booking.ends:type_name -> google.protobuf.Timestamp
 	141, // 182: driftdesk.v1.BookRequest.bookings:type_name -> driftdesk.v1.Booking
 	141, // 183: driftdesk.v1.BookResponse.bookings:type_name -> driftdesk.v1.Booking
-	251, // 184: driftdesk.v1.Span.from:type_name -> google.protobuf.Timestamp
-	251, // 185: driftdesk.v1.Span.until:type_name -> google.protobuf.Timestamp
+	252, // 184: driftdesk.v1.Span.from:type_name -> google.protobuf.Timestamp
+	252, // 185: driftdesk.v1.Span.until:type_name -> google.protobuf.Timestamp
 	144, // 186: driftdesk.v1.ExpectRebootRequest.reboot:type_name -> driftdesk.v1.Span
 	138, // 187: driftdesk.v1.SetCommuteResponse.usual_days:type_name -> driftdesk.v1.Weekdays
-	244, // 188: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
-	245, // 189: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
-	251, // 190: driftdesk.v1.Snapshot.taken:type_name -> google.protobuf.Timestamp
+	245, // 188: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
+	246, // 189: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
+	252, // 190: driftdesk.v1.Snapshot.taken:type_name -> google.protobuf.Timestamp
 	155, // 191: driftdesk.v1.ListSnapshotsResponse.snapshots:type_name -> driftdesk.v1.Snapshot
 	155, // 192: driftdesk.v1.TakeSnapshotResponse.snapshot:type_name -> driftdesk.v1.Snapshot
 	33,  // 193: driftdesk.v1.RollBackDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	155, // 194: driftdesk.v1.RollBackDesktopResponse.to:type_name -> driftdesk.v1.Snapshot
 	155, // 195: driftdesk.v1.RollBackDesktopResponse.undo:type_name -> driftdesk.v1.Snapshot
 	33,  // 196: driftdesk.v1.CloneSnapshotResponse.desktop:type_name -> driftdesk.v1.Desktop
-	250, // 197: driftdesk.v1.RequestMoveRequest.waited:type_name -> google.protobuf.Duration
+	251, // 197: driftdesk.v1.RequestMoveRequest.waited:type_name -> google.protobuf.Duration
 	40,  // 198: driftdesk.v1.RequestMoveResponse.move:type_name -> driftdesk.v1.Move
 	40,  // 199: driftdesk.v1.WatchMoveResponse.move:type_name -> driftdesk.v1.Move
 	40,  // 200: driftdesk.v1.CancelMoveResponse.move:type_name -> driftdesk.v1.Move
-	250, // 201: driftdesk.v1.SetUplinkRequest.offsite_goal:type_name -> google.protobuf.Duration
-	250, // 202: driftdesk.v1.SetUplinkResponse.offsite_goal:type_name -> google.protobuf.Duration
-	250, // 203: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
-	250, // 204: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
-	250, // 205: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
-	251, // 206: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
+	251, // 201: driftdesk.v1.SetUplinkRequest.offsite_goal:type_name -> google.protobuf.Duration
+	251, // 202: driftdesk.v1.SetUplinkResponse.offsite_goal:type_name -> google.protobuf.Duration
+	251, // 203: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
+	251, // 204: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
+	251, // 205: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
+	252, // 206: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
 	184, // 207: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
 	184, // 208: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
-	251, // 209: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
+	252, // 209: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
 	33,  // 210: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	33,  // 211: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	38,  // 212: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
-	247, // 213: driftdesk.v1.IssueTokenResponse.revisions:type_name -> driftdesk.v1.IssueTokenResponse.RevisionsEntry
+	248, // 213: driftdesk.v1.IssueTokenResponse.revisions:type_name -> driftdesk.v1.IssueTokenResponse.RevisionsEntry
 	38,  // 214: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
 	38,  // 215: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	251, // 216: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
-	250, // 217: driftdesk.v1.RecordRevocationRequest.sweep_age:type_name -> google.protobuf.Duration
-	248, // 218: driftdesk.v1.RecordRevocationRequest.endorsements:type_name -> driftdesk.v1.RecordRevocationRequest.EndorsementsEntry
+	252, // 216: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
+	251, // 217: driftdesk.v1.RecordRevocationRequest.sweep_age:type_name -> google.protobuf.Duration
+	249, // 218: driftdesk.v1.RecordRevocationRequest.endorsements:type_name -> driftdesk.v1.RecordRevocationRequest.EndorsementsEntry
 	33,  // 219: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
-	250, // 220: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
+	251, // 220: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
 	38,  // 221: driftdesk.v1.RecordRevocationResponse.tokens:type_name -> driftdesk.v1.Token
 	211, // 222: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
 	214, // 223: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
 	215, // 224: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	251, // 225: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
-	215, // 226: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	214, // 227: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	214, // 228: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
-	33,  // 229: driftdesk.v1.RecoverDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	214, // 230: driftdesk.v1.PlanCopyResponse.desktop:type_name -> driftdesk.v1.LostDesktop
-	215, // 231: driftdesk.v1.CopyCheckpointRequest.checkpoint:type_name -> driftdesk.v1.Checkpoint
-	108, // 232: driftdesk.v1.CopyCheckpointResponse.create:type_name -> driftdesk.v1.CreateDesktopRequest
-	249, // 233: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
-	229, // 234: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
-	214, // 235: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
-	229, // 236: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
-	11,  // 237: driftdesk.v1.OffsiteReport.Entry.offsite:type_name -> driftdesk.v1.OffsiteCopy
-	32,  // 238: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
-	73,  // 239: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
-	140, // 240: driftdesk.v1.Readiness.Trip.expected:type_name -> driftdesk.v1.ExpectedTrip
-	246, // 241: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
-	214, // 242: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
-	33,  // 243: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
-	85,  // 244: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
-	153, // 245: driftdesk.v1.DriftdeskService.GetRevision:input_type -> driftdesk.v1.GetRevisionRequest
-	83,  // 246: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
-	43,  // 247: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
-	46,  // 248: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
-	48,  // 249: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
-	51,  // 250: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
-	55,  // 251: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
-	60,  // 252: driftdesk.v1.DriftdeskService.MeasureRush:input_type -> driftdesk.v1.MeasureRushRequest
-	70,  // 253: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
-	74,  // 254: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
-	79,  // 255: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
-	87,  // 256: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
-	89,  // 257: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
-	91,  // 258: driftdesk.v1.DriftdeskService.InspectImage:input_type -> driftdesk.v1.InspectImageRequest
-	106, // 259: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
-	93,  // 260: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
-	95,  // 261: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
-	102, // 262: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
-	97,  // 263: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
-	99,  // 264: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
-	104, // 265: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
-	108, // 266: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
-	109, // 267: driftdesk.v1.DriftdeskService.HoldName:input_type -> driftdesk.v1.HoldNameRequest
-	112, // 268: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
-	114, // 269: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
-	116, // 270: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
-	120, // 271: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
-	118, // 272: driftdesk.v1.DriftdeskService.RestartDesktop:input_type -> driftdesk.v1.RestartDesktopRequest
-	122, // 273: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
-	124, // 274: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
-	126, // 275: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
-	130, // 276: driftdesk.v1.DriftdeskService.ChooseCopy:input_type -> driftdesk.v1.ChooseCopyRequest
-	132, // 277: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
-	134, // 278: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
-	137, // 279: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
-	142, // 280: driftdesk.v1.DriftdeskService.Book:input_type -> driftdesk.v1.BookRequest
-	145, // 281: driftdesk.v1.DriftdeskService.ExpectReboot:input_type -> driftdesk.v1.ExpectRebootRequest
-	166, // 282: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
-	168, // 283: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
-	156, // 284: driftdesk.v1.DriftdeskService.ListSnapshots:input_type -> driftdesk.v1.ListSnapshotsRequest
-	158, // 285: driftdesk.v1.DriftdeskService.TakeSnapshot:input_type -> driftdesk.v1.TakeSnapshotRequest
-	160, // 286: driftdesk.v1.DriftdeskService.DeleteSnapshot:input_type -> driftdesk.v1.DeleteSnapshotRequest
-	162, // 287: driftdesk.v1.DriftdeskService.RollBackDesktop:input_type -> driftdesk.v1.RollBackDesktopRequest
-	164, // 288: driftdesk.v1.DriftdeskService.CloneSnapshot:input_type -> driftdesk.v1.CloneSnapshotRequest
-	170, // 289: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
-	172, // 290: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
-	174, // 291: driftdesk.v1.DriftdeskService.GetFullHash:input_type -> driftdesk.v1.GetFullHashRequest
-	176, // 292: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
-	178, // 293: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
-	180, // 294: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
-	182, // 295: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
-	185, // 296: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
-	187, // 297: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
-	189, // 298: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
-	191, // 299: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
-	193, // 300: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
-	195, // 301: driftdesk.v1.DriftdeskService.RebalanceSite:input_type -> driftdesk.v1.RebalanceSiteRequest
-	197, // 302: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
-	199, // 303: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
-	201, // 304: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
-	203, // 305: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
-	205, // 306: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
-	207, // 307: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
-	209, // 308: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
-	15,  // 309: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
-	17,  // 310: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
-	19,  // 311: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
-	21,  // 312: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
-	23,  // 313: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
-	26,  // 314: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
-	28,  // 315: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
-	30,  // 316: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
-	212, // 317: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
-	230, // 318: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
-	216, // 319: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
-	227, // 320: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
-	218, // 321: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
-	220, // 322: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
-	222, // 323: driftdesk.v1.DriftdeskService.PlanCopy:input_type -> driftdesk.v1.PlanCopyRequest
-	224, // 324: driftdesk.v1.DriftdeskService.CopyCheckpoint:input_type -> driftdesk.v1.CopyCheckpointRequest
-	232, // 325: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
-	128, // 326: driftdesk.v1.DriftdeskService.ConfirmRestore:input_type -> driftdesk.v1.ConfirmRestoreRequest
-	66,  // 327: driftdesk.v1.ForecastService.ForecastRush:input_type -> driftdesk.v1.ForecastRushRequest
-	86,  // 328: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
-	154, // 329: driftdesk.v1.DriftdeskService.GetRevision:output_type -> driftdesk.v1.GetRevisionResponse
-	84,  // 330: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
-	44,  // 331: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
-	47,  // 332: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
-	49,  // 333: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
-	52,  // 334: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
-	56,  // 335: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
-	61,  // 336: driftdesk.v1.DriftdeskService.MeasureRush:output_type -> driftdesk.v1.MeasureRushResponse
-	71,  // 337: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
-	75,  // 338: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
-	80,  // 339: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
-	88,  // 340: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
-	90,  // 341: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
-	92,  // 342: driftdesk.v1.DriftdeskService.InspectImage:output_type -> driftdesk.v1.InspectImageResponse
-	107, // 343: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
-	94,  // 344: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
-	96,  // 345: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
-	103, // 346: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
-	98,  // 347: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
-	100, // 348: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
-	105, // 349: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
-	111, // 350: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
-	110, // 351: driftdesk.v1.DriftdeskService.HoldName:output_type -> driftdesk.v1.HoldNameResponse
-	113, // 352: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
-	115, // 353: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
-	117, // 354: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
-	121, // 355: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
-	119, // 356: driftdesk.v1.DriftdeskService.RestartDesktop:output_type -> driftdesk.v1.RestartDesktopResponse
-	123, // 357: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
-	125, // 358: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
-	127, // 359: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
-	131, // 360: driftdesk.v1.DriftdeskService.ChooseCopy:output_type -> driftdesk.v1.ChooseCopyResponse
-	133, // 361: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
-	135, // 362: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
-	147, // 363: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
-	143, // 364: driftdesk.v1.DriftdeskService.Book:output_type -> driftdesk.v1.BookResponse
-	146, // 365: driftdesk.v1.DriftdeskService.ExpectReboot:output_type -> driftdesk.v1.ExpectRebootResponse
-	167, // 366: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
-	169, // 367: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
-	157, // 368: driftdesk.v1.DriftdeskService.ListSnapshots:output_type -> driftdesk.v1.ListSnapshotsResponse
-	159, // 369: driftdesk.v1.DriftdeskService.TakeSnapshot:output_type -> driftdesk.v1.TakeSnapshotResponse
-	161, // 370: driftdesk.v1.DriftdeskService.DeleteSnapshot:output_type -> driftdesk.v1.DeleteSnapshotResponse
-	163, // 371: driftdesk.v1.DriftdeskService.RollBackDesktop:output_type -> driftdesk.v1.RollBackDesktopResponse
-	165, // 372: driftdesk.v1.DriftdeskService.CloneSnapshot:output_type -> driftdesk.v1.CloneSnapshotResponse
-	171, // 373: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
-	173, // 374: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
-	175, // 375: driftdesk.v1.DriftdeskService.GetFullHash:output_type -> driftdesk.v1.GetFullHashResponse
-	177, // 376: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
-	179, // 377: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
-	181, // 378: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
-	183, // 379: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
-	186, // 380: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
-	188, // 381: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
-	190, // 382: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
-	192, // 383: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
-	194, // 384: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
-	196, // 385: driftdesk.v1.DriftdeskService.RebalanceSite:output_type -> driftdesk.v1.RebalanceSiteResponse
-	198, // 386: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
-	200, // 387: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
-	202, // 388: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
-	204, // 389: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
-	206, // 390: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
-	208, // 391: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
-	210, // 392: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
-	16,  // 393: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
-	18,  // 394: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
-	20,  // 395: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
-	22,  // 396: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
-	24,  // 397: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
-	27,  // 398: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
-	29,  // 399: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
-	31,  // 400: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
-	213, // 401: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
-	231, // 402: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
-	217, // 403: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
-	228, // 404: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
-	219, // 405: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
-	221, // 406: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
-	223, // 407: driftdesk.v1.DriftdeskService.PlanCopy:output_type -> driftdesk.v1.PlanCopyResponse
-	225, // 408: driftdesk.v1.DriftdeskService.CopyCheckpoint:output_type -> driftdesk.v1.CopyCheckpointResponse
-	233, // 409: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
-	129, // 410: driftdesk.v1.DriftdeskService.ConfirmRestore:output_type -> driftdesk.v1.ConfirmRestoreResponse
-	67,  // 411: driftdesk.v1.ForecastService.ForecastRush:output_type -> driftdesk.v1.ForecastRushResponse
-	328, // [328:412] is the sub-list for method output_type
-	244, // [244:328] is the sub-list for method input_type
-	244, // [244:244] is the sub-list for extension type_name
-	244, // [244:244] is the sub-list for extension extendee
-	0,   // [0:244] is the sub-list for field type_name
+	155, // 225: driftdesk.v1.LostDesktop.snapshot:type_name -> driftdesk.v1.Snapshot
+	252, // 226: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
+	215, // 227: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	218, // 228: driftdesk.v1.ListCheckpointsResponse.snapshots:type_name -> driftdesk.v1.LatestSnapshot
+	155, // 229: driftdesk.v1.LatestSnapshot.snapshot:type_name -> driftdesk.v1.Snapshot
+	214, // 230: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	214, // 231: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
+	33,  // 232: driftdesk.v1.RecoverDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	214, // 233: driftdesk.v1.PlanCopyResponse.desktop:type_name -> driftdesk.v1.LostDesktop
+	215, // 234: driftdesk.v1.CopyCheckpointRequest.checkpoint:type_name -> driftdesk.v1.Checkpoint
+	108, // 235: driftdesk.v1.CopyCheckpointResponse.create:type_name -> driftdesk.v1.CreateDesktopRequest
+	250, // 236: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
+	230, // 237: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
+	214, // 238: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
+	230, // 239: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
+	11,  // 240: driftdesk.v1.OffsiteReport.Entry.offsite:type_name -> driftdesk.v1.OffsiteCopy
+	32,  // 241: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
+	73,  // 242: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
+	140, // 243: driftdesk.v1.Readiness.Trip.expected:type_name -> driftdesk.v1.ExpectedTrip
+	247, // 244: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
+	214, // 245: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
+	33,  // 246: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
+	85,  // 247: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
+	153, // 248: driftdesk.v1.DriftdeskService.GetRevision:input_type -> driftdesk.v1.GetRevisionRequest
+	83,  // 249: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
+	43,  // 250: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
+	46,  // 251: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
+	48,  // 252: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
+	51,  // 253: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
+	55,  // 254: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
+	60,  // 255: driftdesk.v1.DriftdeskService.MeasureRush:input_type -> driftdesk.v1.MeasureRushRequest
+	70,  // 256: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
+	74,  // 257: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
+	79,  // 258: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
+	87,  // 259: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
+	89,  // 260: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
+	91,  // 261: driftdesk.v1.DriftdeskService.InspectImage:input_type -> driftdesk.v1.InspectImageRequest
+	106, // 262: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
+	93,  // 263: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
+	95,  // 264: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
+	102, // 265: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
+	97,  // 266: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
+	99,  // 267: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
+	104, // 268: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
+	108, // 269: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
+	109, // 270: driftdesk.v1.DriftdeskService.HoldName:input_type -> driftdesk.v1.HoldNameRequest
+	112, // 271: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
+	114, // 272: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
+	116, // 273: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
+	120, // 274: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
+	118, // 275: driftdesk.v1.DriftdeskService.RestartDesktop:input_type -> driftdesk.v1.RestartDesktopRequest
+	122, // 276: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
+	124, // 277: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
+	126, // 278: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
+	130, // 279: driftdesk.v1.DriftdeskService.ChooseCopy:input_type -> driftdesk.v1.ChooseCopyRequest
+	132, // 280: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
+	134, // 281: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
+	137, // 282: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
+	142, // 283: driftdesk.v1.DriftdeskService.Book:input_type -> driftdesk.v1.BookRequest
+	145, // 284: driftdesk.v1.DriftdeskService.ExpectReboot:input_type -> driftdesk.v1.ExpectRebootRequest
+	166, // 285: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
+	168, // 286: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
+	156, // 287: driftdesk.v1.DriftdeskService.ListSnapshots:input_type -> driftdesk.v1.ListSnapshotsRequest
+	158, // 288: driftdesk.v1.DriftdeskService.TakeSnapshot:input_type -> driftdesk.v1.TakeSnapshotRequest
+	160, // 289: driftdesk.v1.DriftdeskService.DeleteSnapshot:input_type -> driftdesk.v1.DeleteSnapshotRequest
+	162, // 290: driftdesk.v1.DriftdeskService.RollBackDesktop:input_type -> driftdesk.v1.RollBackDesktopRequest
+	164, // 291: driftdesk.v1.DriftdeskService.CloneSnapshot:input_type -> driftdesk.v1.CloneSnapshotRequest
+	170, // 292: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
+	172, // 293: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
+	174, // 294: driftdesk.v1.DriftdeskService.GetFullHash:input_type -> driftdesk.v1.GetFullHashRequest
+	176, // 295: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
+	178, // 296: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
+	180, // 297: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
+	182, // 298: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
+	185, // 299: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
+	187, // 300: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
+	189, // 301: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
+	191, // 302: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
+	193, // 303: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
+	195, // 304: driftdesk.v1.DriftdeskService.RebalanceSite:input_type -> driftdesk.v1.RebalanceSiteRequest
+	197, // 305: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
+	199, // 306: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
+	201, // 307: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
+	203, // 308: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
+	205, // 309: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
+	207, // 310: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
+	209, // 311: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
+	15,  // 312: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
+	17,  // 313: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
+	19,  // 314: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
+	21,  // 315: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
+	23,  // 316: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
+	26,  // 317: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
+	28,  // 318: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
+	30,  // 319: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
+	212, // 320: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
+	231, // 321: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
+	216, // 322: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
+	228, // 323: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
+	219, // 324: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
+	221, // 325: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
+	223, // 326: driftdesk.v1.DriftdeskService.PlanCopy:input_type -> driftdesk.v1.PlanCopyRequest
+	225, // 327: driftdesk.v1.DriftdeskService.CopyCheckpoint:input_type -> driftdesk.v1.CopyCheckpointRequest
+	233, // 328: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
+	128, // 329: driftdesk.v1.DriftdeskService.ConfirmRestore:input_type -> driftdesk.v1.ConfirmRestoreRequest
+	66,  // 330: driftdesk.v1.ForecastService.ForecastRush:input_type -> driftdesk.v1.ForecastRushRequest
+	86,  // 331: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
+	154, // 332: driftdesk.v1.DriftdeskService.GetRevision:output_type -> driftdesk.v1.GetRevisionResponse
+	84,  // 333: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
+	44,  // 334: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
+	47,  // 335: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
+	49,  // 336: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
+	52,  // 337: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
+	56,  // 338: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
+	61,  // 339: driftdesk.v1.DriftdeskService.MeasureRush:output_type -> driftdesk.v1.MeasureRushResponse
+	71,  // 340: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
+	75,  // 341: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
+	80,  // 342: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
+	88,  // 343: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
+	90,  // 344: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
+	92,  // 345: driftdesk.v1.DriftdeskService.InspectImage:output_type -> driftdesk.v1.InspectImageResponse
+	107, // 346: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
+	94,  // 347: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
+	96,  // 348: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
+	103, // 349: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
+	98,  // 350: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
+	100, // 351: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
+	105, // 352: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
+	111, // 353: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
+	110, // 354: driftdesk.v1.DriftdeskService.HoldName:output_type -> driftdesk.v1.HoldNameResponse
+	113, // 355: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
+	115, // 356: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
+	117, // 357: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
+	121, // 358: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
+	119, // 359: driftdesk.v1.DriftdeskService.RestartDesktop:output_type -> driftdesk.v1.RestartDesktopResponse
+	123, // 360: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
+	125, // 361: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
+	127, // 362: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
+	131, // 363: driftdesk.v1.DriftdeskService.ChooseCopy:output_type -> driftdesk.v1.ChooseCopyResponse
+	133, // 364: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
+	135, // 365: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
+	147, // 366: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
+	143, // 367: driftdesk.v1.DriftdeskService.Book:output_type -> driftdesk.v1.BookResponse
+	146, // 368: driftdesk.v1.DriftdeskService.ExpectReboot:output_type -> driftdesk.v1.ExpectRebootResponse
+	167, // 369: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
+	169, // 370: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
+	157, // 371: driftdesk.v1.DriftdeskService.ListSnapshots:output_type -> driftdesk.v1.ListSnapshotsResponse
+	159, // 372: driftdesk.v1.DriftdeskService.TakeSnapshot:output_type -> driftdesk.v1.TakeSnapshotResponse
+	161, // 373: driftdesk.v1.DriftdeskService.DeleteSnapshot:output_type -> driftdesk.v1.DeleteSnapshotResponse
+	163, // 374: driftdesk.v1.DriftdeskService.RollBackDesktop:output_type -> driftdesk.v1.RollBackDesktopResponse
+	165, // 375: driftdesk.v1.DriftdeskService.CloneSnapshot:output_type -> driftdesk.v1.CloneSnapshotResponse
+	171, // 376: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
+	173, // 377: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
+	175, // 378: driftdesk.v1.DriftdeskService.GetFullHash:output_type -> driftdesk.v1.GetFullHashResponse
+	177, // 379: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
+	179, // 380: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
+	181, // 381: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
+	183, // 382: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
+	186, // 383: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
+	188, // 384: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
+	190, // 385: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
+	192, // 386: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
+	194, // 387: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
+	196, // 388: driftdesk.v1.DriftdeskService.RebalanceSite:output_type -> driftdesk.v1.RebalanceSiteResponse
+	198, // 389: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
+	200, // 390: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
+	202, // 391: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
+	204, // 392: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
+	206, // 393: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
+	208, // 394: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
+	210, // 395: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
+	16,  // 396: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
+	18,  // 397: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
+	20,  // 398: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
+	22,  // 399: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
+	24,  // 400: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
+	27,  // 401: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
+	29,  // 402: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
+	31,  // 403: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
+	213, // 404: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
+	232, // 405: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
+	217, // 406: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
+	229, // 407: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
+	220, // 408: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
+	222, // 409: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
+	224, // 410: driftdesk.v1.DriftdeskService.PlanCopy:output_type -> driftdesk.v1.PlanCopyResponse
+	226, // 411: driftdesk.v1.DriftdeskService.CopyCheckpoint:output_type -> driftdesk.v1.CopyCheckpointResponse
+	234, // 412: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
+	129, // 413: driftdesk.v1.DriftdeskService.ConfirmRestore:output_type -> driftdesk.v1.ConfirmRestoreResponse
+	67,  // 414: driftdesk.v1.ForecastService.ForecastRush:output_type -> driftdesk.v1.ForecastRushResponse
+	331, // [331:415] is the sub-list for method output_type
+	247, // [247:331] is the sub-list for method input_type
+	247, // [247:247] is the sub-list for extension type_name
+	247, // [247:247] is the sub-list for extension extendee
+	0,   // [0:247] is the sub-list for field type_name
 }
 
 func init() { file_driftdesk_v1_driftdesk_proto_init() }
@@ -19836,7 +20008,7 @@ func file_driftdesk_v1_driftdesk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftdesk_v1_driftdesk_proto_rawDesc), len(file_driftdesk_v1_driftdesk_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   242,
+			NumMessages:   243,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -3,6 +3,7 @@ package portable
 import (
 	"cmp"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -61,20 +62,31 @@ func newSnapshotListCommand() *cobra.Command {
 		if list.GetHostless() != "" {
 			show.Line(cmd.ErrOrStderr(), "%s", list.GetHostless())
 		}
-		rows := [][]string{{"SNAPSHOT", "KIND", "TAKEN", "BY", "KEPT AT", "NOTE"}}
-		for _, s := range list.GetSnapshots() {
-			rows = append(rows, []string{
-				s.GetName(), s.GetKind(), show.Time(s.GetTaken()), s.GetBy(), strings.Join(s.GetSites(), ", "),
-				prose.Either(s.GetStray(), "may have writes that the disk lost in a recovery", ""),
-			})
-		}
-		return cmp.Or(output(list, func(w io.Writer) {
-			if show.Table(w, rows); len(rows) > 1 {
-				show.Line(w, "")
-				show.Line(w, "They take up to %s on a node, beside the disk.", show.Bytes(list.GetBytes()))
-			}
-		}), Incomplete(list.GetUnreachableSites()))
+		return cmp.Or(output(list, func(w io.Writer) { printSnapshots(w, list) }), Incomplete(list.GetUnreachableSites()))
 	})
+}
+
+func printSnapshots(w io.Writer, list *apiv1.ListSnapshotsResponse) {
+	named := map[string]int{}
+	for _, s := range list.GetSnapshots() {
+		named[s.GetName()]++
+	}
+	rows := [][]string{{"SNAPSHOT", "KIND", "TAKEN", "BY", "KEPT AT", "USER", "NOTE"}}
+	for _, s := range list.GetSnapshots() {
+		notes := slices.DeleteFunc([]string{
+			prose.Either(s.GetOtherUser(), prose.Either(s.GetUser() == "", "from before it had a user", "of an earlier user"), ""),
+			prose.Either(s.GetStray(), "may have writes that the disk lost in a recovery", ""),
+			prose.Either(named[s.GetName()] > 1, "its ID is "+s.GetId(), ""),
+		}, func(note string) bool { return note == "" })
+		rows = append(rows, []string{s.GetName(), s.GetKind(), show.Time(s.GetTaken()), s.GetBy(), strings.Join(s.GetSites(), ", "), s.GetUser(), strings.Join(notes, "; ")})
+	}
+	if show.Table(w, rows); len(rows) > 1 && list.GetBytes() > 0 {
+		show.Line(w, "")
+		show.Line(w, "They take up to %s on a node, beside the disk.", show.Bytes(list.GetBytes()))
+	}
+	if nodes := list.GetDamagedNodes(); len(nodes) > 0 {
+		show.Line(w, "Some copies on %s are damaged. Each is replaced if another node has it sound.", prose.Enumerate(nodes))
+	}
 }
 
 func newSnapshotRollbackCommand() *cobra.Command {
@@ -88,9 +100,10 @@ The disk as it was is first kept as a snapshot of its own: roll back to that one
 		Example: "  driftdesk snapshot rollback alice before-upgrade",
 		Args:    Takes("NAME", "SNAPSHOT"),
 	}
+	other := cmd.Flags().Bool("other-user", false, "as an admin, go back to an earlier user's time, and so give their files to the present one")
 	output := JSONFlag(cmd)
 	return Remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
-		answer, err := api.RollBackDesktop(cmd.Context(), &apiv1.RollBackDesktopRequest{Name: args[0], Snapshot: args[1]})
+		answer, err := api.RollBackDesktop(cmd.Context(), &apiv1.RollBackDesktopRequest{Name: args[0], Snapshot: args[1], OtherUser: *other})
 		if err != nil {
 			return err
 		}

@@ -139,7 +139,7 @@ func Open(cfg Config) (*Agent, error) {
 	if err != nil {
 		return nil, err
 	}
-	if a.shelf, err = snapshots.Open(a.node, shelfPort{a}, snapshots.Config{FS: cfg.FS, Dir: cfg.Dir, Folders: a.folders, Schedule: cfg.Schedule, Ship: cfg.Ship, Speaks: cfg.Speaks}); err != nil {
+	if a.shelf, err = snapshots.Open(a.node, shelfPort{a}, snapshots.Config{FS: cfg.FS, Dir: cfg.Dir, Folders: a.folders, Schedule: cfg.Schedule, Ship: cfg.Ship, ScrubEvery: cfg.ScrubEvery, Speaks: cfg.Speaks}); err != nil {
 		return nil, err
 	}
 	a.ran, a.logbook = lastRan(cfg), logbook.Open(a.node, cfg.LedgerFS, cfg.Dir, logbook.Host{Steady: a.steadyTime, Filled: a.filled, Reminded: a.reminded})

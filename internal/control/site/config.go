@@ -74,6 +74,9 @@ type Config struct {
 	// Ship, unless it is nil, takes Send's place for the parts of snapshots that go to other sites.
 	Ship snapshots.Ship
 
+	// ScrubEvery is how often the node reads each desktop's snapshots through for rot. Zero means never.
+	ScrubEvery time.Duration
+
 	// Speaks, unless it is nil, returns the protocol version that a node was last heard to speak, or zero.
 	Speaks func(cluster.Node) int
 

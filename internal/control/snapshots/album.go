@@ -20,6 +20,9 @@ const (
 	// keptDeleted bounds the deletions that an album remembers, for nodes that have missed them.
 	keptDeleted = 128
 
+	// mostRepairs bounds the blocks of the replica that one finding of damage has mended. The next scrub finds any others.
+	mostRepairs = 256
+
 	// retryDisk is the wait after work on the folder has failed.
 	retryDisk = 3 * time.Second
 )
@@ -49,6 +52,7 @@ type album struct {
 	settled  layout // of the store, when the archive last settled
 	reclaims bool   // space is to be freed without delay
 	rested   clock.Time
+	scrubAt  clock.Time
 
 	wants []Want
 	fetch *fetch
@@ -175,14 +179,25 @@ func (a *album) failed(id ID, err error) {
 	if !rotten && !errors.Is(err, archive.ErrDamaged) || slices.Contains(a.suspect, id) {
 		return
 	}
-	a.node.Log.Error("this node's copy of a desktop's snapshots is damaged, and will be fetched again", "desktop", a.Name, "error", err)
-	if rotten {
-		a.suspect = nil
-		for _, snap := range a.held {
-			a.suspect = append(a.suspect, snap.ID)
-		}
-		if s := a.store(); s != nil && s.Hash(rot.Number) == rot.Hash { // the replica may share it, and would pass it on again
-			a.cfg.Folders.Replica(a.Name).Repair(rot, func(error) {})
+	if !rotten {
+		a.distrust(err, nil)
+		return
+	}
+	var all []ID
+	for _, snap := range a.held {
+		all = append(all, snap.ID)
+	}
+	a.distrust(err, all, rot)
+}
+
+// distrust has the node's copies of some snapshots replaced, and of any that a damaged map has made unreadable.
+func (a *album) distrust(why error, ids []ID, rot ...*store.RotError) {
+	a.node.Log.Error("this node's copy of a desktop's snapshots is damaged, and will be fetched again", "desktop", a.Name, "error", why)
+	a.suspect = slices.DeleteFunc(slices.Concat(a.suspect, without(ids, a.suspect)), func(id ID) bool { return !a.holds(id) })
+	a.scrubAt = a.node.Now().Add(a.cfg.ScrubEvery / rescrubPart)
+	for _, block := range rot[:min(len(rot), mostRepairs)] {
+		if s := a.store(); s != nil && s.Hash(block.Number) == block.Hash { // the replica may share it, and would pass it on again
+			a.cfg.Folders.Replica(a.Name).Repair(block, func(error) {})
 		}
 	}
 	a.work((*archive.Archive).Quarantine, func(error) { a.nudge() })
@@ -210,6 +225,7 @@ func (a *album) tend() {
 		a.nextFetch()
 		if idle {
 			a.settle()
+			a.scrub()
 		}
 	}
 }
@@ -274,7 +290,7 @@ func (a *album) keepInTouch() {
 }
 
 func rearranged(was, rec *ledger.Desktop) bool {
-	return rec.Presence != was.Presence || rec.Host != was.Host || !slices.Equal(rec.Replicas, was.Replicas)
+	return rec.Presence != was.Presence || rec.Host != was.Host || !slices.Equal(rec.Replicas, was.Replicas) || rec.Lineage.Tip() != was.Lineage.Tip()
 }
 
 // nudge asks the curator for a survey: first the last one, and then, ever more seldom, whichever node now has that part.

@@ -26,9 +26,24 @@ const (
 // ErrTooManyUndos refuses a rollback whose undo there is no place for.
 var ErrTooManyUndos = fmt.Errorf("keeps the disks from before %d rollbacks, which is the most: first delete an undo snapshot that is not needed", MostUndos)
 
-// ErrIfNoUndo says why the desktop's user, or else an operator, may begin no rollback now.
-func (c *Catalog) ErrIfNoUndo(d *ledger.Desktop, byUser bool) error {
-	if !d.RollingBack() && c.count(Undo, byUser, d) >= MostUndos {
+// ErrIfNoRollback says why the user of a desktop that this node hosts, or else an operator, may begin no rollback now. The catalog is a fresh one.
+// An operator may on a node that is short of space, as when a guest has just spoilt its whole disk.
+func (s *Shelf) ErrIfNoRollback(name string, found *Catalog, byUser bool) error {
+	d := s.node.State().Desktop(name)
+	if d.RollingBack() {
+		return nil
+	}
+	if err := s.node.State().ErrIfDiskMayBeStale(d); err != nil { // the order would wait for as long, and then take its sender by surprise
+		return fmt.Errorf("desktop %s cannot be rolled back yet: %w", name, err)
+	}
+	if err := found.errIfNoUndo(d, byUser); err != nil || !byUser {
+		return err
+	}
+	return s.errIfNoRoom(d, byUser)
+}
+
+func (c *Catalog) errIfNoUndo(d *ledger.Desktop, byUser bool) error {
+	if c.count(Undo, byUser, d) >= MostUndos {
 		return fmt.Errorf("desktop %s %w", d.Name, ErrTooManyUndos)
 	}
 	return nil

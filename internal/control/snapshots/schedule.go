@@ -96,23 +96,24 @@ func (s Schedule) Spent(desktopID string, all []Snapshot, of ledger.Lineage) (sp
 	return spent
 }
 
-// sacrifices returns the snapshots in the order in which a node that is short of space gives them up.
-// A user's go first, so that they crowd out none of the schedule's. The oldest of those is its last, since a guest can spoil only later ones.
-func (s Schedule) sacrifices(desktopID string, all []Snapshot, of ledger.Lineage) []Snapshot {
-	tiers, order := s.Tiers(desktopID, all), slices.Clone(all)
-	slices.Reverse(order)
-	if oldest := slices.IndexFunc(order, func(snap Snapshot) bool { return snap.Kind == Scheduled }); oldest >= 0 {
-		tiers[order[oldest].ID] = Weekly + 1
-	}
-	rank := func(snap Snapshot) int {
-		switch {
-		case snap.By.User:
-			return -1
-		case snap.Kind == Scheduled && !snap.Stray(of):
-			return int(tiers[snap.ID])
+// sacrifices returns the snapshots that a node which is short of space may give up, in that order. The oldest is the last, since a guest can spoil only later ones.
+//
+// It cannot know what other nodes will keep, so these are only the schedule's, and never one that may have the latest work of its branch.
+// The desktop's disk has that work if it has gone on from the snapshot, which only the site that runs it knows: elsewhere the lineage is nil.
+func (s Schedule) sacrifices(desktopID string, all []Snapshot, of ledger.Lineage) (order []Snapshot) {
+	tiers, followed := s.Tiers(desktopID, all), map[lineage.ID]bool{}
+	for _, snap := range all {
+		if snap.Kind != Scheduled {
+			continue
 		}
-		return int(Weekly + 2)
+		if followed[snap.Branch] || len(of) > 0 && !snap.Stray(of) {
+			order = append(order, snap)
+		}
+		followed[snap.Branch] = true
 	}
-	slices.SortStableFunc(order, func(a, b Snapshot) int { return cmp.Compare(rank(a), rank(b)) })
+	if slices.Reverse(order); len(order) > 0 {
+		tiers[order[0].ID] = Weekly + 1
+	}
+	slices.SortStableFunc(order, func(a, b Snapshot) int { return cmp.Compare(tiers[a.ID], tiers[b.ID]) })
 	return order
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/lineage"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
@@ -86,7 +87,8 @@ func TestAClockThatIsAYearOutCostsOnlyOneOfEachTier(t *testing.T) {
 func TestAUsersSnapshotsCrowdOutNoOthers(t *testing.T) {
 	var p past
 	now := p.hours(monday, 10*24)
-	undo, named := p.add(Snapshot{Kind: Undo, At: now}), p.add(Snapshot{Kind: Named, At: now})
+	p.add(Snapshot{Kind: Undo, At: now})
+	p.add(Snapshot{Kind: Named, At: now})
 	others := slices.Clone(p.all)
 	for range 50 {
 		p.add(Snapshot{Kind: Undo, At: now, By: ledger.Actor{User: true}})
@@ -97,9 +99,37 @@ func TestAUsersSnapshotsCrowdOutNoOthers(t *testing.T) {
 	var order []string
 	tiers := usual.Tiers("d", p.all)
 	for _, s := range usual.sacrifices("d", p.all, nil) {
-		order = append(order, map[bool]string{true: "user", false: tiers[s.ID].String()}[s.By.User]+map[ID]string{undo: "undo", named: "named", others[len(others)-1].ID: ", the oldest"}[s.ID])
+		require.Equal(t, Scheduled, s.Kind)
+		order = append(order, tiers[s.ID].String()+map[ID]string{others[len(others)-1].ID: ", the oldest"}[s.ID])
 	}
-	assert.Equal(t, []string{"user", "hourly", "daily", "weekly", "daily, the oldest", "undo", "named"}, slices.Compact(order))
+	assert.Equal(t, []string{"hourly", "daily", "weekly", "daily, the oldest"}, slices.Compact(order))
+}
+
+func TestAShortageSparesTheLatestWorkOfEachBranchUnlessTheDiskHasIt(t *testing.T) {
+	p := past{lineage: ledger.Lineage{}.Fork(7, store.Position{})}
+	now := p.hours(monday, 10)
+	p.lineage = p.lineage.Fork(9, store.Position{Seq: 6})
+	p.hours(now, 5)
+	spared := func(of ledger.Lineage) (ids []ID) {
+		for _, s := range without(p.all, usual.sacrifices("d", p.all, of)) {
+			ids = append(ids, s.ID)
+		}
+		return ids
+	}
+	assert.Equal(t, []ID{10}, spared(p.lineage))
+	assert.Equal(t, []ID{15, 10}, spared(nil), "the desktop's site may be lost")
+}
+
+func TestAStrayStaysOnceItsBranchIsForgotten(t *testing.T) {
+	p := past{lineage: ledger.Lineage{}.Fork(7, store.Position{})}
+	now := p.hours(monday, 10)
+	p.lineage = p.lineage.Fork(9, store.Position{Seq: 6})
+	for i := range lineage.ID(lineage.Kept + 1) {
+		now = p.hours(now, 48)
+		p.lineage = p.lineage.Fork(10+i, store.Position{Seq: uint64(p.taken)})
+	}
+	p.hours(now, 48)
+	assert.True(t, p.has(10))
 }
 
 func TestTheLastSnapshotThatARecoveryUndidIsNeverSpent(t *testing.T) {
@@ -124,14 +154,14 @@ func TestARollbackIsRefusedRatherThanDropAnUndo(t *testing.T) {
 	sam.User = "sam"
 	undo := Snapshot{Kind: Undo, At: monday, User: "sam", By: ledger.Actor{User: true}}
 	for range MostUndos {
-		require.NoError(t, (&Catalog{Snapshots: p.all}).ErrIfNoUndo(sam, true))
+		require.NoError(t, (&Catalog{Snapshots: p.all}).errIfNoUndo(sam, true))
 		p.add(undo)
 	}
 	p.hours(monday, 60*24)
 	require.True(t, p.has(1), "only the first has the user's latest work")
 	full := &Catalog{Snapshots: p.all}
-	require.ErrorIs(t, full.ErrIfNoUndo(sam, true), ErrTooManyUndos)
-	require.NoError(t, full.ErrIfNoUndo(sam, false), "a user's rollbacks hold up no operator's")
+	require.ErrorIs(t, full.errIfNoUndo(sam, true), ErrTooManyUndos)
+	require.NoError(t, full.errIfNoUndo(sam, false), "a user's rollbacks hold up no operator's")
 	sam.Generation = ledger.PerPerson
-	require.NoError(t, full.ErrIfNoUndo(sam, true), "nor a namesake's")
+	require.NoError(t, full.errIfNoUndo(sam, true), "nor a namesake's")
 }

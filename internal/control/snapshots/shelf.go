@@ -42,6 +42,9 @@ type Config struct {
 	Schedule Schedule
 	Ship     Ship // may be nil
 
+	// ScrubEvery is how often each album is read through for rot. Zero means never.
+	ScrubEvery time.Duration
+
 	// Speaks, unless it is nil, returns the protocol version that a node was last heard to speak, or zero.
 	Speaks func(cluster.Node) int
 }
@@ -63,6 +66,7 @@ type Shelf struct {
 	fetching  map[pool]int
 	taking    int // scheduled snapshots
 	settling  bool
+	scrubbing bool
 	lostSites int
 	space     space
 	sent      int64 // bytes of parts, to other sites
@@ -88,7 +92,7 @@ func Open(node *port.Node, p Port, cfg Config) (*Shelf, error) {
 	return s, err
 }
 
-func (s *Shelf) dir() string { return path.Join(s.cfg.Dir, "snapshots") }
+func (s *Shelf) dir() string { return path.Join(s.cfg.Dir, DirName) }
 
 // Schedule returns the one that the node goes by. It may be called from any goroutine.
 func (s *Shelf) Schedule() Schedule { return s.cfg.Schedule }
@@ -228,6 +232,17 @@ func (s *Shelf) Held(d Desktop) []Snapshot {
 		return a.held
 	}
 	return nil
+}
+
+// Latest returns the node's newest snapshot of each desktop that has had a name, by the desktop's ID.
+func (s *Shelf) Latest(name string) map[string]Snapshot {
+	latest := map[string]Snapshot{}
+	for _, a := range s.albums[name] {
+		if len(a.held) > 0 {
+			latest[a.ID] = a.held[0]
+		}
+	}
+	return latest
 }
 
 // Usage is what a node's snapshots cost.

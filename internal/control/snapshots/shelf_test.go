@@ -26,3 +26,17 @@ func TestSnapshotsNeedTheirLayersUntilTheirDesktopIsErased(t *testing.T) {
 	m.state.Desktops = map[string]*ledger.Desktop{"ann": {Name: "ann", Spec: spec, Presence: ledger.Deleted}}
 	require.Empty(t, s.Layers())
 }
+
+func TestOneUserCannotFillANodeWithSnapshots(t *testing.T) {
+	m, d := new(member), &ledger.Desktop{Name: "ann", Spec: ledger.Spec{ID: "1", DiskBytes: 60 << 30}}
+	m.state.Desktops = map[string]*ledger.Desktop{"ann": d}
+	a := &album{Desktop: Desktop{"ann", "1"}}
+	s := &Shelf{node: &port.Node{Membership: m}, albums: map[string][]*album{"ann": {a}}}
+	a.contents.Blocks = 120 << 30
+	require.NoError(t, s.ErrIfNoRollback("ann", new(Catalog), true))
+	a.contents.Blocks++
+	require.ErrorIs(t, s.ErrIfNoRollback("ann", new(Catalog), true), ErrTooLarge)
+	s.space.Space = ledger.Space{Size: 1 << 40}
+	require.ErrorIs(t, s.ErrIfNoRollback("ann", new(Catalog), true), ErrNoRoom)
+	require.NoError(t, s.ErrIfNoRollback("ann", new(Catalog), false))
+}

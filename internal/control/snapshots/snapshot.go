@@ -41,7 +41,7 @@ type Snapshot struct {
 	Name string       `cbor:"2,keyasint"`
 	Kind Kind         `cbor:"3,keyasint"`
 	By   ledger.Actor `cbor:"4,keyasint,omitzero"`
-	User string       `cbor:"5,keyasint,omitempty"` // whose desktop it was
+	User string       `cbor:"5,keyasint,omitempty"` // whose desktop it was, or had last been
 	At   time.Time    `cbor:"6,keyasint"`           // by its host's clock
 
 	// Serial is At in seconds, unless that would put it before one that its host knew of. So a clock that is set back loses none.
@@ -55,11 +55,22 @@ type Snapshot struct {
 	Position store.Position `cbor:"11,keyasint"`
 
 	Generation uint64 `cbor:"12,keyasint,omitempty"` // of User
+	Unassigned bool   `cbor:"13,keyasint,omitempty"` // it had been taken from User, and given to nobody
 }
 
-// IsOf reports whether the snapshot is from the time of the desktop's present user, and not of another person who had that name.
+// Tenant returns the person whose files the snapshot may have.
+func (s Snapshot) Tenant() ledger.Tenant {
+	return ledger.Tenant{User: s.User, Generation: s.Generation}
+}
+
+// IsOf reports whether the snapshot is from the time of the desktop's present or last user, and not of another person who had that name.
 func (s Snapshot) IsOf(d *ledger.Desktop) bool {
-	return ledger.Tenant{User: s.User, Generation: s.Generation}.Is(d.User, d.Generation)
+	return s.Tenant().Is(d.Tenant().User, d.Tenant().Generation)
+}
+
+// ShowsTo reports whether the desktop's user, or else an operator, may know of the snapshot.
+func (s Snapshot) ShowsTo(user bool, d *ledger.Desktop) bool {
+	return !user || s.IsOf(d) && !s.Unassigned
 }
 
 // NewestFirst is the order of every list of snapshots.
@@ -67,9 +78,9 @@ func NewestFirst(a, b Snapshot) int {
 	return cmp.Or(cmp.Compare(b.Serial, a.Serial), b.At.Compare(a.At), cmp.Compare(a.ID, b.ID))
 }
 
-// Stray reports whether a disk with the lineage has gone on without a write that the snapshot has, and by nobody's choice (R8).
+// Stray reports whether a disk with the lineage may have gone on without a write that the snapshot has, and by nobody's choice (R8).
 func (s Snapshot) Stray(of ledger.Lineage) bool {
-	return s.Branch != 0 && of.Judge(s.Branch, s.Position) == lineage.Stray
+	return s.Branch != 0 && len(of) > 0 && of.Judge(s.Branch, s.Position) != lineage.Ancestor
 }
 
 func (s Snapshot) defaultName() string {

@@ -3,6 +3,7 @@ package snapshots
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"syscall"
 
@@ -31,11 +32,24 @@ func (s space) margin() int64 { return min(1<<30+2*s.Floor(), s.Size*3/8) }
 // tight reports whether the node is near its margin, and so frees space without delay.
 func (s space) tight() bool { return s.Free < s.margin()+s.margin()/4 }
 
-// cramped reports whether the node takes on no more snapshots. Thinning ends that, so no desktop's history can stop another's.
+// cramped reports whether the node takes on no more snapshots. Thinning ends that, unless too little is left that may go.
 func (s space) cramped() bool { return !s.fits(0) }
 
 // fits reports whether so many more bytes would leave the margin free. Any do until the space has been measured.
 func (s space) fits(bytes int64) bool { return s.Size == 0 || s.Free-bytes >= s.margin() }
+
+// userShare returns how much a desktop's snapshots may take on its host before its user can add none. No shortage drops theirs, so this bounds what one user costs the others.
+func userShare(d *ledger.Desktop) int64 { return max(2*d.Spec.DiskBytes, 1<<30) }
+
+func (s *Shelf) errIfNoRoom(d *ledger.Desktop, byUser bool) error {
+	switch a := s.album(Desktop{d.Name, d.Spec.ID}); {
+	case s.space.cramped():
+		return fmt.Errorf("node %s %w", s.node.Self.Node, ErrNoRoom)
+	case byUser && a != nil && a.contents.Blocks > userShare(d):
+		return fmt.Errorf("desktop %s %w", d.Name, ErrTooLarge)
+	}
+	return nil
+}
 
 // tellShortage keeps the ledger told, for the alarm.
 func (s *Shelf) tellShortage() {
@@ -55,7 +69,7 @@ type victim struct {
 	each  int64 // about what one frees
 }
 
-// ReportSpace is called about once a second. If space is short, it drops about as many snapshots as will end that.
+// ReportSpace is called about once a second. If space is short, it drops about as many of the schedule's snapshots as will end that.
 // Each is taken from the desktop whose snapshots take the most, but none loses its last while another has two.
 // Only this node's copies go, and a curator has them fetched again if there is room before the others have gone too.
 func (s *Shelf) ReportSpace(measured ledger.Space) {
@@ -103,7 +117,11 @@ func (s *Shelf) ReportSpace(measured ledger.Space) {
 func (s *Shelf) victims() (victims []*victim) {
 	for _, a := range s.all() {
 		rec := s.node.State().Desktop(a.Name)
-		left := slices.DeleteFunc(s.cfg.Schedule.sacrifices(a.ID, a.held, rec.Lineage), func(snap Snapshot) bool { return slices.Contains(inUse(rec), snap.ID) })
+		var lineage ledger.Lineage
+		if rec.Spec.ID == a.ID && rec.Presence == ledger.Resident && s.node.Current() && !s.node.State().Unsettled(rec) {
+			lineage = rec.Lineage
+		}
+		left := slices.DeleteFunc(s.cfg.Schedule.sacrifices(a.ID, a.held, lineage), func(snap Snapshot) bool { return slices.Contains(inUse(rec), snap.ID) })
 		if len(left) > 0 && a.contents.Blocks > 0 {
 			victims = append(victims, &victim{album: a, left: left, each: a.contents.Blocks / int64(len(a.held))})
 		}
@@ -115,17 +133,21 @@ func (v *victim) thin() {
 	v.node.Log.Warn("this node is short of disk space, and drops its copies of some snapshots", "desktop", v.Name, "snapshots", len(v.drops))
 	v.space.thinning, v.space.dropped, v.round = v.space.thinning+1, v.space.dropped+len(v.drops), 0
 	took := v.contents.Blocks
-	if len(v.drops) == len(v.held) { // which needs no room
+	if len(v.drops) == len(v.held) && len(v.jobs) == 0 { // which needs no room; a job may be adding another
 		v.space.thinning, v.space.relief = v.space.thinning-1, v.space.relief+took
-		v.remove(len(v.jobs) == 0)
+		v.remove(true)
 		return
 	}
-	note, s := v.nextNote(), v.store()
+	note, s, expendable := v.nextNote(), v.store(), slices.Clone(v.drops)
+	for _, snap := range v.left {
+		expendable = append(expendable, snap.ID)
+	}
 	v.work(func(ar *archive.Archive) error { return cmp.Or(ar.Amend(v.drops, note), ar.Settle(s, true)) }, func(err error) {
 		v.space.thinning, v.reclaims = v.space.thinning-1, err != nil
 		v.space.relief += max(took-v.contents.Blocks, 0)
-		if errors.Is(err, syscall.ENOSPC) && v.holds(v.drops[0]) && !v.node.State().Desktop(v.Name).RollingBack() {
-			v.remove(len(v.jobs) == 0)
+		if errors.Is(err, syscall.ENOSPC) && v.holds(v.drops[0]) && len(v.jobs) == 0 &&
+			!slices.ContainsFunc(v.held, func(snap Snapshot) bool { return !slices.Contains(expendable, snap.ID) }) && !v.node.State().Desktop(v.Name).RollingBack() {
+			v.remove(true)
 		}
 	})
 }

@@ -32,6 +32,7 @@ var (
 	ErrNameTaken = errors.New("already has a snapshot of that name")
 	ErrTooMany   = fmt.Errorf("already has %d named snapshots, which is the most: delete one first", MostNamed)
 	ErrNoRoom    = errors.New("is short of disk space, and takes no more snapshots")
+	ErrTooLarge  = errors.New("has snapshots that take as much space as its user may give them: delete some, or ask an operator")
 	ErrUnsteady  = errors.New("is moving or waits for its disk, so no snapshot can be taken just now")
 )
 
@@ -57,12 +58,12 @@ func (s *Shelf) Take(name string, snap Snapshot, done func(error)) {
 		switch _, taken := found.Find(snap.ID); {
 		case taken || slices.Contains(found.deleted, snap.ID):
 			end(nil)
-		case slices.ContainsFunc(found.Snapshots, func(other Snapshot) bool { return other.Name == snap.Name }):
+		case slices.ContainsFunc(found.Snapshots, func(other Snapshot) bool { return other.Name == snap.Name && other.ShowsTo(snap.By.User, c.record()) }):
 			end(fmt.Errorf("desktop %s %w", name, ErrNameTaken))
 		case found.count(Named, snap.By.User, c.record()) >= MostNamed:
 			end(fmt.Errorf("desktop %s %w", name, ErrTooMany))
-		case s.space.cramped():
-			end(fmt.Errorf("node %s %w", s.node.Self.Node, ErrNoRoom))
+		case s.errIfNoRoom(c.record(), snap.By.User) != nil:
+			end(s.errIfNoRoom(c.record(), snap.By.User))
 		default:
 			s.Need(name, snap.ID) // so that even a peer which is cramped takes it
 			c.take(snap, end)
@@ -200,8 +201,8 @@ func (t *take) look() {
 
 func (t *take) keep() {
 	rec, a, snap := t.record(), t.newAlbum(t.Desktop), t.snap
-	snap.User, snap.Serial, snap.Root, snap.DiskBytes = rec.User, snap.At.Unix(), t.view.Tree.Root(), rec.Spec.DiskBytes
-	snap.Generation = rec.Generation
+	snap.Serial, snap.Root, snap.DiskBytes = snap.At.Unix(), t.view.Tree.Root(), rec.Spec.DiskBytes
+	snap.User, snap.Generation, snap.Unassigned = rec.Tenant().User, rec.Tenant().Generation, rec.User == ""
 	snap.Branch, snap.Position = rec.Lineage.Tip(), rec.Reached(t.view.Stamp.Position)
 	if len(t.catalog.Snapshots) > 0 {
 		snap.Serial = max(snap.Serial, t.catalog.Snapshots[0].Serial+1)

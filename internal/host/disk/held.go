@@ -5,11 +5,16 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/storage/image"
-	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
+// An Overlay is a store, or one moment of an archive.
+type Overlay interface {
+	Next(page.Number) (page.Number, bool)
+	Read(first page.Number, dst []byte) ([]page.Hash, error)
+}
+
 // Held returns, in order, the blocks of a disk of so many bytes that its image or its overlay holds. The rest are zeros.
-func Held(base *image.Image, overlay *store.Store, size int64) iter.Seq[page.Number] {
+func Held(base *image.Image, overlay Overlay, size int64) iter.Seq[page.Number] {
 	end := page.Number(page.Count(size))
 	next := func(n page.Number) page.Number {
 		first := end

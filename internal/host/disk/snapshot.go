@@ -23,6 +23,9 @@ type Snapshot struct {
 	// Spec is the desktop's latest that this node knows of, but for the size of its disk.
 	Spec ledger.Spec
 
+	// Tenant is the person whose desktop it was.
+	Tenant ledger.Tenant
+
 	// LastResort means that no node has a copy that is less suspect.
 	LastResort bool
 
@@ -37,6 +40,11 @@ func OpenSnapshot(ctx context.Context, h *site.Handle, layers *depot.Depot, of s
 	s := &Snapshot{desktop: of, id: id}
 	s.reader, err = loop.Await(context.WithoutCancel(ctx), h.Real, func(done func(*archive.Reader, error)) {
 		s.Spec = h.Agent.Snapshots().Spec(of)
+		for _, held := range h.Agent.Snapshots().Held(of) {
+			if held.ID == id {
+				s.Tenant = held.Tenant()
+			}
+		}
 		h.Agent.Snapshots().Read(of, id, done)
 	})
 	if err != nil {
@@ -87,15 +95,14 @@ func (s *Snapshot) read(ctx context.Context, n page.Number, dst []byte) error {
 	if s.reader.Tree().Get(n) == page.Absent {
 		return s.beneath.readImage(ctx, n, dst)
 	}
-	blocks, err := s.reader.Get([]page.Number{n})
+	_, err := s.reader.Read(n, dst)
 	if err != nil {
 		s.beneath.site.Do(func() { s.beneath.site.Agent.Snapshots().Failed(s.desktop, s.id, err) })
 		if !s.LastResort {
 			err = fmt.Errorf("%w: %w", nbd.ErrDisconnect, err)
 		}
-		return err
 	}
-	return blocks[0].Unpack(dst)
+	return err
 }
 
 // Export calls write with extents, in rising order, which over zeros give the disk. An extent is valid only until write returns.

@@ -58,6 +58,7 @@ func recordFormats(t *testing.T, file string) {
 	image, content := storedDisk()
 	w.must("image", "import", w.write("stored.raw", image), "--name", "stored", "--site", "south")
 	disk := w.createStored("alice", "ann", image, content)
+	disk.recordSnapshots()
 	w.recordNotesAndADeletion(image, content)
 	move(disk.desktop, north)
 	w.must("node", "drain", string(w.others(cluster.Node(disk.show().GetHost()))[0]))
@@ -204,6 +205,9 @@ func openStored(t *testing.T, file string) {
 	require.Contains(t, w.must("image", "list"), "stored")
 	disk := d.open(content)
 	disk.compare()
+	if albums, _ := filepath.Glob(filepath.Join(w.nodes["south/1"].DataDir, "snapshots", "alice.*")); len(albums) > 0 { // since protocol version 6
+		d.readsAs("before", content)
+	}
 
 	w.must("desktop", "stop", "alice")
 	f := decode(w.on(desk), new(apiv1.ForecastMoveResponse), "move", "alice", "south", "--dry-run")

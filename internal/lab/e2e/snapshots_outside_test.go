@@ -13,7 +13,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/lab/testbed"
+	"github.com/driftdesk/driftdesk/internal/net/config"
 )
 
 func TestTheConsoleTakesASnapshotAndRollsBack(t *testing.T) {
@@ -39,31 +41,62 @@ func TestTheConsoleTakesASnapshotAndRollsBack(t *testing.T) {
 	m.reopen(first)
 }
 
-func TestSnapshotsMakeRoomForWritesUnderAnAlarm(t *testing.T) {
-	const size = 352 * mib
+// hog returns a desktop that can fill most of its nodes' disks, and what writes to its first bytes.
+func hog(t *testing.T, schedule config.Snapshots) (m *mirror, fill func(bytes int) error) {
 	options := shaped(100)
-	options.OwnDisks, options.DiskBytes = true, 512*mib
+	options.OwnDisks, options.DiskBytes, options.Snapshots = true, 512*mib, schedule
 	w := newWorld(t, options)
 	w.api = w.at("north/1")
 	d := w.idle("hog")
 	w.must("desktop", "stop", "hog")
-	w.must("desktop", "set", "hog", "--disk", "352MiB")
-	m := d.open(make([]byte, size))
-	fill := func(bytes int) {
-		for off := 0; off < bytes; off += mib {
+	w.must("desktop", "set", "hog", "--disk", fmt.Sprint(hogSize/mib, "MiB"))
+	m = d.open(make([]byte, hogSize))
+	return m, func(bytes int) (err error) {
+		for off := 0; off < bytes && err == nil; off += mib {
 			_, _ = rand.Read(m.want[off:][:mib])
-			require.NoError(t, m.device.WriteAt(w.soon(), m.want[off:][:mib], int64(off)))
+			err = m.device.WriteAt(w.soon(), m.want[off:][:mib], int64(off))
+		}
+		return err
+	}
+}
+
+const hogSize = 352 * mib
+
+func TestSnapshotsMakeRoomForWritesUnderAnAlarm(t *testing.T) {
+	m, fill := hog(t, config.Snapshots{Every: config.Duration(2 * time.Second), Hourly: 100})
+	for range 4 {
+		require.NoError(t, fill(32*mib))
+		filled := time.Now()
+		m.eventually(func(c *assert.CollectT) {
+			require.True(c, slices.ContainsFunc(m.snapshots(c), func(s *apiv1.Snapshot) bool { return s.GetTaken().AsTime().After(filled) }))
+		})
+	}
+	require.NoError(t, fill(hogSize)) // which does not fit beside them
+	m.alarm(north, `has dropped \d+ of its copies of snapshots`)
+	m.alarm(north, m.show().GetHost()+" is short of disk space")
+	require.Contains(t, m.fails(refused, "snapshot", "take", "hog", "more"), "short of disk space")
+	m.compare()
+}
+
+func TestNamedSnapshotsOutlastAFullDiskAndDeletingThemEndsIt(t *testing.T) {
+	m, fill := hog(t, config.Snapshots{})
+	var first []byte
+	for i := range 5 {
+		require.NoError(t, fill(32*mib))
+		if m.must("snapshot", "take", "hog", fmt.Sprint("s", i)); i == 0 {
+			first = slices.Clone(m.want)
 		}
 	}
-	for i := range 4 {
-		fill(32 * mib)
-		w.must("snapshot", "take", "hog", fmt.Sprint("s", i))
+	filled := make(chan error, 1)
+	go func() { filled <- fill(hogSize) }()
+	m.alarm(north, "has a nearly full disk")
+	require.Len(t, m.snapshots(t), 5)
+	for i := 1; i < 5; i++ {
+		m.must("snapshot", "delete", "hog", fmt.Sprint("s", i))
 	}
-	fill(size) // which does not fit beside them
-	w.alarm(north, "has dropped . of its copies of snapshots")
-	w.alarm(north, d.show().GetHost()+" is short of disk space")
-	require.Contains(t, w.fails(refused, "snapshot", "take", "hog", "more"), "short of disk space")
+	require.NoError(t, <-filled)
 	m.compare()
+	m.readsAs("s0", first)
 }
 
 func TestALostDesktopsSnapshotsKeepItsNameUntilTheyAreDiscarded(t *testing.T) {
@@ -78,11 +111,12 @@ func TestALostDesktopsSnapshotsKeepItsNameUntilTheyAreDiscarded(t *testing.T) {
 	w.eventually(func(c *assert.CollectT) { assert.Empty(c, d.show().GetOffsite().GetSite()) })
 	w.must("image", "push", "base", "--site", "west")
 	w.hit(w.Kill, w.Nodes(south)...)
-	w.must("site", "declare-lost", "south", "--yes")
+	w.must("site", "declare-lost", "south", "--switched-off", "--yes", "--any-plan")
 
 	create := []string{"desktop", "create", "ann", "--image", "base", "--site", "west", "--memory", "1MiB", "--workload", "off"}
 	require.Contains(t, w.fails(refused, create...), "has snapshots at north")
-	w.must("desktop", "recover", "ann", "--discard", "--yes")
+	require.Contains(t, w.must("desktop", "recover", "ann"), "snapshot clone ann last NEW")
+	w.must("desktop", "recover", "ann", "--discard", "--yes", "--any-plan")
 	w.must(create...)
 	w.eventually(func(c *assert.CollectT) {
 		assert.Subset(c, slices.Concat(w.Nodes(south), w.Nodes(west)), w.having("ann"))

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 )
 
@@ -198,4 +199,24 @@ func TestSnapshots(t *testing.T) {
 		w.must("desktop", "recover", "eve", "--yes", "--any-plan")
 		m.rollBack(w.on(desk), "s1", disks[1])
 	})
+}
+
+func TestARecoveryNamesASnapshotThatIsLaterThanItsCheckpoint(t *testing.T) {
+	w := onLoopback(t)
+	w.must("site", "uplink", "north", "--copy-ahead=false") // so that its checkpoint stays old
+	m := w.idle("eve").open(baseImage(baseKey))
+	for _, trip := range [][2]cluster.Site{{north, west}, {west, south}} {
+		m.scribble()
+		w.must("snapshot", "take", "eve", "at-"+string(trip[0]))
+		began := time.Now()
+		move(m.desktop, trip[1])
+		m.checkpointed(trip[0], began)
+	}
+	w.hit(w.Kill, w.Nodes(south)...)
+	w.must("site", "declare-lost", "south", "--switched-off", "--yes", "--any-plan")
+	require.NotContains(t, w.must("desktop", "recover"), "snapshot", "the checkpoint at west has all")
+	require.Contains(t, w.must("desktop", "recover", "eve", "--from", "north", "--as", "copy"), "snapshot clone eve at-west NEW")
+	require.Contains(t, w.must("desktop", "recover", "--from", "north"), "snapshot rollback eve at-west")
+	require.Contains(t, w.must("desktop", "recover", "--from", "north", "--yes"), "snapshot rollback eve at-west")
+	m.rollBack(w.on(desk), "at-west", m.want)
 }

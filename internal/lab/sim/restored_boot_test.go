@@ -73,6 +73,7 @@ func (s stage) backsUpUnseen() (restore func()) {
 		defer lose[directory.NameList](s).stop()
 		s.rebootsUnanswered(func(n *node) {
 			n.fs, s.d.disk, s.d.record, s.d.epoch, s.d.index = snapshots[n].Snapshot(), disk.clone(), record, 0, 0
+			s.d.noteDisk()
 		})
 	}
 }

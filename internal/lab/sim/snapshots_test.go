@@ -326,22 +326,16 @@ func TestAnUnchangedDesktopGetsNoSnapshotsAndLosesNone(t *testing.T) {
 }
 
 func TestANodeThatIsShortOfSpaceThinsOnlyItsOwnCopies(t *testing.T) {
-	playPast(t, realDays, threeOfThree, func(s stage) {
-		var taken []*knownSnapshot
-		for range 3 {
-			taken = append(taken, s.snapshot())
-			s.keepsWriting(time.Second)
-		}
-		s.historyIsSafe()
-		n := s.node("b/2")
+	playPast(t, quickHours, threeOfThree, func(s stage) {
+		taken, n := s.scheduled(), s.node("b/2")
 		s.hasFree(n, margin)
 		require.Zero(s, s.node("b/1").daemon.agent.State().Nodes[n.name].Shortage)
 		s.hasFree(n, margin-1)
 		s.run(soon)
 		require.True(s, s.node("b/1").daemon.agent.State().Nodes[n.name].Shortage.Cramped)
 		require.Equal(s, 1, s.node("b/1").daemon.agent.State().Nodes[n.name].Shortage.Dropped)
-		require.Len(s, s.d.holdersOf(taken[0].ID), 5)
-		require.Len(s, n.snapshots(s.d), 2)
+		require.Len(s, s.d.holdersOf(taken[1].ID), 5)
+		require.Len(s, n.snapshots(s.d), len(taken)-1)
 		s.hasFree(n, 32<<30)
 	})
 }
@@ -378,13 +372,8 @@ func (s stage) hasFree(n *node, free int64) {
 }
 
 func TestANodeThatHasThinnedToItsMarginGoesOnWithNewSnapshots(t *testing.T) {
-	playPast(t, realDays, threeOfThree, func(s stage) {
-		first, n := s.snapshot(), s.node("b/2")
-		for range 2 {
-			s.keepsWriting(time.Second)
-			s.snapshot()
-		}
-		s.historyIsSafe()
+	playPast(t, quickHours, threeOfThree, func(s stage) {
+		first, n := s.scheduled()[1], s.node("b/2")
 		s.hasFree(n, margin-1)
 		s.hasFree(n, margin+1<<20)
 		next := s.snapshot()

@@ -21,6 +21,7 @@ func (s stage) backsUp() (restore func()) {
 	return func() {
 		s.goesBack(func(n *node) {
 			n.fs, s.d.disk, s.d.record, s.d.epoch, s.d.index = backups[n].Clone(), disk.clone(), record, 0, 0
+			s.d.noteDisk()
 		})
 	}
 }

@@ -37,6 +37,7 @@ type config struct {
 	detours       bool          // nodes look for ways round cut paths
 	encode        bool          // pass messages through their wire format
 	schedule      snapshots.Schedule
+	scrubEvery    time.Duration
 	version       int // of the protocol that nodes speak at first; zero for the newest
 }
 

@@ -58,7 +58,7 @@ type Node struct {
 	Memory        Size         `toml:"memory,omitempty"`         // for desktops; by default 80% of the machine's, or of its cgroup's limit
 	UplinkMbit    Mbit         `toml:"uplink_mbit,omitempty"`    // the rate of the site's uplink, outwards
 	DownlinkMbit  Mbit         `toml:"downlink_mbit,omitempty"`  // and inwards, if that differs
-	ScrubEvery    Duration     `toml:"scrub_every,omitempty"`    // how often each layer is read through for rot
+	ScrubEvery    Duration     `toml:"scrub_every,omitempty"`    // how often each layer and snapshot is read through for rot
 	CollectAfter  Duration     `toml:"collect_after,omitempty"`  // how long a layer that nothing needs is kept
 	KeepDeleted   Retention    `toml:"keep_deleted,omitempty"`   // how long a deleted desktop can be restored, unless its deletion says
 	Tracker       string       `toml:"tracker,omitempty"`        // how dirty pages are found: "auto", "kernel" or "compare"

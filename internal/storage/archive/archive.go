@@ -30,10 +30,10 @@ import (
 	"github.com/driftdesk/driftdesk/internal/storage/record"
 )
 
-const (
-	version   = 1
-	indexName = "index"
-)
+const version = 1
+
+// IndexName is the file that names all the others. Each is whole before it does, so whoever copies a folder that is in use opens this one first.
+const IndexName = "index"
 
 // The errors that callers can act on.
 var (
@@ -44,6 +44,8 @@ var (
 
 // An ID names a moment. It is never zero.
 type ID uint64
+
+func (id ID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
 
 // A Moment is one state of a store.
 type Moment struct {
@@ -116,11 +118,11 @@ func Open(fs vfs.FS, dir, storeDir string) (*Archive, error) {
 	for _, name := range names {
 		a.serials = max(a.serials, serialOf(name))
 	}
-	if !slices.Contains(names, indexName) {
+	if !slices.Contains(names, IndexName) {
 		return a, nil
 	}
 	var x index
-	body, err := a.readChecked(path.Join(dir, indexName))
+	body, err := a.readChecked(path.Join(dir, IndexName))
 	if errors.Is(err, ErrDamaged) {
 		return a, err
 	} else if err = cmp.Or(err, wire.Decode(body, &x)); err != nil {
@@ -205,7 +207,7 @@ func (a *Archive) Remove() error {
 	defer a.mu.Unlock()
 	a.removed, a.index, a.tip = true, index{}, nil
 	if _, err := a.fs.List(a.dir); err == nil { // the index goes first, so that it never names a file that is gone
-		if err := cmp.Or(a.fs.RemoveAll(path.Join(a.dir, indexName)), a.fs.SyncDir(a.dir)); err != nil {
+		if err := cmp.Or(a.fs.RemoveAll(path.Join(a.dir, IndexName)), a.fs.SyncDir(a.dir)); err != nil {
 			return err
 		}
 	}
@@ -220,7 +222,7 @@ func (a *Archive) commit(x index) error {
 	if err := a.fs.SyncDir(a.dir); err != nil {
 		return err
 	}
-	if err := vfs.WriteFile(a.fs, path.Join(a.dir, indexName), checked(wire.Append(make([]byte, crc32.Size), x))); err != nil {
+	if err := vfs.WriteFile(a.fs, path.Join(a.dir, IndexName), checked(wire.Append(make([]byte, crc32.Size), x))); err != nil {
 		return err
 	}
 	if a.index = x; a.tip != nil && (len(x.Chain) == 0 || x.Chain[len(x.Chain)-1].Root != a.tip.Root()) {
@@ -243,7 +245,7 @@ func (a *Archive) commit(x index) error {
 	}
 	names, _ := a.fs.List(a.dir)
 	for _, name := range names {
-		if name != indexName && !named[serialOf(name)] {
+		if name != IndexName && !named[serialOf(name)] {
 			_ = a.fs.Remove(path.Join(a.dir, name)) // or the next change does
 		}
 	}

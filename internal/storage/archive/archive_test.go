@@ -226,7 +226,7 @@ func TestMomentsCostOnlyWhatHasChangedHoweverOftenTheStoreIsCompacted(t *testing
 }
 
 func TestDamageIsReportedAndSparesLaterMoments(t *testing.T) {
-	for _, name := range []string{"1", "2", indexName} { // the segment, the map
+	for _, name := range []string{"1", "2", IndexName} { // the segment, the map
 		fs := memfs.New()
 		r := newRig(t, fs, "/d", 4, 1)
 		first := r.block(0)

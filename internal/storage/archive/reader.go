@@ -54,19 +54,15 @@ type Reader struct {
 }
 
 // Read opens a moment. The caller closes it.
-func (a *Archive) Read(id ID) (_ *Reader, err error) {
+func (a *Archive) Read(id ID) (*Reader, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	chain := a.index.Chain[:a.index.find(id)+1]
 	if len(chain) == 0 {
 		return nil, ErrNoMoment
 	}
-	r, files := new(Reader), slices.Clone(a.index.Files)
-	for _, s := range chain {
-		files = append(files, file{Serial: s.Map})
-		r.maps = append(r.maps, sync.OnceValues(func() ([]entry, error) { return r.readMap(s, a.path(s.Map)) }))
-	}
-	if r.files, err = a.openFiles(files); err != nil {
+	r, err := a.openChain(chain)
+	if err != nil {
 		return nil, err
 	}
 	tree := a.tip
@@ -78,6 +74,17 @@ func (a *Archive) Read(id ID) (_ *Reader, err error) {
 	}
 	r.tree = tree.Clone()
 	return r, nil
+}
+
+// openChain returns a reader that has no tree. The caller holds mu.
+func (a *Archive) openChain(chain []step) (r *Reader, err error) {
+	r, files := new(Reader), slices.Clone(a.index.Files)
+	for _, s := range chain {
+		files = append(files, file{Serial: s.Map})
+		r.maps = append(r.maps, sync.OnceValues(func() ([]entry, error) { return r.readMap(s, a.path(s.Map)) }))
+	}
+	r.files, err = a.openFiles(files)
+	return r, err
 }
 
 func (r *Reader) readMap(s step, path string) ([]entry, error) {
@@ -97,6 +104,18 @@ func (r *Reader) readMap(s step, path string) ([]entry, error) {
 // Tree returns the moment's hashes, which must not be changed.
 func (r *Reader) Tree() *hashtree.Tree { return r.tree }
 
+// Next returns the first page from n on that the moment holds.
+func (r *Reader) Next(n page.Number) (page.Number, bool) { return r.tree.Next(n) }
+
+// Read fills dst with one page as a store does, and returns its hash.
+func (r *Reader) Read(n page.Number, dst []byte) ([]page.Hash, error) {
+	blocks, err := r.Get([]page.Number{n})
+	if err != nil {
+		return nil, err
+	}
+	return []page.Hash{blocks[0].Hash}, blocks[0].Unpack(dst)
+}
+
 // Get returns the given pages as a store does. With an error, it returns those before the one that it could not read.
 func (r *Reader) Get(numbers []page.Number) ([]store.Block, error) {
 	blocks := make([]store.Block, 0, len(numbers))
@@ -107,14 +126,29 @@ func (r *Reader) Get(numbers []page.Number) ([]store.Block, error) {
 			if err != nil {
 				return blocks, err
 			}
-			b.Data = make([]byte, e.length)
-			if err := r.files.read(e.extent, b.Data); err != nil || e.hash != b.Hash || record.Checksum(b.Data) != e.checksum || b.IsRotten() {
-				return blocks, errors.Join(&store.RotError{Number: n, Hash: b.Hash}, err)
+			if e.hash != b.Hash {
+				return blocks, &store.RotError{Number: n, Hash: b.Hash}
+			}
+			if b, err = r.block(e); err != nil {
+				return blocks, err
 			}
 		}
 		blocks = append(blocks, b)
 	}
 	return blocks, nil
+}
+
+// block fails only with a *store.RotError.
+func (r *Reader) block(e entry) (store.Block, error) {
+	b := store.Block{Number: e.number, Hash: e.hash}
+	if !hasData(e.hash) {
+		return b, nil
+	}
+	b.Data = make([]byte, e.length)
+	if err := r.files.read(e.extent, b.Data); err != nil || record.Checksum(b.Data) != e.checksum || b.IsRotten() {
+		return b, errors.Join(&store.RotError{Number: e.number, Hash: e.hash}, err)
+	}
+	return b, nil
 }
 
 func (r *Reader) find(n page.Number) (entry, error) {

@@ -22,6 +22,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
+	"github.com/driftdesk/driftdesk/internal/storage/archive"
 	"github.com/driftdesk/driftdesk/internal/storage/record"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
@@ -104,10 +105,10 @@ func (f Folder) add(ctx context.Context, w io.Writer, it item, linked map[identi
 	if first, seen := linked[key]; seen { // a checkpoint shares its standby's files
 		header.Typeflag, header.Linkname, header.Size = tar.TypeLink, first, 0
 	}
-	archive := tar.NewWriter(w)
-	err = archive.WriteHeader(header)
+	out := tar.NewWriter(w)
+	err = out.WriteHeader(header)
 	for left := header.Size; left > 0 && err == nil; left -= copyStep {
-		_, err = io.CopyN(archive, it.content, min(left, copyStep))
+		_, err = io.CopyN(out, it.content, min(left, copyStep))
 		err = errors.Join(err, ctx.Err())
 	}
 	if err != nil {
@@ -116,7 +117,7 @@ func (f Folder) add(ctx context.Context, w io.Writer, it item, linked map[identi
 	if header.Typeflag == tar.TypeReg {
 		linked[key] = header.Name
 	}
-	return archive.Flush()
+	return out.Flush()
 }
 
 // erased reports whether the file has been emptied.
@@ -125,7 +126,7 @@ func (it *item) erased() bool {
 	return err == nil && now.Size() == 0
 }
 
-// openAll opens all that is beneath a folder, in the order of the names.
+// openAll opens all that is beneath a folder, in the order of the names, but for the index of an archive.
 func (f Folder) openAll(dir string) ([]item, error) {
 	for try := 1; ; try++ {
 		names, err := f.list(dir)
@@ -134,9 +135,13 @@ func (f Folder) openAll(dir string) ([]item, error) {
 		}
 		var items []item
 		newest := store.Newest(names)
-		for i := 0; i < len(names) && err == nil; i++ {
-			path := filepath.Join(dir, names[i])
-			items, err = f.open(items, path, path == f.Log || names[i] == newest)
+		order := slices.Clone(names)
+		if i := slices.Index(order, archive.IndexName); i >= 0 {
+			order[0], order[i] = order[i], order[0]
+		}
+		for i := 0; i < len(order) && err == nil; i++ {
+			path := filepath.Join(dir, order[i])
+			items, err = f.open(items, path, path == f.Log || order[i] == newest)
 		}
 		if now, _ := f.list(dir); err == nil && slices.Equal(now, names) {
 			return items, nil

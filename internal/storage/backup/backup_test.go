@@ -18,6 +18,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
+	"github.com/driftdesk/driftdesk/internal/storage/archive"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
@@ -59,8 +60,8 @@ func (b *busy) write(times int) (err error) {
 }
 
 // restore unpacks an archive, and requires that its store is one that there has been.
-func (b *busy) restore(t *testing.T, archive io.Reader) (*memfs.FS, store.Stamp) {
-	fs, r := memfs.New(), tar.NewReader(archive)
+func (b *busy) restore(t *testing.T, saved io.Reader) (*memfs.FS, store.Stamp) {
+	fs, r := memfs.New(), tar.NewReader(saved)
 	require.NoError(t, fs.MkdirAll("data"))
 	for h, err := r.Next(); !errors.Is(err, io.EOF); h, err = r.Next() {
 		require.NoError(t, err)
@@ -124,9 +125,9 @@ func TestABackupIsWholeWheneverItBegins(t *testing.T) {
 	defer writer.Wait()
 	defer enough.Store(true)
 	for range 8 {
-		var archive slowTape
-		require.NoError(t, b.Archive(t.Context(), &archive))
-		b.restore(t, &archive.content)
+		var tape slowTape
+		require.NoError(t, b.Archive(t.Context(), &tape))
+		b.restore(t, &tape.content)
 	}
 }
 
@@ -134,10 +135,10 @@ func TestABackupHoldsACheckpointsFilesOnce(t *testing.T) {
 	b := newBusy(t)
 	mark, checkpoint := b.Mark(), filepath.Join(b.Root, "checkpoint")
 	require.NoError(t, errors.Join(os.Mkdir(checkpoint, 0o700), mark.Link(checkpoint), os.WriteFile(filepath.Join(b.Root, "omitted"), make([]byte, 1<<20), 0o600)))
-	var archive slowTape
-	require.NoError(t, b.Archive(t.Context(), &archive))
-	require.InDelta(t, b.Bytes(), archive.content.Len(), 1<<16)
-	fs, _ := b.restore(t, &archive.content)
+	var tape slowTape
+	require.NoError(t, b.Archive(t.Context(), &tape))
+	require.InDelta(t, b.Bytes(), tape.content.Len(), 1<<16)
+	fs, _ := b.restore(t, &tape.content)
 	saved, err := store.OpenSnapshot(fs, "data/checkpoint", pages, mark.End)
 	require.NoError(t, err)
 	require.Equal(t, b.Tree().Root(), saved.Tree().Root())
@@ -153,4 +154,30 @@ func TestABackupGoesOnWithoutALayerThatIsErased(t *testing.T) {
 	names, err := fs.List("data")
 	require.NoError(t, err)
 	require.NotContains(t, names, "a.layer")
+}
+
+// A folder whose name lies between a map's and the index's stands for any delay between the opening of the two.
+func TestABackupHasTheWholeMapOfASnapshotThatIsTakenMeanwhile(t *testing.T) {
+	root := t.TempDir()
+	write := func(name, content string) {
+		require.NoError(t, vfs.WriteFile(vfs.OS, filepath.Join(root, name), []byte(content)))
+	}
+	write("1", "half")
+	write(archive.IndexName, "old")
+	require.NoError(t, os.MkdirAll(filepath.Join(root, "delay", "here"), 0o700))
+	commit := sync.OnceFunc(func() { write("1", "whole"); write(archive.IndexName, "new") })
+	var tape slowTape
+	require.NoError(t, Folder{Root: root, Omit: func(path string) bool {
+		if filepath.Base(path) == "here" {
+			commit()
+		}
+		return false
+	}}.Archive(t.Context(), &tape))
+	out := t.TempDir()
+	require.NoError(t, Unpack(t.Context(), &tape.content, out))
+	index, err := os.ReadFile(filepath.Join(out, archive.IndexName))
+	require.NoError(t, err)
+	saved, err := os.ReadFile(filepath.Join(out, "1"))
+	require.NoError(t, err)
+	require.NotEqual(t, "new half", string(index)+" "+string(saved))
 }

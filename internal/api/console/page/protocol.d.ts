@@ -81,7 +81,7 @@ interface DesktopSummary {
 
 interface Standby { site: string, error?: string, keeper?: string, refreshed?: boolean, bytesBehind?: Uint64, compared?: Timestamp, diskAsOf?: Timestamp, obstacle?: string }
 
-interface Snapshot { id: string, name: string, kind: string, taken: Timestamp, by?: string, sites?: string[], stray?: boolean }
+interface Snapshot { id: string, name: string, kind: string, taken: Timestamp, by?: string, sites?: string[], stray?: boolean, user?: string, otherUser?: boolean }
 
 interface SiteSkew { site: string, named?: boolean, desktops?: number, lacks?: { layer: string, nodes: string[], wholeSite?: boolean }[] }
 

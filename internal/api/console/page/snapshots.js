@@ -9,8 +9,8 @@ import { may, poll } from './state.js'
 
 /** @param {Snapshot} s @param {Desktop | undefined} d which may be rolled back */
 function snapshotRow(s, d) {
-  return row({ 'data-key': s.id }, [s.name, s.stray && badge('has writes that the disk lost', 'warn')], [badge(s.kind), s.by && muted(` by ${s.by}`)], s.sites?.join(', '),
-    h('span', { title: ago(s.taken) }, date(s.taken)), d && button('Roll back…', () => rollBack(d, s)))
+  return row({ 'data-key': s.id }, [s.name, s.stray && badge('has writes that the disk lost', 'warn'), s.otherUser && badge(s.user ? `of an earlier user, ${s.user}` : 'from before it had a user', 'warn')],
+    [badge(s.kind), s.by && muted(` by ${s.by}`)], s.sites?.join(', '), h('span', { title: ago(s.taken) }, date(s.taken)), d && !s.otherUser && button('Roll back…', () => rollBack(d, s)))
 }
 
 /** @param {string} name @param {Desktop} [desktop] unless it cannot be found, as when its site is lost */

@@ -1,0 +1,57 @@
+package api
+
+import (
+	"context"
+	"slices"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/recovery"
+	"github.com/driftdesk/driftdesk/internal/control/snapshots"
+)
+
+// planLost describes lost desktops for an operator who is to decide about them, each with its latest snapshot.
+// A snapshot may be later than every checkpoint, and at a site that has no standby, so every node that may answer is asked.
+func (s *server) planLost(ctx context.Context, known recovery.Sightings, lost ...recovery.Lost) []*apiv1.LostDesktop {
+	desktops := convert(lost, describeLost)
+	if len(desktops) == 0 {
+		return nil
+	}
+	var nodes []cluster.Node
+	for _, site := range without(s.sites(), texts(slices.Concat(known.At, known.Unreachable, s.lostSites()))) {
+		nodes = append(nodes, s.Roster.Nodes(site)...)
+	}
+	q, latest := &apiv1.ListCheckpointsRequest{Names: each(desktops, (*apiv1.LostDesktop).GetName)}, map[string]*apiv1.LatestSnapshot{}
+	for _, r := range gather(ctx, nodes, answerWithin/2, func(ctx context.Context, node cluster.Node) (*apiv1.ListCheckpointsResponse, error) {
+		return atNode(ctx, s, node, peer.ListCheckpoints, q)
+	}) {
+		for _, snap := range r.value.GetSnapshots() {
+			if id := snap.GetDesktopId(); latest[id] == nil || snap.GetSerial() > latest[id].GetSerial() {
+				latest[id] = snap
+			}
+		}
+	}
+	for _, d := range desktops {
+		snap := latest[d.GetId()]
+		d.Snapshot = snap.GetSnapshot()
+		for _, c := range d.GetCheckpoints() {
+			later := snap.GetEpoch() > c.GetEpoch() || d.GetSnapshot().GetTaken().AsTime().After(c.GetAsOf().AsTime())
+			c.BehindSnapshot = snap != nil && later && snap.GetRoot() != c.GetRoot()
+		}
+	}
+	return desktops
+}
+
+// latestSnapshots describes the latest that this node has of each desktop that has had one of the names.
+func (s *server) latestSnapshots(names []string) (latest []*apiv1.LatestSnapshot) {
+	s.Site.Do(func() {
+		for _, name := range names {
+			for id, snap := range s.Site.Agent.Snapshots().Latest(name) {
+				latest = append(latest, &apiv1.LatestSnapshot{
+					DesktopId: id, Snapshot: describeSnapshot(snap, snapshots.Hourly), Serial: snap.Serial, Epoch: uint64(snap.Position.Term.Epoch), Root: snap.Root.String(),
+				})
+			}
+		}
+	})
+	return latest
+}
