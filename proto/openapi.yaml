@@ -3304,7 +3304,7 @@ components:
             - string
           title: memory_bytes
           format: int64
-          description: Zero means 256 MiB, or with UEFI 1 GiB.
+          description: Zero means 256 MiB.
         guest:
           type: string
           title: guest
@@ -3312,7 +3312,7 @@ components:
         guestArgs:
           type: string
           title: guest_args
-          description: 'In TOML: a virtual machine''s cpus, ssh_keys, user_data, no_outward, firmware and processor, or a stand-in''s profile.'
+          description: 'In TOML: a virtual machine''s cpus, ssh_keys, user_data and no_outward, or a stand-in''s profile.'
         user:
           type: string
           title: user
@@ -3657,14 +3657,6 @@ components:
           type: integer
           title: cpus
           description: A virtual machine's processors.
-        firmware:
-          type: string
-          title: firmware
-          description: 'Of a qemu guest: bios, uefi or secure-boot. Neither this nor the next counts in guest_args_digest.'
-        processor:
-          type: string
-          title: processor
-          description: 'Of a qemu guest: x86-64-v2 or x86-64-v3.'
         noOutward:
           type: boolean
           title: no_outward
@@ -5374,21 +5366,6 @@ components:
           type: boolean
           title: with_tokens
           description: Adds the tokens in the sites' records of the user, or of all users.
-        brief:
-          type: boolean
-          title: brief
-          description: |-
-            Leaves out all but each desktop's name, state, site, host, epoch, memory, image, user, guest, pin, trouble and pending move.
-             With names_only, those that have arrived in the last minute still have that much.
-        knownLists:
-          type: array
-          items:
-            type:
-              - integer
-              - string
-            format: int64
-          title: known_lists
-          description: For nodes. A site lists nothing if the sum of the XXH3 hashes of the names that it would list is one of these.
       title: ListDesktopsRequest
       additionalProperties: false
     driftdesk.v1.ListDesktopsResponse:
@@ -7655,10 +7632,6 @@ components:
           title: disk_bytes
           format: int64
           description: Rounded up to whole blocks of 4 KiB, and no less than it is.
-        processor:
-          type: string
-          title: processor
-          description: Only for a qemu guest.
         outward:
           type:
             - boolean

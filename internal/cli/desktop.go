@@ -81,7 +81,7 @@ func newDesktopListCommand() *cobra.Command {
 	}
 	site, user, output := siteFilter(cmd), userFilter(cmd), jsonFlag(cmd)
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, _ []string) error {
-		list, err := api.ListDesktops(cmd.Context(), &apiv1.ListDesktopsRequest{Site: *site, User: *user, Brief: !cmd.Flags().Changed("json")})
+		list, err := api.ListDesktops(cmd.Context(), &apiv1.ListDesktopsRequest{Site: *site, User: *user})
 		if err != nil {
 			return err
 		}
@@ -153,8 +153,6 @@ func printDesktop(w io.Writer, d *apiv1.Desktop) {
 		{"epoch", fmt.Sprint(d.GetEpoch())},
 		{"guest", d.GetGuest()},
 		{"cpus", either(d.GetCpus() == 0, "", fmt.Sprint(d.GetCpus()))},
-		{"processor", d.GetProcessor()},
-		{"firmware", d.GetFirmware()},
 		{"outward", either(d.GetNoOutward(), "off, until 'desktop set --outward'", "")},
 		{"memory", show.Bytes(d.GetMemoryBytes())},
 		{"disk", show.Bytes(d.GetDiskBytes())},
