@@ -16,6 +16,8 @@ In the simulation, with all of them short, an undo that had the user's latest wo
 The price is that named snapshots can fill a disk, and writes then wait. One user could have pinned 64 whole disks, so a user now gets no more once their desktop's take twice its disk.
 That counts the schedule's too, since blocks are shared and have no one owner. An operator's rollback is never refused for space: it is what is wanted just after a guest has rewritten everything.
 
+Deleting one must then work on a full disk. Freeing its space copied all that the others still needed out of its files before it removed any, and the old way out of that was to remove the whole album. It now goes in passes, each of which copies about as much as the earlier ones have freed.
+
 Only the desktop's own site knows its lineage for sure. Elsewhere the last of every branch stays, which costs its difference from the standby.
 A lineage forgets a branch after 32 forks, and a stray on it then counted as unknown, and was thinned. Only a known ancestor goes now.
 

@@ -26,13 +26,12 @@ type past struct {
 	lineage ledger.Lineage
 }
 
-func (p *past) add(s Snapshot) ID {
+func (p *past) add(s Snapshot) {
 	p.taken++
 	s.ID, s.Serial, s.Branch, s.Position = ID(p.taken), p.taken, p.lineage.Tip(), store.Position{Seq: uint64(p.taken)}
 	p.all = slices.Insert(p.all, 0, s)
 	spent := usual.Spent("d", p.all, p.lineage)
 	p.all = slices.DeleteFunc(p.all, func(s Snapshot) bool { return slices.Contains(spent, s.ID) })
-	return s.ID
 }
 
 func (p *past) hours(from time.Time, count int) (next time.Time) {

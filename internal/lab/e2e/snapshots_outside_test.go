@@ -88,8 +88,8 @@ func TestNamedSnapshotsOutlastAFullDiskAndDeletingThemEndsIt(t *testing.T) {
 		}
 	}
 	filled := make(chan error, 1)
-	go func() { filled <- fill(hogSize) }()
-	m.alarm(north, "has a nearly full disk")
+	go func() { filled <- fill(288 * mib) }() // which fits beside one of them
+	m.alarm(north, "wait for room")
 	require.Len(t, m.snapshots(t), 5)
 	for i := 1; i < 5; i++ {
 		m.must("snapshot", "delete", "hog", fmt.Sprint("s", i))

@@ -84,6 +84,14 @@ func (x index) clone() index {
 	return x
 }
 
+// ownBytes returns the size of the files that the store is known not to share.
+func (x index) ownBytes() (bytes int64) {
+	for _, f := range x.Files {
+		bytes += f.Size
+	}
+	return bytes
+}
+
 func (x index) find(id ID) int {
 	return slices.IndexFunc(x.Chain, func(s step) bool { return s.ID == id && id != 0 })
 }
@@ -103,6 +111,7 @@ type Archive struct {
 	afresh  bool // the next moment is to share no block with the earlier ones
 
 	unsettled int64 // bytes of linked segments that the store has given up
+	loose     bool  // the last pass of Settle left a file to be packed again
 }
 
 // Open opens the archive, in dir, of the store in storeDir. The folder is made by the first change.
@@ -155,14 +164,11 @@ type Contents struct {
 func (a *Archive) Contents() Contents {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	c := Contents{Note: a.index.Note, Blocks: a.unsettled}
+	c := Contents{Note: a.index.Note, Blocks: a.unsettled + a.index.ownBytes()}
 	for _, s := range a.index.Chain {
 		if c.Maps += int64(s.Entries) * entrySize; s.ID != 0 {
 			c.Moments = append(c.Moments, s.Moment)
 		}
-	}
-	for _, f := range a.index.Files {
-		c.Blocks += f.Size
 	}
 	return c
 }

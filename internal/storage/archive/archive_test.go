@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -223,6 +224,42 @@ func TestMomentsCostOnlyWhatHasChangedHoweverOftenTheStoreIsCompacted(t *testing
 
 	require.NoError(t, r.archive.Amend(slices.Collect(maps.Keys(r.moments)), nil))
 	assert.Less(t, r.space()-r.store.Bytes(), int64(page.Size))
+}
+
+// A crampedFS makes no file while too much space is in use.
+type crampedFS struct {
+	vfs.FS
+	full func() bool
+}
+
+func (c *crampedFS) Create(path string) (vfs.File, error) {
+	if c.full() {
+		return nil, syscall.ENOSPC
+	}
+	return c.FS.Create(path)
+}
+
+func TestDroppingAMomentFreesItsSpaceOnADiskThatHasLittleLeft(t *testing.T) {
+	const pages = 3072
+	fs := &crampedFS{memfs.New(), func() bool { return false }}
+	r := newRig(t, fs, "/d", pages, 1)
+	var ids []ID
+	for _, stride := range []int{1, 2} { // so the second moment needs half of each of the first's files
+		for n := 0; n < pages; n += stride {
+			r.write(r.block(n))
+			r.tidy()
+		}
+		id, err := r.take(func() {})
+		require.NoError(t, err)
+		ids = append(ids, id)
+	}
+	require.NoError(t, errors.Join(r.store.Close(), store.Remove(fs, "/d/disk"), r.archive.Settle(nil, true)))
+	before := r.space()
+	fs.full = func() bool { return r.space() > before+pages*page.Size/4 }
+	delete(r.moments, ids[0])
+	require.NoError(t, errors.Join(r.archive.Amend(ids[:1], nil), r.archive.Settle(nil, true)))
+	require.Less(t, r.space(), int64(pages*page.Size*9/8))
+	r.check()
 }
 
 func TestDamageIsReportedAndSparesLaterMoments(t *testing.T) {

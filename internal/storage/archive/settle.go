@@ -1,8 +1,10 @@
 package archive
 
 import (
+	"cmp"
 	"errors"
 	"io"
+	"math"
 	"slices"
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
@@ -25,21 +27,43 @@ type settling struct {
 	next    index
 	maps    [][]entry // of its chain
 	changed []bool
+
+	deferred bool // some file is yet to be packed again
 }
 
 // Settle frees the space of dropped moments, and of segments that the store has replaced. The store is nil if there is none.
+//
+// It is eager when the disk may be full. It then goes in passes, of which the first copies no block, and each later one about as much as has been freed.
 func (a *Archive) Settle(s *store.Store, eager bool) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if s == nil { // with which its hashes shared their memory
 		a.tip = nil
 	}
-	w := &settling{packer: packer{Archive: a, links: map[string]serial{}}, next: a.index.clone()}
+	w := a.newSettling()
 	if due, err := w.survey(eager); !due || err != nil {
 		return err
 	}
+	if !eager {
+		return w.pass(s, math.MaxInt64)
+	}
+	for room, before := int64(0), w.next.ownBytes(); ; w = a.newSettling() {
+		if err := w.pass(s, room); err != nil || !a.loose {
+			return err
+		}
+		room = max(before-a.index.ownBytes(), 1)
+	}
+}
+
+func (a *Archive) newSettling() *settling {
+	return &settling{packer: packer{Archive: a, links: map[string]serial{}}, next: a.index.clone()}
+}
+
+// pass begins to copy out of no further file once it has chosen so many bytes.
+func (w *settling) pass(s *store.Store, room int64) error {
+	a := w.Archive
 	first := a.serials + 1
-	for _, stage := range []func() error{w.merge, func() error { return w.repoint(s) }, w.repack, w.writeMaps} {
+	for _, stage := range []func() error{w.merge, func() error { return w.repoint(s) }, func() error { return w.repack(room) }, w.writeMaps} {
 		if err := stage(); err != nil {
 			for n := first; n <= a.serials; n++ { // the disk may be full, and the next try needs the room
 				_ = a.fs.RemoveAll(a.path(n))
@@ -52,7 +76,7 @@ func (a *Archive) Settle(s *store.Store, eager bool) error {
 	w.next.Files = slices.DeleteFunc(w.next.Files, func(f file) bool { return used[f.Serial] == 0 })
 	err := a.commit(w.next)
 	if err == nil {
-		a.unsettled = 0
+		a.unsettled, a.loose = 0, w.deferred
 	}
 	return err
 }
@@ -74,7 +98,7 @@ func (w *settling) survey(eager bool) (due bool, _ error) {
 	}
 	w.unsettled = left
 	dropped := len(slices.DeleteFunc(slices.Clone(w.next.Chain), func(s step) bool { return s.ID != 0 }))
-	return eager && (left > 0 || dropped > 0) || left > linked/settlePart || dropped >= settleDropped, nil
+	return eager && (left > 0 || dropped > 0 || w.loose) || left > linked/settlePart || dropped >= settleDropped, nil
 }
 
 // merge reads the maps, and folds that of each dropped moment into the next.
@@ -141,15 +165,21 @@ func (w *settling) repoint(s *store.Store) error {
 	})
 }
 
-// repack copies what is still needed out of the files that hold much else. A rotten block stays rotten.
-func (w *settling) repack() error {
+// repack copies what is still needed out of the files that hold much else, the emptiest first. A rotten block stays rotten.
+func (w *settling) repack(room int64) error {
 	files, err := w.openFiles(w.next.Files)
 	if err != nil {
 		return err
 	}
 	defer files.close()
 	used, copies, data := w.used(), map[extent]extent{}, make([]byte, page.Size)
-	err = w.move(func(f file) bool { return used[f.Serial] < f.Size-f.Size/garbagePart }, func(e entry) (at extent, err error) {
+	chosen := map[serial]bool{}
+	for _, f := range slices.SortedStableFunc(slices.Values(w.next.Files), func(a, b file) int { return cmp.Compare(used[a.Serial], used[b.Serial]) }) {
+		if bytes := used[f.Serial]; bytes > 0 && bytes < f.Size-f.Size/garbagePart {
+			chosen[f.Serial], w.deferred, room = room > 0, room <= 0, room-bytes
+		}
+	}
+	err = w.move(func(f file) bool { return chosen[f.Serial] }, func(e entry) (at extent, err error) {
 		if at, ok := copies[e.extent]; ok {
 			return at, nil
 		}
