@@ -16,9 +16,9 @@ import (
 	"github.com/driftdesk/driftdesk/internal/lab/testbed"
 )
 
-var exportMiB = flag.Int64("export-mib", 0, "how much data TestExportsAndImportsAreTimed writes to a disk of 64 GiB")
+var exportMiB = flag.Int64("export-mib", 0, "how much data TestMeasureExportsAndImports writes to a disk of 64 GiB")
 
-func TestExportsAndImportsAreTimed(t *testing.T) {
+func TestMeasureExportsAndImports(t *testing.T) {
 	if *exportMiB == 0 {
 		t.Skip("a measurement: give -export-mib")
 	}
