@@ -63,7 +63,7 @@ end:
   STEP(true, asked = LEASE; answer[1] = 0; answer[2] = 0; answer[3] = 0)
   /* the whole of site 0 starts again */
   STEP(true, asked = 0; held[1] = (BREAK == 8 -> LEASE : 0); held[2] = 0; held[3] = 0)
-  /* R12: it is off until every site has the loss. Its leases are in memory */
+  /* R12: it is off until every site has the loss. Its leases end with its power (kept.pml) */
   STEP(!LIE && knows[1] && knows[2] && knows[3], said = 1; asked = 0; held[1] = (BREAK == 13 -> held[1] : 0); held[2] = 0; held[3] = 0)
   STEP(LIE, said = 1)
   SITE(1)

@@ -37,6 +37,20 @@ func TestAFalseWordRunsADesktopTwiceUntilTheFirstContact(t *testing.T) {
 	t.Run("by R4", counterexample{"a site runs on though it has heard of its loss", "LIE=2 BREAK=14", "2"}.in(siteLease))
 }
 
+const kept = "kept.pml"
+
+func TestALeaseThatIsKeptInAFileEndsInTime(t *testing.T) { holds(t, kept, "") }
+
+func TestEachRuleForKeptLeasesIsNeeded(t *testing.T) {
+	for i, name := range []string{
+		"a daemon takes the leases of another incarnation",
+		"the file has what was left of a lease, and not its end",
+		"a machine that is put back with its memory keeps its incarnation",
+	} {
+		t.Run(fmt.Sprint(i+1, " ", name), counterexample{name, fmt.Sprintf("BREAK=%d", i+1), "1"}.in(kept))
+	}
+}
+
 const sides = "sides.pml"
 
 func TestOnlyOneSideOfACutRunsADesktop(t *testing.T) { holds(t, sides, "") }
