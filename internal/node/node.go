@@ -305,7 +305,7 @@ func (n *node) open(ctx context.Context) error {
 	handle, err := site.OpenHandle(site.Config{
 		Self: self, Roster: n.roster, Cluster: n.identity.Trust().Fingerprint().String(), Release: release.Name(), Memory: process.Capacity(int64(n.cfg.Memory), n.cfg.Tracker), FailoverAfter: time.Duration(n.cfg.FailoverAfter),
 		SiteLease: time.Duration(n.cfg.SiteLease), Rand: rand.New(rand.NewChaCha8(seed)), Log: n.log, FS: n.disk, LedgerFS: n.reserve.FS(n.disk), Dir: n.cfg.DataDir,
-		SpillFS: vfs.Unsynced, SpillDir: filepath.Join(n.cfg.RunDir, "spills"), MarkDir: filepath.Join(n.cfg.RunDir, "marks"),
+		SpillFS: vfs.Unsynced, SpillDir: filepath.Join(n.cfg.RunDir, "spills"), MarkDir: filepath.Join(n.cfg.RunDir, "marks"), LeaseFile: filepath.Join(n.cfg.RunDir, "leases"),
 		Intact: n.witness.intact, Adopted: adopted, Stragglers: n.machines.Stragglers(), Send: n.mail.send, Changed: n.changed, Failed: n.fail,
 		Boot:    func(d *ledger.Desktop, done func(guest.Control, error)) { n.boot(ctx, d, done) },
 		PutBack: n.witness.putBack, Served: n.hasServed(), Admitted: n.admitted, Rest: pace.RestAfter, Remaining: n.remaining, Stuck: n.stuck, Lull: n.cfg.Lull(), Schedule: n.schedule(), Ship: n.ship, ScrubEvery: time.Duration(n.cfg.ScrubEvery),

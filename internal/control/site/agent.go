@@ -109,7 +109,7 @@ func Open(cfg Config) (*Agent, error) {
 	a.uplink.Store(new(ledger.Uplink))
 	a.copying, a.tidying = replica.Throttle{Loop: cfg.Loop, Rest: cfg.Rest, Cutover: a.anyCutover}, replica.Throttle{Loop: cfg.Loop, Rest: cfg.Rest}
 	a.failureDetector.a = a
-	a.siteLeases = sitelease.NewHolder(a.node, siteLeasePort{a}, cfg.SiteLease)
+	a.siteLeases = sitelease.NewHolder(a.node, siteLeasePort{a}, cfg.SiteLease, sitelease.File{FS: cfg.SpillFS, Path: cfg.LeaseFile})
 	a.grantor = sitelease.NewGrantor(a.siteLeases)
 	a.orderRunner, a.balancer = newOrderRunner(a), newBalancer(a)
 	a.voucher = vouch.New(a.node, a.Votes, a.refresh)

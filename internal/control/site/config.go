@@ -38,9 +38,10 @@ type Config struct {
 	LedgerFS vfs.FS
 
 	// SpillDir, on SpillFS, is in memory and outlives the daemon. It holds writes that this node's disk is slow to take.
-	// MarkDir, beside it, says how far the ledger and each replica have come.
+	// MarkDir, beside it, says how far the ledger and each replica have come. LeaseFile has the leases between sites.
 	SpillFS           vfs.FS
 	SpillDir, MarkDir string
+	LeaseFile         string
 	SpillLimit        int // bytes for one desktop; zero for the default
 
 	// Intact means that an earlier daemon ran in this incarnation, and left Adopted (X2).

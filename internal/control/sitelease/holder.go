@@ -20,6 +20,9 @@ const (
 	// keptRounds is how many of them may be answered.
 	keptRounds = 16
 
+	// recallRound is the one in which a daemon reads the last one's leases. Its neighbours have answered the first by then.
+	recallRound = 2
+
 	// The leader renews a lease once this part of it has gone, or of a minute if that is less. The other nodes ask for themselves only if it fails to.
 	leaderPart = 12
 	othersPart = 3
@@ -42,6 +45,8 @@ type Holder struct {
 	node   *port.Node
 	port   Port
 	length time.Duration
+	file   File
+	unkept bool // the file could not be written
 
 	ends    map[cluster.Site]clock.Time // none is later than the grantor reckons
 	told    map[cluster.Site]clock.Time // the same for leases whose grantors owed this site no revocation
@@ -63,8 +68,8 @@ type Holder struct {
 }
 
 // NewHolder returns a holder that has no lease, and takes none for longer than length.
-func NewHolder(node *port.Node, p Port, length time.Duration) *Holder {
-	return &Holder{node: node, port: p, length: length, ends: map[cluster.Site]clock.Time{}, told: map[cluster.Site]clock.Time{}, renewed: map[cluster.Site]clock.Time{}, strangers: map[cluster.Site][]cluster.Site{}, behind: map[cluster.Site]bool{}}
+func NewHolder(node *port.Node, p Port, length time.Duration, file File) *Holder {
+	return &Holder{node: node, port: p, length: length, file: file, ends: map[cluster.Site]clock.Time{}, told: map[cluster.Site]clock.Time{}, renewed: map[cluster.Site]clock.Time{}, strangers: map[cluster.Site][]cluster.Site{}, behind: map[cluster.Site]bool{}}
 }
 
 // Start begins to ask. The daemon need not have joined its site, so it has the leases by the time that it adopts its desktops.
@@ -77,6 +82,11 @@ func (h *Holder) ask() {
 	r, self := round{h.node.Rand.Uint64() | 1, h.node.Now()}, h.node.Self.Node
 	h.rounds = append(h.rounds[max(len(h.rounds)+1-keptRounds, 0):], r)
 	h.turn, h.informed = h.turn+1, 0
+	if h.turn == recallRound {
+		h.recall()
+	} else if h.turn > recallRound {
+		h.keep()
+	}
 	part, leader := time.Duration(othersPart), h.port.Leader()
 	if leader == self || h.wanting || h.urged {
 		part = leaderPart
@@ -190,17 +200,22 @@ func (h *Holder) take(nonce uint64, from cluster.Site, length, age time.Duration
 	if i < 0 {
 		return
 	}
-	if earlier, held := h.strangers[from]; held {
-		strangers = ledger.Except(strangers, ledger.Except(strangers, earlier...)...)
-	}
 	end := h.rounds[i].at.Add(min(length, h.length))
-	if last, held := h.renewed[from]; !held || last < h.rounds[i].at.Add(-age) { // which may be before the machine booted
-		h.renewed[from] = h.rounds[i].at.Add(-age)
-	}
-	h.ends[from], h.strangers[from] = max(h.ends[from], end), strangers
+	h.hold(from, h.rounds[i].at.Add(-age), end, strangers)
 	if told {
 		h.told[from] = max(h.told[from], end)
 	}
+}
+
+// hold adds a lease to what is known of its grantor's.
+func (h *Holder) hold(from cluster.Site, granted, end clock.Time, strangers []cluster.Site) {
+	if earlier, held := h.strangers[from]; held {
+		strangers = ledger.Except(strangers, ledger.Except(strangers, earlier...)...)
+	}
+	if last, held := h.renewed[from]; !held || last < granted { // which may be before the machine booted
+		h.renewed[from] = granted
+	}
+	h.ends[from], h.strangers[from] = max(h.ends[from], end), strangers
 }
 
 // End returns until when a desktop that has the given standbys may run.

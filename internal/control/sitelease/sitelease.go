@@ -1,8 +1,8 @@
 // Package sitelease is the lease between sites, by which one that is cut off has stopped a desktop before another may boot it.
 //
 // A site's leader grants leases to the sites that its ledger has not lost, and after a loss tells the ledger when every site's have
-// run out (R11). Every node holds its site's leases in memory, and neighbours share them, so that they outlast
-// a daemon or a host while the site is cut off (R10). The labels are the rules of docs/ownership.md.
+// run out (R11). Every node holds its site's leases in memory, and leaves them for its next daemon. Neighbours share them, so that they also outlast
+// a host while the site is cut off (R10). The labels are the rules of docs/ownership.md.
 //
 // A lease is asked for with directory.AmILost. It lasts no longer than its grantor says, and only its grantor says that it has run out.
 // So sites need not agree on its length, as they do not during an upgrade.

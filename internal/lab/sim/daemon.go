@@ -73,7 +73,7 @@ func openDaemon(n *node) (*daemon, error) {
 	d.agent, err = site.Open(site.Config{
 		Self: d.self, Roster: d.known, Memory: int64(cmp.Or(w.room, ampleRoom)) * desktopMemory, FailoverAfter: w.failoverAfter, SnapshotEvery: w.snapshotEvery,
 		SiteLease: cmp.Or(w.siteLease, defaultSiteLease), Loop: d, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: n.logger(), FS: disk, LedgerFS: disk, Dir: dataDir,
-		SpillFS: n.ram, SpillDir: "spills", MarkDir: "marks", SpillLimit: w.spillLimit,
+		SpillFS: n.ram, SpillDir: "spills", MarkDir: "marks", LeaseFile: leaseFile, SpillLimit: w.spillLimit,
 		Remaining: d.remaining, Stays: d.stays, Schedule: w.schedule, ScrubEvery: w.scrubEvery, Speaks: w.speaks, OffsiteLease: w.offsiteLease,
 		Intact: n.witness, Adopted: adopted, Stragglers: n.stragglers,
 		Send: d.send, Boot: d.boot, Changed: d.changed, Failed: d.failed, Erase: d.erase,

@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	dataDir = "data"
+	dataDir   = "data"
+	leaseFile = "leases"
 
 	// Two clocks' rates differ by less than the 5% that the lease's margin allows.
 	maxDrift = 0.023
