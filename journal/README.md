@@ -787,7 +787,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [restart-on-slow-disk-stalls](bugs/restart-on-slow-disk-stalls.md) | A restart on one slow disk stalled writes for five syncs |
 | [restart-says-copy-went-back](bugs/restart-says-copy-went-back.md) | A plain restart was reported as a copy that had gone back |
 | [restart-waits-for-torn-tail](bugs/restart-waits-for-torn-tail.md) | A daemon's restart on a slow disk stalled a desktop in a cutover, or with a torn tail |
-| [restarted-daemons-lose-site-lease](bugs/restarted-daemons-lose-site-lease.md) | A site that is cut off stops if all its daemons restart together |
+| [restarted-daemons-lose-site-lease](bugs/restarted-daemons-lose-site-lease.md) | A site that was cut off stopped if all its daemons restarted together |
 | [restarts-erase-last-checkpoint](bugs/restarts-erase-last-checkpoint.md) | Restarting a standby's nodes in turn erased its last checkpoint |
 | [restore-after-site-removal-revives-tokens](bugs/restore-after-site-removal-revives-tokens.md) | An only site revived tokens if its backup had a second site |
 | [restore-forgets-newcomer](bugs/restore-forgets-newcomer.md) | A leaver's restored desktop went to the newcomer |

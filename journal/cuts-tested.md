@@ -16,7 +16,7 @@ The waiver has no end, so by the code it defeats waiting for the lease too, wher
 **A wait was offered that could never end.** Of four sites, a was declared lost without the word, and then b with it. The refusal said to wait "up to 7d8h".
 With a lease of 80 s, the two sites that were left paused after 77 s, and only then said that no wait would do. The refusal now says so at once.
 
-**[All three daemons of a site that is cut off cannot restart together.](bugs/restarted-daemons-lose-site-lease.md)** That is open.
+**[All three daemons of a site that is cut off could not restart together.](bugs/restarted-daemons-lose-site-lease.md)** That has since been fixed.
 
 A plan that was refused came as one line with its list marks in it, and now has none.
 

@@ -1,15 +1,30 @@
-# A site that is cut off stops if all its daemons restart together
+# A site that was cut off stopped if all its daemons restarted together
 
 **Found by** [a test of the week's lease](../cuts-tested.md).
 
-**How it shows.** During a cut, the three daemons of a site were stopped and started, as a tool that changes every node's file would do. No machine lost power, and no guest ended.
+**How it showed.** During a cut, the three daemons of a site were stopped and started, as a tool that changes every node's file would do. No machine lost power, and no guest ended.
 All users were then kept out, and the disk of the desktop that had a standby stopped answering, for as long as the cut lasted. With two daemons nobody waited.
 
-**Cause.** The leases are only in the daemons' memory, and a daemon that starts gets them from a neighbour.
+**Cause.** The leases were only in the daemons' memory, and a daemon that started got them from a neighbour.
 
-**What to do.** Restart one daemon at a time. Otherwise an admin runs `site recover` there, which waives the lease.
+**Fix.** Once a second, a daemon brings `run_dir/leases` up to date. The file has the leases' ends on `CLOCK_BOOTTIME`, a checksum, and the node's name and incarnation. Only a daemon of that incarnation takes them (R10).
 
-**A lead.** A daemon could keep what it holds in `run_dir`, with the boot ID, since the ends are times on `CLOCK_BOOTTIME`. They would still die with the power, on which `--switched-off` relies.
-That changes R10, so the model needs it first, with a `run_dir` that is restored or copied.
+**Why `--switched-off` stays safe.** An incarnation ends with a reboot, with `node restore`, and when a node learns that it has been put back with its memory (D9). A file that is put back after any of those gives nothing.
+Within an incarnation the clock only goes on, so an older file has only leases that end sooner. A machine that is resumed from a snapshot of its memory unnoticed has its leases back, as it had before, which the guarantees' assumptions rule out.
 
-**Test.** `TestACutOffSiteKeepsItsLeaseWhenAllItsDaemonsRestart` shows it.
+**What it costs.** Stopping a site's daemons used to end its leases, so a word that was false in that way did no harm. Now only switching the machines off does, which is what the word has always said.
+Each node reads the file once a second, and writes it when a lease has changed. That was not measured.
+
+| Option | Against |
+|---|---|
+| Go by the boot ID | A machine that is loaded from a snapshot of its memory keeps that, and its clock goes back |
+| Keep what is left of each lease, as neighbours tell it | It would not run down while no daemon runs, and a file that is put back would renew it |
+| Keep the leases in the ledger | They would outlast the power, and no clock does |
+| Read the file as the daemon starts | A daemon that has fresh leases asks for none, which changes the messages of every restart. It reads the file in its second round, after 100 ms, and takes only what adds over a second to what it has heard. Even so, 9 of 40 random worlds became other ones |
+| Put the file in `marks`, which a new incarnation removes | That would be a second guard for the same thing, and the incarnation in the file is needed anyway |
+
+**The model.** I first added the file to `spec/sitelease.pml`. Its counterexamples then took up to 4 million states, some searches passed the limit of depth, and the safe one had not ended after a minute.
+`spec/kept.pml` has one holder and one grantor, and a clock that really begins again at a boot, which the larger model lacks. It has 29,777 states, and a counterexample for each of three rules.
+
+**Tests.** `TestACutOffSiteKeepsItsLeaseWhenAllItsDaemonsRestart`, `TestAKeptLeaseEndsOnTimeThoughItsFileIsPutBack`, `TestADamagedFileGivesNoLease` and `TestASiteThatWasSwitchedOffHasNoLeaseWhateverIsPutBack`.
+All are in the simulation. The case has not been repeated on real processes.
