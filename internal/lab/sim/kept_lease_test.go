@@ -87,6 +87,7 @@ func TestAKeptLeaseEndsOnTimeThoughItsFileIsPutBack(t *testing.T) {
 		s.maroon("b")
 		d.tell()
 		d.recoverAt("c")
+		s.run(shortSiteLease / 2)
 		s.restartTogether("b", putBack)
 		s.run(time.Second)
 		require.True(s, s.holdsLease())
