@@ -131,6 +131,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [site-lease](site-lease.md) | Stopping a site that is declared lost, and the lease's length |
 | [week-long-lease](week-long-lease.md) | Working on for seven days with no WAN, and recovery under that lease |
 | [cuts-tested](cuts-tested.md) | That lease and the rules for orders, tested from the manual |
+| [waivers](waivers.md) | Why two true words ran a desktop twice, and the word that ends that |
 | [outliving-a-restart](outliving-a-restart.md) | Whose word a restarted site may take, and which waits after a power cut can end |
 | [assumptions](assumptions.md) | Eight bugs that no design removes, checked again |
 | [logbooks](logbooks.md) | Telling disks that went back from a power cut |

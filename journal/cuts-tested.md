@@ -11,7 +11,7 @@ The alarm at a said "if no backup was put back here, run `site recover a --not-r
 That order also waives the lease, which the guarantees' assumptions allow. But nobody at a was asked about it. With a node off, the plan did not even mention it, and said that nothing could be lost.
 Nothing at a can know of the loss. So either the word covers it, or every desktop that has a standby waits for the WAN after a power cut. The word now covers it, in the alarms, the plans and the manual. The behaviour is the same.
 
-The waiver has no end, so by the code it defeats waiting for the lease too, where the other side has given no word at all. Ending it a lease after the last contact would close that, but needs a clock that outlasts a power cut.
+The waiver has no end, so by the code it defeats waiting for the lease too, where the other side has given no word at all. Ending it a lease after the last contact would close that, but needs a clock that outlasts a power cut. [Both have since been closed](waivers.md), without such a clock.
 
 **A wait was offered that could never end.** Of four sites, a was declared lost without the word, and then b with it. The refusal said to wait "up to 7d8h".
 With a lease of 80 s, the two sites that were left paused after 77 s, and only then said that no wait would do. The refusal now says so at once.

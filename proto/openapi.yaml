@@ -7114,6 +7114,10 @@ components:
           type: boolean
           title: not_restored
           description: Only ends the waits for silent nodes and sites that follow a restart, on the caller's word that no disk was put back. A helpdesk may.
+        notLost:
+          type: boolean
+          title: not_lost
+          description: Also lets the site go on for one lease with no word from the others, on the caller's word that none of those has declared it lost.
         anyPlan:
           type: boolean
           title: any_plan

@@ -51,6 +51,23 @@ func TestEachRuleForKeptLeasesIsNeeded(t *testing.T) {
 	}
 }
 
+const waiver = "waiver.pml"
+
+func TestTrueWordsRunNoDesktopTwice(t *testing.T) { holds(t, waiver, "") }
+
+func TestEachRuleForAWaiverIsNeeded(t *testing.T) {
+	for i, name := range []string{
+		"the word that no disk was put back waives the lease",
+		"a waiver has no end",
+		"a waiver outlasts a power cut",
+		"a grantor waits only from its last grant",
+		"a waiver is longer than the grantor's leases",
+	} {
+		t.Run(fmt.Sprint(i+1, " ", name), counterexample{name, fmt.Sprintf("BREAK=%d", i+1), "1"}.in(waiver))
+	}
+	t.Run("a false word", counterexample{"a lost site is said not to be", "LIE=1", "1"}.in(waiver))
+}
+
 const sides = "sides.pml"
 
 func TestOnlyOneSideOfACutRunsADesktop(t *testing.T) { holds(t, sides, "") }

@@ -129,7 +129,7 @@ func describeOrder(c ledger.Command) ledger.Event {
 	case ledger.Vouch:
 		return event("site.recover", "said that the site was not restored from a backup")
 	case ledger.WaiveSiteLease:
-		return event("site.recover", "desktops run without word from the other sites")
+		return event("site.recover", "said that the site has not been declared lost, so desktops run without word from the other sites")
 	case ledger.StartRebalance:
 		return event("site.rebalance", "")
 	case ledger.Salvage, ledger.Permit:

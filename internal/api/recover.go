@@ -13,6 +13,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/recovery"
@@ -31,6 +32,7 @@ const (
 type acceptance struct {
 	recovery.Plan
 	known recovery.Sightings // of the desktops of a ledger that is to be restarted
+	bound clock.Time         // when, and so the date of the order's word that the site is not lost; zero for an order that came too late
 
 	// These are for an order that says the site was not restored.
 	word          word
@@ -48,9 +50,9 @@ func (s *server) RecoverSite(ctx context.Context, q *apiv1.RecoverSiteRequest) (
 	}
 	defer s.recovering.Unlock()
 	if q.GetNotRestored() && !q.GetConfirm() {
-		return s.takeWord(ctx, nil, nil)
+		return s.takeWord(ctx, nil, q)
 	} else if !q.GetConfirm() {
-		p, err := s.planRecovery(ctx)
+		p, err := s.planRecovery(ctx, q.GetNotLost())
 		if err != nil {
 			return nil, err
 		}
@@ -74,7 +76,7 @@ func (s *server) RecoverSite(ctx context.Context, q *apiv1.RecoverSiteRequest) (
 	if err := errIfUnaccepted(&accepted.Plan, q, nil); err != nil {
 		return nil, err
 	}
-	consequences, err := s.recoverSite(ctx, accepted)
+	consequences, err := s.recoverSite(ctx, accepted, q.GetNotLost())
 	if err == nil {
 		s.accepted.forget(ticket)
 	}
@@ -99,10 +101,12 @@ func (s *server) recoveryRevision(ctx context.Context) (*apiv1.GetRevisionRespon
 
 // acceptRecovery returns a revision that stands for the present plan, for a while and at this daemon alone.
 func (s *server) acceptRecovery(ctx context.Context) (*revision, error) {
-	p, err := s.planRecovery(ctx)
+	now := clock.Now()
+	p, err := s.planRecovery(ctx, false) // an order that waives the lease names that itself
 	if err != nil {
 		return nil, err
 	}
+	p.bound = now
 	ticket := rand.Uint64N(1<<63-1) + 1
 	s.accepted.put(ticket, p, acceptedFor)
 	return &revision{map[string]uint64{string(s.self): ticket}, time.Now()}, nil
@@ -128,12 +132,12 @@ func (s *server) surveySite(ctx context.Context, act func(*recovery.Survey) erro
 }
 
 // planRecovery changes nothing.
-func (s *server) planRecovery(ctx context.Context) (*acceptance, error) {
+func (s *server) planRecovery(ctx context.Context, notLost bool) (*acceptance, error) {
 	restart, err := s.surveySite(ctx, func(*recovery.Survey) error { return nil })
 	if err != nil {
 		return nil, err
 	} else if restart == nil {
-		p, w, err := s.planRepairs()
+		p, w, err := s.planRepairs(notLost)
 		if err != nil {
 			return nil, err
 		}
@@ -145,16 +149,16 @@ func (s *server) planRecovery(ctx context.Context) (*acceptance, error) {
 		return nil, err
 	}
 	known := s.sightingsOf(ctx, restart.State, func(d *ledger.Desktop) bool { return d.Presence == ledger.Resident })
-	return &acceptance{Plan: recovery.PlanRestart(restart, known, s.Roster.Removed), known: known, restartOnWord: recovery.PlanRestartOnWord(restart)}, nil
+	return &acceptance{Plan: recovery.PlanRestart(restart, known, s.Roster.Removed), known: known, restartOnWord: recovery.PlanRestartOnWord(restart, notLost)}, nil
 }
 
-func (s *server) planRepairs() (p *recovery.Repairs, w word, err error) {
+func (s *server) planRepairs(notLost bool) (p *recovery.Repairs, w word, err error) {
 	err = s.read(func(state *ledger.State) {
 		p, w = recovery.PlanRepairs(state, s.Site.Agent.Look(), s.Site.Agent.Unsettled), wordOn(state)
 		if s.Site.Agent.Directory().ErrIfUnwitnessed() != nil {
 			p.Dismiss(state)
 		}
-		p.Waive(state, s.Site.Agent.CutOff, s.Site.Agent.ShutsOut)
+		p.Waive(state, notLost, s.Site.Agent.CutOff, s.Site.Agent.ShutsOut)
 	})
 	return p, w, err
 }
@@ -172,7 +176,7 @@ func (s *server) errIfListening(ctx context.Context, r *recovery.Survey) error {
 	return nil
 }
 
-func (s *server) recoverSite(ctx context.Context, accepted *acceptance) (consequences []string, err error) {
+func (s *server) recoverSite(ctx context.Context, accepted *acceptance, notLost bool) (consequences []string, err error) {
 	expires := time.Now().Add(acceptedFor)
 	restart, err := s.surveySite(ctx, func(r *recovery.Survey) error {
 		p := recovery.PlanRestart(r, accepted.known, s.Roster.Removed)
@@ -197,18 +201,18 @@ func (s *server) recoverSite(ctx context.Context, accepted *acceptance) (consequ
 	if s.Site.Do(func() { outdated = s.Site.Agent.ErrIfOutdated(s.self.Site()) }); outdated != nil && restart != nil {
 		return append(consequences, outdated.Error()), nil
 	}
-	p, _, err := s.planRepairs()
+	p, _, err := s.planRepairs(notLost)
 	if err != nil {
 		return nil, err
 	}
 	if restart == nil {
-		if err := errIfWorse(&p.Plan, accepted.Risks); err != nil {
+		if err := errIfWorse(&p.Plan, accepted.Risks.AndWaiver()); err != nil {
 			return nil, err
 		}
 	}
 	repaired, err := s.repair(ctx, p, accepted.Risks)
 	if restart == nil {
-		return p.Consequences, cmp.Or(err, s.waive(ctx, p.Risks))
+		return p.Consequences, cmp.Or(err, s.waive(ctx, p.Risks, accepted.bound))
 	} else if err != nil {
 		return nil, errorf(connect.CodeAborted, "the ledger goes on, but its failovers were not freed, so run the command again: %s", client.Message(err))
 	}

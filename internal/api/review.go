@@ -27,7 +27,7 @@ func reviewAlarms(state *ledger.State, dir *directory.Directory, found *alarm.Li
 		return err == nil || errors.Is(err, ledger.ErrUnchosen) // which has its own alarm
 	})
 	if len(waiting) > 0 && (state.Directory.Review.Round == 0 || dir.SyncingNames() > recovery.StuckAfter) {
-		wayOut := fmt.Sprintf("if no backup was put back here and nobody has declared this site lost, run 'driftdesk site recover %s --not-restored'", state.Site)
+		wayOut := fmt.Sprintf("if no backup was put back here, run 'driftdesk site recover %s --not-restored'", state.Site)
 		found.RaiseAll(alarm.DesktopsUnconfirmed, waiting, "these %s until other sites have confirmed that they have not left (%s): %s", wait,
 			prose.Either(state.Directory.Review.Round != 0 && state.TakesWord(), wayOut, "see 'driftdesk desktop show'"), enumerate(waiting))
 	}

@@ -6,10 +6,12 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/port"
 	"github.com/driftdesk/driftdesk/internal/control/recovery"
+	"github.com/driftdesk/driftdesk/internal/control/sitelease"
 )
 
 const (
@@ -83,10 +85,17 @@ func silentSiteAlarms(state *ledger.State, found *alarm.List) {
 	}
 }
 
-// waive lets the site go on without its lease, if a plan that says so has been accepted.
-func (s *server) waive(ctx context.Context, accepted recovery.Risks) error {
+// waive lets the site go on without its lease, if a plan that says so has been accepted. The waiver counts from when the order was bound (R14).
+func (s *server) waive(ctx context.Context, accepted recovery.Risks, bound clock.Time) error {
 	if !accepted.Has(recovery.RiskUnleased) {
 		return nil
+	} else if bound == 0 {
+		return fmt.Errorf("the word that the site has not been declared lost %w: ask again before you repeat the order", ledger.ErrOvertaken)
 	}
-	return s.applyNow(ctx, ledger.WaiveSiteLease{}, string(s.self.Site()))
+	var waiver ledger.Command
+	s.Site.Do(func() { waiver = s.Site.Agent.Waive(bound) })
+	if err := s.applyNow(ctx, waiver, string(s.self.Site())); err != nil {
+		return err
+	}
+	return pause(ctx, sitelease.SharedWithin, nil)
 }

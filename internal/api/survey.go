@@ -35,7 +35,7 @@ func (s *server) survey(ctx context.Context, status *apiv1.Site) {
 	client.AddAlarms(status, found.All()...)
 }
 
-const onWord = ", with --not-restored if no disk has been put back and nobody has declared the site lost"
+const onWord = ", with --not-restored if no disk has been put back"
 
 // surveyLedger is called on the loop.
 func (s *server) surveyLedger(status *apiv1.Site, silent silence, found *alarm.List) {
@@ -133,7 +133,7 @@ func (s *server) surveyDesktops(status *apiv1.Site, silent silence, found *alarm
 				"(a new token from 'driftdesk token issue' opens one that runs)", d.Name)
 		}
 		if !state.MayBeStale(d) && agent.ShutsOut(d) {
-			found.Note(alarm.UsersKeptOut, "users are kept out of these until other sites answer, since those may have revoked their tokens (to go on without, see 'driftdesk site recover')", d.Name)
+			found.Note(alarm.UsersKeptOut, "users are kept out of these until other sites answer, since those may have revoked their tokens (to go on without, see 'driftdesk site recover --not-lost')", d.Name)
 		}
 		if d.Halted != "" && d.InUse() {
 			found.Note(alarm.DesktopsHalted, "these are stopped since a restore may have put their disks back: see why with 'driftdesk desktop show', and go on from those disks with 'driftdesk desktop start'", d.Name)

@@ -24,7 +24,7 @@ func errIfUnproven(state *ledger.State, d *ledger.Desktop) error {
 	case err == nil || !state.MayBeStale(d) || errors.Is(err, ledger.ErrUnchosen):
 		return err
 	case state.Directory.Review.Round != 0 && state.TakesWord():
-		return fmt.Errorf("%w (if that lasts, no backup was put back and nobody has declared the site lost, a helpdesk can run 'driftdesk site recover %s --not-restored')", err, state.Site)
+		return fmt.Errorf("%w (if that lasts and no backup was put back, a helpdesk can run 'driftdesk site recover %s --not-restored')", err, state.Site)
 	default:
 		return fmt.Errorf("%w (for a site that will not return, an admin can run 'driftdesk site declare-lost SITE')", err)
 	}

@@ -9,12 +9,13 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/recovery"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
-// This file is 'site recover --not-restored', which ends every wait that follows a power cut in one step.
+// This file is 'site recover --not-restored', which with --not-lost ends every wait that follows a power cut in one step.
 
 // A word is the restart that such an order is about, so that one which comes late says nothing of the next.
 type word struct {
@@ -27,14 +28,14 @@ func wordOn(state *ledger.State) word {
 }
 
 // takeWord carries the order out. With nothing accepted it only says what it would do.
-func (s *server) takeWord(ctx context.Context, accepted *acceptance, q consent) (*apiv1.RecoverSiteResponse, error) {
+func (s *server) takeWord(ctx context.Context, accepted *acceptance, q *apiv1.RecoverSiteRequest) (*apiv1.RecoverSiteResponse, error) {
 	var p recovery.Plan
 	expires := time.Now().Add(acceptedFor)
 	restart, err := s.surveySite(ctx, func(r *recovery.Survey) error {
 		if err := r.ErrIfBeyondWord(); err != nil {
 			return err
 		}
-		if p = recovery.PlanRestartOnWord(r); accepted == nil {
+		if p = recovery.PlanRestartOnWord(r, q.GetNotLost()); accepted == nil {
 			return nil
 		} else if time.Now().After(expires) {
 			return unavailable("node %s stood still for too long to act on the order", s.self)
@@ -44,11 +45,11 @@ func (s *server) takeWord(ctx context.Context, accepted *acceptance, q consent) 
 	switch {
 	case err != nil:
 	case restart == nil && accepted == nil:
-		p, err = s.endWaits(ctx, nil, nil)
+		p, err = s.endWaits(ctx, nil, q)
 	case restart == nil:
-		p, err = s.endWaits(ctx, &accepted.word, q)
+		p, err = s.endWaits(ctx, accepted, q)
 	case accepted != nil:
-		err = s.endWaitsAfter(ctx, restart)
+		err = s.endWaitsAfter(ctx, restart, accepted.bound, q.GetNotLost())
 	}
 	return &apiv1.RecoverSiteResponse{Consequences: p.Consequences, Risks: p.Risks.Shown()}, err
 }
@@ -63,15 +64,15 @@ func (s *server) forceOnWord(ctx context.Context, r *recovery.Survey, p *recover
 	return nil
 }
 
-func (s *server) endWaitsAfter(ctx context.Context, restart *recovery.Survey) error {
+func (s *server) endWaitsAfter(ctx context.Context, restart *recovery.Survey, bound clock.Time, notLost bool) error {
 	s.note(ctx, "site.recover", string(s.self.Site()), "forced the ledger to go on without its silent nodes")
-	var w word
+	accepted := &acceptance{bound: bound}
 	if err := s.awaitRestart(ctx, restart); err != nil {
 		return err
 	}
-	err := s.read(func(state *ledger.State) { w = wordOn(state) })
+	err := s.read(func(state *ledger.State) { accepted.word = wordOn(state) })
 	if err == nil {
-		_, err = s.endWaits(ctx, &w, &apiv1.RecoverSiteRequest{AnyPlan: true})
+		_, err = s.endWaits(ctx, accepted, &apiv1.RecoverSiteRequest{AnyPlan: true, NotLost: notLost})
 	}
 	if err != nil {
 		return errorf(connect.CodeAborted, "the ledger goes on, but its desktops still wait: %s", client.Message(err))
@@ -79,27 +80,27 @@ func (s *server) endWaitsAfter(ctx context.Context, restart *recovery.Survey) er
 	return nil
 }
 
-// endWaits ends those for other sites (N5, R10) and for silent replicas and listeners (Q3). With no word it only returns the plan.
-func (s *server) endWaits(ctx context.Context, w *word, q consent) (p recovery.Plan, err error) {
+// endWaits ends those for other sites (N5, R10) and for silent replicas and listeners (Q3). With nothing accepted it only returns the plan.
+func (s *server) endWaits(ctx context.Context, accepted *acceptance, q *apiv1.RecoverSiteRequest) (p recovery.Plan, err error) {
 	var held, stuck bool
 	var refusal error
 	err = s.read(func(state *ledger.State) {
 		p, held, refusal = recovery.PlanVouch(state)
 		if stuck = p.Assure(state); held || callerOf(ctx).Role.Allows(pki.Admin) { // a lease that has run out is no matter of a restart
-			p.Waive(state, s.Site.Agent.CutOff, s.Site.Agent.ShutsOut)
+			p.Waive(state, q.GetNotLost(), s.Site.Agent.CutOff, s.Site.Agent.ShutsOut)
 		}
 	})
-	if err = cmp.Or(err, refusal); err != nil || w == nil {
+	if err = cmp.Or(err, refusal); err != nil || accepted == nil {
 		return p, err
 	}
 	if err = errIfUnaccepted(&p, q, p.Risks); err == nil && held { // the order names all that it does
-		err = s.applyNow(ctx, w.vouch, string(s.self.Site()))
+		err = s.applyNow(ctx, accepted.word.vouch, string(s.self.Site()))
 	}
 	if err == nil && stuck {
-		err = s.applyNow(ctx, w.assure, string(s.self.Site()))
+		err = s.applyNow(ctx, accepted.word.assure, string(s.self.Site()))
 	}
 	if err == nil {
-		err = s.waive(ctx, p.Risks)
+		err = s.waive(ctx, p.Risks, accepted.bound)
 	}
 	return p, err
 }

@@ -81,20 +81,22 @@ without a rotten block of which no node has a good copy.
 The call goes to the named node, or to the first of the site's nodes that answers.
 Without --yes, it only says what would happen. With --yes, it gives up no more than the plan that you last read on this machine.`,
 		Example: `  driftdesk site recover downtown
-  driftdesk site recover downtown/n2 --yes`,
+  driftdesk site recover downtown/n2 --yes
+  driftdesk site recover downtown --not-restored --not-lost --yes`,
 		Args: takes("SITE or NODE"),
 	}
 	given := consentFlags(cmd)
 	cmd.Flags().String(throughFlag, "", "call the node at `HOST[:PORT]`, in place of those in the client file, as on the LAN of a site that is cut off")
-	notRestored := cmd.Flags().Bool("not-restored", false, "after a power cut, give your word that no disk was put back and that the site has not been declared lost, and go on without silent nodes and sites; a helpdesk may")
+	notRestored := cmd.Flags().Bool("not-restored", false, "after a power cut, give your word that no disk was put back, and go on without silent nodes and sites; a helpdesk may")
+	notLost := cmd.Flags().Bool("not-lost", false, "give your word that the other sites' admins have just told you that they have not declared this site lost, and go on for one lease with no WAN; if they have, desktops run twice")
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
 		api, node, err := api.At(cmd.Context(), args[0])
 		if err != nil {
 			return err
 		}
-		order := fmt.Sprint("site recover ", node.Site(), either(*notRestored, " --not-restored", ""))
+		order := fmt.Sprint("site recover ", node.Site(), either(*notRestored, " --not-restored", ""), either(*notLost, " --not-lost", ""))
 		answer, plan, err := heldToPlan(cmd, api, order, given, func(confirm bool, accepted []string) (*apiv1.RecoverSiteResponse, error) {
-			q := &apiv1.RecoverSiteRequest{Confirm: confirm, AcceptedRisks: accepted, AnyPlan: given.anyPlan, NotRestored: *notRestored}
+			q := &apiv1.RecoverSiteRequest{Confirm: confirm, AcceptedRisks: accepted, AnyPlan: given.anyPlan, NotRestored: *notRestored, NotLost: *notLost}
 			if err := client.Bind(cmd.Context(), api, q); err != nil {
 				return nil, err
 			}
@@ -119,7 +121,7 @@ For a site, it lists every desktop that another site knows to be there.
 A site that does not answer hears of it from the others, and desktops in doubt stay paused until then.
 
 A silent site may only be cut off, and then works on until its lease ends, which is seven days by default.
-Its desktops can be recovered once that has passed, or at once with --switched-off. If half of the sites
+Its desktops can be recovered that long after this order, or at once with --switched-off. If half of the sites
 or more are lost, each needs --switched-off. To leave a site as it is, see 'driftdesk desktop recover --as'.`,
 		Example: `  driftdesk site declare-lost harbor/n3
   driftdesk site declare-lost harbor --switched-off
@@ -127,7 +129,7 @@ or more are lost, each needs --switched-off. To leave a site as it is, see 'drif
 		Args: takes("SITE or NODE"),
 	}
 	given, output := consentFlags(cmd), jsonFlag(cmd)
-	off := cmd.Flags().Bool("switched-off", false, "give your word that all of the site's machines are off; if one is not, its desktops may run twice")
+	off := cmd.Flags().Bool("switched-off", false, "give your word that all of the site's machines are off, and not just their daemons; if one is not, its desktops may run twice")
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
 		answer, plan, err := heldToPlan(cmd, api, "site declare-lost "+args[0], given, func(confirm bool, accepted []string) (*apiv1.DeclareLostResponse, error) {
 			return api.DeclareLost(cmd.Context(), &apiv1.DeclareLostRequest{Target: args[0], Confirm: confirm, AcceptedRisks: accepted, AnyPlan: given.anyPlan, SwitchedOff: *off})

@@ -20,11 +20,12 @@ Each node reads the file once a second, and writes it when a lease has changed. 
 | Go by the boot ID | A machine that is loaded from a snapshot of its memory keeps that, and its clock goes back |
 | Keep what is left of each lease, as neighbours tell it | It would not run down while no daemon runs, and a file that is put back would renew it |
 | Keep the leases in the ledger | They would outlast the power, and no clock does |
-| Read the file as the daemon starts | A daemon that has fresh leases asks for none, which changes the messages of every restart. It reads the file in its second round, after 100 ms, and takes only what adds over a second to what it has heard. Even so, 9 of 40 random worlds became other ones |
+| Read the file 100 ms after the start, and take only what adds to the neighbours' answers | This was the first version. It spared the simulation's seeds some change, and gained the product nothing. The daemon now reads the file as it starts |
+| Take the file only if the last daemon stopped under some minutes ago | It would make the word "off" harmless for daemons that were only stopped, but not always, so nobody could rely on it |
 | Put the file in `marks`, which a new incarnation removes | That would be a second guard for the same thing, and the incarnation in the file is needed anyway |
 
 **The model.** I first added the file to `spec/sitelease.pml`. Its counterexamples then took up to 4 million states, some searches passed the limit of depth, and the safe one had not ended after a minute.
 `spec/kept.pml` has one holder and one grantor, and a clock that really begins again at a boot, which the larger model lacks. It has 29,777 states, and a counterexample for each of three rules.
 
 **Tests.** `TestACutOffSiteKeepsItsLeaseWhenAllItsDaemonsRestart`, `TestAKeptLeaseEndsOnTimeThoughItsFileIsPutBack`, `TestADamagedFileGivesNoLease` and `TestASiteThatWasSwitchedOffHasNoLeaseWhateverIsPutBack`.
-All are in the simulation. The case has not been repeated on real processes.
+Those are in the simulation, and `TestACutOffSiteKeepsItsLeaseThroughItsDaemonsRestartAndNotThroughAPowerCut` is on real processes.

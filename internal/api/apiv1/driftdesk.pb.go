@@ -16885,6 +16885,8 @@ type RecoverSiteRequest struct {
 	AcceptedRisks []string `protobuf:"bytes,3,rep,name=accepted_risks,json=acceptedRisks,proto3" json:"accepted_risks,omitempty"`
 	// Only ends the waits for silent nodes and sites that follow a restart, on the caller's word that no disk was put back. A helpdesk may.
 	NotRestored bool `protobuf:"varint,4,opt,name=not_restored,json=notRestored,proto3" json:"not_restored,omitempty"`
+	// Also lets the site go on for one lease with no word from the others, on the caller's word that none of those has declared it lost.
+	NotLost bool `protobuf:"varint,370,opt,name=not_lost,json=notLost,proto3" json:"not_lost,omitempty"`
 	// As in DeclareLostRequest.
 	AnyPlan       bool `protobuf:"varint,340,opt,name=any_plan,json=anyPlan,proto3" json:"any_plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -16945,6 +16947,13 @@ func (x *RecoverSiteRequest) GetAcceptedRisks() []string {
 func (x *RecoverSiteRequest) GetNotRestored() bool {
 	if x != nil {
 		return x.NotRestored
+	}
+	return false
+}
+
+func (x *RecoverSiteRequest) GetNotLost() bool {
+	if x != nil {
+		return x.NotLost
 	}
 	return false
 }
@@ -19060,12 +19069,13 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\bat_sites\x18\x02 \x03(\tR\aatSites\x12\x14\n" +
 	"\x05names\x18\x03 \x03(\tR\x05names\"M\n" +
 	"\x15ListSightingsResponse\x124\n" +
-	"\tsightings\x18\x01 \x03(\v2\x16.driftdesk.v1.SightingR\tsightings\"\xa8\x01\n" +
+	"\tsightings\x18\x01 \x03(\v2\x16.driftdesk.v1.SightingR\tsightings\"\xc4\x01\n" +
 	"\x12RecoverSiteRequest\x12\x18\n" +
 	"\aconfirm\x18\x01 \x01(\bR\aconfirm\x12\x12\n" +
 	"\x04seen\x18\x02 \x01(\tR\x04seen\x12%\n" +
 	"\x0eaccepted_risks\x18\x03 \x03(\tR\racceptedRisks\x12!\n" +
 	"\fnot_restored\x18\x04 \x01(\bR\vnotRestored\x12\x1a\n" +
+	"\bnot_lost\x18\xf2\x02 \x01(\bR\anotLost\x12\x1a\n" +
 	"\bany_plan\x18\xd4\x02 \x01(\bR\aanyPlan\"O\n" +
 	"\x13RecoverSiteResponse\x12\"\n" +
 	"\fconsequences\x18\x01 \x03(\tR\fconsequences\x12\x14\n" +

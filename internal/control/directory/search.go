@@ -25,7 +25,7 @@ const (
 var (
 	ErrNotFound    = errors.New("does not exist")
 	ErrUnreachable = errors.New("cannot be reached")
-	ErrKeptOut     = errors.New("lets no user in until it has heard from the other sites, unless an admin there runs 'driftdesk site recover'")
+	ErrKeptOut     = errors.New("lets no user in until it has heard from the other sites, unless an admin there runs 'driftdesk site recover --not-lost'")
 
 	// ErrRecoverable is the ErrNotFound of a desktop that is lost, and may yet come back.
 	ErrRecoverable = fmt.Errorf("%w unless it is recovered", ErrNotFound)

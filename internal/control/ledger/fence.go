@@ -119,7 +119,7 @@ func (c EndSiteLease) apply(t *txn) error {
 		return ErrStale
 	}
 	if l.Unfenced = c.Unfenced != 0; !l.Unfenced {
-		if c.Lapsed && !l.Waived {
+		if c.Lapsed {
 			l.Unheard = slices.Concat(l.Unheard, l.Running)
 		}
 		l.Running, l.Left = nil, nil

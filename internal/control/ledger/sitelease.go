@@ -25,7 +25,7 @@ type SiteLeases struct {
 	// Heeding are the sites that have shown that they obey R10, and count this one.
 	Heeding []cluster.Site `cbor:",omitempty"`
 
-	// Waived is an operator's word that this site has not been declared lost. It lasts until the site has heard from the others.
+	// Waived means that an operator has said, since the site last heard from the others, that it had not been declared lost. Its nodes know for how long that holds (R14).
 	Waived bool `cbor:",omitempty"`
 
 	// Left bounds, for some of Running, how long this site's own leases could still run when that was recorded. So the wait outlasts its daemons.
@@ -42,7 +42,7 @@ type SiteLeases struct {
 
 // Rivals returns those of a desktop's standbys whose sites could boot it, or have, if they declared this one lost. With none it needs no site lease.
 func (s *State) Rivals(standbys []cluster.Site) []cluster.Site {
-	if s.Version < Version5 || s.SiteLeases.Waived {
+	if s.Version < Version5 {
 		return nil
 	}
 	unfenced := s.SiteLeases.Running

@@ -46,5 +46,5 @@ func Unheard(state *ledger.State) []string {
 		return nil
 	}
 	return []string{fmt.Sprintf("desktops that had standbys at %s pause for want of a lease, since those sites may have recovered them, and moved them to a new one; "+
-		"if no site is on that 'driftdesk status' leaves out, run 'driftdesk site recover %s'", prose.Enumerate(state.SiteLeases.Unheard), state.Site)}
+		"if no site is on that 'driftdesk status' leaves out, run 'driftdesk site recover %s --not-lost'", prose.Enumerate(state.SiteLeases.Unheard), state.Site)}
 }

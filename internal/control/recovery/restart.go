@@ -141,7 +141,7 @@ func PlanVouch(state *ledger.State) (p Plan, waits bool, _ error) {
 	}
 	p.Risks.Add("review", review.Round)
 	silent := prose.Enumerate(state.Directory.Awaited)
-	p.Say("desktops boot, and their users are let in, though the site has not heard from %s since it restarted; none can leave yet", silent)
-	p.Say("if the site's ledger has gone back after all, a desktop that had since moved to %s runs twice until that answers, as may those of a site that was declared lost since, and ended tokens work until then", silent)
+	p.Say("desktops and their users stop waiting for the restart to be confirmed, though the site has not heard from %s since it restarted; none can leave yet", silent)
+	p.Say("if the site's ledger has gone back after all, a desktop that had since moved to %s runs twice until that answers, and ended tokens work until then", silent)
 	return p, true, nil
 }

@@ -12,23 +12,37 @@ import (
 // RiskUnleased is that of running desktops without the lease between sites (R10).
 const RiskUnleased = "site lease"
 
-// Waive adds to the plan that the site goes on without that lease, if any desktop or user waits for it.
-func (p *Plan) Waive(state *ledger.State, cutOff, shutsOut func(*ledger.Desktop) bool) {
+// AndWaiver returns the risks with that one, which a plan has only if the order itself names it.
+func (r Risks) AndWaiver() Risks { return RisksOf(append(r.List(), RiskUnleased)) }
+
+// NotLost is what an operator must know before they waive that lease. Nothing at the site can tell them.
+const NotLost = "if the other sites' admins tell you that they have not declared this site lost"
+
+// Waive adds to the plan what becomes of the desktops and users that wait for that lease. They go on only if an operator says that the site is notLost (R14).
+func (p *Plan) Waive(state *ledger.State, notLost bool, cutOff, shutsOut func(*ledger.Desktop) bool) {
 	found := prose.Findings{}
 	for name, d := range state.Desktops {
 		if d.Presence == ledger.Resident && cutOff(d) {
-			found.Add("these go on without word from the other sites, and run twice if those have declared this one lost and recovered them, or ever do", name)
+			found.Add(prose.Either(notLost, "these go on without word from the other sites, and run twice if those have declared this one lost after all",
+				"these still do not run, since the other sites may have recovered them"), name)
 		}
 		if shutsOut(d) {
-			found.Add("these let their users in without word from the other sites, even by tokens that those have revoked", name)
+			found.Add(prose.Either(notLost, "these let their users in without word from the other sites, even by tokens that those have revoked",
+				"these still keep their users out, since the other sites may have revoked their tokens"), name)
 		}
 	}
 	said := found.Sentences()
-	if unheard := state.SiteLeases.Unheard; len(unheard) > 0 {
+	if unheard := state.SiteLeases.Unheard; len(unheard) > 0 && notLost {
 		said = append(said, fmt.Sprintf("desktops run twice if %s had recovered them, and moved them to a new site that is still on", prose.Enumerate(unheard)))
 	}
-	if len(said) > 0 {
+	switch {
+	case notLost && (len(said) > 0 || state.SiteLeases.Waived):
 		p.Risks.Add(RiskUnleased)
-		p.Consequences = append(slices.DeleteFunc(p.Consequences, func(c string) bool { return strings.HasPrefix(c, "none:") }), said...)
+		said = append(said, "your word that the site has not been declared lost holds for one site_lease, or until its next power cut; ask again before you repeat it")
+	case len(said) > 0:
+		said = append(said, NotLost+", add --not-lost")
+	default:
+		return
 	}
+	p.Consequences = append(slices.DeleteFunc(p.Consequences, func(c string) bool { return strings.HasPrefix(c, "none:") }), said...)
 }

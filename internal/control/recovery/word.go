@@ -7,7 +7,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
-// An operator's word that no disk has been put back, and that the site has not been declared lost, ends each wait that follows a power cut.
+// An operator's word that no disk has been put back ends each wait that follows a power cut, but that for a lease, which has a word of its own.
 // It gives up nothing if it is true, so it needs no admin, and does nothing that would lose data all the same.
 
 const riskWord = "word"
@@ -27,15 +27,19 @@ func (r *Survey) ErrIfBeyondWord() error {
 }
 
 // PlanRestartOnWord is the plan for a ledger that has no quorum.
-func PlanRestartOnWord(r *Survey) Plan {
+func PlanRestartOnWord(r *Survey, notLost bool) Plan {
 	p := newPlan()
 	for _, node := range r.Silent {
 		p.Risks.Add(riskWord, node)
 	}
-	p.Say("the site goes on without %s, which may return later; desktops boot and their users are let in, even if no other site answers", prose.Enumerate(r.Silent))
+	p.Say("the site goes on without %s, which may return later", prose.Enumerate(r.Silent))
 	p.Say("if a disk of %s has been put back, acknowledged writes may be lost, desktops that had moved away may run twice, and ended tokens may work", prose.Enumerate(r.Survivors))
-	if len(r.State.Directory.Sites) > 1 {
-		p.Say("until other sites answer, tokens that they have revoked work here, and desktops run twice if they have declared this site lost and recovered them, or ever do")
+	switch {
+	case len(r.State.Directory.Sites) <= 1:
+	case notLost:
+		p.Say("desktops boot even if no other site answers; tokens that those have revoked then work here, and desktops run twice if they have declared this site lost after all")
+	default:
+		p.Say("if too few other sites answer, users and the desktops that have standbys still wait; %s, add --not-lost", NotLost)
 	}
 	return p
 }

@@ -247,6 +247,7 @@ func (a *Agent) changed(names []string) {
 		names = slices.Concat(a.ledger.Names(), slices.Sorted(maps.Keys(a.ledger.Claims)))
 		defer a.leased(a.lease)
 	}
+	a.grantor.NoteLosses()
 	for _, name := range names {
 		record := a.ledger.Desktop(name)
 		if d := a.desktops[name]; d != nil {

@@ -38,12 +38,15 @@ func (a *Agent) LeaseWanes() (silent []cluster.Site, left time.Duration) {
 	return a.siteLeases.Waning()
 }
 
+// Waive is sitelease.Holder.Waive.
+func (a *Agent) Waive(at clock.Time) ledger.WaiveSiteLease { return a.siteLeases.Waive(at) }
+
 // LeaseLeft returns the longest that this site may yet wait for the leases that it has granted to lost ones (R11).
 func (a *Agent) LeaseLeft() time.Duration { return a.grantor.Left(a.ledger.SiteLeases.Running) }
 
 // wordAwaited names what such a desktop waits for.
 func (a *Agent) wordAwaited() string {
-	return fmt.Sprintf("word from other sites, which could boot a standby if they have declared this one lost (to go on without, see 'driftdesk site recover %s')", a.site())
+	return fmt.Sprintf("word from other sites, which could boot a standby if they have declared this one lost (to go on without, see 'driftdesk site recover %s --not-lost')", a.site())
 }
 
 // diskOutlasts is how long the disk answers after the process has stopped. One that waits for a request could not be moved.

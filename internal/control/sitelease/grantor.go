@@ -22,23 +22,22 @@ const (
 // A Grantor is a node's part in the leases that its site grants. Its methods are called on the loop.
 //
 // Only the leader grants one, after a read barrier that follows the question. So every lease was asked for before its holder's loss
-// was committed, and before the next leader was elected, and a leader can tell by its own clock when the last has run out.
+// was committed, and any node can tell by its own clock when the last has run out. It waits from the loss, and not from the last grant, since a waiver may be later.
 type Grantor struct {
 	node   *port.Node
 	port   Port
 	length time.Duration
 	holder *Holder
 
-	term    uint64     // the latest in which this node has led
-	since   clock.Time // when it began to
-	granted map[cluster.Site]clock.Time
-	lost    map[cluster.Site]clock.Time // by when each lost site's leases have run out, from what this node has seen in the ledger
-	poll    poll
+	term  uint64                      // the latest in which this node has led
+	since clock.Time                  // when it began to
+	lost  map[cluster.Site]clock.Time // by when each lost site's leases have run out, from what this node has seen in the ledger
+	poll  poll
 }
 
 // NewGrantor returns the grantor of a holder's node, whose leases are as long as those that it takes.
 func NewGrantor(h *Holder) *Grantor {
-	return &Grantor{node: h.node, port: h.port, length: h.length, holder: h, granted: map[cluster.Site]clock.Time{}, lost: map[cluster.Site]clock.Time{}}
+	return &Grantor{node: h.node, port: h.port, length: h.length, holder: h, lost: map[cluster.Site]clock.Time{}}
 }
 
 // Asked takes another site's request for a lease, or its poll. It goes to the leader and back through the node that was asked, since the leader may be off the WAN.
@@ -68,7 +67,6 @@ func (g *Grantor) grant(through cluster.Node, q directory.AmILost) {
 	case state.ListsLessees() && !slices.Contains(leases.Lessees, site):
 		port.ProposeOnce(g.node, ledger.NoteLessee{Site: site}, nil)
 	default:
-		g.granted[site] = g.node.Now()
 		g.node.Send(through, directory.NotLost{
 			Nonce: q.Nonce, For: q.For, Lease: min(g.length, leases.Longest), Owes: state.Revoked.Owes(site), Strangers: state.Strangers(),
 			Off: ledger.Except(q.Off, ledger.Except(q.Off, leases.Off...)...),
@@ -128,13 +126,13 @@ func (g *Grantor) Left(sites []cluster.Site) (left time.Duration) {
 		if seen, ok := g.lost[site]; ok {
 			end = min(end, seen)
 		}
-		if g.lost[site] = end; g.leads() {
-			end = min(end, max(g.since, g.granted[site]).Add(g.longest()))
-		}
-		left = max(left, end.Sub(now))
+		g.lost[site], left = end, max(left, end.Sub(now))
 	}
 	return left
 }
+
+// NoteLosses follows each change of the ledger, so that the wait for a lost site begins at once.
+func (g *Grantor) NoteLosses() { g.Left(g.node.State().SiteLeases.Running) }
 
 // ended reports whether the sites are lost and hold no lease from this one.
 func (g *Grantor) ended(sites []cluster.Site) bool {

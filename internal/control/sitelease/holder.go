@@ -20,16 +20,10 @@ const (
 	// keptRounds is how many of them may be answered.
 	keptRounds = 16
 
-	// recallRound is the one in which a daemon reads the last one's leases. Its neighbours have answered the first by then.
-	recallRound = 2
-
 	// The leader renews a lease once this part of it has gone, or of a minute if that is less. The other nodes ask for themselves only if it fails to.
 	leaderPart = 12
 	othersPart = 3
 	pacedAs    = time.Minute
-
-	// waiverRounds gives every node the time to learn of the leases before it needs them again.
-	waiverRounds = 5
 
 	forever = clock.Time(math.MaxInt64)
 )
@@ -52,6 +46,7 @@ type Holder struct {
 	told    map[cluster.Site]clock.Time // the same for leases whose grantors owed this site no revocation
 	rounds  []round                     // oldest first
 	renewed map[cluster.Site]clock.Time // when each lease was last granted, or a little before
+	waiver  clock.Time                  // the end of an operator's
 	started clock.Time
 	turn    int
 	urged   bool // by a neighbour that is wanting
@@ -75,6 +70,7 @@ func NewHolder(node *port.Node, p Port, length time.Duration, file File) *Holder
 // Start begins to ask. The daemon need not have joined its site, so it has the leases by the time that it adopts its desktops.
 func (h *Holder) Start() {
 	h.started = h.node.Now()
+	h.recall()
 	h.node.Loop.After(0, h.ask)
 }
 
@@ -82,11 +78,7 @@ func (h *Holder) ask() {
 	r, self := round{h.node.Rand.Uint64() | 1, h.node.Now()}, h.node.Self.Node
 	h.rounds = append(h.rounds[max(len(h.rounds)+1-keptRounds, 0):], r)
 	h.turn, h.informed = h.turn+1, 0
-	if h.turn == recallRound {
-		h.recall()
-	} else if h.turn > recallRound {
-		h.keep()
-	}
+	h.keep()
 	part, leader := time.Duration(othersPart), h.port.Leader()
 	if leader == self || h.wanting || h.urged {
 		part = leaderPart
@@ -103,7 +95,7 @@ func (h *Holder) ask() {
 		lacking = lacking || !h.fresh(site, othersPart)
 	}
 	for _, n := range h.node.Roster.Nodes(h.node.Site()) {
-		if n != self && others > 0 && (lacking || n == leader) {
+		if n != self && (others > 0 && (lacking || n == leader) || h.node.State().SiteLeases.Waived) {
 			h.node.Send(n, ask)
 		}
 	}
@@ -136,23 +128,12 @@ func (h *Holder) due(site cluster.Site, part time.Duration) clock.Time {
 	return renewed.Add(min(h.ends[site].Sub(renewed), pacedAs) / part)
 }
 
-// endWaiver takes leases of any length for contact, since a waiver is offered only once most sites' have run out.
-func (h *Holder) endWaiver() {
-	state := h.node.State()
-	if h.inTouch++; h.against(h.ends, h.others(state.Contenders()), state.SiteLeases.Running) <= h.node.Now() {
-		h.inTouch = 0
-	}
-	if h.inTouch > waiverRounds && state.SiteLeases.Waived && h.node.Current() && h.node.Leading() {
-		port.ProposeOnce(h.node, ledger.WaiveSiteLease{End: true}, nil)
-	}
-}
-
 // Receive takes the answers to this node's questions, and its neighbours' questions. It ignores any other message.
 func (h *Holder) Receive(from cluster.Node, msg any) {
 	local := from.Site() == h.node.Site()
 	switch msg := msg.(type) {
 	case directory.NotLost:
-		if slices.ContainsFunc(h.rounds, func(r round) bool { return r.nonce == msg.Nonce }) {
+		if _, ok := h.askedAt(msg.Nonce); ok {
 			h.behind[from.Site()] = msg.For == ""
 		}
 		if !local && msg.For != "" {
@@ -162,6 +143,9 @@ func (h *Holder) Receive(from cluster.Node, msg any) {
 			}
 		}
 	case Held: // with nothing off for drift: at any moment some node's clock counts it down, and its grantor allows for the slowest
+		if asked, ok := h.askedAt(msg.Nonce); ok && local && msg.Waiver > 0 {
+			h.waive(asked, msg.Waiver)
+		}
 		for site, left := range msg.Left {
 			if local {
 				h.take(msg.Nonce, site, left, msg.Age[site], msg.Strangers[site], false)
@@ -172,7 +156,7 @@ func (h *Holder) Receive(from cluster.Node, msg any) {
 		}
 	case Ask:
 		h.urged = h.urged || local && msg.Renew
-		if held := h.held(msg.Nonce); local && len(held.Left) > 0 {
+		if held := h.held(msg.Nonce); local && (len(held.Left) > 0 || held.Waiver > 0) {
 			h.node.Send(from, held)
 		}
 	}
@@ -181,7 +165,8 @@ func (h *Holder) Receive(from cluster.Node, msg any) {
 // held returns the answer to a neighbour's Ask.
 func (h *Holder) held(nonce uint64) Held {
 	type lengths = map[cluster.Site]time.Duration
-	now, held := h.node.Now(), Held{nonce, lengths{}, lengths{}, lengths{}, map[cluster.Site][]cluster.Site{}}
+	now := h.node.Now()
+	held := Held{nonce, lengths{}, lengths{}, lengths{}, map[cluster.Site][]cluster.Site{}, max(h.waiver.Sub(now), 0)}
 	for site, end := range h.ends {
 		strangers := h.strangers[site]
 		if end <= now || len(strangers) > 0 && h.node.State().Version < ledger.Version6 {
@@ -195,32 +180,35 @@ func (h *Holder) held(nonce uint64) Held {
 	return held
 }
 
+// askedAt returns the time of a round that may still be answered.
+func (h *Holder) askedAt(nonce uint64) (clock.Time, bool) {
+	if i := slices.IndexFunc(h.rounds, func(r round) bool { return r.nonce == nonce }); i >= 0 {
+		return h.rounds[i].at, true
+	}
+	return 0, false
+}
+
 func (h *Holder) take(nonce uint64, from cluster.Site, length, age time.Duration, strangers []cluster.Site, told bool) {
-	i := slices.IndexFunc(h.rounds, func(r round) bool { return r.nonce == nonce })
-	if i < 0 {
+	asked, ok := h.askedAt(nonce)
+	if !ok {
 		return
 	}
-	end := h.rounds[i].at.Add(min(length, h.length))
-	h.hold(from, h.rounds[i].at.Add(-age), end, strangers)
+	if earlier, held := h.strangers[from]; held {
+		strangers = ledger.Except(strangers, ledger.Except(strangers, earlier...)...)
+	}
+	end := asked.Add(min(length, h.length))
+	if last, held := h.renewed[from]; !held || last < asked.Add(-age) { // which may be before the machine booted
+		h.renewed[from] = asked.Add(-age)
+	}
+	h.ends[from], h.strangers[from] = max(h.ends[from], end), strangers
 	if told {
 		h.told[from] = max(h.told[from], end)
 	}
 }
 
-// hold adds a lease to what is known of its grantor's.
-func (h *Holder) hold(from cluster.Site, granted, end clock.Time, strangers []cluster.Site) {
-	if earlier, held := h.strangers[from]; held {
-		strangers = ledger.Except(strangers, ledger.Except(strangers, earlier...)...)
-	}
-	if last, held := h.renewed[from]; !held || last < granted { // which may be before the machine booted
-		h.renewed[from] = granted
-	}
-	h.ends[from], h.strangers[from] = max(h.ends[from], end), strangers
-}
-
 // End returns until when a desktop that has the given standbys may run.
 func (h *Holder) End(standbys []cluster.Site) clock.Time {
-	return h.against(h.ends, h.node.State().Rivals(standbys), h.node.State().SiteLeases.Running)
+	return max(h.waivedUntil(), h.against(h.ends, h.node.State().Rivals(standbys), h.node.State().SiteLeases.Running))
 }
 
 // Informed reports whether the site has lately heard from enough of the others to have been told of any revocation that most of them have.
@@ -230,7 +218,7 @@ func (h *Holder) Informed() bool {
 		leases := state.SiteLeases
 		h.informed = h.against(h.told, state.Rivals(ledger.Except(leases.Heeding, leases.Off...)), ledger.Except(leases.Running, state.Heedless(leases.Running...)...))
 	}
-	return h.informed > h.node.Now()
+	return max(h.informed, h.waivedUntil()) > h.node.Now()
 }
 
 // Asking returns for how long the daemon has been asking for leases.

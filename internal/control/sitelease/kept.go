@@ -23,6 +23,7 @@ type kept struct {
 	Holder              cluster.Member
 	Ends, Told, Renewed map[cluster.Site]clock.Time
 	Strangers           map[cluster.Site][]cluster.Site
+	Waiver              clock.Time
 }
 
 const checksumSize = 4
@@ -33,10 +34,10 @@ func withChecksum(content []byte) []byte {
 
 // keep brings the file up to date, also if it has been removed or changed.
 func (h *Holder) keep() {
-	if len(h.ends) == 0 {
+	if len(h.ends) == 0 && h.waiver == 0 {
 		return
 	}
-	data := withChecksum(wire.Append(nil, kept{h.node.Self, h.ends, h.told, h.renewed, h.strangers}))
+	data := withChecksum(wire.Append(nil, kept{h.node.Self, h.ends, h.told, h.renewed, h.strangers, h.waiver}))
 	if was, _ := vfs.ReadFile(h.file.FS, h.file.Path); bytes.Equal(was, data) {
 		return
 	}
@@ -47,7 +48,7 @@ func (h *Holder) keep() {
 	h.unkept = err != nil
 }
 
-// recall takes those leases of the incarnation's last daemon that neighbours and grantors have not made up for, to within a round.
+// recall takes the leases of the incarnation's last daemon.
 func (h *Holder) recall() {
 	var k kept
 	data, _ := vfs.ReadFile(h.file.FS, h.file.Path) // without it, there are none
@@ -55,12 +56,9 @@ func (h *Holder) recall() {
 	if !bytes.Equal(data, withChecksum(content)) || wire.Decode(content, &k) != nil || k.Holder != h.node.Self {
 		return
 	}
-	now := h.node.Now()
-	adds := func(end, known clock.Time) bool { return end > max(now, known.Add(askEvery)) }
+	limit := h.node.Now().Add(h.length)
 	for site, end := range k.Ends {
-		if limit := now.Add(h.length); adds(end, h.ends[site]) || adds(k.Told[site], h.told[site]) {
-			h.hold(site, k.Renewed[site], min(end, limit), k.Strangers[site])
-			h.told[site] = max(h.told[site], min(k.Told[site], limit))
-		}
+		h.ends[site], h.told[site], h.renewed[site], h.strangers[site] = min(end, limit), min(k.Told[site], limit), k.Renewed[site], k.Strangers[site]
 	}
+	h.waiver = min(k.Waiver, limit)
 }

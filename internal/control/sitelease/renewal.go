@@ -47,15 +47,15 @@ func (h *Holder) Waning() (silent []cluster.Site, left time.Duration) {
 	for _, site := range silent {
 		end = min(end, h.beside(ends, site, state.SiteLeases.Running))
 	}
-	if end == forever || end <= now {
+	if end = max(end, h.waivedUntil()); end == forever || end <= now {
 		return nil, 0
 	}
 	return silent, end.Sub(now)
 }
 
-// Lapsed returns those of the sites whose leases this node does not hold.
+// Lapsed returns those of the sites whose leases this node does not hold, nor a waiver in their place.
 func (h *Holder) Lapsed(sites []cluster.Site) []cluster.Site {
-	return slices.DeleteFunc(slices.Clone(sites), func(site cluster.Site) bool { return h.ends[site] > h.node.Now() })
+	return slices.DeleteFunc(slices.Clone(sites), func(site cluster.Site) bool { return max(h.ends[site], h.waivedUntil()) > h.node.Now() })
 }
 
 // Granted returns the length of the last lease that this node has from a site, or zero.

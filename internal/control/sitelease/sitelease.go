@@ -38,6 +38,9 @@ type (
 
 		// Strangers are as in each grant. A ledger in version 5 has nodes that would ignore them, and shares no lease that has any.
 		Strangers map[cluster.Site][]cluster.Site `cbor:",omitempty"`
+
+		// Waiver is what is left of an operator's.
+		Waiver time.Duration `cbor:",omitempty"`
 	}
 )
 

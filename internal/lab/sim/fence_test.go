@@ -204,7 +204,7 @@ func TestATrueWordWakesNoSiteThatHasBeenFenced(t *testing.T) {
 					s.switchesOff(site, c.on...)
 				}
 				s.staysStopped(2 * soon)
-				s.command("a", ledger.WaiveSiteLease{})
+				s.saysNotLost("a")
 				s.runsOn("a", soon)
 				s.until("users are let in", soon, func() bool { return s.checkToken(token) == nil })
 				s.neverRebooted()
@@ -254,7 +254,7 @@ func TestASiteThatIsAddedBehindACutKeepsALostOneFenced(t *testing.T) {
 		s.staysStopped(2 * shortSiteLease)
 		require.False(s, s.state("a").LostMayRun())
 		require.Contains(s, plans.Unheard(s.state("a"))[0], "site recover a")
-		s.command("a", ledger.WaiveSiteLease{})
+		s.saysNotLost("a")
 		s.runsOn("a", soon)
 		s.until("the waiver has done its work", 4*soon, func() bool { return !s.state("a").SiteLeases.Waived })
 		s.keepsWriting(shortSiteLease)

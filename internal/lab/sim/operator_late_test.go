@@ -260,7 +260,7 @@ func TestADesktopInDoubtResumesOnceTheSilentSiteIsLostToo(t *testing.T) {
 		s.command("a", ledger.SwitchedOff{Site: "b"})
 		s.command("a", ledger.SwitchedOff{Site: "c"})
 		s.staysStopped(soon) // or have passed it to a site that a has not heard of
-		s.command("a", ledger.WaiveSiteLease{})
+		s.saysNotLost("a")
 		s.runsOn("a/1", soon)
 		s.neverRebooted()
 	})

@@ -66,7 +66,7 @@ func TestTwoLostSitesOfFourDoNotKeepEachOtherRunning(t *testing.T) {
 		s.command("a", ledger.SwitchedOff{Site: "b"}) // which is untrue, and only breaks the tie
 		s.command("a", ledger.SwitchedOff{Site: "d"})
 		s.until("both are fenced", 3*soon, func() bool { return !s.state("c").LostMayRun() })
-		s.command("c", ledger.WaiveSiteLease{})
+		s.saysNotLost("c")
 		d.recoverAt("c")
 		d.recovered()
 		s.rest()
@@ -214,7 +214,7 @@ func TestOneOfTwoSitesGoesOnAloneOnAnOperatorsWord(t *testing.T) {
 		cut := s.cut("b", "", bothWays)
 		s.run(shortSiteLease + soon)
 		s.staysStopped(soon)
-		s.command("b", ledger.WaiveSiteLease{})
+		s.saysNotLost("b")
 		s.runsOn("b", time.Second)
 
 		cut.heal()
@@ -266,7 +266,7 @@ func TestAWaiverEndsThoughTheOtherSiteGrantsShorterLeases(t *testing.T) {
 		}
 		cut := s.cut("b", "", bothWays)
 		s.run(shortSiteLease + soon)
-		s.command("b", ledger.WaiveSiteLease{})
+		s.saysNotLost("b")
 		s.runsOn("b", time.Second)
 		cut.heal()
 		s.until("the contact ends the waiver", 4*soon, func() bool { return !s.state("b").SiteLeases.Waived })
@@ -286,7 +286,7 @@ func TestARevokedTokenStopsWorkingAtASiteThatIsCutOff(t *testing.T) {
 			s.keepsWriting(shortSiteLease / 2)
 			require.ErrorIs(s, s.checkToken(revoked), ledger.ErrUndecided)
 
-			s.command("a", ledger.WaiveSiteLease{})
+			s.saysNotLost("a")
 			s.until("an operator's word lets users in", soon, func() bool { return s.checkToken(other) == nil })
 			s.cut("c", "", bothWays)
 			cut.heal()
