@@ -38,7 +38,7 @@ func (p *Plan) Waive(state *ledger.State, notLost bool, cutOff, shutsOut func(*l
 	switch {
 	case notLost && (len(said) > 0 || state.SiteLeases.Waived):
 		p.Risks.Add(RiskUnleased)
-		said = append(said, "your word that the site has not been declared lost holds for one site_lease, or until its next power cut; ask again before you repeat it")
+		said = append(said, "your word that the site has not been declared lost holds for one site_lease, which must be no longer here than at the other sites, or until its next power cut; ask again before you repeat it")
 	case len(said) > 0:
 		said = append(said, NotLost+", add --not-lost")
 	default:
