@@ -692,7 +692,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [poll-waits-for-old-release](bugs/poll-waits-for-old-release.md) | During an upgrade of nine or more sites, a node's first question to an old site took 4 s |
 | [rebalance-ends-in-silence](bugs/rebalance-ends-in-silence.md) | A rebalance that had done nothing reported success |
 | [refused-rollback-takes-effect](bugs/refused-rollback-takes-effect.md) | A rollback that was said to be refused took effect |
-| [restore-of-every-site-revives-tokens](bugs/restore-of-every-site-revives-tokens.md) | A restore of all of several sites revives revoked tokens |
+| [restore-of-every-site-revives-tokens](bugs/restore-of-every-site-revives-tokens.md) | A restore of all of several sites revived revoked tokens |
 | [orphan-nobody-can-decide](bugs/orphan-nobody-can-decide.md) | An alarm named lost desktops that were running |
 | [others-reading-widens-yes](bugs/others-reading-widens-yes.md) | One operator's look at a plan widened another's `--yes` |
 | [out-of-reach-lists-healthy](bugs/out-of-reach-lists-healthy.md) | A search listed desktops at a dead site that had left it |
@@ -807,7 +807,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [restored-roster-trusts-expelled](bugs/restored-roster-trusts-expelled.md) | A restored site took an expelled node's word on the roster |
 | [restored-site-disk-takes-writes](bugs/restored-site-disk-takes-writes.md) | A restored site took writes to a copy that it refused to boot |
 | [restored-site-forgets-standbys](bugs/restored-site-forgets-standbys.md) | A ledger that had gone back forgot the standbys made since |
-| [restored-site-obeys-revoked-admin](bugs/restored-site-obeys-revoked-admin.md) | A restored site that is cut off obeys a revoked admin |
+| [restored-site-obeys-revoked-admin](bugs/restored-site-obeys-revoked-admin.md) | A restored site that was cut off obeyed a revoked admin |
 | [restored-site-renews-lost-lease](bugs/restored-site-renews-lost-lease.md) | A restored site granted a lease to a lost one |
 | [restored-site-runs-stale-copy](bugs/restored-site-runs-stale-copy.md) | A restored site ran a desktop that had left |
 | [restored-site-runs-stale-desktops](bugs/restored-site-runs-stale-desktops.md) | A site that was restored from a backup ran desktops that had left |

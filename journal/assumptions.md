@@ -27,7 +27,7 @@ So the manual allows the unannounced one only while the others are sound.
 A snapshot may take the roster back, so `node restore --in-place` marks the folder of the keys too, and an only site then holds every order until somebody at its machines answers for a credential.
 
 **All of several sites.** The same bug's file said that a restore of every site revives tokens. That is so even if each restore is announced, and no argument covers it: any site's answer to the review counts as remembering, though that site knows that it was restored too.
-It is not fixed. A site could count only answers from an [era](outliving-a-restart.md) that it has on record, but eras are exchanged only with witnesses and after restarts. The promise of revocation excludes the case in so many words.
+It [has since been fixed](bugs/restore-of-every-site-revives-tokens.md). A site could count only answers from an [era](outliving-a-restart.md) that it has on record, but eras are exchanged only with witnesses and after restarts. The promise of revocation excludes the case in so many words.
 
 ## How a restore is announced
 
@@ -40,4 +40,4 @@ It is not fixed. A site could count only answers from an [era](outliving-a-resta
 `node restore FILE` unpacks beside the final place and checks the owner first, so a refused backup changes nothing. Go's tar reader takes a cut between two entries for the end of the archive, so the command checks for the end marker.
 `--in-place` exists because a snapshot of a volume cannot be unpacked into an empty folder, and it is the one kind of restore that leaves no trace.
 
-A node that has no desktop's folder has nothing to mark. An only site that is restored with no desktop therefore keeps revoked tokens, which open nothing until their user is given one.
+A node that had no desktop's folder had nothing to mark, so the data folder now has an imprint too.

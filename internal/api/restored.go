@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,7 +22,10 @@ import (
 // compareWithin is how long a call waits for other sites' rosters.
 const compareWithin = 2 * time.Second
 
-var errNoOtherRoster = errors.New("the folder of its keys is a copy, and it knows of no other site to ask")
+var (
+	errNoOtherRoster = errors.New("the folder of its keys is a copy, and it knows of no other site to ask")
+	errNoLaterRoster = errors.New("the folder of its keys is a copy, and no site has answered that was not restored too")
+)
 
 // A RosterCheck holds operators back while the node's roster may have been restored with its whole site, and so list credentials that have been revoked.
 type RosterCheck struct {
@@ -47,7 +51,8 @@ func (c RosterCheck) confirm(ctx context.Context, id pki.TokenID, r right) error
 		return nil
 	}
 	var others []cluster.Site
-	var restored, alone bool
+	var restored bool
+	var unaided error // why no other site's roster would do
 	c.Site.Do(func() {
 		agent, state := c.Site.Agent, c.Site.Agent.State()
 		review := state.Directory.Review
@@ -60,14 +65,18 @@ func (c RosterCheck) confirm(ctx context.Context, id pki.TokenID, r right) error
 		if restored = review.Discredited() || doubted && state.Suspected(); restored || restarted && (r.opens || early) {
 			others = sites()
 		}
-		alone = doubted && len(sites()) == 0
+		switch {
+		case !doubted:
+		case len(sites()) == 0:
+			unaided = errNoOtherRoster
+		case state.MayHaveForgotten() || agent.Joined() == 0 && (r.opens || !r.anytime):
+			unaided = errNoLaterRoster
+		}
 	})
 	ctx, cancel := context.WithTimeout(ctx, compareWithin)
 	defer cancel()
 	err := c.Members.Compare(ctx, others, restored)
-	if alone {
-		err = errNoOtherRoster
-	} else if err == nil {
+	if err = cmp.Or(unaided, err); err == nil {
 		return nil
 	}
 	trusted := filepath.Join(c.RunDir, "trust-"+id.String())
@@ -98,10 +107,10 @@ func (s *server) ConfirmRestore(ctx context.Context, q *apiv1.ConfirmRestoreRequ
 	return answer, s.give(ctx, s.order(ctx, ledger.Confirm{Restored: q.GetRestored()}, string(site)))
 }
 
-// errIfSuspected refuses a new site while this one has suspended tokens, which that would be told of as live.
+// errIfSuspected refuses a new site while this one has suspended tokens, or may yet, which that would be told of as live.
 func (s *server) errIfSuspected(joining cluster.Site) (err error) {
 	s.Site.Do(func() {
-		if state := s.Site.Agent.State(); len(state.Suspicion.Tokens) > 0 && len(s.Roster.Nodes(joining)) == 0 {
+		if state := s.Site.Agent.State(); (len(state.Suspicion.Tokens) > 0 || state.MayHaveForgotten()) && len(s.Roster.Nodes(joining)) == 0 {
 			err = fmt.Errorf("site %s %w", state.Site, ledger.ErrSuspected)
 		}
 	})
@@ -115,7 +124,7 @@ func (s *server) suspicionAlarms(found *alarm.List) {
 	if len(state.Suspicion.Tokens) > 0 {
 		held = append(held, "its users' tokens")
 	}
-	if state.Suspected() && s.KeysDoubted != nil && s.KeysDoubted(true) && len(state.Directory.Sites) <= 1 {
+	if state.Suspected() && s.KeysDoubted != nil && s.KeysDoubted(true) && (len(state.Directory.Sites) <= 1 || state.Suspicion.Everywhere) {
 		held = append(held, "operators' credentials")
 	}
 	if len(held) == 0 {

@@ -11,14 +11,14 @@ import (
 func newSiteConfirmCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "confirm SITE",
-		Short: "Say whether a site that has no other to ask was restored",
+		Short: "Say whether a site was restored, if no other can answer for it",
 		Long: `A site whose files have been copied or have changed owner cannot tell that from a restore, which may have brought revoked tokens back.
-If it knows of no other site, it suspends its users' tokens until you say which it was.
+If it knows of no other site, or all of those were restored too, it suspends its users' tokens until you say which it was.
 
 If its keys' folders were copied too, it also takes no operator's order until somebody at its machines has answered for that credential.
 This command ends that, so first look at 'operator list', and revoke again whoever had been revoked.
 
-If the cluster has other sites, let this one reach them first, so that only its own desktops need new tokens.`,
+If the cluster has other sites that were not restored, let this one reach them first, so that only its own desktops need new tokens.`,
 		Example: `  driftdesk site confirm downtown --not-restored
   driftdesk site confirm downtown --restored`,
 		Args: takes("SITE"),

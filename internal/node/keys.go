@@ -39,7 +39,7 @@ func (n *node) vouchForKeys(ctx context.Context) error {
 			return ignoreCancel(ctx.Err())
 		}
 		n.site.Read(func(state *ledger.State) {
-			doubted = state.Suspected() || slices.ContainsFunc(state.Names(), func(name string) bool { return state.Unsettled(state.Desktop(name)) })
+			doubted = state.Suspected() || state.MayHaveForgotten() || slices.ContainsFunc(state.Names(), func(name string) bool { return state.Unsettled(state.Desktop(name)) })
 		})
 	}
 	n.keys.vouched.Store(true)

@@ -1,8 +1,8 @@
-# A restored site that is cut off obeys a revoked admin
+# A restored site that was cut off obeyed a revoked admin
 
 **Found by** a reading of the manual's limits at 044f7a6.
 
-**Status** fixed where the restore shows, and open for snapshots of whole disks.
+**Status** fixed for every restore that is announced or shows. An unannounced snapshot of whole disks is outside [the assumptions](../assumptions.md).
 
 **How it shows.** A site is restored with its roster, and reaches no other. An admin who was revoked since can give most orders there, and after `site recover` or `site declare-lost` gets into desktops too.
 
@@ -13,6 +13,8 @@ The way out is a file in the node's `run_dir`, named for one credential, which o
 
 **Cost.** An admin of a restored site that is cut off must log in to its nodes. After a power cut, orders wait for a round trip, or for 3 s with no WAN.
 
-**What is left.** A snapshot looks like a power cut. The same rule would make every `site recover` at a site that is cut off need a login, where 044f7a6 documents it as a plain command.
+A site that had no desktop showed nothing, even after `node restore`, until [the data folder got an imprint](restore-of-every-site-revives-tokens.md).
 
-**Tests.** `TestASiteThatIsRestoredWithItsKeysOpensNothingToThoseWhoWereRevoked`. `TestASiteThatHearsNoOtherObeysNoRevokedAdmin` shows what is open.
+**Why an unannounced snapshot stays.** It looks like a power cut. The same rule would make every `site recover` at a site that is cut off need a login, where 044f7a6 documents it as a plain command.
+
+**Tests.** `TestASiteThatIsRestoredWithItsKeysOpensNothingToThoseWhoWereRevoked`. `TestARestoredSiteThatHasNoDesktopAndHearsNoOtherObeysNoRevokedAdmin`.

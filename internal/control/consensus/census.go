@@ -46,6 +46,8 @@ type Standing struct {
 	Starting bool   `cbor:",omitempty"` // it waits to be admitted, and its own log may be old
 	Unbacked uint64 `cbor:",omitempty"` // as its Member has it, until that has a lease
 
+	Restored []cluster.Node `cbor:",omitempty"` // as its Member has them
+
 	log *logImage
 }
 
@@ -134,7 +136,7 @@ func (m *Member) answer(to cluster.Node, q Census) {
 	log := m.log.export()
 	m.answering[to] = now.Add(time.Duration(len(log.snapshot.GetData())) * time.Second / answerRate)
 	_, newest := m.cfg.Machine.Versions()
-	s := Standing{Nonce: q.Nonce, Leader: m.Leader(), Log: log.records(), Leased: now < m.leased, Running: m.raft != nil, Newest: newest, Ancestry: m.ancestry(), Note: m.noteFor(to, q.Nonce), Starting: m.starting()}
+	s := Standing{Nonce: q.Nonce, Leader: m.Leader(), Log: log.records(), Leased: now < m.leased, Running: m.raft != nil, Newest: newest, Ancestry: m.ancestry(), Note: m.noteFor(to, q.Nonce), Starting: m.starting(), Restored: m.restored}
 	if m.leased == 0 {
 		s.Unbacked = m.unbacked
 	}
@@ -158,6 +160,7 @@ func (m *Member) count(from cluster.Node, s *Standing) {
 		return
 	}
 	m.census.answers[from] = s
+	m.noteRestored(s.Restored...)
 	if m.raft == nil && m.vouches(from, s) {
 		m.census = nil
 		m.resume()

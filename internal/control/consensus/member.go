@@ -93,6 +93,9 @@ type Config struct {
 	// Intact means that the file is known to hold all that this node has ever acknowledged (X2).
 	Intact bool
 
+	// Restored means that the file has been put back, or copied, since the node last joined its site.
+	Restored bool
+
 	// Served means that the node has had a log before, so that it must not found a new one (L4).
 	Served bool
 
@@ -136,8 +139,9 @@ type Member struct {
 	ticker *loop.Alarm
 	alike  bool // see Alike
 
-	unbacked uint64 // see Unbacked
-	forcing  bool   // its log is one that it has forced, and has yet to store
+	unbacked uint64         // see Unbacked
+	restored []cluster.Node // see Restored
+	forcing  bool           // its log is one that it has forced, and has yet to store
 
 	answering map[cluster.Node]clock.Time // until when the last answer to each node's census may be on its way
 	retired   map[asker]retirement
@@ -174,7 +178,9 @@ func Open(cfg Config) (*Member, error) {
 	cfg.SnapshotEvery = cmp.Or(cfg.SnapshotEvery, snapshotEvery)
 	m := &Member{cfg: cfg, id: raftID(cfg.Self), nonce: cfg.Rand.Uint64(), names: map[uint64]cluster.Node{}, answering: map[cluster.Node]clock.Time{}}
 	m.behind, m.notes, m.retired = map[cluster.Node]bool{}, map[cluster.Node]note{}, map[asker]retirement{}
-	m.holder = m.readHolder()
+	if m.holder = m.readHolder(); cfg.Restored {
+		m.noteRestored(cfg.Self)
+	}
 	m.learn(cfg.Site)
 	log, found, err := openStorage(cfg)
 	if err != nil {

@@ -77,17 +77,19 @@ type Folders struct {
 	cfg  Config
 
 	holdings   map[string]*Holding
-	removing   map[string]bool          // folders, in which no replica opens meanwhile
-	removers   chan struct{}            // has one for each of those that is at the disk
-	tracing    map[string]bool          // names for which a Trace is in flight
-	salvaged   map[string]cluster.Epoch // folders, with the latest epoch for which they have taken what was set aside
-	found      bool                     // the daemon found a folder as it started
-	copied     []string                 // those of them that the last daemon did not write
-	renewing   bool                     // their imprints
-	swept      bool                     // every one of them is in use, or on its way out
-	undecided  bool                     // the last sweep left some folder for the ledger's review to judge
-	sorted     bool                     // none of them is still on its way
-	unlabelled []Label                  // the first is being written
+	removing   map[string]bool            // folders, in which no replica opens meanwhile
+	removers   chan struct{}              // has one for each of those that is at the disk
+	tracing    map[string]bool            // names for which a Trace is in flight
+	salvaged   map[string]cluster.Epoch   // folders, with the latest epoch for which they have taken what was set aside
+	found      bool                       // the daemon found a folder as it started
+	copied     []string                   // those of them that the last daemon did not write
+	restored   bool                       // and so it was with the data folder
+	imprint    func(vfs.FS, string) error // what that needs next; nil until the daemon has joined
+	renewing   bool                       // their imprints
+	swept      bool                       // every one of them is in use, or on its way out
+	undecided  bool                       // the last sweep left some folder for the ledger's review to judge
+	sorted     bool                       // none of them is still on its way
+	unlabelled []Label                    // the first is being written
 	loans      loans
 	asides     *asides
 	reaper     *reaper
@@ -103,6 +105,7 @@ func Open(node *port.Node, p Port, cfg Config) (_ *Folders, err error) {
 	if f.asides, err = openAsides(f); err != nil {
 		return nil, err
 	}
+	f.restored = copied(cfg.FS, cfg.Dir)
 	folders, err := cfg.FS.List(f.desktopsDir())
 	f.found = len(folders) > 0
 	for _, folder := range folders {
@@ -117,7 +120,10 @@ func Open(node *port.Node, p Port, cfg Config) (_ *Folders, err error) {
 func (f *Folders) Found() bool { return f.found }
 
 // Start is called once, when the daemon has joined its site and has a Holding of each desktop whose process it has adopted.
-func (f *Folders) Start() { f.sweep() }
+func (f *Folders) Start() {
+	f.imprint = Imprint
+	f.sweep()
+}
 
 // Follow is called after each change to the ledger.
 func (f *Folders) Follow() {

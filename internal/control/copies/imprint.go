@@ -14,7 +14,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/storage/mark"
 )
 
-// imprintFile, in a desktop's folder, holds a mark.Imprint of itself.
+// imprintFile, in the data folder and in each desktop's, holds a mark.Imprint of itself.
 const imprintFile = "imprint"
 
 // Copied reports whether the daemon found files in the replica's folder that the last one did not write, as after a restore.
@@ -22,7 +22,10 @@ func (h *Holding) Copied() bool {
 	return slices.Contains(h.folders.copied, Folder(h.name, h.replicaID))
 }
 
-// copied reports whether a desktop's folder has an imprint that does not fit. It blocks.
+// Restored reports whether the data folder has been put back or copied since a daemon last joined its site on it.
+func (f *Folders) Restored() bool { return f.restored }
+
+// copied reports whether a folder has an imprint that does not fit. It blocks.
 func copied(fs vfs.FS, dir string) bool {
 	has, fits := Imprinted(fs, dir)
 	return has && !fits
@@ -54,8 +57,11 @@ func SpoilImprint(fs vfs.FS, dir string) error {
 	return vfs.WriteFile(fs, path.Join(dir, imprintFile), mark.Imprint{File: math.MaxUint64, At: time.Unix(0, 0)}.Append(nil))
 }
 
-// MarkRestored makes each desktop's folder in a data folder count as a copy, until the ledger has listed it again. It blocks.
+// MarkRestored makes a data folder count as a copy until its daemon has joined, and each desktop's in it until the ledger has listed that again. It blocks.
 func MarkRestored(fs vfs.FS, dataDir string) error {
+	if err := SpoilImprint(fs, dataDir); err != nil {
+		return err
+	}
 	desktops := path.Join(dataDir, desktopsFolder)
 	folders, err := fs.List(desktops)
 	if errors.Is(err, os.ErrNotExist) {
@@ -69,7 +75,7 @@ func MarkRestored(fs vfs.FS, dataDir string) error {
 	return err
 }
 
-// RenewImprints keeps a change of owner or of dates, while this daemon has the desktops' replicas open, from passing for a restore later.
+// RenewImprints keeps a change of owner or of dates, while this daemon has joined and has the desktops' replicas open, from passing for a restore later.
 func (f *Folders) RenewImprints(names []string) {
 	var dirs []string
 	for _, name := range names {
@@ -77,15 +83,19 @@ func (f *Folders) RenewImprints(names []string) {
 			dirs = append(dirs, f.Dir(name, h.replicaID))
 		}
 	}
-	if f.renewing || len(dirs) == 0 {
+	if f.renewing || f.imprint == nil {
 		return
 	}
 	f.renewing = true
+	next := f.imprint
 	f.node.Loop.Go(func() {
+		if next(f.cfg.FS, f.cfg.Dir) == nil {
+			next = renewImprint
+		}
 		for _, dir := range dirs {
 			_ = renewImprint(f.cfg.FS, dir) // the next round tries again
 		}
-	}, func() { f.renewing = false })
+	}, func() { f.renewing, f.imprint = false, next })
 }
 
 // renewImprint makes an imprint fit that has only been touched, and leaves one that is another file. It blocks.

@@ -50,6 +50,8 @@ type (
 		Checkpoints []ledger.Checkpointed `cbor:",omitempty"` // likewise
 		Kept, Own   ledger.Serial         `cbor:",omitzero"`  // as in ledger.Enrol
 		Granting    bool                  `cbor:",omitempty"` // likewise
+
+		Recollection ledger.Recollection `cbor:",omitzero"`
 	}
 )
 
@@ -74,6 +76,7 @@ type rollCall struct {
 	aware     bool // the site has lost all that this one has
 	again     bool // the roll has been read to its end before
 	partial   bool // the site was not granting when it read some part
+	unsure    bool // nor sure of its revocations
 	busy      bool // a desktop in an earlier part was in a cutover, so the roll must be read again
 }
 
@@ -124,7 +127,7 @@ func (m *nameSync) asked(from cluster.Node, q ListNames) {
 		answer.Roll = m.node.State().Roll(from.Site(), q.After, maxRoll, q.Review != 0)
 		serials := m.node.State().Witnessing
 		answer.Kept, answer.Own, answer.Granting = serials.Kept[from.Site()], serials.Latest(), m.node.State().Granting()
-		answer.Revocations = m.revocations.Answer(q.Recall)
+		answer.Revocations, answer.Recollection = m.revocations.Answer(q.Recall), m.node.State().Recollection()
 		if answer.Owed = m.revocations.Owed(answer.Revocations); q.Review != 0 {
 			answer.Graves, answer.Checkpoints = m.node.State().GravesAt(from.Site(), answer.Roll), m.node.State().Checkpoints(answer.Roll)
 		}
@@ -180,6 +183,8 @@ func (m *nameSync) enrol(site cluster.Site, call *rollCall, part NameList) {
 	recall, recalled := call.recall.Next(revocations)
 	last := len(roll) < maxRoll && recalled
 	c := ledger.Enrol{Site: site, View: m.view, Roll: roll, Last: last && !call.busy, Review: m.round, Kept: part.Kept, Own: part.Own, Era: part.Era, Granting: !call.partial}
+	call.unsure = call.unsure || !part.Recollection.Sure
+	c.Recollection = ledger.Recollection{Gap: part.Recollection.Gap, Sure: !call.unsure}
 	if state := m.node.State(); state.Version < ledger.Version6 { // whose older nodes would drop these
 		for i := range roll {
 			roll[i].Defers, roll[i].Leaving = false, 0

@@ -242,6 +242,9 @@ type Enrol struct {
 
 	// Granting means that the site had the last word on all the names of which it was the first registrar.
 	Granting bool `cbor:",omitempty"`
+
+	// Recollection is that site's, and Sure only if it was for every part.
+	Recollection Recollection `cbor:",omitzero"`
 }
 
 func (c Enrol) apply(t *txn) error {
@@ -271,7 +274,10 @@ func (c Enrol) apply(t *txn) error {
 	if c.Last && c.Granting && !t.Directory.Founded && t.Version >= Version5 {
 		t.Directory.Predecessors = append(t.Directory.Predecessors, c.Site)
 	}
-	if c.Last && c.Review != 0 {
+	if c.Last && t.Version >= Version6 {
+		t.compareGaps(c.Site, c.Recollection)
+	}
+	if c.Last && c.Review != 0 && t.Gaps.Open == 0 {
 		t.Revoked.Unwitnessed = nil
 	}
 	if c.Last {

@@ -483,6 +483,7 @@ func (t *txn) reviewed() {
 	} else if len(dir.Awaited) == 0 {
 		missing, owned := r.Missing, r.Owned
 		*r = Review{}
+		t.leaveGap()
 		t.editAll(func(d *Desktop) bool {
 			return (d.Unproven != 0 || d.UserUnproven != 0 || !d.Assigned.IsZero()) && !d.inQuestion()
 		}, t.prove)

@@ -12,11 +12,14 @@ import (
 // Files that were copied are no proof of a restore, since a new owner or a new volume leaves the same sign.
 // So a site that has no other to ask ends no token by itself. It suspends them, here alone, and an operator says which it was (N7).
 
-// A Suspicion is a sign of a restore at a site that knew of no other. Its slices are replaced, never changed.
+// A Suspicion is a sign of a restore at a site that no other could answer for. Its slices are replaced, never changed.
 type Suspicion struct {
 	Since    time.Time
 	Tokens   []pki.TokenID `cbor:",omitempty"` // that were live when the site restarted; sorted
 	Desktops []string      `cbor:",omitempty"` // whose files showed it
+
+	// Everywhere means that the site has others, and all of them have been restored too.
+	Everywhere bool `cbor:",omitempty"`
 }
 
 // ErrSuspected refuses what would take a suspended token to another site.
@@ -40,9 +43,12 @@ func (s *State) ErrIfSuspended(d *Desktop) error {
 
 // suspendUnwitnessed follows a sign that the last restart was a restore, once no site is left to answer.
 func (t *txn) suspendUnwitnessed() {
-	if len(t.Directory.Sites) > 1 {
-		return
+	if len(t.Directory.Sites) <= 1 {
+		t.suspend()
 	}
+}
+
+func (t *txn) suspend() {
 	if len(t.Revoked.Unwitnessed) > 0 {
 		t.note(Event{Action: "site.suspected", Subject: string(t.Site), Detail: "its users' tokens are suspended, since it may have been restored and no other site knows which had been revoked"})
 	}
@@ -67,7 +73,7 @@ func (c Confirm) apply(t *txn) error {
 	switch {
 	case !c.Restored:
 		t.editAll(func(d *Desktop) bool { return slices.Contains(was.Desktops, d.Name) }, func(d *Desktop) { d.Doubted = time.Time{} })
-	case len(t.Directory.Sites) <= 1:
+	case len(t.Directory.Sites) <= 1 || was.Everywhere:
 		t.revokeAll(was.Tokens)
 	default: // the sites that it has found since know of revocations, and their desktops were not restored
 		t.editAll(func(d *Desktop) bool { return t.ErrIfSuspended(d) != nil }, func(d *Desktop) {

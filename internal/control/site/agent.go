@@ -119,9 +119,10 @@ func Open(cfg Config) (*Agent, error) {
 	}
 	a.ledger = ledger.New(ledger.Config{
 		Self: cfg.Self, Daemon: cfg.Rand.Uint64() | 1, Release: cfg.Release, Memory: cfg.Memory, Stopped: a.stopped, Sites: cfg.Roster.Sites(), Loop: cfg.Loop,
-		Submit:  func(entry []byte) { a.member.Submit(entry) },
-		Changed: a.changed,
-		Alike:   func() bool { return a.member.Alike() },
+		Submit:   func(entry []byte) { a.member.Submit(entry) },
+		Changed:  a.changed,
+		Alike:    func() bool { return a.member.Alike() },
+		Restored: func() bool { return a.member.Restored() },
 	})
 	if a.spills.FS, a.spills.Limit = cfg.SpillFS, cfg.SpillLimit; !cfg.Intact {
 		if err := cmp.Or(cfg.SpillFS.RemoveAll(cfg.SpillDir), cfg.SpillFS.RemoveAll(cfg.MarkDir)); err != nil {
@@ -147,7 +148,7 @@ func Open(cfg Config) (*Agent, error) {
 		Self: cfg.Self.Node, Cluster: cfg.Cluster, Site: a.group(), Loop: cmp.Or(cfg.LeaseLoop, cfg.Loop), Rand: cfg.Rand, Log: cfg.Log, Send: a.Send,
 		FS: cfg.LedgerFS, Path: LedgerPath(cfg.Dir), Machine: a.ledger, Scratch: func() consensus.Machine { return a.scratch() }, Intact: cfg.Intact, SnapshotEvery: cfg.SnapshotEvery,
 		MarkFS: cfg.SpillFS, MarkPath: path.Join(cfg.MarkDir, ledgerMark), DiskWorks: func() bool { return diskWorks(cfg) },
-		Served: cfg.Served || a.folders.Found(), Admitted: cfg.Admitted, Leased: a.leased, Elected: a.elected, Failed: cfg.Failed,
+		Served: cfg.Served || a.folders.Found(), Restored: a.folders.Restored(), Admitted: cfg.Admitted, Leased: a.leased, Elected: a.elected, Failed: cfg.Failed,
 	})
 	return a, err
 }
@@ -247,7 +248,9 @@ func (a *Agent) changed(names []string) {
 		names = slices.Concat(a.ledger.Names(), slices.Sorted(maps.Keys(a.ledger.Claims)))
 		defer a.leased(a.lease)
 	}
-	a.grantor.NoteLosses()
+	if a.grantor.NoteLosses(); a.ledger.Version >= ledger.Version6 || !a.member.Restored() {
+		a.member.ForgetRestores()
+	}
 	for _, name := range names {
 		record := a.ledger.Desktop(name)
 		if d := a.desktops[name]; d != nil {

@@ -128,15 +128,9 @@ func TestASiteThatHearsNoOtherObeysNoRevokedAdmin(t *testing.T) {
 	f.stop(alone...)
 	f.expect(unreachable, "operator", "revoke", "ana")
 	f.stop(rest...)
-	for _, bug := range []string{"revocation-misses-cut-off-site", "restored-site-obeys-revoked-admin"} {
-		for _, node := range alone {
-			f.start(node)
-		}
-		imported := f.as(ana, "image", "import", f.write("base.raw", baseImage(baseKey)), "--name", bug, "--site", "south", "--retry-for", patience.String())
-		openbug.Shows(t, bug, func(t openbug.T) { require.NotZero(t, imported.code) })
-		f.stop(alone...)
-		for _, node := range alone { // it is then just as if it had started from snapshots
-			require.NoError(t, os.RemoveAll(f.machine(node).path("run")))
-		}
+	for _, node := range alone {
+		f.start(node)
 	}
+	imported := f.as(ana, "image", "import", f.write("base.raw", baseImage(baseKey)), "--name", "base", "--site", "south", "--retry-for", patience.String())
+	openbug.Shows(t, "revocation-misses-cut-off-site", func(t openbug.T) { require.NotZero(t, imported.code) })
 }

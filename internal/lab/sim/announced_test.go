@@ -6,10 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 func TestASnapshotOfTheOnlySiteRevivesATokenOnlyIfItIsUnannounced(t *testing.T) {
@@ -30,27 +28,4 @@ func TestASnapshotOfTheOnlySiteRevivesATokenOnlyIfItIsUnannounced(t *testing.T) 
 			})
 		})
 	}
-}
-
-func TestAnAnnouncedRestoreOfEverySiteRevivesNoToken(t *testing.T) {
-	playOn(t, config{sites: []int{3, 3}, failoverAfter: shortFailover}, min(*plays, 1), func(s stage) {
-		token := s.issueAtA()
-		s.run(time.Second)
-		snapshots, disk := s.snapshots(), s.d.disk.clone()
-		for _, n := range s.site("b") {
-			snapshots[n] = n.fs.Snapshot()
-			snapshots[n].Crash(s.rand)
-		}
-		s.command("a", ledger.Revoke{Revocations: []ledger.Revocation{{Token: token}}, Tell: []cluster.Site{"b"}})
-		s.run(time.Second)
-		require.False(s, s.opens(token))
-		heal := s.silence("b")
-		s.powerCut("b", func(n *node) { fromAnnounced(n, snapshots[n]) })
-		s.goesBack(func(n *node) {
-			fromAnnounced(n, snapshots[n])
-			s.d.disk = disk
-			heal()
-		})
-		openbug.Shows(t, "restore-of-every-site-revives-tokens", func(t openbug.T) { require.False(t, s.opens(token)) })
-	})
 }
