@@ -497,6 +497,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [forks-share-a-term](bugs/forks-share-a-term.md) | Two ledgers that were forced from one index passed for one |
 | [format-change-breaks-viewer](bugs/format-change-breaks-viewer.md) | A change of colour depth during an update ended the viewer |
 | [freeze-ends-before-lease](bugs/freeze-ends-before-lease.md) | A move's reported freeze left out the wait for its new host's lease |
+| [frozen-guest-loses-time](bugs/frozen-guest-loses-time.md) | A guest on the HPET loses time if its node is frozen |
 | [full-desktop-drops-silent-client](bugs/full-desktop-drops-silent-client.md) | A full desktop dropped a client that had been silent for 5 s |
 | [full-disk-create-says-refused](bugs/full-disk-create-says-refused.md) | `desktop create` said that it was refused, and the desktop later ran |
 | [full-disk-loses-lease](bugs/full-disk-loses-lease.md) | A disk that stayed full for thousands of entries could cost its node's lease |

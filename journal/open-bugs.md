@@ -22,7 +22,6 @@ The [README](../README.md#known-issues) has those with a test.
 
 ## Leads that nobody has tried
 
-No tester has tried the fixes that followed 77613513. Readers of them left these, none of which is confirmed.
+No tester has tried the fixes that followed 77613513. Readers of them left this one, which is not confirmed.
 
-- [A swapped disk](bugs/swapped-disk-boots-unnoticed.md) may still go unnoticed if the substitute's daemon restarts between being listed and its next logbook entry.
-- [A collected handover](bugs/phantom-standby-confirms-assign.md) may be applied to a later desktop of the same name, and it is not known what 044f7a6 makes of a roll that has one.
+- [A swapped disk](bugs/swapped-disk-boots-unnoticed.md) may still go unnoticed if the substitute's daemon restarts between being listed and its next logbook entry. That takes two disks that are put back unannounced, which is outside the assumptions.

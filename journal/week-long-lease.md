@@ -39,7 +39,13 @@ Two things did need a rule:
 
 On real processes, with two sites of three upgraded, one of those was cut off and declared lost at the third with 7abad894's command. It wrote on for four minutes, and the third recovered nothing until an upgraded site was given the word. That command still promises a wait of 66 s.
 
-A site that is put back on 7abad894 from old backups forgets the long leases. Nothing in it can know, so the changelog says so.
+A site that is put back on 7abad894 from old backups forgets the long leases. It can then recover too early, if every other site that is left has been put back too. That is now an assumption, since no code can guard it:
+
+- The site that goes back has the released program and the bytes of its backup. It acts as it would have on the day of that backup, when a minute's wait was right.
+- The holder may be cut off from before the site goes back, and then sees nothing of it.
+- So the only guard is a lease that the old release would wait out, which is the minute. Asking for long leases from several sites moves the problem to a cluster that goes back as a whole, less one site, and does nothing for a cluster of two.
+
+A holder could drop a long lease when the same site grants it a short one. That would cover a cut which begins after the two have met again, and not the other, so the changelog's advice would stay as it is. It would also need an order among the copies that neighbours share, where now the longest wins. It was not built.
 
 ## What it costs
 

@@ -8,6 +8,6 @@
 
 **Fix.** A roll has those records too, with no epoch. A registrar takes their handovers, even before it knows the desktop, and so does the review of a restored site that has it.
 
-**Cost.** None.
+**Cost.** None. A reader feared that such a handover could be applied to a later desktop of the same name. By a second reading it cannot: a recovery and a review each compare the desktop's ID first.
 
 **Test.** `TestARegistrarCollectsAHandoverFromASiteThatNeverHeardOfItsDesktop` and `TestAReviewFindsAHandoverAtASiteThatNeverHeardOfItsDesktop`.

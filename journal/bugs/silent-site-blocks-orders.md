@@ -24,4 +24,8 @@ Moves would wait no longer, and witnesses would keep a record for each desktop. 
 **A copy needs no answer.** `desktop recover --as` boots a checkpoint while any number of sites are silent, so the wait no longer keeps a user from their disk.
 Recovery under the old name still waits. Knowing where the desktop may have gone is not enough. A deletion, a change of user or a revocation counts once one other site has it (R7), which may be the silent one, and a registrar grants the claim only after a name sync with all (N2). Each would need the same change as the moves.
 
+**A shortcut that was turned down.** A checkpoint waits for a serial too (W2). If the lost site's witnesses knew of no later serial, nothing could have left since, and no other site need answer. That would pass this bug's test, whose site is idle.
+A working site issues a serial or two a second, so it would never apply there. The fence needs the silent site as well, unless the lost one is off: a site that has not heard of the loss goes on granting it leases (R11).
+Until then the wait loses nothing, and has two ways round it: the copy, or declaring the silent site lost.
+
 **Tests.** `TestNoSilentSiteHoldsUpAnother` and `TestANewSiteGrantsNamesWhileAnotherIsSilent`. `TestARecoveryWaitsForNoSiteThatItsDesktopNeverVisited` shows the wait among four sites, and is expected to fail.

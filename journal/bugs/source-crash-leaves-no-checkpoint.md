@@ -13,4 +13,10 @@
 **Test.** `TestASourceKeepsACheckpointThoughItsHostDoesNotHearTheVerdict`.
 
 **What 7abad894 left.** A source in version 4. A ledger below protocol version 5 now [only replays and upgrades](../old-ledgers.md), so that case is gone. `TestAnOldLedgerRunsNothingAndRefusesEveryOrder` shows the refusal.
-A power cut before the entry is committed still leaves that standby without a checkpoint until the next copy to it, and `desktop show` lists none. That is still open, and `TestASourceKeepsACheckpointThoughItsHostEndsBeforeItsLedgerHasHeardOfThePause` shows it.
+
+**A host that ends before the entry is committed** also left no checkpoint. The destination's host knows the same root, since the checksums matched. So it records that with MOVED, and the verdict takes it to the source's ledger, which uses it if it has no word from its own host.
+The source does not then know the disk's position, and takes one after all that it gave out, which errs towards setting the checkpoint aside. The time is by the destination's clock, since that host acknowledged the next write.
+
+Holding RELEASE back until the entry was committed would have been simpler. But a source whose ledger is slow could then move nothing away, not even to rescue it.
+If the source's host ends and the destination also settles by a poll, as when its own host has failed, there is still no checkpoint until the next copy, and `desktop show` lists none.
+`TestASourceKeepsACheckpointThoughItsHostEndsBeforeItsLedgerHasHeardOfThePause` has the case.

@@ -177,6 +177,8 @@ type (
 
 		// Unknown means that the ledger has neither (S5), and GivenUp that an operator has accepted that there.
 		Unknown, GivenUp bool `cbor:",omitempty"`
+
+		Handed ledger.Handed `cbor:",omitzero"`
 	}
 
 	// Closed lets the destination forget a verdict.

@@ -179,20 +179,27 @@ type Close struct {
 
 	// Unsure means that the NOs are from disks which have gone back, so that the source gets no verdict.
 	Unsure bool `cbor:",omitempty"`
+
+	// Handed comes from a destination's host, and goes to the source with the verdict.
+	Handed Handed `cbor:",omitzero"`
 }
 
 func (c Close) apply(t *txn) error {
 	return t.edit(c.Name, func(d *Desktop) error {
 		if a := d.Attempt; a != nil && a.Epoch == c.Epoch {
 			d.Attempt, d.Highest = nil, max(d.Highest, c.Highest)
+			if t.Version < Version6 { // whose older nodes would drop it
+				c.Handed = Handed{}
+			}
 			switch {
 			case !c.Moved:
 				if t.Version >= Version5 && a.From.Node.Site() != t.Site && !c.Unsure {
 					d.Stayed = a.Epoch
 				}
 			case a.Inbound():
-				t.arrive(d, a)
+				t.arrive(d, a, c.Handed)
 			default:
+				t.presumePause(d, a, c.Handed)
 				t.depart(d, a)
 			}
 		}
@@ -230,7 +237,7 @@ func (t *txn) measureOvertaken(d *Desktop, r Report) {
 	}
 }
 
-func (t *txn) arrive(d *Desktop, a *Attempt) {
+func (t *txn) arrive(d *Desktop, a *Attempt, handed Handed) {
 	if from := a.From.Node.Site(); from != t.Site {
 		for _, m := range d.Replicas {
 			if t.Version >= MendsSince && d.Joining == "" && indexOf(a.Replicas, m.Node) < 0 {
@@ -245,7 +252,7 @@ func (t *txn) arrive(d *Desktop, a *Attempt) {
 		d.spread(from)
 		d.dropTwin(t.Site)
 		t.Revoked.enforce(&d.Access)
-		d.Owed = append(d.Owed, Owed{a.Epoch, from})
+		d.Owed = append(d.Owed, Owed{a.Epoch, from, handed})
 		t.announce(d)
 	}
 	d.Presence, d.Site, d.Epoch, d.Term = Resident, t.Site, a.Epoch, a.Term()
@@ -309,6 +316,14 @@ func (c Forget) apply(t *txn) error {
 func (d *Desktop) Verdict(epoch cluster.Epoch) (moved, settled bool) {
 	moved = slices.ContainsFunc(d.Owed, func(o Owed) bool { return o.Epoch == epoch })
 	return moved, d.Closed(epoch)
+}
+
+// Handed returns what goes with that verdict.
+func (d *Desktop) Handed(epoch cluster.Epoch) Handed {
+	if i := slices.IndexFunc(d.Owed, func(o Owed) bool { return o.Epoch == epoch }); i >= 0 {
+		return d.Owed[i].Handed
+	}
+	return Handed{}
 }
 
 // Closed reports whether the attempt of the given epoch is not open here and never will be.

@@ -116,8 +116,9 @@ type Attempt struct {
 
 // Owed is a verdict to be kept for the source's site.
 type Owed struct {
-	Epoch cluster.Epoch
-	Site  cluster.Site
+	Epoch  cluster.Epoch
+	Site   cluster.Site
+	Handed Handed `cbor:",omitzero"`
 }
 
 // A Stall is a stop that the desktop's user could notice.

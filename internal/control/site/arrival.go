@@ -275,7 +275,8 @@ func (v *arrival) settle() {
 // report closes the attempt as MOVED, with the move's figures. Those of a guest that waits for the node's lease, or has to get going, follow once it runs.
 func (v *arrival) report(frozeAt, resumed clock.Time) {
 	d, report := v.d, v.image.Report
-	closing := ledger.Close{Name: d.name, Epoch: v.epoch, Moved: true}
+	handed := ledger.Handed{Root: report.Source.Disk, At: d.agent.cfg.Loop.Wall().Add(frozeAt.Sub(d.agent.now())).UnixNano()}
+	closing := ledger.Close{Name: d.name, Epoch: v.epoch, Moved: true, Handed: handed}
 	var warmed clock.Time
 	measure := func() {
 		pause := max(warmed, resumed).Sub(frozeAt)

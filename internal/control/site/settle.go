@@ -137,7 +137,7 @@ func (a *Agent) inquired(from cluster.Node, q handoff.Inquiry) {
 	case from.Site() == a.site():
 	case settled:
 		unknown := !moved && rec.Stayed != q.Epoch
-		a.Send(from, handoff.Verdict{ID: q.ID, Moved: moved, Highest: rec.Highest, Unknown: unknown, GivenUp: unknown && rec.Leave.Epoch == q.Epoch})
+		a.Send(from, handoff.Verdict{ID: q.ID, Moved: moved, Highest: rec.Highest, Unknown: unknown, GivenUp: unknown && rec.Leave.Epoch == q.Epoch, Handed: rec.Handed(q.Epoch)})
 	default:
 		port.ProposeOnce(a.node, ledger.Bar{Name: q.Desktop, Epoch: q.Epoch}, nil)
 	}
@@ -156,14 +156,14 @@ func (a *Agent) judged(from cluster.Node, v handoff.Verdict) {
 	case !rec.LeavingFor(from.Site()) || rec.Attempt.Epoch != v.Epoch:
 		confirm(nil)
 	case !v.Unknown:
-		port.ProposeOnce(a.node, ledger.Close{Name: v.Desktop, Epoch: v.Epoch, Moved: v.Moved, Highest: v.Highest}, confirm)
+		port.ProposeOnce(a.node, ledger.Close{Name: v.Desktop, Epoch: v.Epoch, Moved: v.Moved, Highest: v.Highest, Handed: v.Handed}, confirm)
 	case unknown.IsNews(rec):
 		port.ProposeOnce(a.node, unknown, nil)
 	}
 }
 
 func (a *Agent) confirmed(from cluster.Node, c handoff.Closed) {
-	if slices.Contains(a.ledger.Desktop(c.Desktop).Owed, ledger.Owed{Epoch: c.Epoch, Site: from.Site()}) {
+	if slices.ContainsFunc(a.ledger.Desktop(c.Desktop).Owed, func(o ledger.Owed) bool { return o.Epoch == c.Epoch && o.Site == from.Site() }) {
 		port.ProposeOnce(a.node, ledger.Forget{Name: c.Desktop, Epoch: c.Epoch}, nil)
 	}
 }

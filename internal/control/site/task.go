@@ -76,7 +76,7 @@ func (e *task) run() {
 // lettersOf returns the verdicts and the news that a record owes to other sites.
 func lettersOf(rec *ledger.Desktop) (letters []outbox.Letter) {
 	for _, owed := range rec.Owed {
-		letters = append(letters, outbox.Letter{To: owed.Site, About: owed, Message: handoff.Verdict{ID: handoff.ID{Desktop: rec.Name, Epoch: owed.Epoch}, Moved: true}})
+		letters = append(letters, outbox.Letter{To: owed.Site, About: owed, Message: handoff.Verdict{ID: handoff.ID{Desktop: rec.Name, Epoch: owed.Epoch}, Moved: true, Handed: owed.Handed}})
 	}
 	for _, site := range rec.Tell {
 		if news := rec.News(); !rec.Held && rec.Unwitnessed == 0 {

@@ -5,6 +5,7 @@ package qemu
 import (
 	"regexp"
 	"strconv"
+	"syscall"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/guest/process"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu/qmp"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 var uptimes = regexp.MustCompile(`up (\d+\.\d+) `)
@@ -50,6 +52,21 @@ func TestAGuestsClockIsRightAfterALapseOfOverHalfItsCounter(t *testing.T) {
 	time.Sleep(renewed + halfTheHPET + time.Second)
 	v.Lease(clock.Now().Add(time.Hour))
 	v.comesToLag(before)
+}
+
+func TestAGuestsClockIsRightAfterItsNodeWasFrozenForOneTurnOfItsCounter(t *testing.T) {
+	t.Parallel()
+	v := newRig(t, process.TrackAuto).ticking("hpet")
+	before := v.lag()
+	group, err := syscall.Getpgid(v.emulators()[0])
+	require.NoError(t, err)
+	require.NotEqual(t, syscall.Getpgrp(), group)
+	require.NoError(t, syscall.Kill(-group, syscall.SIGSTOP))
+	time.Sleep(2*halfTheHPET + time.Second)
+	require.NoError(t, syscall.Kill(-group, syscall.SIGCONT))
+	time.Sleep(5 * time.Second) // in which a loss that the supervisor knows of is made up
+	after := v.lag()
+	openbug.Shows(t, "frozen-guest-loses-time", func(t openbug.T) { require.InDelta(t, before.Seconds(), after.Seconds(), 10) })
 }
 
 func TestOneMoveMakesUpALongLoss(t *testing.T) {

@@ -57,14 +57,16 @@ func TestASourceKeepsACheckpointThoughItsHostDoesNotHearTheVerdict(t *testing.T)
 }
 
 func TestASourceKeepsACheckpointThoughItsHostEndsBeforeItsLedgerHasHeardOfThePause(t *testing.T) {
-	showsOn(t, withStandbys, "source-crash-leaves-no-checkpoint", "site a has its checkpoint", func(s stage, early bool) {
+	playOn(t, withStandbys, *plays, func(s stage) {
 		host := s.d.last.node
-		entries := lose[consensus.Raft](s, from(host.name), func(packet) bool { return early && s.d.running() == nil })
+		entries := lose[consensus.Raft](s, from(host.name), func(packet) bool { return s.d.running() == nil })
 		pause, verdicts := s.leavesInDoubt()
 		host.crash()
 		entries.stop()
 		verdicts.stop()
-		s.keeps(pause, 2)
+		c := s.keeps(pause, 2)
+		require.False(s, s.record("b/1").Undid(c), "the desktop has gone on from that disk")
+		require.NotZero(s, c.Disk.At, "a restore could undo it unnoticed")
 		s.heal()
 		s.dropsStandbys()
 	})
