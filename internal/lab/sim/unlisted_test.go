@@ -45,6 +45,7 @@ func TestAWaitForOtherSitesIsListedThoughItEndsInAReboot(t *testing.T) {
 				s.run(time.Second)
 				heal()
 				s.rest()
+				s.run(time.Second) // the desktop may have resumed just now, and its stop takes an entry
 				stall := s.listsOnce()
 				require.Greater(s, stall.Length, 3*soon)
 				require.Greater(s, stall.Length+stall.Slack, 4*soon-4*soon/20)
