@@ -14,6 +14,19 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
+// answersForAdmin does at restored machines what their refusal of the admin's credential says.
+func (f *fleet) answersForAdmin(nodes ...cluster.Node) {
+	var trust string
+	f.eventually(func(c *assert.CollectT) {
+		refusal := f.as(f.through(nodes[0], f.admin), "invite", "north/9", "--retry-for", "0s").stderr
+		trust = regexp.MustCompile(`trust-\S+`).FindString(refusal)
+		assert.NotEmpty(c, trust, refusal)
+	})
+	for _, node := range nodes {
+		require.NoError(f.t, os.WriteFile(f.machine(node).path("run/"+trust), nil, 0o600))
+	}
+}
+
 // South has no desktop's folder, so only its data folder shows the restore.
 func TestARestoreOfEverySiteRevivesNoTokenAndNoCredential(t *testing.T) {
 	f, nodes := newFleet(t), []cluster.Node{"north/1", "north/2", "north/3", "south/1", "south/2", "south/3"}
@@ -42,11 +55,7 @@ func TestARestoreOfEverySiteRevivesNoTokenAndNoCredential(t *testing.T) {
 	}
 	require.NotZero(t, f.as(alice, "desktop", "show", "alice", "--retry-for", "0s").code)
 
-	refusal := f.as(f.admin, "operator", "revoke", "ana", "--retry-for", "0s").stderr
-	trust := filepath.Base(regexp.MustCompile(`/\S+/trust-\S+`).FindString(refusal))
-	for _, node := range nodes {
-		require.NoError(t, os.WriteFile(f.machine(node).path("run/"+trust), nil, 0o600), refusal)
-	}
+	f.answersForAdmin(nodes...)
 	f.expect(0, "operator", "revoke", "ana")
 	f.expect(0, "site", "confirm", "north", "--restored")
 	f.expect(0, "site", "confirm", "south", "--restored")

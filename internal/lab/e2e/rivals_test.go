@@ -46,12 +46,14 @@ func TestAnOperatorChoosesBetweenTheCopiesThatTwoRestoresHaveLeft(t *testing.T) 
 	f.expect(0, "move", "alice", "south")
 	after := f.saves(".after", all[3:]...)
 	before(all...)
+	f.answersForAdmin(all...) // since no site remembers who had been revoked
 	f.eventually(func(c *assert.CollectT) { assert.Zero(c, f.as(f.admin, "desktop", "start", "alice").code) })
 	f.expect(0, "desktop", "choose", "alice", "north")
 	f.expect(0, "desktop", "assign", "alice", "--user", "bob", "--keep-memory")
 	require.Contains(t, f.as(f.admin, "desktop", "choose", "alice", "south").stderr, "does not have it")
 
 	after(all[3:]...)
+	f.answersForAdmin(all[3:]...)
 	f.eventually(func(c *assert.CollectT) {
 		alarms := f.as(f.admin, "status").stdout
 		assert.Regexp(c, "site south has these desktops too.*only this site's can be used.*desktop choose.*: alice", alarms)
