@@ -25,7 +25,7 @@ No number clashed: not of ledger commands, site messages, move frames or proto f
 | `send/checkpoint.go` | A checkpoint waits for witnesses, and an off-site copy goes on record with it | Blocks go first. The checkpoint follows once it is covered, and only then is it made durable and recorded. A renewal that is not covered counts as tried | |
 | `site.Config.Speaks` | Its last user had gone | It stays, for snapshots and polls | |
 | `cli/portable` | The core moved the users' commands there | `--through`, `--follow`, the farewell and the broken pipe's handler went with them. `nodump` stays in `cli.Run` | |
-| The forecast | One side stated cores as a limit, and the other forecasts them | The core's forecast and test. It still prints that it covers links only, which is now untrue | |
+| The forecast | One side stated cores as a limit, and the other forecasts them | The core's forecast and test. | |
 | `docs/console.md` | The core had cut it | The later text of the two sections that conflicted | |
 | `e2e/ahead_test.go` | Two unrelated files | The one that builds what others run is `prebuilt_test.go` | |
 
@@ -102,13 +102,13 @@ These 42 of the 396 tests of `internal/lab/e2e` passed once each, on loopback an
 
 | Folders | Work |
 |---|---|
-| `proto`, `node`, `.ci`, `docs`, `lab/e2e` | Settle the version, and start CI. Five new tests skip themselves, in `export_bench_test.go`, `fleet_upgrade_test.go`, `linux_flows_test.go`, `offsite_shaped_test.go` and `snapshots_cost_test.go`. Store a format that has snapshots. The manual lacks off-site copies, to which two pages link, and most new commands and settings. The changelog has nothing. `docs/README.md`, `api.md`, `glossary.md` and `console.md` are the core's cut versions, and `glossary.md` and `console.md` have lost text |
+| `proto`, `node`, `.ci`, `docs`, `lab/e2e` | Settle the version, and start CI. Five new tests skip themselves, in `export_bench_test.go`, `fleet_upgrade_test.go`, `linux_flows_test.go`, `offsite_shaped_test.go` and `snapshots_cost_test.go`. The manual lacks off-site copies, to which two pages link, and most new commands and settings. The changelog has nothing. |
 | `control` but for `snapshots`, `spec` | Every desktop now has a standby. So `desktop delete` in a cut is refused for all without `--here-only`, and more desktops wait after a restore: see what that costs. Hold `RollBack`, `MoveAhead`, `Rebalance` and `PurgeMemory` against twins and witnesses. `TestAMoveThatGaveWayToARescueCanBeCancelled` fails at seeds 16, 28 and 55 of 60, by the same quicker drain. "boots elsewhere if a read never ends" fails at 2 seeds of 300, and at 1 without the core |
 | `host/machine`, `guest`, `move/preload` | Read `check.go`. Measure the freeze and `Reach`, since a check now also reads the tree. Measure returns and drains with the copy of a leftover. `Follow` is idle once a site is upgraded, so delete it or copy earlier. No real guest has been seen to start from a sealed leftover. Decide whether `Settle` may trust fingerprints, since the destination's checksum then rests on them |
 | `move/{send,source,receive,session,standby}` | Each renewal now waits for witnesses: measure the ages of copies. `Tethered` is always false. Hung disks |
 | `move/{catalog,codec}`, `storage/image`, `host/depot` | Sketches now take RAM, which the changelog must say. `catalog.Budget.Tables` still supposes that large indexes are read from disk. Private images |
-| `control/snapshots`, `storage/{archive,store}`, `host/disk`, `move/ferry` | Nothing scrubs snapshots, and `node export` misses them. `node backup` takes their folder, and the sketches too, but no test restores them. A node that is short of space drops a user's undos first. A recovery's plan does not name a snapshot that is later than its checkpoint. A snapshot leaves its site without waiting for witnesses. A taken name shows a newcomer that a leaver had such a snapshot |
-| `api`, `cli` | `desktop set --processor` is accepted and ignored until the guest's part is back. A clone has no `--same-user`, and keeps its outward network, unlike `recover --as`. The helpdesk can roll a desktop back to an earlier user's time with no warning. `rush forecast` says that it covers links only. Unused proto messages |
+| `control/snapshots`, `storage/{archive,store}`, `host/disk`, `move/ferry` | [Done](only-copies.md) |
+| `api`, `cli` | Done. `signed_in` and `signed_out` are never set until sign-on is back. A list's `brief` was ignored and is gone, so lists of many sites are as slow as before the core |
 | `policy`, `net`, `base`, the rest of `lab` | The looser tests. Detours against the site lease. The month's figures |
 
 ## Bringing the rest back

@@ -5,7 +5,7 @@ Snapshots were written before users had generations, and before twins, witnesses
 ## A shortage of space
 
 A node that was short of space dropped its own copies, the user's first, so that no guest could stop its neighbours' writes. But a site's nodes hold the same disks, and so fill together.
-In the simulation, with all of them short, an undo that had the user's latest work went from all six. So did the one snapshot of a lost desktop that was later than its checkpoint.
+So an undo that had the user's latest work could go from all of them. In the simulation, a lost desktop's latest snapshot did.
 
 | Option | Why, or why not |
 |---|---|
@@ -20,6 +20,8 @@ Deleting one must then work on a full disk. Freeing its space copied all that th
 
 Only the desktop's own site knows its lineage for sure. Elsewhere the last of every branch stays, which costs its difference from the standby.
 A lineage forgets a branch after 32 forks, and a stray on it then counted as unknown, and was thinned. Only a known ancestor goes now.
+
+The first test of the shortage passed with the old rule too, since the nodes fetched their copies again as soon as it gave them room. It now looks at what they dropped.
 
 ## Whose a snapshot is
 
@@ -40,9 +42,9 @@ The first idea was the curator's survey for each desktop, which is 90,000 messag
 ## Witnesses
 
 A checkpoint waits for witnesses because a recovery boots it and its tokens. A snapshot grants nothing and never boots by itself, and a restored disk begins a new branch whether or not the restore shows. So it waits for none, and `TestASnapshotThatARestoreHasUndoneOutlastsTheScheduleAndAShortage` has both kinds of restore.
-A restored site did not learn of later snapshots elsewhere for up to twelve hours, so they stayed at one site. A node now asks for a survey when it hears of a new branch. One at a site with no standby hears of none, and still takes that long.
+A restored site did not learn of later snapshots elsewhere for up to twelve hours, so they stayed at one site. A node now asks for a survey when it hears of a new branch. One at a site with no standby hears of none, and still takes that long. An erasure reaches it only then, and not at all if the name has a new desktop by that time. A copy that is set aside has the same limit.
 
-A rollback of a held twin stopped it, waited for the operator's choice, and then rewrote the disk that had just been chosen. It is now refused.
+By the code, a rollback of a held twin would stop it, wait for the operator's choice, and then rewrite the disk that had just been chosen. It is now refused.
 
 ## Scrubbing
 

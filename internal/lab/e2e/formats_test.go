@@ -164,7 +164,7 @@ func (w *world) unlabel(path, fingerprint string) {
 	if len(records) > 1 && slices.Equal(records[1], consensus.Label(fingerprint)) {
 		file, err = record.Create(vfs.OS, path, slices.Delete(records, 1, 2)...)
 		require.NoError(w.t, err)
-		require.NoError(w.t, file.Close())
+		require.NoError(w.t, errors.Join(file.Close(), os.RemoveAll(path+".labelled"))) // which would show that it had one
 	}
 }
 
@@ -188,6 +188,7 @@ func openStored(t *testing.T, file string) {
 	}
 	require.Equal(t, 6, overlays, "three replicas, and three of the standby")
 	require.Positive(t, memories)
+	albums, _ := filepath.Glob(filepath.Join(w.nodes["south/1"].DataDir, "snapshots", "alice.*")) // before the schedule adds any
 	for _, site := range boot {
 		site()
 	}
@@ -205,7 +206,7 @@ func openStored(t *testing.T, file string) {
 	require.Contains(t, w.must("image", "list"), "stored")
 	disk := d.open(content)
 	disk.compare()
-	if albums, _ := filepath.Glob(filepath.Join(w.nodes["south/1"].DataDir, "snapshots", "alice.*")); len(albums) > 0 { // since protocol version 6
+	if len(albums) > 0 { // since protocol version 6
 		d.readsAs("before", content)
 	}
 

@@ -54,6 +54,9 @@ func TestAShortageOnEveryNodeDropsNoUndoAndNoNamedSnapshot(t *testing.T) {
 		s.keepsWriting(time.Second)
 		s.historyIsSafe()
 		s.runOutOfSpace(s.nodes...)
+		for _, n := range s.nodes { // which would fetch them again once it had room, if one had not dropped them
+			require.Zero(s, s.state(n.site).Nodes[n.name].Shortage.Dropped, n)
+		}
 		require.Len(s, s.d.holdersOf(first.ID), 6)
 		require.Len(s, s.d.holdersOf(undo.ID), 6)
 	})
