@@ -8363,6 +8363,10 @@ components:
           type: boolean
           title: signed_in
           description: It is a sign-in at the cluster's provider, which gives way to other tokens, and which no other desktop inherits.
+        doubted:
+          type: boolean
+          title: doubted
+          description: A site that lists it has been restored, and may have forgotten its revocation. It is handed on to no further desktop meanwhile.
       title: Token
       additionalProperties: false
       description: A user's token, without its secret.

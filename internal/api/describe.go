@@ -90,7 +90,7 @@ func (v view) describe(p send.Progress) *apiv1.Desktop {
 	}
 	for _, t := range v.Tokens {
 		t.Generation = v.Generation
-		d.Tokens = append(d.Tokens, describeToken(v.User, t, v.Name))
+		d.Tokens = append(d.Tokens, describeToken(v.User, t, v.restored, v.Name))
 	}
 	for _, site := range v.likelySites() {
 		d.LikelySites = append(d.LikelySites, string(site))
@@ -172,10 +172,10 @@ func (v view) describeMove(m *ledger.Move, p send.Progress) *apiv1.Move {
 	return out
 }
 
-func describeToken(user string, t ledger.Token, desktops ...string) *apiv1.Token {
+func describeToken(user string, t ledger.Token, doubted bool, desktops ...string) *apiv1.Token {
 	return &apiv1.Token{
 		Id: t.ID.String(), User: user, UserGeneration: t.Generation, State: tokenState(t.Revoked, t.ID.Expires()), Desktops: desktops,
-		Issued: timestamppb.New(t.Issued), IssuedBy: t.IssuedBy, Expires: timestamppb.New(t.ID.Expires()), Endorsement: t.Endorsement,
+		Issued: timestamppb.New(t.Issued), IssuedBy: t.IssuedBy, Expires: timestamppb.New(t.ID.Expires()), Endorsement: t.Endorsement, Doubted: doubted,
 	}
 }
 

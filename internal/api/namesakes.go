@@ -196,6 +196,8 @@ func (n namesakes) give(c ledger.SetUser, generations ...uint64) (ledger.SetUser
 		id, err := pki.ParseTokenID(t.GetId())
 		if err != nil {
 			return c, fmt.Errorf("user %s has a bad token: %w", n.user, err)
+		} else if t.GetDoubted() {
+			return c, fmt.Errorf("user %s has a token at a site that %w", n.user, ledger.ErrSuspected)
 		}
 		c.Tokens = append(c.Tokens, ledger.Token{ID: id, Issued: t.GetIssued().AsTime(), IssuedBy: t.GetIssuedBy(), Endorsement: t.GetEndorsement()})
 	}

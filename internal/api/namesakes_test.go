@@ -109,7 +109,7 @@ func (w *town) namesakes() namesakes {
 			}
 		}
 		for _, token := range l.Users[sam] {
-			found.Tokens = append(found.Tokens, describeToken(sam, token))
+			found.Tokens = append(found.Tokens, describeToken(sam, token, l.MayHaveForgotten()))
 		}
 		addTraces(found, tracesIn(l.State, sam))
 	}
@@ -291,7 +291,7 @@ func TestANewcomerCanTurnOutToBeTheUserBefore(t *testing.T) {
 	_, second := pki.NewBearerToken(time.Now().Add(time.Hour))
 	found := namesakes{
 		user: sam, latest: 9, desktops: []*apiv1.Desktop{{Name: "desk", UserGeneration: 9}},
-		recorded: []*apiv1.Token{describeToken(sam, ledger.Token{ID: first, Generation: 1}), describeToken(sam, ledger.Token{ID: second, Generation: 2})},
+		recorded: []*apiv1.Token{describeToken(sam, ledger.Token{ID: first, Generation: 1}, false), describeToken(sam, ledger.Token{ID: second, Generation: 2}, false)},
 	}
 	d := &ledger.Desktop{Name: "desk"}
 	d.Access = ledger.Access{User: sam, Tenancy: ledger.Tenancy{Generation: 9, Earlier: 2}}
@@ -306,8 +306,8 @@ func TestAUserFromBeforeGenerationsHasOnlyTheTokensThatTheirDesktopsList(t *test
 	_, leavers := pki.NewBearerToken(time.Now().Add(time.Hour))
 	_, own := pki.NewBearerToken(time.Now().Add(time.Hour))
 	found := namesakes{
-		user: sam, recorded: []*apiv1.Token{describeToken(sam, ledger.Token{ID: leavers})},
-		desktops: []*apiv1.Desktop{{Name: "first", Tokens: []*apiv1.Token{describeToken(sam, ledger.Token{ID: own})}}},
+		user: sam, recorded: []*apiv1.Token{describeToken(sam, ledger.Token{ID: leavers}, false)},
+		desktops: []*apiv1.Desktop{{Name: "first", Tokens: []*apiv1.Token{describeToken(sam, ledger.Token{ID: own}, false)}}},
 	}
 	c, err := found.assign(&ledger.Desktop{Name: "second"}, false)
 	require.NoError(t, err)

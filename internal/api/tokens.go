@@ -124,14 +124,16 @@ func (s *server) ListTokens(ctx context.Context, q *apiv1.ListTokensRequest) (*a
 // recordedTokens returns those in this site's record of a user, or for an empty name of all.
 func (s *server) recordedTokens(user string) (tokens []*apiv1.Token) {
 	var users ledger.Users
+	var doubted bool
 	s.Site.Do(func() {
+		doubted = s.Site.Agent.State().MayHaveForgotten()
 		if users = (ledger.Users{user: s.Site.Agent.State().Users[user]}); user == "" {
 			users = maps.Clone(s.Site.Agent.State().Users)
 		}
 	})
 	for user, record := range users {
 		for _, t := range record {
-			tokens = append(tokens, describeToken(user, t))
+			tokens = append(tokens, describeToken(user, t, doubted))
 		}
 	}
 	return tokens
@@ -145,7 +147,7 @@ func tokensOf(desktops []*apiv1.Desktop, recorded ...*apiv1.Token) (tokens []*ap
 		if seen[key] == nil {
 			seen[key], tokens = t, append(tokens, t)
 		}
-		seen[key].State = max(seen[key].GetState(), t.GetState())
+		seen[key].State, seen[key].Doubted = max(seen[key].GetState(), t.GetState()), seen[key].GetDoubted() || t.GetDoubted()
 		seen[key].UserGeneration = max(seen[key].GetUserGeneration(), t.GetUserGeneration()) // a site in protocol version 4 keeps none
 		return seen[key]
 	}

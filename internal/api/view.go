@@ -32,13 +32,14 @@ type view struct {
 	lost     []cluster.Site
 	keptOut  bool // see site.Agent.ShutsOut
 	twinned  bool // see ledger.State.UsableTwin
+	restored bool // see ledger.State.MayHaveForgotten
 
 	offsiteGoal recovery.Goal
 }
 
 func (s *server) viewOf(state *ledger.State, d *ledger.Desktop) view {
 	_, twinned := state.UsableTwin(d)
-	return view{d, state.Live(d.Host), failsOver(state, d, s.Site.Agent.FailoverAfter()), s.Site.Agent.InDoubt(d.Name, verdictWithin), s.Site.Agent.Hosting(d.Name), s.DueWithin, s.Scale, errIfUnproven(state, d), false, state.Lost(), s.Site.Agent.ShutsOut(d), twinned, recovery.GoalOf(state, s.Roster, s.Scale)}
+	return view{d, state.Live(d.Host), failsOver(state, d, s.Site.Agent.FailoverAfter()), s.Site.Agent.InDoubt(d.Name, verdictWithin), s.Site.Agent.Hosting(d.Name), s.DueWithin, s.Scale, errIfUnproven(state, d), false, state.Lost(), s.Site.Agent.ShutsOut(d), twinned, state.MayHaveForgotten(), recovery.GoalOf(state, s.Roster, s.Scale)}
 }
 
 // HeldUp falls back on the host's own word, since the ledger may be waiting for the same disks as the desktop.

@@ -20,14 +20,12 @@
 - The data folder has an imprint of its own, which `node restore` spoils, so a site with no desktop knows too. The ledger's census carries which voters have one that does not fit. The first join thus records the restore, before any node can answer another site.
 - A restore that no answer makes good stays in the ledger as the site's last **gap**, with a random name. Each ledger has the others' on record, and so does each backup. An answer counts only if it names the gap that the asker has on record.
 - If no answer counts, the site suspends its tokens, as an only site does. If its keys were put back too, so are operators' credentials. No site can be added meanwhile, since a new one would seem to have forgotten nothing.
+- Nor does such a site pass its tokens on. The first version did, as records of users and to new desktops, so a site that had been confirmed took a token which only another had suspended.
 
 My first design was the earlier lead: a flag that `site confirm` clears. It fails if b is confirmed, and a is then restored from the same old backup once more. `spec/gaps.pml` has that counterexample, and one for a site that records the others' gaps before its review has ended, which a power cut then launders.
 
 **Cost.** If every site's folders are copied, or change owner, while all are stopped, each now needs `site confirm --not-restored`. A site learns another's gap only in a name sync, and takes no answer of protocol version 5. So one restored site may suspend its tokens needlessly, after an earlier restore of all or in an upgrade.
 
-**What is left.**
-
-- A site passes on its records of users while their tokens are suspended. So a desktop that is created at a confirmed site could take a token that only an unconfirmed one knew. The manual says to confirm at every site first.
-- A backup of a ledger in protocol version 5 is covered by a second review as that is upgraded. That needs its nodes to start together, and leaves the tokens live between the two reviews.
+**What is left.** A backup of a ledger in protocol version 5 is covered by a second review as that is upgraded. That needs its nodes to start together, and leaves the tokens live between the two reviews.
 
 **Tests.** `TestAnAnnouncedRestoreOfEverySiteRevivesNoToken` and the others of the simulation's `gaps_test.go`, and `TestARestoreOfEverySiteRevivesNoTokenAndNoCredential` on real nodes.

@@ -3096,7 +3096,9 @@ type Token struct {
 	// As in IssueTokenRequest.
 	Endorsement []byte `protobuf:"bytes,12,opt,name=endorsement,proto3" json:"endorsement,omitempty"`
 	// It is a sign-in at the cluster's provider, which gives way to other tokens, and which no other desktop inherits.
-	SignedIn      bool `protobuf:"varint,13,opt,name=signed_in,json=signedIn,proto3" json:"signed_in,omitempty"`
+	SignedIn bool `protobuf:"varint,13,opt,name=signed_in,json=signedIn,proto3" json:"signed_in,omitempty"`
+	// A site that lists it has been restored, and may have forgotten its revocation. It is handed on to no further desktop meanwhile.
+	Doubted       bool `protobuf:"varint,370,opt,name=doubted,proto3" json:"doubted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3197,6 +3199,13 @@ func (x *Token) GetEndorsement() []byte {
 func (x *Token) GetSignedIn() bool {
 	if x != nil {
 		return x.SignedIn
+	}
+	return false
+}
+
+func (x *Token) GetDoubted() bool {
+	if x != nil {
+		return x.Doubted
 	}
 	return false
 }
@@ -17919,7 +17928,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x03Pin\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x120\n" +
-	"\x05since\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\xe6\x02\n" +
+	"\x05since\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\x81\x03\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12.\n" +
@@ -17930,7 +17939,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\bdesktops\x18\a \x03(\tR\bdesktops\x12'\n" +
 	"\x0fuser_generation\x18\b \x01(\x04R\x0euserGeneration\x12 \n" +
 	"\vendorsement\x18\f \x01(\fR\vendorsement\x12\x1b\n" +
-	"\tsigned_in\x18\r \x01(\bR\bsignedIn\"\xdf\x01\n" +
+	"\tsigned_in\x18\r \x01(\bR\bsignedIn\x12\x19\n" +
+	"\adoubted\x18\xf2\x02 \x01(\bR\adoubted\"\xdf\x01\n" +
 	"\x05Stall\x120\n" +
 	"\x05ended\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05ended\x121\n" +
 	"\x06length\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06length\x12\x14\n" +

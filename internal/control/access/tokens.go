@@ -79,7 +79,7 @@ func (g *Guard) askForTokens(name string) (letters []outbox.Letter) {
 }
 
 func (g *Guard) askedForTokens(from cluster.Node, q AskTokens) {
-	if state := g.node.State(); g.node.Current() {
+	if state := g.node.State(); g.node.Current() && !state.MayHaveForgotten() {
 		g.node.Send(from, TokenList{q, state.TokensOf(q.User, g.node.Loop.Wall()), true})
 	}
 }

@@ -28,6 +28,9 @@ type (
 
 func (g *Guard) userLetters() (letters []outbox.Letter) {
 	state := g.node.State()
+	if state.MayHaveForgotten() { // N11
+		return nil
+	}
 	for _, site := range slices.Sorted(maps.Keys(state.OwedUsers)) {
 		news, owed := UserNews{ledger.Users{}, state.Index}, slices.Sorted(maps.Keys(state.OwedUsers[site]))
 		for _, user := range owed[:min(len(owed), maxUsers)] {

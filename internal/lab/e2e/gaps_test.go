@@ -57,8 +57,9 @@ func TestARestoreOfEverySiteRevivesNoTokenAndNoCredential(t *testing.T) {
 
 	f.answersForAdmin(nodes...)
 	f.expect(0, "operator", "revoke", "ana")
-	f.expect(0, "site", "confirm", "north", "--restored")
+	require.Contains(t, f.expect(refused, "desktop", "create", "second", "--image", "base", "--memory", "1MiB", "--site", "south", "--user", "alice"), "waits for 'driftdesk site confirm'")
 	f.expect(0, "site", "confirm", "south", "--restored")
+	f.expect(0, "site", "confirm", "north", "--restored")
 	require.Contains(t, f.as(alice, "desktop", "show", "alice").stderr, "revoked")
 	require.Contains(t, f.as(ana, "image", "list").stderr, "revoked")
 	f.eventually(func(c *assert.CollectT) { assert.NotContains(c, f.as(f.admin, "status").stdout, "suspended") })

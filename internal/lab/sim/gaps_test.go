@@ -10,6 +10,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
+	"github.com/driftdesk/driftdesk/internal/control/access"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
@@ -95,6 +96,24 @@ func TestASiteThatHasForgottenARevocationNeverAnswersForIt(t *testing.T) {
 		s.command("b", ledger.Confirm{})
 		backup.restores()
 		require.False(s, s.opens(token))
+	})
+}
+
+func TestASiteThatMayHaveForgottenPassesNoTokenOn(t *testing.T) {
+	cfg, others := sitesOf(2)
+	playOn(t, cfg, *plays, func(s stage) {
+		unheard := lose[access.UserNews](s)
+		token := s.issueAtA()
+		backup := s.backsUpAll(fromAnnounced)
+		s.revokesEverywhere(token)
+		unheard.stop()
+		backup.restores(others...)
+		for _, site := range []cluster.Site{"b", "a"} {
+			s.command(site, ledger.Confirm{Restored: true})
+			s.run(soon)
+			require.NotEqual(s, ledger.Welcome, (&ledger.Access{Tokens: s.state("b").Users["ann"]}).Standing(token))
+		}
+		require.Empty(s, s.state("a").OwedUsers)
 	})
 }
 
