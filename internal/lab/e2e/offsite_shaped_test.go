@@ -14,15 +14,18 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
-var lostDesktops = flag.Int("lost-desktops", 0, "how many desktops TestMeasureTheLossOfASite loses")
+var (
+	lostDesktops = flag.Int("lost-desktops", 0, "how many desktops TestMeasureTheLossOfASite loses")
+	lostMiB      = flag.Int("lost-mib", 0, "how much each of those has on its disk, besides the blocks that it keeps writing")
+)
 
 func TestMeasureTheLossOfASite(t *testing.T) {
 	if *lostDesktops == 0 {
 		t.Skip("a measurement: give -lost-desktops")
 	}
-	w := newWorld(t, shaped(100))
+	w := newWorld(t, shaped(1000)) // which only shortens the wait for the first copies
 	w.must("offsite", "goal", "2m")
-	w.loseBusyNorth(*lostDesktops)
+	w.loseBusyNorth(*lostDesktops, *lostMiB*mib)
 }
 
 func TestAnOffsiteCopyThatIsEvictedIsReportedAndMadeElsewhere(t *testing.T) {

@@ -57,7 +57,7 @@ func diaryEntry(disk []byte, n int) (block []byte, off int64) {
 
 // writeOn goes on until ctx ends or a write fails.
 func (d *diarist) writeOn(ctx context.Context, gap time.Duration) {
-	for disk := slices.Clone(d.want); clock.Sleep(ctx, gap) == nil; d.acknowledged = append(d.acknowledged, time.Now()) {
+	for disk := slices.Clone(d.want[:diarySlots*page.Size]); clock.Sleep(ctx, gap) == nil; d.acknowledged = append(d.acknowledged, time.Now()) {
 		if block, off := diaryEntry(disk, len(d.acknowledged)+1); d.device.WriteAt(ctx, block, off) != nil {
 			return
 		}
@@ -80,8 +80,8 @@ func (d *diarist) recoveredAsOf(shown time.Time) {
 	m.compare()
 }
 
-// loseBusyNorth destroys north while so many desktops write that have never left it, and recovers them.
-func (w *world) loseBusyNorth(desktops int) map[string]*apiv1.Recoveries_Recovery {
+// loseBusyNorth destroys north while so many desktops write that have never left it, and recovers them. Each also has so many bytes at rest.
+func (w *world) loseBusyNorth(desktops, resting int) map[string]*apiv1.Recoveries_Recovery {
 	t := w.t
 	ctx, stop := context.WithCancel(t.Context())
 	var writing sync.WaitGroup
@@ -89,8 +89,9 @@ func (w *world) loseBusyNorth(desktops int) map[string]*apiv1.Recoveries_Recover
 	defer stop()
 	var diarists []*diarist
 	for i := range desktops {
-		d := &diarist{mirror: w.idle(fmt.Sprint("d", i)).open(make([]byte, diarySlots*page.Size))}
-		require.NoError(t, d.device.Zero(w.soon(), 0, int64(len(d.want))))
+		d := &diarist{mirror: w.idle(fmt.Sprint("d", i)).open(make([]byte, diarySlots*page.Size+resting))}
+		_, _ = rand.NewChaCha8([32]byte{3: byte(i), 4: 1}).Read(d.want[diarySlots*page.Size:])
+		require.NoError(t, d.device.WriteAt(w.soon(), d.want, 0))
 		diarists = append(diarists, d)
 		writing.Go(func() { d.writeOn(ctx, 100*time.Millisecond) })
 	}
@@ -137,7 +138,7 @@ func TestDesktopsThatNeverLeftALostSiteComeBack(t *testing.T) {
 	w.offsite(north, time.Now())
 	require.Contains(t, w.must("offsite", "list", "--site", "north"), "2 of 2 could be recovered")
 
-	recovered := w.loseBusyNorth(6)
+	recovered := w.loseBusyNorth(6, 0)
 	require.Equal(t, apiv1.DesktopState_DESKTOP_STATE_STOPPED, recovered["stopped"].GetDesktop().GetState())
 	require.Equal(t, apiv1.DesktopState_DESKTOP_STATE_DELETED, recovered["deleted"].GetDesktop().GetState())
 	require.True(t, recovered["deleted"].GetLost().GetCheckpoints()[0].GetDeleted())
@@ -257,4 +258,25 @@ func TestADeletedDesktopIsNotErasedInACutWhileItsOffsiteCopyCouldBeRecovered(t *
 	w.waitsOn()
 	defer w.hit(w.KillDaemon, slices.Concat(w.Nodes(south), w.Nodes(west))...)()
 	require.Contains(t, w.on("north/1").fails(refused, "desktop", "erase", "alice"), "add --here-only")
+}
+
+// Among four sites each checkpoint waits for witnesses, of which one may be silent.
+func TestOffsiteCopiesAreRenewedBehindWitnesses(t *testing.T) {
+	const east = "east"
+	w := newWorld(t, testbed.Options{Sites: append(threeSites(), testbed.Site{Name: east, Nodes: 3}), Loopback: true})
+	w.must("offsite", "goal", "10s")
+	m := w.idle("alice").open(baseImage(baseKey))
+	renews := func() cluster.Site {
+		m.scribble()
+		written := time.Now()
+		c := w.offsite(north, written)["alice"]
+		t.Logf("a copy from %v after the last write was on record after %v", c.GetAsOf().AsTime().Sub(written), time.Since(written))
+		return cluster.Site(c.GetSite())
+	}
+	silent := cluster.Site(east)
+	if renews(); renews() == silent {
+		silent = south
+	}
+	defer w.hit(w.KillDaemon, w.Nodes(silent)...)()
+	require.NotEqual(t, silent, renews())
 }
