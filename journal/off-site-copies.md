@@ -85,6 +85,11 @@ The copies were written before those rules. This is what holding them against ea
 | A disk is wiped and assigned, and its site is lost. The new user gets the last one's files | The change of user renews the copy at once, and the plan names the earlier user. To give the desktop to nobody would be stricter, and would change R7 |
 | `Move.Rebalance` and `Checkpoint.Deleted` reached a ledger in version 5, whose older nodes drop them | Left out there. A dump of every field of the state and the commands, by reflection and for both releases, found them |
 
+Tests on real nodes mostly end before a first copy is due, so they say little about copies. I ran 86 of them, on restores, cuts, drains, removals and lost sites, with the goal compiled in as 15 s. Five failed, each only where it asserts that no copy exists or that the goal is four hours.
+
+**A destroyed site of 150 desktops** ran again 2.6 s after the order with 256 KiB on each disk, and after 3.4 and 3.7 s with 12 MiB. The difference is the reading of every block, by which a recovery prefers a sound checkpoint: about 2 GB a second from a tmpfs.
+So the goal of a minute holds up to about 700 MiB a disk on that rig, and not at the true size. Trusting a recent scrub would mend that, and was not built.
+
 ## Increments for the operator's tools
 
 A qcow2 cluster hides all beneath it. With the usual 64 KiB, one changed block in each hundred would bring fifteen others along, and the node would have to send those. An increment's clusters are 4 KiB instead, which limits its disk to 8 TiB.
