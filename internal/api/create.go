@@ -186,22 +186,20 @@ func (s *server) specify(ctx context.Context, id string, q *apiv1.CreateDesktopR
 	}
 	if spec.Guest == "" && choice.Harmless(spec.Args) {
 		spec.Guest = standin.Command
-	} else if spec.Guest == "" || spec.Guest == qemu.Command {
+	} else if spec.Guest == "" {
 		content, err := s.inspect(ctx, image.Layers)
 		if err != nil {
 			return spec, err
 		}
-		if spec.Guest == "" {
-			spec.Guest, spec.Args, err = choice.Choose(content, spec.Args)
-		} else {
-			err = content.CheckFirmware()
-		}
-		if err != nil {
+		if spec.Guest, spec.Args, err = choice.Choose(content, spec.Args); err != nil {
 			return spec, invalid("image %s %w", spec.Image, err)
 		}
 	}
 	if spec.Guest == qemu.Command {
 		q.Guest, spec.MemoryBytes = spec.Guest, qemu.RoundMemory(spec.MemoryBytes)
+		if err := s.fitBoard(ctx, &spec, q.GetMemoryBytes() != 0); err != nil {
+			return spec, err
+		}
 	}
 	driver, ok := s.Guests[spec.Guest]
 	if !ok {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -86,7 +87,13 @@ func (v view) describe(p send.Progress) *apiv1.Desktop {
 		d.FailsOver = timestamppb.New(v.failover)
 	}
 	if d.GuestArgsDigest = guest.ArgsDigest(v.Spec.Args); v.Spec.Guest == qemu.Command {
-		d.Cpus, d.NoOutward = uint32(qemu.CPUs(v.Spec.Args)), qemu.NoOutward(v.Spec.Args)
+		settings, _ := qemu.ParseSettings(v.Spec.Args) // which have passed a check
+		d.Cpus, d.Firmware, d.Processor = uint32(settings.CPUs), string(cmp.Or(settings.Firmware, qemu.BIOS)), string(cmp.Or(settings.Processor, qemu.V2))
+		d.NoOutward = qemu.NoOutward(v.Spec.Args)
+		if settings.Firmware != "" || settings.Processor != "" {
+			settings.Board = qemu.Board{}
+			d.GuestArgsDigest = guest.ArgsDigest(settings.Args())
+		}
 	}
 	for _, t := range v.Tokens {
 		t.Generation = v.Generation

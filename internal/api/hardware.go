@@ -44,17 +44,21 @@ func (s *server) hardware(d *ledger.Desktop, q *apiv1.SetHardwareRequest) (set l
 	if d.Spec.Guest == qemu.Command {
 		set.MemoryBytes = qemu.RoundMemory(set.MemoryBytes)
 	}
-	if q.GetCpus() != 0 || q.Outward != nil {
-		settings, err := qemu.ParseSettings(set.Args)
+	if settings, err := qemu.ParseSettings(set.Args); q.GetCpus() != 0 || q.Outward != nil || q.GetProcessor() != "" || settings.IsUEFI() {
 		if err != nil || d.Spec.Guest != qemu.Command {
-			return set, invalid("desktop %s is a %s guest, and only a qemu guest has a number of CPUs or an outward network", d.Name, d.Spec.Guest)
+			return set, invalid("desktop %s is a %s guest, and only a qemu guest has a number of CPUs, a processor or an outward network", d.Name, d.Spec.Guest)
 		}
 		if settings.CPUs = cmp.Or(int(q.GetCpus()), settings.CPUs); q.Outward != nil {
 			settings.NoOutward = !q.GetOutward()
 		}
-		if err := s.errIfCannotIsolate(); err != nil && settings.NoOutward {
+		settings.Processor = cmp.Or(qemu.Processor(q.GetProcessor()), settings.Processor)
+		if err := settings.Grow(d.Spec.DiskBytes, set.DiskBytes); err != nil {
+			return set, invalid("desktop %s: %w", d.Name, err)
+		}
+		if err := s.errIfTooNew(settings); err != nil {
 			return set, err
 		}
+		settings.Board = settings.Brief()
 		set.Args = settings.Args()
 	}
 	driver, ok := s.Guests[d.Spec.Guest]

@@ -7,6 +7,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/guest/choice"
+	"github.com/driftdesk/driftdesk/internal/storage/image"
 )
 
 func (s *server) InspectImage(ctx context.Context, q *apiv1.InspectImageRequest) (*apiv1.InspectImageResponse, error) {
@@ -27,19 +28,30 @@ func (s *server) InspectImage(ctx context.Context, q *apiv1.InspectImageRequest)
 
 // inspect reads the layers themselves, so it makes no difference which release has imported them.
 func (s *server) inspect(ctx context.Context, layers []page.Hash) (choice.Content, error) {
-	defer s.Depot.Hold(layers...)()
 	head := make([]byte, choice.HeadBytes)
-	if disk, err := s.Depot.Open(layers); err == nil && disk.Read(0, head) == nil {
-		return contentOf(head, disk.Next), nil
+	var content choice.Content
+	err := s.readImage(ctx, layers, func(disk *image.Image) error {
+		err := disk.Read(0, head)
+		content = contentOf(head, disk.Next)
+		return err
+	})
+	return content, err
+}
+
+// readImage calls read, and once more if the layers had to be fetched or mended.
+func (s *server) readImage(ctx context.Context, layers []page.Hash, read func(*image.Image) error) error {
+	defer s.Depot.Hold(layers...)()
+	if disk, err := s.Depot.Open(layers); err == nil && read(disk) == nil {
+		return nil
 	}
-	disk, err := s.Depot.Image(ctx, layers) // which fetches or mends them
+	disk, err := s.Depot.Image(ctx, layers)
 	if err == nil {
-		err = disk.Read(0, head)
+		err = read(disk)
 	}
 	if err != nil {
-		return choice.Content{}, passing(fmt.Errorf("read the image at %s, to choose a guest: %w", s.self, err))
+		return passing(fmt.Errorf("read the image at %s, to choose a guest: %w", s.self, err))
 	}
-	return contentOf(head, disk.Next), nil
+	return nil
 }
 
 func contentOf(head []byte, nextBlock func(page.Number) (page.Number, bool)) choice.Content {

@@ -103,7 +103,7 @@ func TestDesktopCreate(t *testing.T) {
 	fakeCluster(t, node, &fakeNode{})
 	require.Equal(t, "alice is running at harbor/n2\n", succeed(t, "desktop create alice --image debian --workload off"))
 	first := node.request().(*apiv1.CreateDesktopRequest)
-	require.Equal(t, []any{"harbor", "debian", uint64(256 << 20)}, []any{first.GetSite(), first.GetImage(), first.GetMemoryBytes()})
+	require.Equal(t, []any{"harbor", "debian", uint64(0)}, []any{first.GetSite(), first.GetImage(), first.GetMemoryBytes()}) // the site chooses the memory
 	profile, err := workload.Parse(first.GetGuestArgs(), 256<<20, 1<<30)
 	require.NoError(t, err)
 	require.True(t, profile.DiskOff)

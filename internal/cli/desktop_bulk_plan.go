@@ -171,8 +171,8 @@ func (v *inventory) plan(rows []sheet.Row, image string, flags guestWish, respel
 		}
 		if s.wish.kind == qemu.Command {
 			s.wish.memory = config.Size(qemu.RoundMemory(int64(s.wish.memory)))
-			s.wish.cpus, s.wish.sshKeys = cmp.Or(row.CPUs, flags.cpus), flags.sshKeys
-			if row.SSHKeys != "" {
+			s.wish.cpus, s.wish.sshKeys, s.wish.board = cmp.Or(row.CPUs, flags.cpus), flags.sshKeys, flags.board
+			if s.wish.userData = flags.userData; row.SSHKeys != "" {
 				s.wish.sshKeys = append(strings.Split(row.SSHKeys, "\n"), flags.sshKeys...)
 			}
 		} else {
@@ -250,8 +250,12 @@ func (s step) checkExisting() error {
 		return fmt.Errorf("desktop %s exists, and site %s must be upgraded before its CPUs or workload can be compared", s.Name, d.GetSite())
 	case w.cpus != 0 && w.cpus != int(d.GetCpus()):
 		return differs(fmt.Sprint(d.GetCpus(), " CPUs"), fmt.Sprint(w.cpus))
-	case w.sshKeys != nil && guest.ArgsDigest(qemu.Settings{CPUs: int(d.GetCpus()), SSHKeys: w.sshKeys}.Args()) != d.GetGuestArgsDigest():
-		return differs("other SSH keys", "these")
+	case w.board.Firmware != "" && string(w.board.Firmware) != d.GetFirmware():
+		return differs("firmware "+d.GetFirmware(), string(w.board.Firmware))
+	case w.board.Processor != "" && string(w.board.Processor) != d.GetProcessor():
+		return differs("processor "+d.GetProcessor(), string(w.board.Processor))
+	case (w.sshKeys != nil || w.userData != "") && guest.ArgsDigest(qemu.Settings{CPUs: int(d.GetCpus()), SSHKeys: w.sshKeys, UserData: w.userData}.Args()) != d.GetGuestArgsDigest():
+		return differs("other SSH keys or user data", "these")
 	case w.profile != nil && guest.ArgsDigest(*w.profile) != d.GetGuestArgsDigest():
 		return differs("another workload", "this one")
 	case s.User != "" && s.User != d.GetUser() && !s.halfMade():

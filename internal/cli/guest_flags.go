@@ -23,6 +23,7 @@ import (
 const (
 	idleProfile = "dirty_mib_s = 0\ndisk_off = true\n"
 	maxProfile  = 64 << 10
+	maxUserData = 8 << 10
 	maxKeyFile  = 12 << 10
 
 	usualMemory = 256 << 20
@@ -30,11 +31,13 @@ const (
 
 // A guestWish is what someone has asked of a desktop's guest. A field is zero if they have not said.
 type guestWish struct {
-	kind    string
-	memory  config.Size
-	cpus    int
-	sshKeys []string
-	profile *string // a stand-in's workload, in TOML
+	kind     string
+	memory   config.Size
+	cpus     int
+	sshKeys  []string
+	userData string
+	board    qemu.Board
+	profile  *string // a stand-in's workload, in TOML
 }
 
 // A guestChoice is what a new desktop runs.
@@ -46,15 +49,27 @@ type guestChoice struct {
 // guestFlags adds the flags that make a wish.
 func guestFlags(cmd *cobra.Command) (read func() (guestWish, error)) {
 	flags := cmd.Flags()
-	size := flags.String("memory", config.Size(usualMemory).String(), "the `SIZE` of its memory")
+	size := flags.String("memory", "", "the `SIZE` of its memory (default 256MiB, or with UEFI 1GiB)")
 	kind := flags.String("guest", "", "the `KIND` of desktop: standin or qemu (default qemu if the disk is bootable)")
 	profile := flags.String("workload", "", "a stand-in's profile `FILE`, or \"off\"")
 	cpus := flags.Int("cpus", qemu.DefaultCPUs, "a qemu guest's `NUMBER` of processors")
 	keyFile := flags.String("ssh-key", "", "a `FILE` of public SSH keys, which cloud-init in a qemu guest lets in")
+	userData := flags.String("user-data", "", "a `FILE` for cloud-init in a qemu guest, of up to 8 KiB")
+	firmware := flags.String("firmware", "", "a qemu guest's `FIRMWARE`: bios, or with a TPM uefi or secure-boot (default what the disk needs)")
+	processor := flags.String("processor", "", "a qemu guest's `LEVEL` of processor: x86-64-v2 or x86-64-v3 (default the latter)")
 	return func() (w guestWish, err error) {
+		w.board = qemu.Board{Firmware: qemu.Firmware(*firmware), Processor: qemu.Processor(*processor)}
+		if err := w.board.Check(); err != nil {
+			return w, exitf(exitUsage, "%w", err)
+		}
 		if flags.Changed("ssh-key") {
 			if w.sshKeys, err = readSSHKeys(*keyFile); err != nil {
 				return w, exitf(exitUsage, "--ssh-key %s: %w", *keyFile, err)
+			}
+		}
+		if flags.Changed("user-data") {
+			if w.userData, err = readUserData(*userData); err != nil {
+				return w, exitf(exitUsage, "--user-data %s: %w", *userData, err)
 			}
 		}
 		if flags.Changed("memory") {
@@ -103,15 +118,21 @@ func (w guestWish) checkUsed(anyQEMU, anyStandIn bool) error {
 		return exitf(exitUsage, "%w", errors.New("--cpus needs --guest qemu"))
 	case w.sshKeys != nil && !anyQEMU:
 		return exitf(exitUsage, "%w", errors.New("--ssh-key needs --guest qemu"))
+	case w.userData != "" && !anyQEMU:
+		return exitf(exitUsage, "%w", errors.New("--user-data needs --guest qemu"))
+	case w.namesBoard() && !anyQEMU:
+		return exitf(exitUsage, "%w", errors.New("--firmware and --processor need --guest qemu"))
 	}
 	return nil
 }
 
-// choose fills in the defaults. A kind that has not been named is left to the cluster.
+func (w guestWish) namesBoard() bool { return w.board.Firmware != "" || w.board.Processor != "" }
+
+// choose fills in the defaults. A kind or a memory that has not been named is left to the cluster.
 func (w guestWish) choose() guestChoice {
-	g := guestChoice{kind: w.kind, memory: uint64(cmp.Or(w.memory, usualMemory))}
-	if w.kind == qemu.Command || w.cpus != 0 || w.sshKeys != nil {
-		g.args = qemu.Settings{CPUs: cmp.Or(w.cpus, qemu.DefaultCPUs), SSHKeys: w.sshKeys}.Args()
+	g := guestChoice{kind: w.kind, memory: uint64(w.memory)}
+	if w.kind == qemu.Command || w.cpus != 0 || w.sshKeys != nil || w.userData != "" || w.namesBoard() {
+		g.args = qemu.Settings{CPUs: cmp.Or(w.cpus, qemu.DefaultCPUs), SSHKeys: w.sshKeys, UserData: w.userData, Board: w.board}.Args()
 	} else if w.profile != nil {
 		g.args = *w.profile
 	}
@@ -157,6 +178,14 @@ func readSSHKeys(path string) ([]string, error) {
 		return nil, err
 	}
 	return qemu.ParseSSHKeys(text)
+}
+
+func readUserData(path string) (string, error) {
+	text, err := readAtMost(path, "user data", maxUserData)
+	if err != nil {
+		return "", err
+	}
+	return qemu.ParseUserData(text)
 }
 
 func readAtMost(path, what string, most config.Size) ([]byte, error) {

@@ -20,7 +20,7 @@ func newLabCommand() *cobra.Command {
 		Long: `Run clusters and scenarios on this machine. As root, each node has its own network namespace
 and each site a shaped uplink. Otherwise the nodes run on loopback.`,
 	}
-	cmd.AddCommand(newLabUpCommand(), newLabDownCommand(), newLabRunCommand(), newLabDriveCommand(), newLabSimulateCommand())
+	cmd.AddCommand(newLabUpCommand(), newLabDownCommand(), newLabRunCommand(), newLabDriveCommand(), newLabSimulateCommand(), newLabTryKVMCommand())
 	return cmd
 }
 

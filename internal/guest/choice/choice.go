@@ -25,9 +25,6 @@ func Choose(disk Content, asked string) (kind, args string, _ error) {
 	forStandIn := config.Decode([]byte(asked), &profile) == nil
 	switch {
 	case disk.Bootable && (forQEMU || !forStandIn):
-		if err := disk.CheckFirmware(); err != nil {
-			return "", "", err
-		}
 		return qemu.Command, asked, nil
 	case forQEMU && !forStandIn:
 		return "", "", fmt.Errorf("is not bootable, and CPUs and SSH keys are for a virtual machine: to make one all the same, name the guest %s", qemu.Command)

@@ -57,23 +57,3 @@ func FuzzInspect(f *testing.F) {
 		}
 	})
 }
-
-func TestADiskThatOnlyUEFIBootsGetsNoVirtualMachine(t *testing.T) {
-	const grub, windows = "\xeb\x63\x90", "\x33\xc0 Invalid partition table"
-	for _, c := range []struct {
-		code, mbrType, gptType string
-		boots                  bool
-	}{
-		{"", "\xee", espGUID, false}, {windows, "\xee", espGUID, false}, {"", "\xef", "", false},
-		{grub, "\xee", espGUID, true}, {grub, "\xef", "", true}, {windows, "\x07", "", true}, {windows, "\x07", espGUID, true},
-	} {
-		head := make([]byte, HeadBytes)
-		for offset, mark := range map[int]string{0: c.code, 450: c.mbrType, 510: "\x55\xaa", 1024 + 14*128: c.gptType} {
-			copy(head[offset:], mark)
-		}
-		kind, _, err := Choose(Inspect(head), "")
-		assert.Equal(t, []bool{c.boots, c.boots}, []bool{kind == "qemu", err == nil}, "%+v", c)
-		_, _, err = Choose(Inspect(head), diskless)
-		assert.NoError(t, err)
-	}
-}

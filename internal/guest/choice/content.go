@@ -67,9 +67,6 @@ var signatures = []signature{
 
 // Inspect recognizes a disk by its first HeadBytes, or by all of a smaller one.
 func Inspect(head []byte) Content {
-	if needsUEFI(head) {
-		return uefiOnly
-	}
 	for _, s := range signatures {
 		if s.matches(head) {
 			return s.Content

@@ -52,6 +52,9 @@ func (t *traffic) moving() bool { return clock.Now().Sub(clock.Time(t.ended.Load
 
 // stoppable returns guest.ErrDiskBusy if a stop now would be too long for a freeze.
 func (v *supervisor) stoppable() error {
+	if err := v.uefi.stoppable(); err != nil && v.running {
+		return err
+	}
 	t := &v.disk.traffic
 	size := t.size.Load()
 	if !v.running || size*queueLength*int64(v.qemu.cpus) <= mostBacklog || t.inFlight.Load() == 0 && !t.moving() {

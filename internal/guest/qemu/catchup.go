@@ -105,7 +105,7 @@ func (v *supervisor) step() {
 		return
 	}
 	if !d.found() {
-		if err = v.qemu.save(&v.reserve.devices); err == nil {
+		if err = v.qemu.save(&v.reserve.devices, v.flash); err == nil {
 			saved, _ := clocksIn(v.reserve.devices.skeleton[:v.reserve.devices.length])
 			err = d.find(saved)
 		}

@@ -24,6 +24,11 @@ const longestStep = 2 * time.Second
 // In the stream, the clocks follow this name and version, in big-endian order.
 const timerSection = "\x05timer\x00\x00\x00\x00\x00\x00\x00\x02"
 
+// Under KVM, Linux reads a clock that the node's kernel keeps, and that QEMU stops with the others. It follows this:
+//
+//	nanoseconds:8
+const kvmClockSection = "\x08kvmclock\x00\x00\x00\x00\x00\x00\x00\x01"
+
 type clocks struct {
 	Cycles, Unused uint64
 	Shown          time.Duration
@@ -75,7 +80,11 @@ func (k *timekeeper) advance(stream []byte, saved reading, now clock.Time, wall 
 		gap = usualGap
 	}
 	k.origin = now.Add(-max(saved.due, c.Shown) - gap)
-	_, _ = binary.Encode(place, binary.BigEndian, k.forward(c, now)) // they were read from there
+	later := k.forward(c, now)
+	_, _ = binary.Encode(place, binary.BigEndian, later) // they were read from there
+	if _, kvm, _ := bytes.Cut(stream, []byte(kvmClockSection)); len(kvm) >= 8 {
+		binary.BigEndian.PutUint64(kvm, binary.BigEndian.Uint64(kvm)+uint64(later.Shown-c.Shown))
+	}
 }
 
 // forward returns a stopped machine's clocks after one step.

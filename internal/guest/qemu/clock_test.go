@@ -54,3 +54,14 @@ func TestALongLossIsMadeUpInStepsThatNoGuestTakesForAStepBack(t *testing.T) {
 	}
 	require.Equal(t, clocks{Cycles: 3 * uint64(shown+loss), Shown: shown + loss}, c, "one move has made it all up")
 }
+
+func TestKVMsClockGoesForwardWithTheOthers(t *testing.T) {
+	const shown, lost, ahead = 100 * time.Second, 2 * time.Second, 30 * time.Millisecond
+	clocks := func(at time.Duration) []byte {
+		stream := binary.BigEndian.AppendUint64(append([]byte(timerSection), make([]byte, 16)...), uint64(at))
+		return binary.BigEndian.AppendUint64(append(stream, "between"+kvmClockSection...), uint64(at+ahead))
+	}
+	stream, saved := clocks(shown), time.Unix(1e9, 0)
+	new(timekeeper).advance(stream, reading{shown + lost, saved.UnixNano()}, clock.Time(time.Hour), saved)
+	require.Equal(t, clocks(shown+lost), stream)
+}

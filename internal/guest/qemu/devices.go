@@ -32,18 +32,28 @@ type devices struct {
 	_      [page.Size - 16]byte
 
 	skeleton [mib]byte
-	slots    [(videoMemory + mib) / page.Size][page.Size]byte
+	slots    [(videoMemory + mib) / page.Size]slot
+}
+
+type slot = [page.Size]byte
+
+// slot goes on into more, for a machine that has more of such pages.
+func (d *devices) slot(i int, more []slot) *slot {
+	if i < len(d.slots) {
+		return &d.slots[i]
+	}
+	return &more[i-len(d.slots)]
 }
 
 // store takes in a stream. After an error, what d holds is of no use.
-func (d *devices) store(stream io.Reader) error {
+func (d *devices) store(stream io.Reader, more ...slot) error {
 	skeleton := packer{room: len(d.skeleton)}
 	var content [page.Size]byte
 	in := bufio.NewReaderSize(stream, streamBuffer)
-	err := sift(in, &skeleton, len(d.slots), func(slot int) error {
+	err := sift(in, &skeleton, len(d.slots)+len(more), func(i int) error {
 		_, err := io.ReadFull(in, content[:])
-		if content != d.slots[slot] { // a write would have it hashed again
-			d.slots[slot] = content
+		if kept := d.slot(i, more); content != *kept { // a write would have it hashed again
+			*kept = content
 		}
 		return err
 	})
@@ -58,9 +68,16 @@ func (d *devices) store(stream io.Reader) error {
 	return nil
 }
 
+// lack reports whether the stream that was stored is sure to have no such section.
+func (d *devices) lack(section string) bool {
+	return d.packed == 0 && !bytes.Contains(d.plain(), []byte(section))
+}
+
+func (d *devices) plain() []byte { return d.skeleton[:min(d.length, uint64(len(d.skeleton)))] }
+
 // replay writes the stream that was stored, once edit has had a copy of the skeleton's plain part.
-func (d *devices) replay(stream io.Writer, edit func(plain []byte)) error {
-	plain := bytes.Clone(d.skeleton[:min(d.length, uint64(len(d.skeleton)))])
+func (d *devices) replay(stream io.Writer, edit func(plain []byte), more ...slot) error {
+	plain := bytes.Clone(d.plain())
 	edit(plain)
 	packed := d.skeleton[len(plain):]
 	packed = packed[:min(d.packed, uint64(len(packed)))]
@@ -70,8 +87,8 @@ func (d *devices) replay(stream io.Writer, edit func(plain []byte)) error {
 	}
 	defer rest.Close()
 	out := bufio.NewWriterSize(stream, streamBuffer)
-	err = sift(bufio.NewReader(io.MultiReader(bytes.NewReader(plain), rest)), out, len(d.slots), func(slot int) error {
-		_, err := out.Write(d.slots[slot][:])
+	err = sift(bufio.NewReader(io.MultiReader(bytes.NewReader(plain), rest)), out, len(d.slots)+len(more), func(i int) error {
+		_, err := out.Write(d.slot(i, more)[:])
 		return err
 	})
 	return errors.Join(err, out.Flush())

@@ -28,6 +28,8 @@ type disk struct {
 	client    *nbd.Client
 	term      atomic.Pointer[term]
 	traffic   traffic
+	used      atomic.Int64 // the bytes that the guest has read, and leastSystem for each change
+	before    func() error // stores what must be there before any change
 }
 
 // A term's requests are all put off when it ends.
@@ -37,7 +39,7 @@ type term struct {
 }
 
 func newDisk(ctx context.Context, s spec, control process.Control) *disk {
-	d := &disk{control: control, size: s.Config.DiskBytes, connected: make(chan struct{})}
+	d := &disk{control: control, size: s.Config.DiskBytes - s.Settings.Hidden(), connected: make(chan struct{}), before: func() error { return nil }}
 	d.beginTerm()
 	go func() {
 		var err error
@@ -64,15 +66,24 @@ func (d *disk) drain(stop func() error) error {
 func (d *disk) Size() int64 { return d.size }
 
 func (d *disk) ReadAt(_ context.Context, p []byte, off int64) error {
+	d.used.Add(int64(len(p)))
 	return d.do(0, func(ctx context.Context) error { return d.client.ReadAt(ctx, p, off) })
 }
 
 func (d *disk) WriteAt(_ context.Context, p []byte, off int64) error {
-	return d.do(len(p), func(ctx context.Context) error { return d.client.WriteAt(ctx, p, off) })
+	return d.change(len(p), func(ctx context.Context) error { return d.client.WriteAt(ctx, p, off) })
 }
 
 func (d *disk) Zero(_ context.Context, off, length int64) error {
-	return d.do(0, func(ctx context.Context) error { return d.client.Zero(ctx, off, length) })
+	return d.change(0, func(ctx context.Context) error { return d.client.Zero(ctx, off, length) })
+}
+
+func (d *disk) change(data int, request func(context.Context) error) error {
+	d.used.Add(leastSystem)
+	if err := d.before(); err != nil {
+		return err
+	}
+	return d.do(data, request)
 }
 
 // do may leave behind a write that it has put off. The daemon finishes that before it takes any later request.

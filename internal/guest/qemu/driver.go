@@ -6,6 +6,7 @@
 package qemu
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -25,28 +26,37 @@ const (
 
 	// MinMemory is the least that a guest can have.
 	MinMemory = 64*mib + Reserve
+
+	minUEFIMemory = 256 * mib
 )
 
 // Options set up a Driver.
 type Options struct {
 	Node          cluster.Node
-	Dir           string // for the driver alone, and gone after a reboot
-	DiskSocket    string // the node's NBD server, where a guest's export is its ID
-	OutwardSocket string // where the node takes guests' outward connections
-	Program       string // QEMU for x86-64, as a path or a name on the PATH
-	Accelerator   string
+	Dir           string       // for the driver alone, and gone after a reboot
+	DiskSocket    string       // the node's NBD server, where a guest's export is its ID
+	OutwardSocket string       // where the node takes guests' outward connections
+	Program       string       // QEMU for x86-64, as a path or a name on the PATH
+	Accelerator   string       // AutoKVM, OnlyKVM or guest.Emulation
 	Tracker       string       // empty for process.TrackAuto
 	Log           *slog.Logger `json:"-"`
+
+	// BesideOlder, unless it is nil, reports whether the cluster may still have nodes of the release before.
+	BesideOlder func(context.Context) bool `json:"-"`
 }
 
-// A Driver makes virtual machines, which are guest.Emulators. It implements guest.Driver.
+// A Driver makes virtual machines, which are guest.Emulators. It implements guest.Accelerated.
 type Driver struct {
 	options Options
 	trials  trials
+	kvm     kvmCheck
 }
 
 // NewDriver returns a driver. It touches nothing until it is used.
-func NewDriver(o Options) *Driver { return &Driver{options: o} }
+func NewDriver(o Options) *Driver {
+	try := func() (guest.Accelerator, error) { return TryKVM(context.Background(), o.Program) }
+	return &Driver{options: o, kvm: kvmCheck{try: try, log: o.Log}}
+}
 
 // Check implements guest.Driver.
 func (d *Driver) Check(c guest.Config) error {
@@ -61,7 +71,10 @@ func CheckHardware(memoryBytes int64, args string) error {
 	if memoryBytes < MinMemory || memoryBytes%mib != 0 {
 		return fmt.Errorf("a QEMU guest's memory is a whole number of MiB, at least %d", MinMemory/mib)
 	}
-	_, err := ParseSettings(args)
+	settings, err := ParseSettings(args)
+	if err == nil && settings.IsUEFI() && memoryBytes < minUEFIMemory {
+		return fmt.Errorf("a UEFI guest's memory is at least %d MiB", minUEFIMemory/mib)
+	}
 	return err
 }
 
@@ -81,12 +94,19 @@ func (d *Driver) validate(c guest.Config) error {
 	if err := process.Check(c, d.options.Tracker); err != nil {
 		return err
 	}
+	if settings, _ := ParseSettings(c.Args); settings.IsUEFI() {
+		return cmp.Or(d.installed(), UEFIInstalled())
+	}
 	return d.installed()
 }
 
 func (d *Driver) installed() error {
 	if _, err := exec.LookPath(d.options.Program); err != nil {
 		return fmt.Errorf("%w: this node has no QEMU: install it, or name it with qemu in the node's settings: %w", guest.ErrNoEmulator, err)
+	}
+	if d.options.Accelerator == OnlyKVM {
+		_, err := d.forBoot(false)
+		return err
 	}
 	return nil
 }
@@ -116,8 +136,16 @@ func (d *Driver) Create(ctx context.Context, c guest.Config) (guest.Guest, error
 }
 
 func (d *Driver) start(ctx context.Context, c guest.Config) (process.Guest, error) {
+	settings, err := ParseSettings(c.Args)
+	if err != nil {
+		return nil, err
+	}
+	s := spec{Options: d.options, Config: c, Settings: settings, Trial: strings.HasPrefix(c.ID, trialPrefix)}
+	s.BesideOlder = !c.Arriving && !s.Trial && d.options.BesideOlder != nil && d.options.BesideOlder(ctx)
+	if s.Config.Accelerator, err = d.choose(c, s.BesideOlder); err != nil {
+		return nil, err
+	}
 	g, err := process.Create(d.options.Dir, c.ID, func(dir string) (process.Guest, error) {
-		s := spec{d.options, c}
 		s.Dir = dir
 		return process.Start(ctx, dir, Command, s, supervisorTimeout, d.options.Log)
 	})

@@ -13,7 +13,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -47,6 +46,7 @@ type emulator struct {
 	cmd       *exec.Cmd
 	dir       string
 	monitor   *qmp.Client
+	starting  chan error // tells when a QEMU that waited for its firmware has a monitor; nil if it has
 	asking    sync.Mutex // held while monitor is in use by aside
 	cpus      int
 	disk      string // as QEMU is told of it
@@ -69,30 +69,36 @@ func (b *lastBytes) Write(p []byte) (int, error) {
 }
 
 // startEmulator starts a QEMU whose machine is stopped. It calls started before anything waits for that process.
-// QEMU dies with the calling thread, which is why that stays locked. The supervisor's end frees whatever an error leaves.
-func startEmulator(s spec, ram, disk, card *os.File, c *console, started func(pid int) error) (*emulator, error) {
-	runtime.LockOSThread()
-	settings, err := ParseSettings(s.Config.Args)
-	if err != nil {
-		return nil, err
-	}
-	if err := writeSeed(filepath.Join(s.Dir, seedFile), s.Config, settings.SSHKeys); err != nil {
+// QEMU dies with the calling thread. The supervisor's end frees whatever an error leaves.
+func startEmulator(s spec, ram, disk, card, agent *os.File, c *console, u *uefi, started func(pid int) error) (*emulator, error) {
+	if err := writeSeed(filepath.Join(s.Dir, seedFile), s.Config, s.Settings); err != nil {
 		return nil, err
 	}
 	monitor, theirs, err := socket.Pair()
 	if err != nil {
 		return nil, err
 	}
-	e := &emulator{cmd: confined(s.Program, s.arguments(settings.CPUs)...), dir: s.Dir, cpus: settings.CPUs, ended: make(chan struct{})}
-	e.disk, e.extras = s.disk(), s.extras(latestModel)
+	e := &emulator{cmd: confined(s.Program, s.arguments()...), dir: s.Dir, cpus: s.Settings.CPUs, ended: make(chan struct{})}
+	e.disk, e.extras = s.disk(), s.extras(s.bootModel())
 	e.cmd.Dir, e.cmd.Stdin, e.cmd.Stdout, e.cmd.Stderr = s.Dir, c.stdin, c.stdout, &e.complaint
-	e.cmd.ExtraFiles = []*os.File{ram, theirs, disk, card}
+	e.cmd.ExtraFiles = []*os.File{ram, theirs, disk, card, agent}
+	var waits chan struct{}
+	if u != nil {
+		e.cmd.ExtraFiles, waits = append(e.cmd.ExtraFiles, u.theirs...), u.asked
+	}
 	e.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := errors.Join(e.cmd.Start(), theirs.Close(), disk.Close(), card.Close()); err != nil {
 		return nil, fmt.Errorf("%w: %w", guest.ErrNoEmulator, err)
 	}
 	_ = monitor.SetDeadline(time.Now().Add(startTimeout))
-	if err = e.configure(monitor, s.Config.Arriving); err == nil {
+	configured := make(chan error, 1)
+	go func() { configured <- e.configure(monitor, s.Config.Arriving) }()
+	select {
+	case err = <-configured:
+	case <-waits:
+		e.starting = configured
+	}
+	if err == nil {
 		err = errors.Join(started(e.cmd.Process.Pid), monitor.SetDeadline(time.Time{}))
 	}
 	go func() {
@@ -123,7 +129,7 @@ func (e *emulator) configure(monitor net.Conn, arriving bool) (err error) {
 // explain returns QEMU's own reason in place of an error that came of its end.
 func (e *emulator) explain(err error) error {
 	wait := endTimeout
-	if errors.Is(err, io.EOF) || errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET) {
+	if hungUp(err) {
 		wait = exitTimeout
 	}
 	select {
@@ -181,7 +187,15 @@ func (e *emulator) pressPowerButton() error {
 	return nil
 }
 
-func (e *emulator) resume() error { return e.monitor.Execute("cont", nil, nil) }
+func (e *emulator) resume() error {
+	if e.starting != nil {
+		if err := <-e.starting; err != nil {
+			return err
+		}
+		e.starting = nil
+	}
+	return e.monitor.Execute("cont", nil, nil)
+}
 
 // stop returns once the processors have stopped, and the disk has answered all that was asked of it.
 func (e *emulator) stop() error {
@@ -201,7 +215,7 @@ func (e *emulator) stop() error {
 // It must read the stream to its end: QEMU reports completion sooner, but may refuse to resume until it has closed that.
 // It has no timer, since a save that QEMU began late would wait for a reader for ever. Each has a new socket, so none can meet an earlier one's bytes.
 // That has no path, since the guest's folder may have been removed.
-func (e *emulator) save(d *devices) error {
+func (e *emulator) save(d *devices, more []slot) error {
 	// The emulator keeps the flags that SSE arithmetic has raised outside MXCSR, and saves only that. Showing the registers folds them in.
 	if err := e.monitor.Execute("human-monitor-command", qmp.Args{"command-line": "info registers -a"}, nil); err != nil {
 		return err
@@ -225,13 +239,13 @@ func (e *emulator) save(d *devices) error {
 			_ = stream.SetReadDeadline(time.Now().Add(failedSaveEnds))
 		}
 	}()
-	err = d.store(stream)
+	err = d.store(stream, more...)
 	_, _ = io.Copy(io.Discard, stream)
 	return cmp.Or(<-outcome, err)
 }
 
 // load is for an arriving machine, once. It adds the extra devices, and then gives all their state.
-func (e *emulator) load(ctx context.Context, extras []qmp.Args, d *devices, edit func(plain []byte)) error {
+func (e *emulator) load(ctx context.Context, extras []qmp.Args, d *devices, more []slot, edit func(plain []byte)) error {
 	e.extras = extras
 	for _, device := range extras {
 		if err := e.monitor.Execute("device_add", device, nil); err != nil {
@@ -243,7 +257,7 @@ func (e *emulator) load(ctx context.Context, extras []qmp.Args, d *devices, edit
 		return err
 	}
 	defer stream.Close()
-	if err := errors.Join(d.replay(stream, edit), stream.CloseWrite()); err != nil {
+	if err := errors.Join(d.replay(stream, edit, more...), stream.CloseWrite()); err != nil {
 		return err
 	}
 	return e.migrated()

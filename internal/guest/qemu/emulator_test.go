@@ -61,9 +61,9 @@ func TestASaveThatFailsLeavesNothingForTheNext(t *testing.T) {
 	e.monitor, err = qmp.Open(ours)
 	require.NoError(t, err)
 	d := new(devices)
-	require.ErrorContains(t, e.save(d), "could not migrate")
-	require.ErrorContains(t, e.save(d), "could not migrate")
-	require.NoError(t, e.save(d))
+	require.ErrorContains(t, e.save(d, nil), "could not migrate")
+	require.ErrorContains(t, e.save(d, nil), "could not migrate")
+	require.NoError(t, e.save(d, nil))
 	var stored strings.Builder
 	require.NoError(t, d.replay(&stored, func([]byte) {}))
 	require.Equal(t, "whole", stored.String())

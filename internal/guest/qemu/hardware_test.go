@@ -11,17 +11,8 @@ import (
 )
 
 // These are QEMU's models of x86-64-v3 and later, and the flag that adds its chief feature to any other.
-func TestANewGuestsProcessorHasAVX2(t *testing.T) {
-	arguments := spec{Config: guest.Config{MemoryBytes: 256 * mib}}.arguments(1)
-	at := slices.Index(arguments, "-cpu")
-	require.Positive(t, at)
-	openbug.Shows(t, "guest-lacks-avx2", func(t openbug.T) {
-		require.Regexp(t, `^(Haswell|Broadwell|Skylake|Cascadelake|Icelake|EPYC)|,(\+avx2|avx2=on)`, arguments[at+1])
-	})
-}
-
 func TestAnEmulatedGuestsProcessorsDoNotShareOneCore(t *testing.T) {
-	arguments := spec{Options{Accelerator: "tcg"}, guest.Config{MemoryBytes: 256 * mib}}.arguments(2)
+	arguments := spec{Config: guest.Config{MemoryBytes: 256 * mib, Accelerator: guest.Emulation}, Settings: Settings{CPUs: 2}}.arguments()
 	at := slices.Index(arguments, "-accel")
 	require.Positive(t, at)
 	openbug.Shows(t, "two-processors-run-stale-code", func(t openbug.T) { require.NotContains(t, arguments[at+1], "thread=single") })

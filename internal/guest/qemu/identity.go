@@ -2,6 +2,7 @@ package qemu
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -33,9 +34,9 @@ func (id identity) uuid() string {
 
 // writeSeed makes the disk from which cloud-init's NoCloud source takes a guest's name and keys.
 // Each node makes its own. They differ only in their dates, so a guest may move while it reads one.
-func writeSeed(path string, c guest.Config, keys []string) error {
+func writeSeed(path string, c guest.Config, s Settings) error {
 	metadata, err := json.Marshal(map[string]any{ // JSON is YAML
-		"instance-id": identityOf(c).uuid(), "local-hostname": c.Desktop, "public-keys": append([]string{}, keys...),
+		"instance-id": identityOf(c).uuid(), "local-hostname": c.Desktop, "public-keys": append([]string{}, s.SSHKeys...),
 	})
 	if err != nil {
 		return err
@@ -47,7 +48,7 @@ func writeSeed(path string, c guest.Config, keys []string) error {
 	var image bytes.Buffer
 	err = errors.Join(
 		w.AddFile(bytes.NewReader(metadata), "meta-data"),
-		w.AddFile(strings.NewReader("#cloud-config\n{}\n"), "user-data"),
+		w.AddFile(strings.NewReader(cmp.Or(s.UserData, "#cloud-config\n{}\n")), "user-data"),
 		w.WriteTo(&image, "cidata"),
 		w.Cleanup(),
 	)

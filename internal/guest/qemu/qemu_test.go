@@ -216,17 +216,21 @@ func TestAGuestNeedsNoTemporaryFolder(t *testing.T) {
 	require.False(t, r.create(false).Exited())
 }
 
-func TestAGuestRunsOnlyUnderItsLease(t *testing.T) {
-	v := newRig(t, process.TrackCompare).checking()
+func (v vm) obeysItsLease() {
 	v.Lease(clock.Now().Add(50 * time.Millisecond))
 	unchanged := func() bool {
 		before := v.memory()
 		time.Sleep(500 * time.Millisecond) // in which a running kernel's clock would tick
 		return bytes.Equal(before, v.memory())
 	}
-	require.Eventually(t, unchanged, patience, time.Millisecond)
+	require.Eventually(v, unchanged, patience, time.Millisecond)
 	v.Lease(clock.Now().Add(time.Hour))
 	v.says("checked", 2)
+}
+
+func TestAGuestRunsOnlyUnderItsLease(t *testing.T) {
+	v := newRig(t, process.TrackCompare).checking()
+	v.obeysItsLease()
 
 	v.pause()
 	next := v.successor()

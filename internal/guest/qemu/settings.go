@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
+	"go.yaml.in/yaml/v3"
 	"golang.org/x/crypto/ssh"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -22,8 +24,10 @@ const (
 
 // Settings are what a guest's Args say, in TOML.
 type Settings struct {
-	CPUs    int      `toml:"cpus"`
-	SSHKeys []string `toml:"ssh_keys,omitempty"` // public, each as in an authorized_keys file; the release before refuses any
+	CPUs     int      `toml:"cpus"`
+	SSHKeys  []string `toml:"ssh_keys,omitempty"`  // public, each as in an authorized_keys file; the release before refuses any
+	UserData string   `toml:"user_data,omitempty"` // for cloud-init
+	Board
 
 	// NoOutward allows the guest no connection of its own. A node that does not know the key refuses the guest, and so lets nothing out either.
 	NoOutward bool `toml:"no_outward,omitempty"`
@@ -51,7 +55,7 @@ func ParseSettings(args string) (Settings, error) {
 			return s, fmt.Errorf("SSH key %d is not one public key", i+1)
 		}
 	}
-	return s, nil
+	return s, s.Check()
 }
 
 // Args undoes ParseSettings.
@@ -65,9 +69,34 @@ func isSSHKey(line string) bool {
 	return err == nil && !strings.ContainsAny(line, "\r\n")
 }
 
+// plainText undoes what Windows does to a text file.
+func plainText(file []byte) ([]byte, error) {
+	text, _, err := transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), file)
+	return bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")), err
+}
+
+// ParseUserData reads a file for cloud-init, also as Windows saves it. It refuses one that cloud-init would pass over in silence.
+func ParseUserData(file []byte) (string, error) {
+	text, err := plainText(file)
+	if err != nil {
+		return "", err
+	}
+	text = bytes.TrimLeft(text, " \t\n")
+	var settings map[string]any
+	switch {
+	case bytes.ContainsRune(text, utf8.RuneError):
+		return "", errors.New("it is not text in UTF-8 or UTF-16")
+	case bytes.HasPrefix(text, []byte("#cloud-config")):
+		err = yaml.Unmarshal(text, &settings)
+	case !bytes.HasPrefix(text, []byte("#!")) && !bytes.HasPrefix(text, []byte("## template:")):
+		err = errors.New("its first line must be #cloud-config, or begin with #! as a script's does")
+	}
+	return string(text), err
+}
+
 // ParseSSHKeys reads a file such as id_ed25519.pub or authorized_keys, also as Windows saves it. Its errors quote nothing of the file.
 func ParseSSHKeys(file []byte) (keys []string, _ error) {
-	text, _, err := transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), file)
+	text, err := plainText(file)
 	if err != nil {
 		return nil, err
 	}
@@ -85,4 +114,19 @@ func ParseSSHKeys(file []byte) (keys []string, _ error) {
 		return nil, errors.New("it holds no key")
 	}
 	return keys, nil
+}
+
+// Novelty names a setting for which a node of protocol version 5 would refuse the guest, if it has one.
+func (s Settings) Novelty() string {
+	switch {
+	case s.NoOutward:
+		return "no outward network"
+	case s.IsUEFI():
+		return "UEFI"
+	case s.Processor == V3:
+		return "a processor of " + string(V3)
+	case s.UserData != "":
+		return "user data"
+	}
+	return ""
 }

@@ -1,6 +1,7 @@
 package qemu
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -51,5 +52,22 @@ func FuzzKeysThatAreReadMakeGoodSettings(f *testing.F) {
 func TestOnlyTheSettingOrUnreadableTextTurnsTheOutwardNetworkOff(t *testing.T) {
 	for args, off := range map[string]bool{"": false, "cpus = 2": false, "dirty_mib_s = 0": false, "no_outward = true": true, "no_outward = 1": true, "[": true} {
 		require.Equal(t, off, NoOutward(args), args)
+	}
+}
+
+func TestUserDataIsReadAsPeopleSaveIt(t *testing.T) {
+	const clean = "#cloud-config\npassword: 'pä\"ss'\n"
+	wide, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(clean)
+	require.NoError(t, err)
+	for _, file := range []string{clean, "\ufeff\r\n" + strings.ReplaceAll(clean, "\n", "\r\n"), wide} {
+		text, err := ParseUserData([]byte(file))
+		require.NoError(t, err)
+		kept, err := ParseSettings(Settings{CPUs: 1, UserData: text}.Args())
+		require.NoError(t, err)
+		require.Equal(t, clean, kept.UserData)
+	}
+	for file, why := range map[string]string{"password: x": "first line", "#cloud-config\na: [": "yaml", "#cloud-config\na: \xe4": "UTF-8"} {
+		_, err := ParseUserData([]byte(file))
+		require.ErrorContains(t, err, why)
 	}
 }

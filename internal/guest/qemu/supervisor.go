@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -23,7 +24,12 @@ import (
 // A spec is what a driver tells a supervisor. Its Dir is the guest's own folder.
 type spec struct {
 	Options
-	Config guest.Config
+	Config   guest.Config
+	Settings Settings
+	Trial    bool // it will never have a disk
+
+	// BesideOlder withholds from a guest that boots what a supervisor of the release before could not take over.
+	BesideOlder bool
 }
 
 // A supervisor's loop owns its state and the reserve. Its other goroutines only tell the loop, and end with the process.
@@ -31,7 +37,9 @@ type supervisor struct {
 	spec    spec
 	control process.Control
 	reserve *reserve
+	flash   []slot
 	qemu    *emulator
+	uefi    *uefi // nil with a BIOS
 	fence   fence
 	disk    *disk
 	users   *users
@@ -87,7 +95,11 @@ func Main() error {
 		<-v.qemu.ended
 		fail(v.qemu.outcome())
 	}()
+	if v.uefi != nil {
+		go func() { fail(<-v.uefi.failed) }()
+	}
 	if err = v.loop(ctx); errors.Is(err, errPoweredOff) {
+		v.uefi.halt()
 		v.users.lastWords()
 		// It waits to be killed, so that a daemon which is away just now does not take it for a guest that has crashed.
 		v.control.PowerOff()
@@ -98,7 +110,7 @@ func Main() error {
 
 func newSupervisor(ctx context.Context, s spec, shell *process.Shell) (v *supervisor, err error) {
 	v = &supervisor{spec: s, control: shell.Control, reserve: reserveIn(shell.Mapping.Bytes), wake: newNudger(), awaited: s.Config.Arriving}
-	v.fence.control, v.fence.changed, v.warmUp.control = shell.Control, newNudger(), shell.Control
+	v.fence.control, v.fence.changed, v.warmUp = shell.Control, newNudger(), warmUp{control: shell.Control, kvm: s.underKVM()}
 	if v.users, err = newUsers(s, v.reserve, shell, v.wake.nudge); err != nil {
 		return nil, err
 	}
@@ -106,15 +118,22 @@ func newSupervisor(ctx context.Context, s spec, shell *process.Shell) (v *superv
 	if err != nil {
 		return nil, err
 	}
-	v.disk = newDisk(ctx, s, shell.Control)
+	v.disk = newDisk(context.WithoutCancel(ctx), s, shell.Control)
 	go nbd.Serve(ctx, ours, func(string) (nbd.Device, error) { return v.disk, nil }) //nolint:errcheck // QEMU hangs up only as it ends
 
-	v.qemu, err = startEmulator(s, shell.Region.File(), theirs, v.users.lan.Card.Theirs, v.users.console, func(pid int) error {
+	runtime.LockOSThread() // for good, since its children die with it
+	if v.flash = flashSlotsIn(shell.Mapping.Bytes, s.Settings.Board); s.Settings.IsUEFI() {
+		if v.uefi, err = startUEFI(ctx, s, v.disk); err != nil {
+			return nil, err
+		}
+	}
+	v.qemu, err = startEmulator(s, shell.Region.File(), theirs, v.users.lan.Card.Theirs, v.users.agent.Theirs, v.users.console, v.uefi, func(pid int) error {
 		return shell.Track(s.Tracker, func() ([]memory.View, error) {
 			ram, err := shell.Region.ProtectIn(pid)
 			if err != nil {
 				return nil, err
 			}
+			ram.Nested = s.underKVM()
 			own, err := shell.Mapping.Protect()
 			return []memory.View{ram, own.From(page.Number(ram.Pages))}, cmp.Or(err, shell.Mapping.Disarm(page.Number(ram.Pages)))
 		})
@@ -204,12 +223,13 @@ func (v *supervisor) run(p process.Permit) error {
 		return errors.New("an arriving guest was resumed before it was restored")
 	}
 	if v.reserve.booted == 0 {
-		v.reserve.booted, v.reserve.model = p.Epoch, latestModel
+		v.reserve.booted, v.reserve.model = p.Epoch, v.spec.bootModel()
+		v.vitals.unstarted = true
 	}
-	v.reserve.ranOn = platformOf(v.spec.Accelerator)
+	v.reserve.ranOn = platformOf(v.spec.Config.Accelerator.Name())
 	if v.spec.Config.Arriving && v.control.WarmedAt() == 0 {
 		time.AfterFunc(favourFor, v.warmed)
-		if v.spec.Accelerator == "tcg" {
+		if !v.spec.underKVM() {
 			v.users.screen.GuestIsCold(time.Now())
 		}
 	}
@@ -219,6 +239,7 @@ func (v *supervisor) run(p process.Permit) error {
 	v.users.resume(p)
 	v.fence.arm(true)
 	v.running = true
+	v.uefi.resume()
 	return v.qemu.resume()
 }
 
@@ -239,7 +260,7 @@ func (v *supervisor) halt() error {
 	}
 	v.users.screen.Settle()
 	v.users.lan.Settle()
-	if err := v.disk.drain(v.qemu.stop); err != nil {
+	if err := v.disk.drain(func() error { defer v.uefi.halt(); return v.qemu.stop() }); err != nil {
 		return err
 	}
 	v.fence.arm(false)
@@ -249,11 +270,13 @@ func (v *supervisor) halt() error {
 	v.tellRestart()
 	v.reserve.clock = v.time.read(clock.Now(), time.Now())
 	v.users.lan.Drain()
-	v.reserve.heldAt = v.reserve.clock
+	v.users.agent.TakeBack()
+	defer v.users.agent.Save()
+	v.reserve.heldAt, v.reserve.unstarted = v.reserve.clock, v.unstarted()
 	v.users.console.takeBack()
 	v.users.console.listen() // so that the serial port can finish what it was sending
 	defer v.users.console.listen()
-	v.unsaved = v.qemu.save(&v.reserve.devices)
+	v.unsaved = v.qemu.save(&v.reserve.devices, v.flash)
 	return nil
 }
 
@@ -262,25 +285,20 @@ func (v *supervisor) restore(ctx context.Context) error {
 		return errors.New("only an arriving guest can be restored, and only once")
 	}
 	v.awaited, v.said = false, v.reserve.console.said
+	v.vitals.unstarted = v.reserve.unstarted && v.reserve.heldAt == v.reserve.clock
 	v.warmed = pace.Favour()
 	if v.reserve.model > latestModel {
 		return fmt.Errorf("%w: it has devices of a later release", guest.ErrUnfit)
 	}
-	if err := platformOf(v.spec.Accelerator).errIfOther(v.reserve.ranOn); err != nil {
+	if err := platformOf(v.spec.Config.Accelerator.Name()).errIfOther(v.reserve.ranOn); err != nil {
 		return err
 	}
 	before := threadsOf(v.qemu.cmd.Process.Pid)
-	err := v.qemu.load(ctx, v.spec.extras(v.reserve.model), &v.reserve.devices, func(plain []byte) {
-		if v.spec.Accelerator == "tcg" { // under KVM the kernel keeps the cycle counter, and the other clocks must agree with that
-			v.time.advance(plain, v.reserve.clock, clock.Now(), time.Now())
-		}
+	err := v.qemu.load(ctx, v.spec.late(v.reserve.model), &v.reserve.devices, v.flash, func(plain []byte) {
+		v.time.advance(plain, v.reserve.clock, clock.Now(), time.Now())
 	})
 	if err == nil {
-		warmUp := usualWarmUp
-		if v.spec.Accelerator == "tcg" {
-			warmUp = forecastWarmUp(before, threadsOf(v.qemu.cmd.Process.Pid))
-		}
-		v.control.Expect(warmUp)
+		v.control.Expect(forecastWarmUp(before, threadsOf(v.qemu.cmd.Process.Pid)))
 		return nil
 	}
 	err = v.qemu.explain(err)

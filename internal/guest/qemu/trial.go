@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,11 +18,18 @@ const (
 	trustFailure = 3 * time.Second
 )
 
-// trials remembers whether QEMU has lately started, for each number of processors.
+// trials remembers whether QEMU has lately started, for each kind of hardware.
 type trials struct {
 	turn   sync.Mutex  // held through a trial, so that a crowd of checks starts one
 	latest sync.Map    // of outcome
 	failed atomic.Bool // the latest start did
+}
+
+const trialPrefix = "trial-"
+
+func hardwareOf(c guest.Config) string {
+	s, _ := ParseSettings(c.Args)
+	return fmt.Sprint(s.CPUs, s.Processor, s.IsUEFI())
 }
 
 type outcome struct {
@@ -32,11 +40,11 @@ type outcome struct {
 func (t *trials) note(c guest.Config, err error) {
 	if err == nil {
 		t.failed.Store(false)
-		t.latest.Store(CPUs(c.Args), outcome{nil, time.Now().Add(trustSuccess)})
+		t.latest.Store(hardwareOf(c), outcome{nil, time.Now().Add(trustSuccess)})
 	} else if errors.Is(err, guest.ErrNoEmulator) {
 		t.failed.Store(true)
 		t.latest.Clear() // earlier successes no longer stand
-		t.latest.Store(CPUs(c.Args), outcome{err, time.Now().Add(trustFailure)})
+		t.latest.Store(hardwareOf(c), outcome{err, time.Now().Add(trustFailure)})
 	}
 }
 
@@ -45,10 +53,10 @@ func (t *trials) note(c guest.Config, err error) {
 func (d *Driver) try(c guest.Config) error {
 	d.trials.turn.Lock()
 	defer d.trials.turn.Unlock()
-	if o, ok := d.trials.latest.Load(CPUs(c.Args)); ok && time.Now().Before(o.(outcome).until) {
+	if o, ok := d.trials.latest.Load(hardwareOf(c)); ok && time.Now().Before(o.(outcome).until) {
 		return o.(outcome).err
 	}
-	c.ID, c.MemoryBytes, c.DiskBytes, c.Arriving = "trial-"+rand.Text()[:10], MinMemory, mib, false
+	c.ID, c.MemoryBytes, c.DiskBytes, c.Arriving = trialPrefix+rand.Text()[:10], MinMemory, 4*mib, false
 	g, err := d.start(context.Background(), c) // which supervisorTimeout bounds
 	if err == nil {
 		g.Kill()

@@ -9,6 +9,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/guest/port"
 	"github.com/driftdesk/driftdesk/internal/guest/process"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu/lan"
+	"github.com/driftdesk/driftdesk/internal/guest/qemu/vdagent"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu/vnc"
 	"github.com/driftdesk/driftdesk/internal/guest/socket"
 	"github.com/driftdesk/driftdesk/internal/net/guestnet"
@@ -49,6 +50,7 @@ type users struct {
 	screen  *vnc.Relay
 	deaf    atomic.Bool // QEMU would drop the screen's input, so the relay waits
 	display socket.Pin  // QEMU's, which cannot listen again if its folder is removed
+	agent   *vdagent.Agent
 	lan     *lan.LAN
 
 	server       *session.Server // from the first run here
@@ -62,6 +64,9 @@ func newUsers(s spec, r *reserve, shell *process.Shell, wake func()) (u *users, 
 	u = &users{reserve: r, control: shell.Control, port: shell.Port, screen: vnc.NewRelay(&r.locks, func() (*net.UnixConn, error) {
 		return u.display.Dial()
 	})}
+	if u.agent, err = vdagent.New(&r.agent); err != nil {
+		return nil, err
+	}
 	if u.console, err = newConsole(&r.console); err != nil {
 		return nil, err
 	}
@@ -91,6 +96,9 @@ func (u *users) resume(p process.Permit) {
 			u.reserve.lan.ForgetHolders()
 		}
 		u.lan.Arrive()
+		if u.agent.Arrive(time.Now()); u.reserve.model >= agentModel {
+			u.screen.Agent, u.screen.Transfers = u.agent, &u.reserve.transfers
+		}
 	}
 	u.server.Resume(p.Epoch)
 }
@@ -102,6 +110,7 @@ func (u *users) serve(now clock.Time) time.Duration {
 		u.server.Receive(l.At, l.Route, l.Packet)
 	}
 	u.console.listen()
+	u.agent.Step(time.Now())
 	wait := pollAlone
 	if u.lan.Step() {
 		wait = pollWatched

@@ -21,6 +21,10 @@ const (
 
 	// One that takes no input from its console is woken too, but never reported, since it may just have no reader there.
 	consoleWakeAfter = 2 * time.Second
+
+	// Firmware and a boot loader that find nothing to start read less than leastSystem of the disk, and write nothing.
+	leastSystem = mib
+	startWithin = 30 * time.Second
 )
 
 // vitals follow a machine that should be running.
@@ -33,7 +37,12 @@ type vitals struct {
 	restarted atomic.Int64
 	told      int64
 	restarts  restarts
+
+	unstarted bool // no operating system had started when this supervisor got the machine
+	checks    int
 }
+
+func (v *supervisor) unstarted() bool { return v.vitals.unstarted && v.disk.used.Load() < leastSystem }
 
 // checkVitals does what is due, and says why the guest does not really run, if it does not.
 func (v *supervisor) checkVitals(now clock.Time) (trouble string) {
@@ -41,6 +50,7 @@ func (v *supervisor) checkVitals(now clock.Time) (trouble string) {
 	if now >= w.checkAt {
 		if w.checkAt = now.Add(checkEvery); v.disk.traffic.inFlight.Load() == 0 { // a wait for the disk is the disk's to report
 			w.missed.Add(1)
+			w.checks++
 		}
 		// The taps end, or a guest with no network would never lock its screen.
 		unheeded := time.Duration(v.users.console.check()) * checkEvery
@@ -64,6 +74,8 @@ func (v *supervisor) checkVitals(now clock.Time) (trouble string) {
 		return "its QEMU keeps halting it"
 	case w.restarts.loop(now):
 		return "its guest keeps restarting itself, as when it has too little memory or a broken kernel"
+	case v.unstarted() && time.Duration(w.checks)*checkEvery > startWithin:
+		return "its guest has started no operating system: its disk may have no boot loader, or one for another firmware"
 	case ignored >= deadAfter && v.users.lan.HasSpoken():
 		return "its guest has stopped answering on its network, and does not wake"
 	}

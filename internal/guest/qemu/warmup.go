@@ -14,12 +14,16 @@ import (
 // A QEMU that has just taken a guest over has translated none of its code. Until it has, the guest's processors
 // are busy and the guest says nothing, so that time counts in the move's freeze. It ends when the guest writes
 // to its console, or else when QEMU has all but stopped translating, which errs on the long side.
+// Under KVM it has mapped none of the guest's memory, so page faults take the place of translations.
 
 const (
 	warmUpPoll = 10 * time.Millisecond
 
 	// A guest is warm once QEMU has translated at most fewBlocks for two polls running. A cold one needs hundreds in each.
 	fewBlocks, calmPolls = 20, 2
+
+	// faultsPerBlock is a guess: a fault takes a few microseconds, and a translation some tens.
+	faultsPerBlock = 10
 
 	// mostWarmUpWork bounds the processor time that counts. A guest that is starting programs goes on translating, and is not silent.
 	mostWarmUpWork = 160 * time.Millisecond
@@ -40,22 +44,21 @@ type warmUp struct {
 	calm    int                   // polls
 	calmAt  clock.Time            // when those began
 	control process.Control
+	kvm     bool
 }
 
 var translated = regexp.MustCompile(`TB count +(\d+)`)
 
-// poll tells the daemon once the guest is warm. Under KVM, or a QEMU that cannot tell, that is at once.
+// poll tells the daemon once the guest is warm. With a QEMU that cannot tell, that is at once.
 func (w *warmUp) poll(e *emulator) {
-	var jit struct {
-		Text string `json:"human-readable-text"`
+	blocks, known := 0, w.kvm
+	if !w.kvm {
+		blocks, known = e.translatedBlocks()
 	}
-	_ = e.monitor.Execute("x-query-jit", nil, &jit)
-	count := translated.FindStringSubmatch(jit.Text)
-	if count == nil {
+	if !known {
 		w.control.Warmed(clock.Now())
 		return
 	}
-	blocks, _ := strconv.Atoi(count[1])
 	threads := threadsOf(e.cmd.Process.Pid)
 	delete(threads, e.cmd.Process.Pid) // the main one answers the polls
 	if at := w.note(clock.Now(), blocks, threads); at != 0 {
@@ -63,11 +66,25 @@ func (w *warmUp) poll(e *emulator) {
 	}
 }
 
+func (e *emulator) translatedBlocks() (blocks int, known bool) {
+	var jit struct {
+		Text string `json:"human-readable-text"`
+	}
+	_ = e.monitor.Execute("x-query-jit", nil, &jit)
+	count := translated.FindStringSubmatch(jit.Text)
+	if count == nil {
+		return 0, false
+	}
+	blocks, _ = strconv.Atoi(count[1])
+	return blocks, true
+}
+
 // A thread is what the kernel says of one.
 type thread struct {
 	worked   time.Duration
 	waited   time.Duration // for a core
 	runnable bool
+	faults   int
 }
 
 func threadsOf(pid int) map[int]thread {
@@ -76,7 +93,7 @@ func threadsOf(pid int) map[int]thread {
 	for _, t := range all {
 		stat, _ := t.Stat()
 		if times, err := t.Schedstat(); err == nil {
-			threads[t.PID] = thread{time.Duration(times.RunningNanoseconds), time.Duration(times.WaitingNanoseconds), stat.State == "R"}
+			threads[t.PID] = thread{time.Duration(times.RunningNanoseconds), time.Duration(times.WaitingNanoseconds), stat.State == "R", int(stat.MinFlt)}
 		}
 	}
 	return threads
@@ -101,6 +118,9 @@ func (w *warmUp) note(now clock.Time, blocks int, threads map[int]thread) clock.
 	}
 	var starved bool // a thread that gets no core translates nothing either
 	for id, t := range threads {
+		if w.kvm {
+			blocks += t.faults / faultsPerBlock
+		}
 		before, known := w.worked[id]
 		if w.worked[id] = t.worked; !known {
 			continue

@@ -43,3 +43,14 @@ func TestAWarmUpIsForecastByTheWaitForCores(t *testing.T) {
 	crowded := map[int]thread{1: {worked: 510 * ms, waited: 940 * ms}, 2: {worked: 10 * ms, waited: 20 * ms}}
 	require.Equal(t, 4*usualWarmUp, forecastWarmUp(before, crowded))
 }
+
+func TestUnderKVMAWarmUpEndsWithThePageFaults(t *testing.T) {
+	w := warmUp{kvm: true}
+	var at clock.Time
+	for i, faults := range []int{0, 3000, 6000, 8000, 8050, 8100} {
+		require.Zero(t, at)
+		now := time.Duration(i+1) * warmUpPoll
+		at = w.note(clock.Time(now), 0, map[int]thread{1: {worked: now, faults: faults}})
+	}
+	require.Equal(t, 4*warmUpPoll, time.Duration(at))
+}

@@ -66,11 +66,11 @@ func TestADesktopGetsTheGuestThatItsDiskIsFor(t *testing.T) {
 	}
 }
 
-func TestAVirtualMachineTakesADecimalSizeAndNoUEFIDisk(t *testing.T) {
+func TestAVirtualMachineTakesADecimalSizeAndAUEFIDisk(t *testing.T) {
 	w := onLoopback(t)
 	boots, uefi := make([]byte, 1<<20), make([]byte, 1<<20)
 	copy(boots, "\xfb\xf4\xeb\xfd")
-	uefi[450] = 0xef
+	uefi[450], uefi[454], uefi[458] = 0xef, 1, 8
 	for name, content := range map[string][]byte{"boots": boots, "uefi": uefi} {
 		copy(content[510:], "\x55\xaa")
 		w.must("image", "import", w.write(name+".raw", content), "--name", name, "--site", "north")
@@ -81,6 +81,9 @@ func TestAVirtualMachineTakesADecimalSizeAndNoUEFIDisk(t *testing.T) {
 	w.must("desktop", "set", "vm", "--memory", "256MB")
 	w.must("desktop", "bulk-create", w.write("staff.csv", []byte("name,home,work,RAM (MB)\nvm,north,south,256\nnew,north,south,512\n")), "--image", "boots", "--dry-run")
 
-	require.Contains(t, w.fails(refused, "desktop", "create", "hangs", "--image", "uefi", "--site", "north"), "UEFI")
-	require.Contains(t, w.fails(refused, "desktop", "create", "hangs", "--image", "uefi", "--site", "north", "--guest", "qemu"), "UEFI")
+	for name, flags := range map[string][]string{"chosen": nil, "named": {"--guest", "qemu"}} {
+		w.must(append([]string{"desktop", "create", name, "--image", "uefi", "--site", "north"}, flags...)...)
+		require.Equal(t, "uefi", w.desktop(name).show().GetFirmware())
+		w.must("desktop", "stop", name, "--force")
+	}
 }

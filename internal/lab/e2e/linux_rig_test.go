@@ -35,8 +35,12 @@ func (w *world) bootLinux(options testbed.Options) *linux {
 func (w *world) createLinux(programs ...string) *linux {
 	image := filepath.Join(w.t.TempDir(), "small.raw")
 	require.NoError(w.t, smallguest.Build(w.t.Context(), image, programs...))
+	return w.createFrom(image, "--guest", "qemu", "--memory", "192MiB")
+}
+
+func (w *world) createFrom(image string, flags ...string) *linux {
 	w.on("north/1").must("image", "import", image, "--name", "small", "--site", string(north))
-	w.must("desktop", "create", "anns", "--user", "ann", "--guest", "qemu", "--image", "small", "--memory", "192MiB", "--site", string(north))
+	w.must(append([]string{"desktop", "create", "anns", "--user", "ann", "--image", "small", "--site", string(north)}, flags...)...)
 	g := &linux{desktop: w.desktop("anns")}
 	g.user, _ = w.issue("ann", desk)
 	g.console = g.user.connect(g.name, "--follow=false", "--service", "console")

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/lab/smallguest"
@@ -18,6 +19,11 @@ func TestAVirtualMachineHasAllItsDevicesThroughoutAnUpgrade(t *testing.T) {
 		devices, err := shell.Run("cat /sys/class/input/event*/device/name")
 		require.NoError(t, err)
 		return strings.Contains(devices, "Virtio Tablet")
+	}
+	hasAgentsPort := func(shell *smallguest.Shell) bool {
+		said, err := shell.Run("[ -e /sys/bus/pci/devices/0000:00:0b.0 ] && echo found || true")
+		require.NoError(t, err)
+		return strings.TrimSpace(said) == "found"
 	}
 	reboot := func() *smallguest.Shell {
 		w.must("desktop", "stop", g.name)
@@ -42,11 +48,26 @@ func TestAVirtualMachineHasAllItsDevicesThroughoutAnUpgrade(t *testing.T) {
 	shell = reboot()
 	move(g.desktop, north)
 	require.True(t, hasTablet(shell))
+	require.False(t, hasAgentsPort(shell), "which north could not have given it")
+	created := func(name string) string {
+		w.on("south/1").must("desktop", "create", name, "--image", "small", "--site", "south", "--memory", "160MiB")
+		return w.desktop(name).show().GetProcessor()
+	}
+	w.on("south/1").must("image", "push", "small", "--site", "south")
+	require.Equal(t, "x86-64-v2", created("early"))
+	w.must("move", "early", "west")
+	w.must("desktop", "stop", "early", "--force")
 
 	for _, node := range append(w.Nodes(north), w.Nodes(west)...) {
 		w.restart(node)
 	}
-	shell = reboot()
+	w.eventually(func(c *assert.CollectT) { // once north's ledger is upgraded
+		assert.Empty(c, w.on(desk).run("desktop", "set", "early", "--processor", "x86-64-v3").stderr)
+	})
 	move(g.desktop, south)
+	shell = reboot()
+	move(g.desktop, north)
 	require.True(t, hasTablet(shell))
+	require.True(t, hasAgentsPort(shell))
+	require.Equal(t, "x86-64-v3", created("late"))
 }

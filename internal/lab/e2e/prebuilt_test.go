@@ -35,5 +35,6 @@ func TestAllThatOtherTestsRunBuilds(t *testing.T) {
 		for _, programs := range [][]string{nil, serverPrograms, walled} {
 			require.NoError(t, smallguest.Build(t.Context(), filepath.Join(t.TempDir(), "small.raw"), programs...))
 		}
+		require.NoError(t, smallguest.BuildUEFI(t.Context(), filepath.Join(t.TempDir(), "uefi.raw")))
 	})
 }

@@ -1,6 +1,7 @@
 #!/bin/bash
 # Usage: build.sh IMAGE [PROGRAM...]    (on Debian, with busybox-static, mtools and syslinux)
 # Makes a raw disk that a BIOS boots into a shell on the first serial port. Each PROGRAM goes into /bin with its libraries.
+# MODULES may name more of the kernel's, with | between them.
 # The first 64 MiB are a FAT file system with the kernel and everything else, and the last 8 MiB belong to selfcheck.
 set -euo pipefail
 image=${1:?usage: build.sh IMAGE [PROGRAM...]}
@@ -33,7 +34,7 @@ done
 (
   cd "$kernel/lib/modules/$version"
   mkdir -p "$root/lib/modules/$version"
-  grep -E '/(virtio_pci|virtio_blk|virtio_net|virtio_input|button|evdev|isofs|bridge|veth|tun|sch_netem|sch_tbf|tcp_bbr)\.ko:' modules.dep | tr -d : |
+  grep -E "/(${MODULES:+$MODULES|}virtio_pci|virtio_blk|virtio_net|virtio_input|virtio_console|button|evdev|isofs|bridge|veth|tun|sch_netem|sch_tbf|tcp_bbr)\.ko:" modules.dep | tr -d : |
     xargs -n1 | sort -u | xargs cp --parents -t "$root/lib/modules/$version"
 )
 busybox depmod -b "$root" "$version"

@@ -50,15 +50,16 @@ type Options struct {
 	Executable   string
 	otherRelease bool // it was given, and so may be of any
 	// Env is added to the caller's environment for every daemon, and so is DRIFTDESK_NODE, the node's name.
-	Env           []string
-	FailoverAfter time.Duration      // zero means the nodes' default
-	SiteLease     time.Duration      // likewise
-	TimeScale     float64            // likewise
-	Snapshots     config.Snapshots   // likewise
-	GuestAllow    []config.Target    // likewise
-	GuestDNS      config.NameServers // likewise
-	LogLevel      slog.Level
-	Seed          uint64 // for the links' loss and jitter
+	Env             []string
+	FailoverAfter   time.Duration      // zero means the nodes' default
+	SiteLease       time.Duration      // likewise
+	TimeScale       float64            // likewise
+	Snapshots       config.Snapshots   // likewise
+	GuestAllow      []config.Target    // likewise
+	GuestDNS        config.NameServers // likewise
+	QEMU, QEMUAccel string             // likewise
+	LogLevel        slog.Level
+	Seed            uint64 // for the links' loss and jitter
 	// OwnDisks gives each node an ext4 on a loop device, which PowerLoss and
 	// FillDisk need. It takes root and mkfs.ext4, and makes syncs slower, so it is off but for tests of those faults.
 	// Its cost was not measured. See journal/lab-nodes.md.
@@ -170,7 +171,7 @@ func (c *Cluster) configure() error {
 				Name: name, DataDir: n.disk.data(), RunDir: n.runDir,
 				FailoverAfter: config.Duration(c.options.FailoverAfter), SiteLease: config.Duration(c.options.SiteLease), TimeScale: c.options.TimeScale, LogLevel: c.options.LogLevel,
 				Memory: cmp.Or(s.Memory, ampleMemory), UplinkMbit: config.Mbit(s.Link.Mbit), DownlinkMbit: config.Mbit(s.Link.DownMbit), SharedLayers: s.SharedLayers,
-				GuestAllow: c.options.GuestAllow, GuestDNS: c.options.GuestDNS, Snapshots: c.options.Snapshots,
+				QEMU: c.options.QEMU, QEMUAccel: c.options.QEMUAccel, GuestAllow: c.options.GuestAllow, GuestDNS: c.options.GuestDNS, Snapshots: c.options.Snapshots,
 			}})
 		}
 	}

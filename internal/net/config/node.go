@@ -41,7 +41,7 @@ const (
 
 var (
 	trackers     = []string{"auto", "kernel", "compare"}
-	accelerators = []string{"tcg", "kvm"}
+	accelerators = []string{"auto", "tcg", "kvm"}
 )
 
 // A Node is one daemon's settings. [Load] fills in every default and makes every path absolute.
@@ -94,9 +94,9 @@ type Node struct {
 	// Name one where nodes share a machine or a read-only volume. journal/image-layers.md has the layers' design, and nothing on this setting.
 	SharedLayers []string `toml:"shared_layers,omitempty"`
 
-	// QEMUAccel is "tcg" for software emulation, or "kvm", with which guests run on the processor itself. That gain was not measured.
+	// QEMUAccel is "tcg" for software emulation, "kvm", with which guests run on the processor itself, or "auto" for that where it works. That gain was not measured.
 	// KVM is off because it has never been run, so neither its freeze nor its dirty tracking is known.
-	// Turn it on once moves have been tried with it on the site's own machines. See journal/qemu-guest.md.
+	// Turn it on once 'driftdesk lab try-kvm' has passed on the site's own machines. See journal/qemu-guest.md.
 	QEMUAccel string `toml:"qemu_accel,omitempty"`
 
 	// MetricsListen serves metrics and health in plain HTTP, so that a scraper needs no token or certificate. There is no gain in speed to measure.

@@ -32,13 +32,19 @@ var ErrNoAnswer = errors.New("no answer")
 // Knock sends another node a datagram in this one's name, from a port of its own, so that it works beside the daemon.
 // If it is full, the datagram is of the largest size, and may not be split. Knock returns how far the other's clock is ahead.
 func Knock(ctx context.Context, identity *pki.Identity, to cluster.Contact, full bool) (ahead time.Duration, err error) {
+	ahead, _, err = knockAt(ctx, identity, to, full)
+	return ahead, err
+}
+
+// knockAt also returns the version that the other speaks.
+func knockAt(ctx context.Context, identity *pki.Identity, to cluster.Contact, full bool) (ahead time.Duration, version int, err error) {
 	s, err := newSealer(identity, to, Version)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	conn, err := resolve.System.Dial(ctx, "udp", to.Address)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
@@ -52,21 +58,21 @@ func Knock(ctx context.Context, identity *pki.Identity, to cluster.Contact, full
 	for range knocks {
 		sent, buffer := time.Now(), make([]byte, maxPacket)
 		if _, err := conn.Write(s.seal(kindKnock, s.nextMessage(), 0, s.run[:], padding)); err != nil {
-			return 0, err
+			return 0, 0, err
 		}
 		_ = conn.SetReadDeadline(sent.Add(knockEvery)) // fails only on a closed socket, as the read will
 		n, err := conn.Read(buffer)
 		if errors.Is(err, unix.ECONNREFUSED) {
-			return 0, err
+			return 0, 0, err
 		}
 		if n != packetOverhead+answerSize {
 			continue
 		}
 		if body, err := s.open(buffer[:n]); err == nil && bytes.HasPrefix(body, s.run[:]) {
-			return time.Unix(0, int64(binary.BigEndian.Uint64(body[len(s.run):]))).Sub(sent) - time.Since(sent)/2, nil
+			return time.Unix(0, int64(binary.BigEndian.Uint64(body[len(s.run):]))).Sub(sent) - time.Since(sent)/2, int(buffer[0]), nil
 		}
 	}
-	return 0, ErrNoAnswer
+	return 0, 0, ErrNoAnswer
 }
 
 func (p *peer) knock(number runID) []byte {

@@ -1,22 +1,15 @@
 package vnc
 
 import (
-	"bufio"
 	"context"
-	"encoding/binary"
-	"fmt"
-	"io"
-	"math"
+	"image"
 	"net"
-	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
-
-// maxPixels bounds a rectangle that the server sends.
-const maxPixels = 1 << 24
 
 // An event is one of the things that the server has to say.
 type event struct {
@@ -32,15 +25,23 @@ type feed struct {
 	close  context.CancelFunc
 	format pixelFormat
 	zrle   bool
+	copies bool
+	pacer  *pacer
 	lights atomic.Uint32 // the server's latest report with known, until it is taken
 
-	next    *event // has been taken from events, and not yet passed on
-	tiles   []tile // what is left of the update that the viewer is being sent
-	asked   bool   // for the whole screen
-	painted bool   // the viewer has been sent that
-	lit     bool   // a report of the lights has been taken
-	rings   bool   // the viewer is owed a bell
-	served  bool   // since the last sweep
+	mu        sync.Mutex      // guards forgotten
+	forgotten image.Rectangle // is to be sent whether or not it has changed
+
+	next     *event // has been taken from events, and not yet passed on
+	tiles    []tile // what is left of the update that the viewer is being sent
+	asked    bool   // for the whole screen
+	painted  bool   // the viewer has been sent that
+	lit      bool   // a report of the lights has been taken
+	arranged bool   // the viewer has been told that it may ask for a size
+	rings    bool   // the viewer is owed a bell
+	served   bool   // since the last sweep
+
+	sharer
 
 	held      []keyID // other than modifiers
 	pressedAt int     // Relay.left when its modifiers were last pressed
@@ -51,11 +52,12 @@ type feed struct {
 
 // newFeed opens a session without waiting for the server's answers, which are always the same.
 // QEMU takes keys' positions without being asked, and leaves the lock keys alone for a client that takes the lights.
-func newFeed(conn *net.UnixConn, format pixelFormat, zrle bool) *feed {
+func newFeed(conn *net.UnixConn, s *state) *feed {
 	ctx, cancel := context.WithCancel(context.Background())
+	format := s.Format
 	f := &feed{
-		conn: conn, format: format, zrle: zrle, opened: time.Now(), heard: time.Now(), pressedAt: -1,
-		events: make(chan event, 1), close: func() { cancel(); conn.Close() },
+		conn: conn, format: format, zrle: s.ZRLE, copies: s.Flags.has(takesCopies), opened: time.Now(), heard: time.Now(), pressedAt: -1,
+		pacer: newPacer(), events: make(chan event, 1), close: func() { cancel(); conn.Close() },
 	}
 	if format.TrueColour == 0 {
 		f.next, format = &event{message: colourMap()}, format.colourCube()
@@ -65,7 +67,7 @@ func newFeed(conn *net.UnixConn, format pixelFormat, zrle bool) *feed {
 		[4]byte{setPixelFormat}, format, [2]byte{setEncodings}, uint16(3), rawEncoding, desktopSize, ledState))
 	go func() {
 		defer close(f.events)
-		r := reader{ctx, bufio.NewReader(conn), newTiler(f.format, zrle), f.events, &f.lights}
+		r := f.reader(ctx, conn)
 		for err := r.greeting(); err == nil; { // whatever the error, the viewer is hung up on
 			err = r.message()
 		}
@@ -74,7 +76,22 @@ func newFeed(conn *net.UnixConn, format pixelFormat, zrle bool) *feed {
 }
 
 // suits reports whether its tiles are still what the viewer wants.
-func (f *feed) suits(s *state) bool { return f.format == s.Format && f.zrle == s.ZRLE }
+func (f *feed) suits(s *state) bool {
+	return f.format == s.Format && f.zrle == s.ZRLE && f.copies == s.Flags.has(takesCopies)
+}
+
+func (f *feed) forget(r rectangle) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.forgotten = f.forgotten.Union(r.bounds())
+}
+
+func (f *feed) takeForgotten() (r image.Rectangle) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	r, f.forgotten = f.forgotten, r
+	return r
+}
 
 // send leaves it to the reader to notice that the connection has ended.
 func (f *feed) send(message []byte) { _, _ = f.conn.Write(message) }
@@ -99,6 +116,7 @@ func (f *feed) leave() (gone bool) {
 	if f.unread() > 0 {
 		return false
 	}
+	f.pacer.hurry()
 	_ = f.conn.CloseWrite() // fails only if the connection has ended
 	for {
 		e, open := f.peek()
@@ -117,96 +135,4 @@ func (f *feed) unread() (queued int) {
 		_ = raw.Control(func(fd uintptr) { queued, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) }) // nothing waits on a broken socket
 	}
 	return queued
-}
-
-// A reader turns what the server sends into events.
-type reader struct {
-	ctx    context.Context
-	in     *bufio.Reader
-	tiler  *tiler
-	events chan<- event
-	lights *atomic.Uint32
-}
-
-func (r reader) read(v any) error { return binary.Read(r.in, be, v) }
-
-func (r reader) tell(e event) error {
-	select {
-	case r.events <- e:
-		return nil
-	case <-r.ctx.Done():
-		return r.ctx.Err()
-	}
-}
-
-func (r reader) greeting() error {
-	var g struct {
-		_    [len(version) + 2 + 4]byte // with the one kind of security, and its success
-		Size size
-		_    pixelFormat
-		Name uint32
-	}
-	if err := r.read(&g); err != nil {
-		return err
-	}
-	if _, err := r.in.Discard(int(g.Name)); err != nil {
-		return err
-	}
-	return r.tell(event{size: &g.Size})
-}
-
-func (r reader) message() error {
-	var head [4]byte
-	if err := r.read(&head); err != nil {
-		return err
-	}
-	if head[0] != framebufferUpdate {
-		return fmt.Errorf("the server sent a message of type %d", head[0])
-	}
-	return r.update(int(be.Uint16(head[2:])))
-}
-
-func (r reader) update(rectangles int) (err error) {
-	if rectangles == 0 { // which answers a request all the same
-		return r.tell(event{tiles: []tile{}})
-	}
-	var tiles []tile
-	for ; rectangles > 0 && err == nil; rectangles-- {
-		var whole rectangle
-		switch err = r.read(&whole); {
-		case err != nil:
-		case whole.Encoding == desktopSize: // QEMU sends it in an update of its own
-			err = r.tell(event{size: &whole.Size})
-		case whole.Encoding == ledState:
-			var on lights
-			if err = r.read(&on); err == nil {
-				r.lights.Store(uint32(on&allLights | known))
-			}
-		case whole.Encoding == rawEncoding && int(whole.Size.Width)*int(whole.Size.Height) <= maxPixels:
-			tiles, err = r.pixels(tiles, whole)
-		default:
-			err = fmt.Errorf("the server sent the rectangle %v", whole)
-		}
-	}
-	for part := range slices.Chunk(tiles, math.MaxUint16-mostNews) {
-		if err == nil {
-			err = r.tell(event{tiles: part})
-		}
-	}
-	return err
-}
-
-func (r reader) pixels(tiles []tile, whole rectangle) ([]tile, error) {
-	row, height := int(whole.Size.Width)*r.tiler.format.bytes(), int(whole.Size.Height)
-	buffer := make([]byte, row*min(tileHeight, height))
-	for y := 0; y < height; y += tileHeight {
-		strip := whole
-		strip.Y, strip.Size.Height = whole.Y+uint16(y), uint16(min(tileHeight, height-y))
-		pixels := buffer[:row*int(strip.Size.Height)]
-		if _, err := io.ReadFull(r.in, pixels); err != nil {
-			return nil, err
-		}
-		tiles = r.tiler.cut(tiles, strip, pixels)
-	}
-	return tiles, nil
 }

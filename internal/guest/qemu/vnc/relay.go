@@ -6,6 +6,7 @@
 package vnc
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
@@ -14,11 +15,15 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/guest/qemu/vdagent"
 	"github.com/driftdesk/driftdesk/internal/net/users/session"
 )
 
 // settleWithin bounds the wait for the server to read its input.
 const settleWithin = 20 * time.Millisecond
+
+// mostShown bounds the viewers that are sent pictures at once, since each costs two copies of the screen.
+const mostShown = 12
 
 // A Conn is a viewer's connection, as a session.Conn is during its turn.
 type Conn interface {
@@ -34,6 +39,11 @@ type Conn interface {
 
 // A Relay joins viewers to one server, which asks for no password. It is for one goroutine at a time.
 type Relay struct {
+
+	// With an Agent, viewers share the guest's clipboard and can size its screen. Both are nil for a guest that has no port for one.
+	Agent     *vdagent.Agent
+	Transfers *Transfers
+
 	dial  func() (*net.UnixConn, error)
 	feeds map[uint64]*feed
 	locks lockKeeper
@@ -83,6 +93,16 @@ func (r *Relay) Sweep() {
 	r.leaving = slices.DeleteFunc(r.leaving, (*feed).leave)
 	r.left += before - len(r.leaving)
 	r.line.Round()
+	r.abandonCuts()
+}
+
+func (r *Relay) shown() (viewers int) {
+	for _, f := range r.feeds {
+		if f.asked {
+			viewers++
+		}
+	}
+	return viewers
 }
 
 func (r *Relay) drop(id uint64) {
@@ -114,8 +134,10 @@ func (r *Relay) connect(s *state) (*feed, error) {
 		if err != nil {
 			return nil, err
 		}
-		f, s.Feed = newFeed(conn, s.Format, s.ZRLE), rand.Uint64()|1
-		r.feeds[s.Feed] = f
+		f, s.Feed = newFeed(conn, s), cmp.Or(s.Feed, rand.Uint64()|1)
+		if r.feeds[s.Feed] = f; r.Agent != nil {
+			f.notified = r.Transfers.told
+		}
 	}
 	if f.pressedAt != r.left && len(r.leaving) == 0 { // the server is new, or has lifted the keys
 		f.pressedAt = r.left

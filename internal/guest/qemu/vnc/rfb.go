@@ -2,11 +2,12 @@ package vnc
 
 import (
 	"encoding/binary"
+	"image"
 	"math"
 	"math/bits"
 )
 
-// The parts of RFC 6143 and of QEMU's extensions that are used. Messages are laid out as their structures are, in big-endian order.
+// The parts of RFC 6143 and of its extensions that are used. Messages are laid out as their structures are, in big-endian order.
 const (
 	version    = "RFB 003.008\n"
 	noSecurity = 1
@@ -18,21 +19,26 @@ const (
 	keyEvent       = 4
 	pointerEvent   = 5
 	cutText        = 6
+	setDesktopSize = 251
 	qemuMessage    = 255 // whose one kind that is offered, zero, is a key event with a position
 
 	// From a server.
 	framebufferUpdate = 0
 	colourMapEntries  = 1
 	bell              = 2
+	serverCutText     = 3
 
-	rawEncoding  int32 = 0
-	zrleEncoding int32 = 16
-	desktopSize  int32 = -223
-	keyPositions int32 = -258
-	ledState     int32 = -261 // followed by a byte of lights
+	rawEncoding       int32 = 0
+	copyEncoding      int32 = 1
+	zrleEncoding      int32 = 16
+	desktopSize       int32 = -223
+	keyPositions      int32 = -258
+	ledState          int32 = -261 // followed by a byte of lights
+	extendedSize      int32 = -308
+	extendedClipboard int32 = 0xc0a1e5ce - 1<<32
 )
 
-var be = binary.BigEndian
+var be, le = binary.BigEndian, binary.LittleEndian
 
 func encode(parts ...any) (message []byte) {
 	for _, part := range parts {
@@ -47,6 +53,14 @@ type rectangle struct {
 	X, Y     uint16
 	Size     size
 	Encoding int32
+}
+
+func rectangleAt(r image.Rectangle, encoding int32) rectangle {
+	return rectangle{uint16(r.Min.X), uint16(r.Min.Y), size{uint16(r.Dx()), uint16(r.Dy())}, encoding}
+}
+
+func (r rectangle) bounds() image.Rectangle {
+	return image.Rect(0, 0, int(r.Size.Width), int(r.Size.Height)).Add(image.Pt(int(r.X), int(r.Y)))
 }
 
 type pixelFormat struct {

@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"compress/zlib"
 	"encoding/binary"
-	"errors"
 	"io"
 	"math/rand/v2"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -136,6 +136,7 @@ type rig struct {
 	news     []any // the pseudo-encodings that it has been sent, and each state of the lights
 	format   pixelFormat
 	size     size
+	kept     []byte // its screen, if it keeps that from one update to the next
 	deflated bytes.Buffer
 	inflater io.Reader
 }
@@ -248,12 +249,28 @@ func (r *rig) update(between func(i int)) []byte {
 	require.Zero(r, head.Kind)
 	depth := r.format.bytes()
 	screen := make([]byte, int(r.size.Width)*int(r.size.Height)*depth)
+	if r.kept != nil {
+		screen = r.kept
+	}
 	for i := range int(head.Count) {
 		var at rectangle
 		switch r.receive(&at); at.Encoding {
 		case desktopSize:
 			r.size = at.Size
 			return r.look(between)
+		case copyEncoding:
+			var from struct{ X, Y uint16 }
+			r.receive(&from)
+			now := picture{rectangle{Size: r.size}.bounds(), depth, screen}
+			was, source := picture{now.bounds, depth, bytes.Clone(screen)}, rectangle{X: from.X, Size: at.Size}.bounds()
+			for y := range int(at.Size.Height) {
+				copy(now.row(at.bounds(), int(at.Y)+y), was.row(source, int(from.Y)+y))
+			}
+			continue
+		case extendedSize:
+			r.expect([12]byte{1}, r.size, [4]byte{})
+			r.news = append(r.news, [2]uint16{at.X, at.Y})
+			continue
 		case keyPositions:
 			r.news = append(r.news, at.Encoding)
 			continue
@@ -287,14 +304,41 @@ func (r *rig) pixels(at rectangle) []byte {
 	if r.deflated.Write(data); r.inflater == nil {
 		r.inflater, err = zlib.NewReader(&r.deflated)
 	}
-	var kind byte
-	require.NoError(r, errors.Join(err, binary.Read(r.inflater, be, &kind)))
+	require.NoError(r, err)
 	from, to := r.format.compact()
-	for i := 0; i < len(pixels); i += depth {
-		if kind == solidTile && i > 0 {
-			copy(pixels[i:], pixels[:depth])
-		} else if _, err := io.ReadFull(r.inflater, pixels[i+from:i+to]); err != nil {
+	take := func(n int) []byte {
+		p := make([]byte, n)
+		if _, err := io.ReadFull(r.inflater, p); err != nil {
 			r.Fatal(err)
+		}
+		return p
+	}
+	colour := func() []byte { return slices.Concat(make([]byte, from), take(to-from), make([]byte, depth-to)) }
+	for x, height := 0, int(at.Size.Height); x < int(at.Size.Width); x += 64 {
+		var tile []byte
+		width := min(64, int(at.Size.Width)-x)
+		switch kind := take(1)[0]; kind {
+		case solidTile:
+			tile = bytes.Repeat(colour(), width*height)
+		case twoTile:
+			palette := [][]byte{colour(), colour()}
+			for range height {
+				bits := take((width + 7) / 8)
+				for i := range width {
+					tile = append(tile, palette[bits[i/8]>>(7-i%8)&1]...)
+				}
+			}
+		default:
+			for len(tile) < width*height*depth {
+				ink, length := colour(), 1
+				for more := 255; kind == runsTile && more == 255; length += more {
+					more = int(take(1)[0])
+				}
+				tile = append(tile, bytes.Repeat(ink, length)...)
+			}
+		}
+		for y := range height {
+			copy(pixels[(y*int(at.Size.Width)+x)*depth:], tile[y*width*depth:][:width*depth])
 		}
 	}
 	return pixels

@@ -10,12 +10,12 @@ import (
 // A viewer changes its format when it has no request outstanding, and could not tell the format of an update that came unasked.
 
 // mostNews is how many pseudo-rectangles may come before an update's tiles.
-const mostNews = 2
+const mostNews = 3
 
 // show passes on as much as there is room for.
 func (v *viewer) show(f *feed) error {
-	for v.finishUpdate(f) && f.suits(&v.state) {
-		if v.Waiting && !f.asked {
+	for v.finishUpdate(f) && v.share(f) && f.suits(&v.state) {
+		if v.Waiting && !f.asked && v.relay.shown() < mostShown {
 			const incremental = false
 			f.send(encode(uint8(updateRequest), incremental, [4]byte{}, size{1<<15 - 1, 1<<15 - 1}))
 			f.asked = true
@@ -26,7 +26,7 @@ func (v *viewer) show(f *feed) error {
 		case !open:
 			return io.EOF
 		case e == nil:
-			if f.painted && !v.Flags.has(wantsPixels) && len(v.news()) > 0 {
+			if f.painted && !v.Flags.has(wantsPixels) && len(v.news(f)) > 0 {
 				v.beginUpdate(f, nil)
 			}
 			return nil
@@ -66,7 +66,10 @@ func (v *viewer) begin(f *feed, e *event) (done bool) {
 }
 
 // news returns the pseudo-rectangles that the viewer has yet to be sent.
-func (v *viewer) news() (rectangles []any) {
+func (v *viewer) news(f *feed) (rectangles []any) {
+	if v.Flags.has(asksForSizes) && (v.Verdict || !f.arranged) {
+		rectangles = append(rectangles, v.arrangement())
+	}
 	if v.Flags.has(takesPositions) && !v.Flags.has(toldOfPositions) {
 		rectangles = append(rectangles, rectangle{Encoding: keyPositions})
 	}
@@ -78,7 +81,7 @@ func (v *viewer) news() (rectangles []any) {
 
 func (v *viewer) beginUpdate(f *feed, tiles []tile) (done bool) {
 	v.relay.locks.follow(f) // whose first report came before any tile
-	news := v.news()
+	news := v.news(f)
 	if !v.Waiting || !v.write([2]byte{framebufferUpdate}, uint16(len(news)+len(tiles)), encode(news...)) {
 		return false
 	}
@@ -86,6 +89,7 @@ func (v *viewer) beginUpdate(f *feed, tiles []tile) (done bool) {
 		v.Lights = v.relay.locks.On | known
 	}
 	v.Flags &^= wantsPixels
+	v.Verdict, f.arranged = false, v.Flags.has(asksForSizes)
 	f.tiles, f.painted, v.Owed, v.OwedPixel, v.Waiting = tiles, true, uint16(len(tiles)), 0, false
 	return true
 }
@@ -93,7 +97,7 @@ func (v *viewer) beginUpdate(f *feed, tiles []tile) (done bool) {
 // finishUpdate reports whether no rectangle is owed. Those that were lost with a feed are made up as a dot, which the next update repaints.
 func (v *viewer) finishUpdate(f *feed) bool {
 	for ; v.Owed > 0; v.Owed-- {
-		next := tile{rectangle{Size: size{1, 1}}, make([]byte, cmp.Or(int(v.OwedPixel), v.Format.bytes()))}
+		next := tile{rectangle: rectangle{Size: size{1, 1}}, data: make([]byte, cmp.Or(int(v.OwedPixel), v.Format.bytes()))}
 		if len(f.tiles) > 0 {
 			next = f.tiles[0]
 		}

@@ -2,6 +2,8 @@ package vnc
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -70,4 +72,18 @@ func TestAViewerThatWantsAColourMapGetsOneAtAnyDepth(t *testing.T) {
 	r.receive(&colours)
 	require.Equal(t, [3]uint16{0, 0, 0xffff}, colours[0xc0])
 	require.Equal(t, r.server.picture(r.format), r.look(func(int) {}))
+}
+
+func TestAViewerBeyondTheMostWaitsForItsPictureAndMayType(t *testing.T) {
+	r := newRig(t)
+	r.open()
+	r.send(uint8(updateRequest), false, [4]byte{}, r.size, keyAt(0x1e, true))
+	for i := range uint64(mostShown) {
+		r.relay.feeds[2*i] = &feed{asked: true}
+	}
+	r.relay.Serve(r, r.layout)
+	maps.DeleteFunc(r.relay.feeds, func(_ uint64, f *feed) bool { return f.conn == nil })
+	require.False(t, slices.Collect(maps.Values(r.relay.feeds))[0].asked)
+	require.Empty(t, r.input)
+	require.Equal(t, r.server.picture(r.format), r.update(func(int) {}))
 }

@@ -40,8 +40,8 @@ const (
 // which supervisors of other releases read too.
 type state struct {
 	Stage   stage
-	Verdict bool // its version expects to hear that security succeeded
-	Feed    uint64
+	Verdict bool   // it expects one: on its security in the handshake, and afterwards on a size that it has asked for
+	Feed    uint64 // names it
 
 	Format        pixelFormat
 	ZRLE, Resizes bool
@@ -49,7 +49,7 @@ type state struct {
 	Waiting       bool   // for an update
 	Owed          uint16 // rectangles of the update under way
 	Inflating     bool   // it has had the zlib header
-	Skip          uint32 // bytes of its clipboard, which the guest has no use for
+	Skip          uint32 // bytes of a cut text that are yet to come
 
 	Modifiers uint16  // that are down, of those that came as symbols
 	Pointer   [6]byte // its last event, as the server got it
@@ -70,6 +70,9 @@ const (
 	takesLights
 	wantsPixels // its request is not incremental
 	away        // its modifiers have been let go until it is back
+	takesCopies
+	asksForSizes
+	takesUnicode // in its clipboard
 )
 
 func (f flags) has(flag flags) bool { return f&flag != 0 }
@@ -94,6 +97,9 @@ func (v *viewer) serve() error {
 		if done, err := v.greet(); !done {
 			return err
 		}
+	}
+	if _, err := v.relay.connect(&v.state); err != nil {
+		return err
 	}
 	for v.Stage == running {
 		n, err := v.obey(v.conn.Input())
@@ -121,6 +127,8 @@ func (v *viewer) serve() error {
 	}
 	return v.show(f)
 }
+
+func (v *viewer) feed() *feed { return v.relay.feeds[v.Feed] }
 
 // errIfEnded is for a message that is not whole yet.
 func (v *viewer) errIfEnded() error {
@@ -167,25 +175,25 @@ func (v *viewer) greet() (done bool, err error) {
 	}
 	if done = v.write(answer...); done {
 		v.conn.Consume(length)
-		v.Stage = next
+		v.Stage, v.Verdict = next, v.Verdict && next == theirSecurity
 	}
 	return done, nil
 }
 
-var lengths = map[byte]int{setPixelFormat: 20, setEncodings: 4, updateRequest: 10, keyEvent: 8, pointerEvent: 6, cutText: 8, qemuMessage: 12}
+var lengths = map[byte]int{setPixelFormat: 20, setEncodings: 4, updateRequest: 10, keyEvent: 8, pointerEvent: 6, cutText: 8, setDesktopSize: 8, qemuMessage: 12}
 
 // obey acts on the first message of the input and returns its length, or returns zero if that must wait.
 func (v *viewer) obey(input []byte) (length int, err error) {
 	if v.Skip > 0 || len(input) == 0 {
-		length = min(len(input), int(v.Skip))
-		v.Skip -= uint32(length)
-		return length, nil
+		return v.continueCut(input), nil
 	}
 	if length = lengths[input[0]]; input[0] == setEncodings && len(input) >= length {
 		length += 4 * int(be.Uint16(input[2:]))
+	} else if input[0] == setDesktopSize && len(input) >= length {
+		length += 16 * int(input[6])
 	}
 	switch {
-	case length == 0 || length > 4*maxEncodings || input[0] == qemuMessage && len(input) > 1 && input[1] != 0:
+	case length == 0 || length > 4*maxEncodings || input[0] == qemuMessage && len(input) > 1 && input[1] != 0, input[0] == setDesktopSize && v.relay.Agent == nil:
 		return 0, errProtocol
 	case len(input) < length:
 		return 0, v.errIfEnded()
@@ -194,13 +202,15 @@ func (v *viewer) obey(input []byte) (length int, err error) {
 	case setPixelFormat, setEncodings:
 		return length, v.configure(message)
 	case cutText:
-		v.Skip = be.Uint32(message[4:])
+		v.beginCut(message)
+	case setDesktopSize:
+		v.resize(message)
 	default:
 		f, err := v.relay.connect(&v.state)
 		if err != nil {
 			return 0, err
 		}
-		inTurn := message[0] == updateRequest || v.relay.line.Admits(&v.Ticket) && len(v.relay.leaving) == 0
+		inTurn := message[0] == updateRequest || v.relay.line.Admits(&v.Ticket) && len(v.relay.leaving) == 0 && !v.pasteWouldBeStale()
 		if v.waits = !inTurn || !v.forward(f, message); v.waits {
 			return 0, nil
 		}
@@ -224,6 +234,9 @@ func (v *viewer) configure(message []byte) error {
 	encodings := make([]int32, len(message)/4-1)
 	_, _ = binary.Decode(message[4:], be, encodings) // that is their length
 	v.ZRLE, v.Resizes = slices.Contains(encodings, zrleEncoding), slices.Contains(encodings, desktopSize)
+	v.Flags.set(takesCopies, slices.Contains(encodings, copyEncoding))
+	v.Flags.set(asksForSizes, v.relay.Agent != nil && slices.Contains(encodings, extendedSize))
+	v.Flags.set(takesUnicode, slices.Contains(encodings, extendedClipboard))
 	v.Flags.set(takesPositions, slices.Contains(encodings, keyPositions))
 	if v.Flags.set(takesLights, slices.Contains(encodings, ledState)); !v.Flags.has(takesLights) {
 		v.Lights = 0
@@ -237,6 +250,9 @@ func (v *viewer) forward(f *feed, message []byte) (done bool) {
 		return false
 	}
 	f.heard = time.Now()
+	if message[0] != updateRequest && (message[0] != pointerEvent || message[1] != 0) {
+		f.pacer.hurry()
+	}
 	switch message[0] {
 	case pointerEvent:
 		return v.point(f, [6]byte(message))
@@ -247,6 +263,7 @@ func (v *viewer) forward(f *feed, message []byte) (done bool) {
 	}
 	if v.Waiting = true; message[1] == 0 {
 		v.Flags |= wantsPixels
+		f.forget(rectangle{X: be.Uint16(message[2:]), Y: be.Uint16(message[4:]), Size: size{be.Uint16(message[6:]), be.Uint16(message[8:])}})
 	}
 	if f.asked { // or else show asks for more
 		f.send(message)

@@ -1,0 +1,158 @@
+package vnc
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/hex"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/driftdesk/driftdesk/internal/guest/qemu/vdagent"
+)
+
+// The agent's kinds of message.
+const agentClipboard, agentCapabilities, agentGrab, agentRequest = 4, 6, 7, 8
+
+// An agentRig has a guest with an agent.
+type agentRig struct {
+	*rig
+	told []byte // to that agent
+}
+
+func newAgentRig(t testing.TB, encodings ...int32) *agentRig {
+	r := &agentRig{rig: newRig(t)}
+	agent, err := vdagent.New(new(vdagent.State))
+	require.NoError(t, err)
+	t.Cleanup(func() { agent.Close() })
+	r.relay.Agent, r.relay.Transfers = agent, new(Transfers)
+	r.server.still.Store(true)
+	r.guestSays(agentCapabilities, little(1, 1<<5))
+	r.open(encodings...)
+	return r
+}
+
+func little(words ...uint32) []byte {
+	encoded, _ := binary.Append(nil, le, words)
+	return encoded
+}
+
+func (r *agentRig) guestSays(kind uint32, body []byte) {
+	data := append(little(1, uint32(20+len(body)), 1, kind, 0, 0, uint32(len(body))), body...)
+	for agent := r.relay.Agent; len(data) > 0; agent.Step(time.Now()) {
+		n, _ := unix.Write(int(agent.Theirs.Fd()), data)
+		data = data[max(n, 0):]
+	}
+}
+
+func (r *agentRig) guestHears(part []byte) {
+	r.until(func() bool {
+		buffer := make([]byte, 1024)
+		r.relay.Agent.Step(time.Now())
+		n, _ := unix.Read(int(r.relay.Agent.Theirs.Fd()), buffer)
+		r.told = append(r.told, buffer[:max(n, 0)]...)
+		return bytes.Contains(r.told, part)
+	})
+}
+
+func (r *agentRig) moveOn() {
+	old := r.relay
+	r.move(r.size)
+	r.relay.Agent, r.relay.Transfers = old.Agent, old.Transfers
+}
+
+// sendCut sends what a server would.
+func (r *agentRig) sendCut(message []byte) { r.send(uint8(cutText), message[1:]) }
+
+var ourCaps = extendedCut(clipboardCaps|clipboardRequest|clipboardNotify|clipboardProvide, make([]byte, 4))
+
+func TestAPasteWaitsForTheGuestToHaveTheOfferAndOutlivesAMove(t *testing.T) {
+	r := newAgentRig(t, extendedClipboard)
+	r.expect(ourCaps)
+	r.sendCut(extendedCut(clipboardNotify, nil))
+	r.turn()
+	r.relay.Agent.Offer(time.Now().Add(time.Hour)) // so that no delay of the test passes for one of the agent
+	r.send(keyAt(0x2f, true))
+	r.guestHears(little(agentRequest, 0, 0, 4))
+	require.NotEmpty(t, r.input)
+	r.guestSays(agentClipboard, little(0))
+	r.until(func() bool { return len(r.input) == 0 })
+
+	r.guestSays(agentRequest, little(1))
+	r.expect(extendedCut(clipboardRequest, nil))
+	answer := cut([]byte("naïve\n語"), true)
+	r.sendCut(answer[:15])
+	r.turn()
+	r.moveOn()
+	r.send(answer[15:])
+	r.guestHears([]byte("naïve\n語"))
+}
+
+func TestALongCopyOutlivesAMove(t *testing.T) {
+	noise := make([]byte, vdagent.MaxText/2)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
+	text := hex.AppendEncode(nil, noise)
+	r := newAgentRig(t, extendedClipboard)
+	r.guestSays(agentGrab, little(1))
+	r.guestSays(agentClipboard, append(little(1), text...))
+	r.expect(ourCaps, extendedCut(clipboardNotify, nil))
+	r.sendCut(extendedCut(clipboardRequest, nil))
+	r.send(uint8(updateRequest), false, [4]byte{}, r.size)
+	var head struct{ Kind, Length, Flags int32 }
+	r.receive(&head)
+	r.moveOn()
+	packed := make([]byte, -head.Length-4)
+	r.receive(packed)
+	require.Equal(t, append(text, 0), unpack(packed))
+	r.expect(ourCaps)
+	require.Equal(t, r.server.picture(r.format), r.update(func(int) {}))
+}
+
+func TestAPlainViewerSharesLatin1(t *testing.T) {
+	r := newAgentRig(t)
+	r.guestSays(agentGrab, little(1))
+	r.guestSays(agentClipboard, append(little(1), "ü語"...))
+	r.expect([4]byte{serverCutText}, uint32(2), []byte("\xfc?"))
+	r.send([4]byte{cutText}, uint32(4), []byte("caf\xe9"))
+	r.turn()
+	r.guestSays(agentRequest, little(1))
+	r.guestHears([]byte("café"))
+}
+
+func TestAViewersSizeGoesToTheGuest(t *testing.T) {
+	r := newAgentRig(t, copyEncoding, extendedSize)
+	r.look(func(int) {})
+	r.send([2]byte{setDesktopSize}, size{1366, 700}, [18]byte{1})
+	r.guestHears(little(700, 1360))
+	r.moveOn()
+	r.look(func(int) {})
+	require.Equal(t, []any{[2]uint16{0, 0}, [2]uint16{1, 4}}, r.news)
+
+	for window, want := range map[size][2]int{{390, 700}: {640, 1149}, {3840, 2160}: {1920, 1080}, {}: {640, 640}, {1, 65535}: {640, 1440}} {
+		width, height := fit(window)
+		require.Equal(t, want, [2]int{width, height})
+	}
+}
+
+func TestNoStepToAnyScreenTakesOverHalfOfTheVideoMemory(t *testing.T) {
+	for w := uint16(0); w < 8000; w += 13 {
+		for h := uint16(0); h < 5000; h += 7 {
+			if width, height := fit(size{w, h}); 4*(width+16)*height > 8<<20 {
+				t.Fatalf("a window of %dx%d gets %dx%d", w, h, width, height)
+			}
+		}
+	}
+}
+
+func FuzzCutText(f *testing.F) {
+	f.Add(cut([]byte("text"), true)[8:])
+	f.Fuzz(func(t *testing.T, body []byte) {
+		r := newAgentRig(t)
+		r.sendCut(extendedCut(clipboardNotify, nil))
+		r.send([4]byte{cutText}, int32(-len(body)), body)
+		require.Equal(t, r.server.picture(r.format), r.look(func(int) {}))
+	})
+}
