@@ -3304,7 +3304,7 @@ components:
             - string
           title: memory_bytes
           format: int64
-          description: Zero means 256 MiB.
+          description: Zero means 256 MiB, or with UEFI 1 GiB.
         guest:
           type: string
           title: guest
@@ -3312,7 +3312,7 @@ components:
         guestArgs:
           type: string
           title: guest_args
-          description: 'In TOML: a virtual machine''s cpus, ssh_keys, user_data and no_outward, or a stand-in''s profile.'
+          description: 'In TOML: a virtual machine''s cpus, ssh_keys, user_data, no_outward, firmware and processor, or a stand-in''s profile.'
         user:
           type: string
           title: user
@@ -3657,6 +3657,14 @@ components:
           type: integer
           title: cpus
           description: A virtual machine's processors.
+        firmware:
+          type: string
+          title: firmware
+          description: 'Of a qemu guest: bios, uefi or secure-boot. Neither this nor the next counts in guest_args_digest.'
+        processor:
+          type: string
+          title: processor
+          description: 'Of a qemu guest: x86-64-v2 or x86-64-v3.'
         noOutward:
           type: boolean
           title: no_outward
@@ -7636,6 +7644,10 @@ components:
           title: disk_bytes
           format: int64
           description: Rounded up to whole blocks of 4 KiB, and no less than it is.
+        processor:
+          type: string
+          title: processor
+          description: Only for a qemu guest.
         outward:
           type:
             - boolean

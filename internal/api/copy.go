@@ -63,7 +63,7 @@ func (s *server) CopyCheckpoint(ctx context.Context, q *apiv1.CopyCheckpointRequ
 		return nil, err
 	}
 	create := &apiv1.CreateDesktopRequest{Site: string(s.self.Site()), Image: name, PrivateImage: true, Guest: spec.Guest, MemoryBytes: uint64(spec.MemoryBytes)}
-	if create.GuestArgs, err = s.argsOfCopy(spec); err != nil {
+	if create.GuestArgs, err = s.argsOfCopy(spec, false); err != nil {
 		return nil, err
 	}
 	s.note(ctx, "desktop.copy", c.GetDesktop(), "from its checkpoint on "+string(s.self))
@@ -71,23 +71,14 @@ func (s *server) CopyCheckpoint(ctx context.Context, q *apiv1.CopyCheckpointRequ
 }
 
 // argsOfCopy gives a virtual machine no outward network, since its original may be running with the same keys and jobs.
-func (s *server) argsOfCopy(original ledger.Spec) (string, error) {
+func (s *server) argsOfCopy(original ledger.Spec, freshTPM bool) (string, error) {
 	if original.Guest != qemu.Command {
 		return original.Args, nil
 	}
 	settings, err := qemu.ParseSettings(original.Args)
-	settings.NoOutward = true
-	return settings.Args(), cmp.Or(err, s.errIfCannotIsolate())
-}
-
-// errIfCannotIsolate refuses a guest with no outward network while some node of the site could not boot one.
-func (s *server) errIfCannotIsolate() (err error) {
-	s.Site.Read(func(state *ledger.State) {
-		if state.Version < ledger.Version6 {
-			err = fmt.Errorf("a virtual machine with no outward network %w", ledger.ErrTooNew)
-		}
-	})
-	return err
+	settings.NoOutward, settings.FreshTPM = true, freshTPM && settings.IsUEFI()
+	settings.Firmware, settings.Processor = cmp.Or(settings.Firmware, qemu.BIOS), cmp.Or(settings.Processor, qemu.V2) // or they would be chosen anew
+	return settings.Args(), cmp.Or(err, s.errIfTooNew(settings))
 }
 
 // imageOfCheckpoint leaves out a layer that is the original's own, since that is erased with it.

@@ -189,7 +189,7 @@ func (s *server) errIfNamesake(ctx context.Context, q *apiv1.CloneSnapshotReques
 // clone makes the snapshot a private layer, as an import would. So the new desktop is whole from its first moment, and needs nothing that is erased with the old one.
 func (s *server) clone(ctx context.Context, id string, q *apiv1.CloneSnapshotRequest, from *disk.Snapshot) error {
 	old := from.Spec
-	args, err := s.argsOfCopy(old)
+	args, err := s.argsOfCopy(old, true)
 	if err := cmp.Or(err, s.errIfNamesake(ctx, q, from.Tenant)); err != nil {
 		return err
 	}

@@ -153,6 +153,8 @@ func printDesktop(w io.Writer, d *apiv1.Desktop) {
 		{"epoch", fmt.Sprint(d.GetEpoch())},
 		{"guest", d.GetGuest()},
 		{"cpus", either(d.GetCpus() == 0, "", fmt.Sprint(d.GetCpus()))},
+		{"processor", d.GetProcessor()},
+		{"firmware", d.GetFirmware()},
 		{"outward", either(d.GetNoOutward(), "off, until 'desktop set --outward'", "")},
 		{"memory", show.Bytes(d.GetMemoryBytes())},
 		{"disk", show.Bytes(d.GetDiskBytes())},

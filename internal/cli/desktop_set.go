@@ -17,6 +17,7 @@ func newDesktopSetCommand() *cobra.Command {
 	var cmd *cobra.Command
 	var memory, disk string
 	var cpus uint32
+	var processor string
 	var outward bool
 	size := func(flag, text string) (uint64, error) {
 		if !cmd.Flags().Changed(flag) {
@@ -30,7 +31,7 @@ func newDesktopSetCommand() *cobra.Command {
 	}
 	cmd = desktopCommand("set", "Change a stopped desktop's memory, CPUs or outward network, or grow its disk", printHardware,
 		func(ctx context.Context, api *client.Client, name string) (_ desktopAnswer, err error) {
-			request := &apiv1.SetHardwareRequest{Name: name, Cpus: cpus}
+			request := &apiv1.SetHardwareRequest{Name: name, Cpus: cpus, Processor: processor}
 			if cpus == 0 && cmd.Flags().Changed("cpus") {
 				return nil, exitf(exitUsage, "--cpus must be 1 or more")
 			}
@@ -52,8 +53,9 @@ A disk never shrinks. The new space reads as zeros, and cloud-init grows the roo
 	cmd.Flags().StringVar(&memory, "memory", "", "the new `SIZE` of its memory")
 	cmd.Flags().StringVar(&disk, "disk", "", "the new `SIZE` of its disk")
 	cmd.Flags().Uint32Var(&cpus, "cpus", 0, "a qemu guest's new `NUMBER` of processors")
+	cmd.Flags().StringVar(&processor, "processor", "", "a qemu guest's new `LEVEL` of processor: x86-64-v2 or x86-64-v3")
 	cmd.Flags().BoolVar(&outward, "outward", false, "let a qemu guest connect outwards, or with --outward=false stop that")
-	cmd.MarkFlagsOneRequired("memory", "disk", "cpus", "outward")
+	cmd.MarkFlagsOneRequired("memory", "disk", "cpus", "processor", "outward")
 	return cmd
 }
 

@@ -2429,6 +2429,10 @@ type Desktop struct {
 	Deletion *Deletion `protobuf:"bytes,32,opt,name=deletion,proto3" json:"deletion,omitempty"`
 	// A virtual machine's processors.
 	Cpus uint32 `protobuf:"varint,50,opt,name=cpus,proto3" json:"cpus,omitempty"`
+	// Of a qemu guest: bios, uefi or secure-boot. Neither this nor the next counts in guest_args_digest.
+	Firmware string `protobuf:"bytes,260,opt,name=firmware,proto3" json:"firmware,omitempty"`
+	// Of a qemu guest: x86-64-v2 or x86-64-v3.
+	Processor string `protobuf:"bytes,261,opt,name=processor,proto3" json:"processor,omitempty"`
 	// It is a virtual machine that may not connect outwards.
 	NoOutward bool `protobuf:"varint,330,opt,name=no_outward,json=noOutward,proto3" json:"no_outward,omitempty"`
 	// The first 8 bytes of the SHA-256 of the guest_args that it was created with, in hexadecimal.
@@ -2694,6 +2698,20 @@ func (x *Desktop) GetCpus() uint32 {
 		return x.Cpus
 	}
 	return 0
+}
+
+func (x *Desktop) GetFirmware() string {
+	if x != nil {
+		return x.Firmware
+	}
+	return ""
+}
+
+func (x *Desktop) GetProcessor() string {
+	if x != nil {
+		return x.Processor
+	}
+	return ""
 }
 
 func (x *Desktop) GetNoOutward() bool {
@@ -8777,11 +8795,11 @@ type CreateDesktopRequest struct {
 	// Empty means the site of the node that takes the call.
 	Site  string `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"`
 	Image string `protobuf:"bytes,4,opt,name=image,proto3" json:"image,omitempty"`
-	// Zero means 256 MiB.
+	// Zero means 256 MiB, or with UEFI 1 GiB.
 	MemoryBytes uint64 `protobuf:"varint,5,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	// "qemu" or "standin". Empty means "qemu" if the image is bootable, and otherwise a stand-in that leaves the disk alone unless it is blank.
 	Guest string `protobuf:"bytes,6,opt,name=guest,proto3" json:"guest,omitempty"`
-	// In TOML: a virtual machine's cpus, ssh_keys, user_data and no_outward, or a stand-in's profile.
+	// In TOML: a virtual machine's cpus, ssh_keys, user_data, no_outward, firmware and processor, or a stand-in's profile.
 	GuestArgs string `protobuf:"bytes,7,opt,name=guest_args,json=guestArgs,proto3" json:"guest_args,omitempty"`
 	// As in AssignDesktop. Empty means nobody.
 	User string `protobuf:"bytes,8,opt,name=user,proto3" json:"user,omitempty"`
@@ -9669,6 +9687,8 @@ type SetHardwareRequest struct {
 	Cpus uint32 `protobuf:"varint,3,opt,name=cpus,proto3" json:"cpus,omitempty"`
 	// Rounded up to whole blocks of 4 KiB, and no less than it is.
 	DiskBytes uint64 `protobuf:"varint,4,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	// Only for a qemu guest.
+	Processor string `protobuf:"bytes,5,opt,name=processor,proto3" json:"processor,omitempty"`
 	// Whether a qemu guest may connect outwards. Unset leaves that as it is.
 	Outward       *bool  `protobuf:"varint,330,opt,name=outward,proto3,oneof" json:"outward,omitempty"`
 	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
@@ -9732,6 +9752,13 @@ func (x *SetHardwareRequest) GetDiskBytes() uint64 {
 		return x.DiskBytes
 	}
 	return 0
+}
+
+func (x *SetHardwareRequest) GetProcessor() string {
+	if x != nil {
+		return x.Processor
+	}
+	return ""
 }
 
 func (x *SetHardwareRequest) GetOutward() bool {
@@ -17851,7 +17878,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x16\n" +
 	"\x06pushed\x18\x05 \x01(\bR\x06pushed\x12\x18\n" +
-	"\aprivate\x18\x06 \x01(\bR\aprivate\"\xb2\r\n" +
+	"\aprivate\x18\x06 \x01(\bR\aprivate\"\xee\r\n" +
 	"\aDesktop\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.driftdesk.v1.DesktopStateR\x05state\x12\x12\n" +
@@ -17887,7 +17914,9 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"came_ahead\x18\xe9\x01 \x01(\v2\x1a.google.protobuf.TimestampR\tcameAhead\x120\n" +
 	"\aoutlook\x18\xea\x01 \x01(\v2\x15.driftdesk.v1.OutlookR\aoutlook\x122\n" +
 	"\bdeletion\x18  \x01(\v2\x16.driftdesk.v1.DeletionR\bdeletion\x12\x12\n" +
-	"\x04cpus\x182 \x01(\rR\x04cpus\x12\x1e\n" +
+	"\x04cpus\x182 \x01(\rR\x04cpus\x12\x1b\n" +
+	"\bfirmware\x18\x84\x02 \x01(\tR\bfirmware\x12\x1d\n" +
+	"\tprocessor\x18\x85\x02 \x01(\tR\tprocessor\x12\x1e\n" +
 	"\n" +
 	"no_outward\x18\xca\x02 \x01(\bR\tnoOutward\x12*\n" +
 	"\x11guest_args_digest\x183 \x01(\tR\x0fguestArgsDigest\x12\x1f\n" +
@@ -18519,13 +18548,14 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\atimeout\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\atimeout\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"F\n" +
 	"\x13StopDesktopResponse\x12/\n" +
-	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"\xbe\x01\n" +
+	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"\xdc\x01\n" +
 	"\x12SetHardwareRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fmemory_bytes\x18\x02 \x01(\x04R\vmemoryBytes\x12\x12\n" +
 	"\x04cpus\x18\x03 \x01(\rR\x04cpus\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18\x04 \x01(\x04R\tdiskBytes\x12\x1e\n" +
+	"disk_bytes\x18\x04 \x01(\x04R\tdiskBytes\x12\x1c\n" +
+	"\tprocessor\x18\x05 \x01(\tR\tprocessor\x12\x1e\n" +
 	"\aoutward\x18\xca\x02 \x01(\bH\x00R\aoutward\x88\x01\x01\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seenB\n" +
 	"\n" +

@@ -5,6 +5,7 @@ package e2e
 import (
 	"flag"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -39,6 +40,15 @@ func TestAKeyThatIsSealedInTheTPMGoesWhereverTheDiskDoes(t *testing.T) {
 		shell = g.login()
 		opens("vault")
 	}
+	hasNoKey := func(name string) {
+		t.Helper()
+		shell, err := smallguest.Login(w.on(desk).connect(name, "--follow=false", "--service", "console").open())
+		require.NoError(t, err)
+		said, err := shell.Run("export LD_LIBRARY_PATH=/bin TPM2TOOLS_TCTI=device:/dev/tpmrm0; tpm2 getcap handles-persistent && tpm2 getrandom --hex 1 >/dev/null && echo a TPM with no key")
+		require.NoError(t, err, said)
+		require.Equal(t, "a TPM with no key", strings.TrimSpace(said))
+		w.must("desktop", "delete", name, "--keep", "0")
+	}
 	opens("grep -w avx2 /proc/cpuinfo | grep -qw aes && vault plans")
 
 	for i := range *sealedMoves {
@@ -62,6 +72,10 @@ func TestAKeyThatIsSealedInTheTPMGoesWhereverTheDiskDoes(t *testing.T) {
 	require.NoError(t, err)
 	require.Regexp(t, `(?s)EOF.*102760448`, said, "the guest sees nothing of its firmware's state")
 
+	w.must("snapshot", "take", g.name, "sealed")
+	w.must("snapshot", "clone", g.name, "sealed", "clone")
+	hasNoKey("clone")
+
 	w.hit(w.Pause, w.Nodes(south)...)
 	w.must("site", "declare-lost", "south", "--switched-off", "--yes", "--any-plan")
 	w.eventually(func(c *assert.CollectT) { assert.Contains(c, w.must("desktop", "recover"), "1 of 1") })
@@ -74,4 +88,8 @@ func TestAKeyThatIsSealedInTheTPMGoesWhereverTheDiskDoes(t *testing.T) {
 	g.desktop = w.desktop("copy")
 	g.console = w.on(desk).connect(g.name, "--follow=false", "--service", "console")
 	booted("from its export")
+
+	w.must("image", "import", image+".out", "--name", "golden", "--site", "west")
+	w.must("desktop", "create", "sibling", "--image", "golden", "--site", "west", "--memory", "512MiB")
+	hasNoKey("sibling")
 }
