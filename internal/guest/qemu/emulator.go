@@ -187,15 +187,7 @@ func (e *emulator) pressPowerButton() error {
 	return nil
 }
 
-func (e *emulator) resume() error {
-	if e.starting != nil {
-		if err := <-e.starting; err != nil {
-			return err
-		}
-		e.starting = nil
-	}
-	return e.monitor.Execute("cont", nil, nil)
-}
+func (e *emulator) resume() error { return e.monitor.Execute("cont", nil, nil) }
 
 // stop returns once the processors have stopped, and the disk has answered all that was asked of it.
 func (e *emulator) stop() error {

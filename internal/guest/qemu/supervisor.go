@@ -140,9 +140,16 @@ func newSupervisor(ctx context.Context, s spec, shell *process.Shell) (v *superv
 	})
 	if err == nil {
 		v.catchUp = newCatchUp(s, v.qemu.cmd.Process.Pid)
-		v.users.display, err = socket.NewPin(filepath.Join(s.Dir, screenSocket))
+		if v.qemu.starting == nil {
+			err = v.pinScreen()
+		}
 	}
 	return v, err
+}
+
+func (v *supervisor) pinScreen() (err error) {
+	v.users.display, err = socket.NewPin(filepath.Join(v.spec.Dir, screenSocket))
+	return err
 }
 
 func (v *supervisor) loop(ctx context.Context) error {
@@ -240,6 +247,12 @@ func (v *supervisor) run(p process.Permit) error {
 	v.fence.arm(true)
 	v.running = true
 	v.uefi.resume()
+	if starting := v.qemu.starting; starting != nil {
+		v.qemu.starting = nil
+		if err := cmp.Or(<-starting, v.pinScreen()); err != nil {
+			return err
+		}
+	}
 	return v.qemu.resume()
 }
 
