@@ -44,6 +44,8 @@ var needs = map[string]turn.Need{
 	"./internal/storage/image/qcow2":                              {Length: 50 * time.Second},
 	"TestALinuxGuestOutlivesFaults":                               {Length: 180 * time.Second},
 	"TestTheConsole":                                              {Length: 110 * time.Second},
+	"TestAKeyThatIsSealedInTheTPMGoesWhereverTheDiskDoes":         {Cores: 3, Length: 4 * time.Minute},
+	"TestAVirtualMachineHasAllItsDevicesThroughoutAnUpgrade":      {Length: time.Minute},
 	"TestAGuestReachesOnlyWhatItMayAndOnlyWhileItIsTheOwner":      {Length: 100 * time.Second},
 	"TestTheNotesPageThroughOutages":                              {Length: 100 * time.Second},
 	"TestAConnectionThatNeverReachedALostSiteOutlivesTheDoubt":    {Length: time.Minute},

@@ -47,7 +47,7 @@ func TestAKeyThatIsSealedInTheTPMGoesWhereverTheDiskDoes(t *testing.T) {
 		said, err := shell.Run("export LD_LIBRARY_PATH=/bin TPM2TOOLS_TCTI=device:/dev/tpmrm0; tpm2 getcap handles-persistent && tpm2 getrandom --hex 1 >/dev/null && echo a TPM with no key")
 		require.NoError(t, err, said)
 		require.Equal(t, "a TPM with no key", strings.TrimSpace(said))
-		w.must("desktop", "delete", name, "--keep", "0")
+		w.must("desktop", "stop", name, "--force")
 	}
 	opens("grep -w avx2 /proc/cpuinfo | grep -qw aes && vault plans")
 

@@ -18,8 +18,8 @@ func TestADiskThatStartsNoSystemHasAnAlarmAlsoAfterAMove(t *testing.T) {
 		w.must("desktop", "create", name, "--image", "stub", "--site", "north", "--memory", "256MiB", "--cpus", "1", "--firmware", firmware)
 	}
 	w.must("move", "ann", "south")
-	w.alarm(south, "ann.*has started no operating system")
-	w.alarm(north, "bob.*has started no operating system")
+	w.alarm(south, "has started no operating system.*ann")
+	w.alarm(north, "has started no operating system.*bob")
 
 	w.must("desktop", "stop", "bob", "--force")
 	w.eventually(func(c *assert.CollectT) { assert.NotContains(c, w.must("status"), "bob") })
