@@ -174,6 +174,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [viewer-input](viewer-input.md) | What a viewer's keys and pointer become |
 | [firmware](firmware.md) | UEFI, a TPM, and a processor for each desktop |
 | [kvm](kvm.md) | KVM, on machines that cannot run it |
+| [bringing-the-guest-back](bringing-the-guest-back.md) | UEFI under Landlock, guests beside the last release, and whose TPM a clone has |
 
 ## Users
 
@@ -960,6 +961,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [two-site-restore-drops-moved-desktop](bugs/two-site-restore-drops-moved-desktop.md) | A restore of two sites sets aside the only disk of a desktop that had moved between them |
 | [typed-connection-reset-late](bugs/typed-connection-reset-late.md) | A connection with input waiting was reset late after the guest's restart |
 | [udp-blocked-node-shuts-site](bugs/udp-blocked-node-shuts-site.md) | One node that gets TCP and no UDP keeps moves out of its site |
+| [unbootable-disk-shown-running](bugs/unbootable-disk-shown-running.md) | A disk that starts no system was listed as running |
 | [uefi-disk-shown-running](bugs/uefi-disk-shown-running.md) | A disk that only UEFI boots hung, and was listed as running |
 | [unlimited-restarts](bugs/unlimited-restarts.md) | A user's restarts had no limit |
 | [unsent-snapshots-displace-history](bugs/unsent-snapshots-displace-history.md) | Snapshots that never left their site displaced those at the other |

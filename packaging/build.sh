@@ -11,6 +11,7 @@ CGO_ENABLED=0 go build -trimpath -buildvcs=auto -o "$out/driftdesk" ./cmd/driftd
 cp -r packaging/root/. "$root"
 chmod -R u+w,go=rX "$root"
 install -D "$out/driftdesk" "$root/usr/bin/driftdesk"
+install -D deploy/build-debian-image.sh "$root/usr/sbin/driftdesk-build-image"
 install -D -m 644 LICENSE "$root/usr/share/doc/driftdesk/copyright"
 cp -r --parents README.md CHANGELOG.md docs deploy/alerts.yml "$root/usr/share/doc/driftdesk"
 GOARCH='' go run ./cmd/driftdesk completion bash | install -D -m 644 /dev/stdin "$root/usr/share/bash-completion/completions/driftdesk"

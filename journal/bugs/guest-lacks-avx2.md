@@ -7,7 +7,7 @@ The guest also lacks AES-NI, PCID and the controls of speculation, so its kernel
 
 **Cause.** QEMU always gets `-cpu Nehalem`, so that every node can take every guest.
 
-**Still open.** No fix has been tried. A desktop needs a level, which it keeps from its boot as it does its devices, and a node that lacks one of its features must refuse its move.
-Changing the fixed model alone would give a running guest another processor as it moves to an upgraded node.
+**Fix.** A desktop has a level, which is x86-64-v3 unless it was made beside an older release: see [firmware](../firmware.md). A node that lacks one of its features refuses the guest.
+Changing the fixed model alone would have given a running guest another processor as it moved to an upgraded node. The controls of speculation are still absent, since the emulator has none, and the manual says so.
 
-**Test.** `TestANewGuestsProcessorHasAVX2`, which is expected to fail. It reads QEMU's arguments, and boots nothing.
+**Test.** `TestAKeyThatIsSealedInTheTPMGoesWhereverTheDiskDoes` has Linux list AVX2 and AES-NI. `TestAVirtualMachineHasAllItsDevicesThroughoutAnUpgrade` has the level chosen during and after an upgrade.

@@ -36,7 +36,7 @@ type catchUp struct {
 }
 
 func newCatchUp(s spec, pid int) catchUp {
-	if s.Accelerator != "tcg" { // under KVM the kernel keeps the cycle counter, and the other clocks must agree with that
+	if s.underKVM() { // under KVM the kernel keeps the cycle counter, and the other clocks must agree with that
 		return catchUp{dial: func() *dial { return nil }}
 	}
 	open := sync.OnceValue(func() *dial { return openDial(pid) })
