@@ -68,11 +68,6 @@ func (d *devices) store(stream io.Reader, more ...slot) error {
 	return nil
 }
 
-// lack reports whether the stream that was stored is sure to have no such section.
-func (d *devices) lack(section string) bool {
-	return d.packed == 0 && !bytes.Contains(d.plain(), []byte(section))
-}
-
 func (d *devices) plain() []byte { return d.skeleton[:min(d.length, uint64(len(d.skeleton)))] }
 
 // replay writes the stream that was stored, once edit has had a copy of the skeleton's plain part.

@@ -42,7 +42,7 @@ func TestUnderKVMAGuestMovesWholeAndWarmsUp(t *testing.T) {
 		next.says("checked", 2)
 		v = next
 	}
-	require.False(t, v.devices.lack(kvmClockSection))
+	require.True(t, bytes.Contains(v.devices.plain(), []byte(kvmClockSection)))
 }
 
 func TestUnderKVMAMoveMakesUpTheTimeThatWasLost(t *testing.T) {
