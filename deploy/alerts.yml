@@ -78,7 +78,7 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.site }}: A site does not answer. If it is only cut off, its desktops still run there, so check its link and its power first."
+          summary: "{{ $labels.site }}: A site does not answer. Its desktops may still run, so check its link and power first. 'driftdesk offsite list' shows their copies elsewhere."
           runbook: docs/lost-site.md#a-site-that-is-silent
       - alert: DriftdeskLeaseWaning
         expr: max by (site, code) (driftdesk_alarms{code="lease-waning"}) > 0
@@ -409,6 +409,20 @@ groups:
         annotations:
           summary: "{{ $labels.site }}: Erased desktops still have copies. Bring back the nodes and sites that have them."
           runbook: docs/desktops.md#deleting-restoring-and-erasing
+      - alert: DriftdeskTokensEnding
+        expr: max by (site, code) (driftdesk_alarms{code="tokens-ending"}) > 0
+        for: 0m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }}: A user's last token ends within a week. Give them a new one, from 'driftdesk token issue' or 'driftdesk token bulk-issue'."
+          runbook: docs/users.md#tokens
+      - alert: DriftdeskCredentialsEnding
+        expr: max by (site, code) (driftdesk_alarms{code="credentials-ending"}) > 0
+        for: 0m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }}: An operator's last credential ends within a week. Give them a new one, from 'driftdesk operator issue'."
+          runbook: docs/security.md#operators
       - alert: DriftdeskCertificateOverdue
         expr: max by (site, code) (driftdesk_alarms{code="certificate-overdue"}) > 0
         for: 60m

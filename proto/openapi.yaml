@@ -5692,6 +5692,10 @@ components:
           type: string
           title: site
           description: Empty means every site that has been declared lost.
+        asIfLost:
+          type: boolean
+          title: as_if_lost
+          description: The site need not have been declared lost. The answer is then what other sites could bring back if it were.
       title: ListLostDesktopsRequest
       additionalProperties: false
     driftdesk.v1.ListLostDesktopsResponse:

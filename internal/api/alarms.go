@@ -2,10 +2,15 @@ package api
 
 import (
 	"context"
+	"crypto/x509"
+	"errors"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
@@ -15,7 +20,19 @@ const gatheredFor = 5 * time.Second
 // gatherAlarms returns the alarms that only the site's other nodes can tell of.
 func (s *server) gatherAlarms(ctx context.Context) []alarm.Alarm {
 	var found alarm.List
-	s.stockAlarms(ctx, s.layersOf, &found)
+	var stocking sync.WaitGroup
+	stocking.Go(func() { s.stockAlarms(ctx, s.layersOf, &found) })
+	others := slices.DeleteFunc(s.upNodes(), func(n cluster.Node) bool { return n == s.self })
+	answers := gather(ctx, others, neighboursWithin, s.observeNeighbour)
+	stocking.Wait()
+	for i, r := range answers {
+		if bad, ok := errors.AsType[x509.CertificateInvalidError](r.err); ok && bad.Reason == x509.Expired && time.Now().After(bad.Cert.NotAfter) {
+			found.Raise(alarm.CertificateOverdue, others[i], "the certificate of %s has ended, so no command reaches it; run 'driftdesk key restore' on a node that it can reach", others[i])
+		}
+		for _, a := range r.value.GetSite().GetAlarmDetails() {
+			found.Add(alarm.Alarm{Kind: alarm.Named(a.GetCode()), Subjects: a.GetSubjects(), Text: a.GetText()})
+		}
+	}
 	if ctx.Err() == nil {
 		s.gathered.put(struct{}{}, found.All(), gatheredFor)
 	}

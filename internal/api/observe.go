@@ -96,7 +96,10 @@ func (s *server) observeNeighbour(ctx context.Context, node cluster.Node) (*apiv
 }
 
 func (s *server) observeNode() *apiv1.ObserveSiteResponse {
-	answer := new(apiv1.ObserveSiteResponse)
+	answer := &apiv1.ObserveSiteResponse{Site: new(apiv1.Site)}
+	var own alarm.List
+	s.ownAlarms(&own)
+	client.AddAlarms(answer.GetSite(), own.All()...)
 	if out, in, ok := s.Load(); ok {
 		out.From = nil
 		answer.Out, answer.In = describeLoad(out), describeLoad(in)

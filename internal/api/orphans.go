@@ -43,7 +43,12 @@ func (s *server) ListLostDesktops(ctx context.Context, q *apiv1.ListLostDesktops
 		lost = []cluster.Site{site}
 	} else if site != "" {
 		_, err := parseSite(s.Roster, q.GetSite())
-		if err == nil && slices.Contains(lost, ledger.Nowhere) {
+		if err == nil && q.GetAsIfLost() {
+			known := s.sightingsAt(ctx, []cluster.Site{site}, nil)
+			theirs := slices.DeleteFunc(known.Lost(), func(d recovery.Lost) bool { return d.Site != site })
+			answer.Desktops, answer.UnreachableSites = convert(theirs, describeLost), texts(known.Unreachable)
+			return answer, nil
+		} else if err == nil && slices.Contains(lost, ledger.Nowhere) {
 			err = errorf(connect.CodeFailedPrecondition, "site %s has not been declared lost; for the desktops that a ledger has forgotten, leave --site out", site)
 		}
 		return nil, cmp.Or(err, errorf(connect.CodeFailedPrecondition, "site %s has not been declared lost: %s", site, recovery.Ways(string(site), recovery.DeclareAndWait)))

@@ -100,6 +100,7 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence, found *alarm.L
 	s.leaseAlarms(found)
 	reviewAlarms(state, agent.Directory(), found)
 	barAlarms(state, s.Members.View(), time.Now(), found)
+	credentialAlarms(state.Site, s.Members.View(), time.Now(), found)
 	surveyOrders(state, status, found)
 	s.surveyOffsite(state, status, found)
 	s.surveyDesktops(status, silent, found)
@@ -134,6 +135,9 @@ func (s *server) surveyDesktops(status *apiv1.Site, silent silence, found *alarm
 		}
 		if !state.MayBeStale(d) && agent.ShutsOut(d) {
 			found.Note(alarm.UsersKeptOut, "users are kept out of these until other sites answer, since those may have revoked their tokens (to go on without, see 'driftdesk site recover --not-lost')", d.Name)
+		}
+		if d.InUse() && lastTokenEnds(d, time.Now()) {
+			found.Note(alarm.TokensEnding, "the tokens of these all end within a week, and their users' connections with them", d.Name)
 		}
 		if d.Halted != "" && d.InUse() {
 			found.Note(alarm.DesktopsHalted, "these are stopped since a restore may have put their disks back: see why with 'driftdesk desktop show', and go on from those disks with 'driftdesk desktop start'", d.Name)

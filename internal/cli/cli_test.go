@@ -91,7 +91,7 @@ NODE       STATE  VOTER  DESKTOPS  MEMORY          RELEASE
 harbor/n1  up     no     0         0 B of 1.0 GiB  v1.2.0
 
 ALARM airport: timed out
-      site-silent (critical): If it is only cut off, its desktops still run there, so check its link and its power first. See docs/lost-site.md#a-site-that-is-silent
+      site-silent (critical): Its desktops may still run, so check its link and power first. 'driftdesk offsite list' shows their copies elsewhere. See docs/lost-site.md#a-site-that-is-silent
 
 ALARM harbor: n2 is down
       uncoded (warning): Look its subject up in the index. See docs/alarms.md

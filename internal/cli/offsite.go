@@ -63,6 +63,9 @@ A copy has every write from before the time shown, and may have later ones.`,
 				})
 			}
 		}
+		if !*missing {
+			report.Desktops = append(report.Desktops, copiesOfSilent(cmd.Context(), api, list.GetUnreachableSites())...)
+		}
 		slices.SortFunc(report.Desktops, func(a, b *apiv1.OffsiteReport_Entry) int {
 			return cmp.Or(a.GetOffsite().GetAsOf().AsTime().Compare(b.GetOffsite().GetAsOf().AsTime()), cmp.Compare(a.GetName(), b.GetName()))
 		})
@@ -83,6 +86,8 @@ func printOffsite(w io.Writer, report *apiv1.OffsiteReport, onlyMissing bool) {
 			missing, note = missing+1, "misses the goal"
 		}
 		switch {
+		case slices.Contains(report.GetUnreachableSites(), d.GetSite()):
+			note = d.GetSite() + " does not answer"
 		case d.GetCopyUnreachable():
 			note = c.GetSite() + " does not answer"
 		case c == nil:
@@ -95,7 +100,7 @@ func printOffsite(w io.Writer, report *apiv1.OffsiteReport, onlyMissing bool) {
 		show.Line(w, "")
 	}
 	for _, site := range report.GetUnreachableSites() {
-		show.Line(w, "The desktops of %s are left out. Without --yes, 'driftdesk site declare-lost %[1]s' changes nothing, and lists their copies.", site)
+		show.Line(w, "Site %s does not answer, so its desktops are %s.", site, either(onlyMissing, "left out", "listed only as far as other sites know of them"))
 	}
 	switch {
 	case len(rows) == 1 && len(report.GetUnreachableSites()) > 0:

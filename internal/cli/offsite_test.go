@@ -21,5 +21,5 @@ func TestASilentSiteIsNotSaidToHaveNothingToRecover(t *testing.T) {
 	var out strings.Builder
 	printOffsite(&out, &apiv1.OffsiteReport{UnreachableSites: []string{"shore"}}, false)
 	require.NotContains(t, out.String(), "0 of 0")
-	require.Contains(t, out.String(), "site declare-lost shore")
+	require.Contains(t, out.String(), "Site shore does not answer")
 }

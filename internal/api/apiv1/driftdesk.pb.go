@@ -16149,7 +16149,9 @@ func (x *LatestSnapshot) GetRoot() string {
 type ListLostDesktopsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty means every site that has been declared lost.
-	Site          string `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Site string `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	// The site need not have been declared lost. The answer is then what other sites could bring back if it were.
+	AsIfLost      bool `protobuf:"varint,390,opt,name=as_if_lost,json=asIfLost,proto3" json:"as_if_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -16189,6 +16191,13 @@ func (x *ListLostDesktopsRequest) GetSite() string {
 		return x.Site
 	}
 	return ""
+}
+
+func (x *ListLostDesktopsRequest) GetAsIfLost() bool {
+	if x != nil {
+		return x.AsIfLost
+	}
+	return false
 }
 
 type ListLostDesktopsResponse struct {
@@ -19053,9 +19062,11 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\bsnapshot\x18\x02 \x01(\v2\x16.driftdesk.v1.SnapshotR\bsnapshot\x12\x16\n" +
 	"\x06serial\x18\x03 \x01(\x03R\x06serial\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04root\x18\x05 \x01(\tR\x04root\"-\n" +
+	"\x04root\x18\x05 \x01(\tR\x04root\"L\n" +
 	"\x17ListLostDesktopsRequest\x12\x12\n" +
-	"\x04site\x18\x01 \x01(\tR\x04site\"\xb8\x01\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1d\n" +
+	"\n" +
+	"as_if_lost\x18\x86\x03 \x01(\bR\basIfLost\"\xb8\x01\n" +
 	"\x18ListLostDesktopsResponse\x125\n" +
 	"\bdesktops\x18\x01 \x03(\v2\x19.driftdesk.v1.LostDesktopR\bdesktops\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x12\x1d\n" +

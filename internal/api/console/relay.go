@@ -26,6 +26,7 @@ var procedures = []string{
 	apiv1.DriftdeskServiceSearchDesktopsProcedure,
 	apiv1.DriftdeskServiceGetDesktopProcedure,
 	apiv1.DriftdeskServiceListStandbysProcedure,
+	apiv1.DriftdeskServiceListLostDesktopsProcedure,
 	apiv1.DriftdeskServiceListSnapshotsProcedure,
 	apiv1.DriftdeskServiceTakeSnapshotProcedure,
 	apiv1.DriftdeskServiceRollBackDesktopProcedure,

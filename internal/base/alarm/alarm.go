@@ -45,6 +45,14 @@ type Kind struct {
 	Runbook  string        // a page of docs/, and a heading of it
 }
 
+// Named returns the kind that has a code. One that only a later release knows is Uncoded.
+func Named(code string) *Kind {
+	if i := slices.IndexFunc(Kinds, func(k *Kind) bool { return k.Code == code }); i >= 0 {
+		return Kinds[i]
+	}
+	return Uncoded
+}
+
 // An Alarm is something that is wrong at a site.
 type Alarm struct {
 	*Kind

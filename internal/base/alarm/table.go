@@ -18,7 +18,7 @@ const minute, hour = time.Minute, time.Hour
 // Sites and their ledgers.
 var (
 	SiteSilent = row("site-silent", Sites, Critical, 2*minute, "lost-site.md#a-site-that-is-silent",
-		"A site does not answer.", "If it is only cut off, its desktops still run there, so check its link and its power first.")
+		"A site does not answer.", "Its desktops may still run, so check its link and power first. 'driftdesk offsite list' shows their copies elsewhere.")
 	LeaseWaning = row("lease-waning", Sites, Warning, 2*minute, "lost-site.md#a-site-that-is-cut-off",
 		"The site is cut off, and works on until its lease ends.", "Mend its link, and until then restart only one of its nodes at a time.")
 	UsersKeptOut = row("users-kept-out", Desktops, Critical, minute, "lost-site.md#a-site-that-is-cut-off",
@@ -125,6 +125,10 @@ var (
 
 // What ends by itself.
 var (
+	TokensEnding = row("tokens-ending", Desktops, Warning, 0, "users.md#tokens",
+		"A user's last token ends within a week.", "Give them a new one, from 'driftdesk token issue' or 'driftdesk token bulk-issue'.")
+	CredentialsEnding = row("credentials-ending", Credentials, Warning, 0, "security.md#operators",
+		"An operator's last credential ends within a week.", "Give them a new one, from 'driftdesk operator issue'.")
 	CertificateOverdue = row("certificate-overdue", Nodes, Warning, hour, "security.md#the-clusters-key",
 		"No signer has renewed a node's certificate.", "Restore the cluster's key on a node that it can reach.")
 )
@@ -132,5 +136,5 @@ var (
 // Uncoded stands for any alarm of a node whose release sends only sentences. No node raises it, so it has no row.
 var Uncoded = &Kind{
 	Code: "uncoded", About: Sites, Severity: Warning, Runbook: "alarms.md",
-	Meaning: "This comes from a node of an earlier release.", Advice: "Look its subject up in the index.",
+	Meaning: "This comes from a node of another release.", Advice: "Look its subject up in the index.",
 }

@@ -57,8 +57,12 @@ func TestTheConsoleSaysWhyADesktopDoesNotRun(t *testing.T) {
 	b.shows("total", "3") // or else the 2 below could be from before carol was made
 	w.must("desktop", "delete", "carol")
 	b.shows("total", "2")
+	move(d, west) // which leaves a checkpoint there on its way back
+	move(d, north)
 	defer w.hit(w.KillDaemon, w.Nodes(north)...)()
 	b.has("#alarms", "north is unreachable")
+	b.has("#alarms", `its desktops run on.*could boot 1 desktop of the 1 that it had, from copies that are .* old.*site-silent`)
+	b.screenshot("silent-site")
 	b.press("#unreachable", kb.Enter)
 	b.has("#results .name", "^alice$")
 	b.has("#rumoured", "and 1 at others")

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
@@ -29,8 +30,14 @@ func TestAUserWhoIsKeptOutIsToldWhy(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, found.GetDesktops(), 1)
 	require.Contains(t, found.GetDesktops()[0].GetTrouble(), why)
+	w.eventually(func(c *assert.CollectT) {
+		_, served := w.get("north/1", "/metrics", w.admin.Token)
+		assert.Regexp(c, `driftdesk_alarms\{code="users-kept-out".*\} 1\n`, served)
+	})
+	require.Regexp(t, "ALARM north: users are kept out .*: alice\n +users-kept-out \\(critical\\)", w.on(desk).through("north/1").run("status", "--site", "north").stdout)
 	wake()
 	session.dial()
+	w.measures(north, `alarms\{code="users-kept-out"`, 0)
 }
 
 func TestAUserSignsInAtASiteThatTheirFileDoesNotList(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/prose"
 )
 
 // A Kind says what an Event is about, and which of its fields are set.
@@ -29,6 +30,7 @@ const (
 	Routed                     // connections go through Gateway: at the start, and whenever that changes. Err is set if the one before failed
 	Crowded                    // Serve cannot take connections because of Err, and goes on trying
 	Unanswered                 // the desktop answers, but its guest leaves a connection to a port waiting
+	Expiring                   // the token ends soon, at Expires
 )
 
 // An Event is something that a user might be shown.
@@ -40,6 +42,7 @@ type Event struct {
 	Move      *apiv1.Move
 	Err       error
 	Retry     time.Duration
+	Expires   time.Time
 	Halted    bool // with Silent: the cluster says that the desktop does not run, so no other gateway would do better
 }
 
@@ -72,6 +75,9 @@ func (e Event) String() string {
 		return fmt.Sprintf("new connections are waiting, since they cannot be taken: %s", e.Err)
 	case Unanswered:
 		return "the guest's network does not answer, and connections are waiting: it may be starting, hung, or behind a firewall of its own"
+	case Expiring:
+		return fmt.Sprintf("your token ends in %s, at %s, and your connections end with it: ask an operator for a new one",
+			prose.Length(time.Until(e.Expires)), e.Expires.Local().Format("2006-01-02 15:04"))
 	case Answering:
 		return "the desktop answers again"
 	case Rebooted:

@@ -106,6 +106,7 @@ func Open(ctx context.Context, cfg Config) (_ *Session, err error) {
 	})
 	driver := newDriver(s, found.GetDesktop())
 	s.steering.Go(func() { driver.run(ctx) })
+	s.steering.Go(func() { warnOfExpiry(ctx, pki.Expiry(cfg.Settings.Token), s.notify) })
 	return s, nil
 }
 

@@ -5,6 +5,7 @@ import { drain, undrain } from './actions.js'
 import { h } from './dom.js'
 import { bytes, count, num, plural, rate } from './format.js'
 import { adviceOf, alarmsOf, badge, button, card, carried, empty, health, isCritical, lastHeard, legend, meter, muted, notice, row, shares, table } from './parts.js'
+import { aboutSilence } from './silent.js'
 import { cluster, href, isOld, may, poll } from './state.js'
 
 /** @typedef {import('./state.js').Known} Known */
@@ -54,7 +55,7 @@ function siteCard(known) {
   const drains = !old && (site.draining || nodes.some(n => n.draining)) ? poll('ListDrains', { site: site.name }, 1000).value?.drains : undefined
   const element = card([site.name, ' ', h('span', { id: `health ${site.name}` }, badge(health(known)))],
     [known.heard && h('a', { href: href('desktops', { site: site.name }) }, plural(site.desktops ?? 0, 'desktop')), drainButton(known, site)],
-    old && notice(known.error ? 'bad' : '', h('b', {}, `Old: ${lastHeard(known)}. `), known.error),
+    old && notice(known.error ? 'bad' : '', h('b', {}, `Old: ${lastHeard(known)}. `), known.error, known.error && aboutSilence(known)),
     alarmsOf(site).map(a => notice(isCritical(a) ? 'bad' : 'warn', a.text, adviceOf(a))),
     drains?.map(drainNotice),
     h('div.uplink', {}, direction('In', known.in), direction('Out', known.out)),

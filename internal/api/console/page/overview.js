@@ -5,6 +5,7 @@ import { count, plural, rate, seconds, span, sum, word } from './format.js'
 import { map } from './map.js'
 import { inFlight, moveCard, moveTable } from './move.js'
 import { adviceOf, alarmsOf, card, carried, empty, figures, isCritical, lastHeard, legend, muted, notice, staleness } from './parts.js'
+import { aboutSilence } from './silent.js'
 import { cluster, href, isOld, isSilent, poll, silentDesktops } from './state.js'
 
 const shownMoves = 40
@@ -60,7 +61,7 @@ function alarms() {
   const line = (/** @type {string} */ tone, /** @type {string} */ site, /** @type {import('./dom.js').Leaf[]} */ ...text) => notice(tone, h('a', { href: href('nodes', { site }) }, site), ' ', text)
   const raised = cluster.sites.filter(k => !k.error).flatMap(k => alarmsOf(k.site).map(a => ({ ...a, site: k.site.name }))).sort((a, b) => Number(isCritical(b)) - Number(isCritical(a)))
   const all = [
-    ...cluster.sites.filter(k => k.error).map(k => line('bad', k.site.name, k.heard ? `is unreachable, ${lastHeard(k)}. Its figures are old.` : 'is unreachable, and is left out of the totals.')),
+    ...cluster.sites.filter(k => k.error).map(k => line('bad', k.site.name, k.heard ? `is unreachable, ${lastHeard(k)}. Its figures are old.` : 'is unreachable, and is left out of the totals.', aboutSilence(k))),
     ...raised.map(a => line(isCritical(a) ? 'bad' : 'warn', a.site, `· ${a.text}`, adviceOf(a))),
   ]
   const off = cluster.sites.filter(k => k.site.copyAheadOff).map(k => k.site.name)

@@ -106,6 +106,7 @@ interface Procedures {
   ListSnapshots: [{ name: string }, { snapshots?: Snapshot[], bytes?: Uint64, unreachableSites?: string[] }]
   TakeSnapshot: [{ requestId: string, name: string, snapshot: string, seen?: string }, { snapshot: Snapshot }]
   RollBackDesktop: [{ name: string, snapshot: string, seen?: string }, { undo?: Snapshot }]
+  ListLostDesktops: [{ site: string, asIfLost: boolean }, { desktops?: { checkpoints?: { asOf: Timestamp, deleted?: boolean }[] }[], unreachableSites?: string[] }]
   ListStandbys: [{ name: string }, { standbys?: Standby[] }]
   GetImageSkew: [{}, { images?: ImageSkew[], unreachableSites?: string[], unreachableNodes?: string[] }]
   ListEvents: [

@@ -14,7 +14,7 @@ const lookEvery = 100
 
 /**
  * A site as it was last heard. If it has never been, it has only names.
- * @typedef {Observation & {heard?: number, error?: string}} Known
+ * @typedef {Observation & {heard?: number, error?: string, silence?: Alarm}} Known
  */
 
 export const cluster = {
@@ -68,7 +68,7 @@ function hear({ node, operator, role, sites, observations }) {
   for (const o of observations) {
     const { name, error } = o.site
     const last = known.get(name)
-    known.set(name, error ? { ...(last?.heard ? last : o), error } : { ...o, heard: Date.now() })
+    known.set(name, error ? { ...(last?.heard ? last : o), error, silence: o.site.alarmDetails?.[0] } : { ...o, heard: Date.now() })
   }
   Object.assign(cluster, { node, operator, role, trouble: '', sites: sites.map(name => known.get(name) ?? { site: { name } }) })
 }
