@@ -414,7 +414,7 @@ groups:
         for: 0m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.site }}: A user's last token ends within a week. Give them a new one, from 'driftdesk token issue' or 'driftdesk token bulk-issue'."
+          summary: "{{ $labels.site }}: A desktop's last token ends within a week. Give its user a new one, from 'driftdesk token issue' or 'driftdesk token bulk-issue'."
           runbook: docs/users.md#tokens
       - alert: DriftdeskCredentialsEnding
         expr: max by (site, code) (driftdesk_alarms{code="credentials-ending"}) > 0

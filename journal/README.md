@@ -204,6 +204,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [upkeep](upkeep.md) | Drains, pauses, dry runs and upgrades |
 | [doctor](doctor.md) | Checking a machine |
 | [monitoring](monitoring.md) | Events and metrics |
+| [alarm-table](alarm-table.md) | Codes for alarms, and warnings before tokens end |
 | [console](console.md) | The web console, and signing in to it |
 | [sheets-and-exports](sheets-and-exports.md) | Creating desktops from a CSV file, and exporting a running disk |
 | [letter-case](letter-case.md) | Names that differ only in case |
@@ -563,6 +564,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [keep-6m-is-minutes](bugs/keep-6m-is-minutes.md) | `--keep 6m` erased a disk after six minutes |
 | [keep-mine-drops-last-copy](bugs/keep-mine-drops-last-copy.md) | Keep mine and a reload dropped the last copy |
 | [keeper-out-of-reach](bugs/keeper-out-of-reach.md) | A move failed with a false cause if only its standby's keeper was out of reach |
+| [stopped-site-looks-healthy](bugs/stopped-site-looks-healthy.md) | No metric showed that a site kept its users out |
 | [kept-out-user-told-unreachable](bugs/kept-out-user-told-unreachable.md) | A user who was kept out was told that the cluster could not be reached |
 | [keys-inside-data-folder](bugs/keys-inside-data-folder.md) | `init` put the keys inside the data folder |
 | [killed-host-reboot-too-short](bugs/killed-host-reboot-too-short.md) | An outage of 15 s was recorded as a reboot of 41 ms |

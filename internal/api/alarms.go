@@ -49,13 +49,13 @@ func (s *server) recentlyGathered(ctx context.Context) []alarm.Alarm {
 // meteredAlarms returns this node's alarms for its metrics. It leaves to the leader what would take a question to others.
 func (s *server) meteredAlarms(ctx context.Context) []alarm.Alarm {
 	var found alarm.List
+	if err := s.forming(s.self.Site()); err != nil {
+		found.Raise(alarm.SiteForming, s.self.Site(), "%v", err)
+		return found.All()
+	}
 	status := new(apiv1.Site)
 	s.Site.Do(func() { s.surveyLedger(status, silence{}, &found) })
 	s.ownAlarms(&found)
-	if err := s.forming(s.self.Site()); err != nil {
-		found = alarm.List{} // as in Status, since it has no ledger yet
-		found.Raise(alarm.SiteForming, s.self.Site(), "%v", err)
-	}
 	if status.GetLeader() == string(s.self) {
 		s.stockAlarms(ctx, s.neededLayersOf, &found)
 	}

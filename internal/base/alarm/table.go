@@ -126,7 +126,7 @@ var (
 // What ends by itself.
 var (
 	TokensEnding = row("tokens-ending", Desktops, Warning, 0, "users.md#tokens",
-		"A user's last token ends within a week.", "Give them a new one, from 'driftdesk token issue' or 'driftdesk token bulk-issue'.")
+		"A desktop's last token ends within a week.", "Give its user a new one, from 'driftdesk token issue' or 'driftdesk token bulk-issue'.")
 	CredentialsEnding = row("credentials-ending", Credentials, Warning, 0, "security.md#operators",
 		"An operator's last credential ends within a week.", "Give them a new one, from 'driftdesk operator issue'.")
 	CertificateOverdue = row("certificate-overdue", Nodes, Warning, hour, "security.md#the-clusters-key",

@@ -28,5 +28,5 @@ function copies({ site, heard }) {
  * @param {Known} known
  */
 export const aboutSilence = known => h('span.line', { class: 'silence' },
-  'If it has only lost its link, its desktops run on, and users on its own network can work. If it has lost power, they boot again when that returns. ',
+  'If it has only lost its link, its desktops run on until its lease ends, and users on its own network can work. If it has lost power, they boot again when that returns. ',
   cluster.sites.filter(k => k.error).indexOf(known) < mostAsked && copies(known), adviceOf(known.silence))
