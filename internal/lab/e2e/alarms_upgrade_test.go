@@ -1,0 +1,26 @@
+//go:build external
+
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestTheAlarmsOfTheLastReleaseShowBesideThoseWithCodes(t *testing.T) {
+	w, install := onOldBinary(t, lastReleaseBinary(t))
+	install()
+	for _, node := range w.Nodes(north) {
+		w.hit(w.KillDaemon, node)()
+		w.whole()
+	}
+	for _, site := range []string{"north", "south"} {
+		w.must("moves", "pause", "--site", site)
+	}
+	for _, through := range []shell{w.on("north/1"), w.on("south/1")} {
+		said := through.must("status")
+		require.Regexp(t, "ALARM north: moves are paused.*\n +moves-left-paused ", said)
+		require.Regexp(t, "ALARM south: moves are paused.*\n +uncoded ", said)
+	}
+}
