@@ -21,7 +21,7 @@ A trial showed the cost: a site [kept all its users out](bugs/stopped-site-looks
 
 - **The metric first called the code of `status`.** That asks neighbours for their layers with the caller's token, and a scrape on `metrics_listen` has none. Giving nodes a right to the API would have widened what a stolen one can read. The metric uses the service by which nodes already tell each other which layers they lack.
 - **The console lacked three kinds of alarm that `status` had,** since they take a question to every node and the console asks each second. It now has them, up to 5 s old.
-- **A node's certificate was reported only if that node answered the command.** So an alarm that was meant to give 90 days' notice showed in one `status` of three, or never. The answering node now asks its neighbours. One whose certificate has ended cannot be asked, so the failed handshake is itself the alarm.
+- **A node's certificate was reported only if that node answered the command.** So an alarm that was meant to give 90 days' notice showed in one `status` of three, or never. The answering node now asks its neighbours.
 
 ## Warnings before a token ends
 

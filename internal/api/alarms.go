@@ -2,8 +2,6 @@ package api
 
 import (
 	"context"
-	"crypto/x509"
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -25,10 +23,7 @@ func (s *server) gatherAlarms(ctx context.Context) []alarm.Alarm {
 	others := slices.DeleteFunc(s.upNodes(), func(n cluster.Node) bool { return n == s.self })
 	answers := gather(ctx, others, neighboursWithin, s.observeNeighbour)
 	stocking.Wait()
-	for i, r := range answers {
-		if bad, ok := errors.AsType[x509.CertificateInvalidError](r.err); ok && bad.Reason == x509.Expired && time.Now().After(bad.Cert.NotAfter) {
-			found.Raise(alarm.CertificateOverdue, others[i], "the certificate of %s has ended, so no command reaches it; run 'driftdesk key restore' on a node that it can reach", others[i])
-		}
+	for _, r := range answers {
 		for _, a := range r.value.GetSite().GetAlarmDetails() {
 			found.Add(alarm.Alarm{Kind: alarm.Named(a.GetCode()), Subjects: a.GetSubjects(), Text: a.GetText()})
 		}

@@ -36,7 +36,7 @@ func TestAnyNodeTellsOfANeighboursCertificateBeforeAndAfterItsEnd(t *testing.T) 
 	f.eventually(func(c *assert.CollectT) {
 		said := f.as(f.through("north/1", f.admin), "status").stdout
 		assert.Contains(c, said, "the certificate of north/2 ends on")
-		assert.Contains(c, said, "the certificate of north/3 has ended")
+		assert.Contains(c, said, "the certificate of north/3 ended on")
 		assert.Contains(c, said, "certificate-overdue")
 	})
 }

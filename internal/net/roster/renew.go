@@ -10,6 +10,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/wan"
 )
@@ -87,8 +88,8 @@ func (k *Keeper) Speaks(node cluster.Node) int { return k.cfg.Transport.Speaks(n
 // Alarms adds what an operator should know about this node's standing in the cluster.
 func (k *Keeper) Alarms(found *alarm.List) {
 	if k.certificateAge() >= overdueAfter {
-		found.Raise(alarm.CertificateOverdue, k.self, "the certificate of %s ends on %s, and no signer has renewed it; run 'driftdesk key restore' on a node that it can reach",
-			k.self, k.cfg.Identity.Expires().UTC().Format(time.DateOnly))
+		found.Raise(alarm.CertificateOverdue, k.self, "the certificate of %s %s on %s, and no signer has renewed it; run 'driftdesk key restore' on a node that it can reach",
+			k.self, prose.Either(k.certificateAge() < pki.NodeLifetime, "ends", "ended"), k.cfg.Identity.Expires().UTC().Format(time.DateOnly))
 	}
 	if nodes := k.cfg.Transport.Incompatible(); len(nodes) > 0 {
 		found.Raise(alarm.UpgradeUnfinished, nodes[0].Site(), "%s speaks protocol version %d, and %s speaks %d (nodes refused: %d): %v",

@@ -44,6 +44,13 @@ func TestEachBreachIsFoundAndEachExceptionAllowed(t *testing.T) {
 			r.Accesses = append(r.Accesses, Access{Span: span(20_100, 20_110), Desktop: "d", Versions: []int{1}})
 		}, []Rule{Disk}},
 		{"a read fails", func(r R) { r.Accesses[2].Err = "EIO" }, []Rule{Disk}},
+		{"the disk waits in a long cut", func(r R) { r.fault(LongCut, "b", 15_000, 50_000); r.Accesses[2].To = 20_600 * ms }, []Rule{Wait}},
+		{"the disk waits for a neighbour that dies in a long cut", func(r R) {
+			r.fault(LongCut, "b", 15_000, 50_000)
+			r.fault(Kill, "b/2", 20_000, 50_000)
+			r.Accesses[2].To = 20_600 * ms
+		}, []Rule{Wait}},
+		{"the disk waits for a host that dies in a long cut", func(r R) { r.fault(LongCut, "b", 15_000, 50_000); r.crash(); r.Accesses[2].To = 28_100 * ms }, nil},
 		{"the disk hangs", func(r R) { r.Accesses[2].To = 25_000 * ms }, []Rule{Recovery}},
 
 		{"checksums differ", func(r R) { r.move(func(m *Move) { m.Destination.Disk = "x" }) }, []Rule{Checksums}},

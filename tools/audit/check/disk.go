@@ -67,7 +67,7 @@ func (t *trial) disk() {
 	}
 }
 
-// diskWaits judges only recovery. Any node may be on the path of `disk serve`, and its requests have no limit of their own.
+// diskWaits judges only recovery, but in a long cut. At other times any node may be on the path of `disk serve`, and its requests have no limit of their own.
 func (t *trial) diskWaits() {
 	for _, a := range t.Accesses {
 		if a.Length() <= freezeLimit || a.Export {
@@ -83,7 +83,10 @@ func (t *trial) diskWaits() {
 		if len(faults) > 1 {
 			due = max(due, t.recoveredFromAll(faults))
 		}
-		if a.To > due+bootLimit {
+		cutOff := slices.ContainsFunc(t.everyFault, func(f history.Fault) bool { return f.Kind == history.LongCut && f.Holds(a.From) })
+		if cutOff && len(t.Stops) > 0 && !slices.ContainsFunc(faults, func(f history.Fault) bool { return slices.ContainsFunc(append(t.hosts(a.Span), a.Via), f.Strikes) }) {
+			t.violate(history.Wait, a.From, "a request for its disk took %v in a long cut, with no fault at its host%s", a.Length(), t.describe(a.Span))
+		} else if a.To > due+bootLimit {
 			t.violate(history.Recovery, a.From, "a request for its disk, through %s, took %v%s", a.Via, a.Length(), t.describe(a.Span))
 		}
 	}
