@@ -262,6 +262,13 @@ groups:
         annotations:
           summary: "{{ $labels.site }}: A node cannot look up other nodes' host names. Check its name server."
           runbook: docs/sick-nodes.md#a-path-that-is-cut
+      - alert: DriftdeskSettingIgnored
+        expr: max by (site, code) (driftdesk_alarms{code="setting-ignored"}) > 0
+        for: 60m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }}: A node's file differs from its site's settings. Choose a value with 'driftdesk settings set', or take the key out of the file."
+          runbook: docs/settings.md#nodes-files
       - alert: DriftdeskCopiesSetAside
         expr: max by (site, code) (driftdesk_alarms{code="copies-set-aside"}) > 0
         for: 60m

@@ -201,6 +201,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 |---|---|
 | [membership](membership.md) | Joining, leaving and the cluster's key |
 | [credentials](credentials.md) | Credentials, and the files that hold them |
+| [settings](settings.md) | Settings that must agree, kept in the ledger |
 | [upkeep](upkeep.md) | Drains, pauses, dry runs and upgrades |
 | [doctor](doctor.md) | Checking a machine |
 | [monitoring](monitoring.md) | Events and metrics |
@@ -643,6 +644,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [names-differ-in-case](bugs/names-differ-in-case.md) | Two desktops' names differed only in letter case |
 | [namesake-deletes-resident](bugs/namesake-deletes-resident.md) | `site recover` deleted a disk because another desktop had its name |
 | [nat-caller-with-reused-port-hangs](bugs/nat-caller-with-reused-port-hangs.md) | A redirected caller hangs if its source port was used just before |
+| [new-node-has-other-guest-policy](bugs/new-node-has-other-guest-policy.md) | A new node gave guests another network policy, and said nothing |
 | [new-site-misses-loss](bugs/new-site-misses-loss.md) | A new site never heard of an earlier loss |
 | [new-site-refuses-moves](bugs/new-site-refuses-moves.md) | A new site refuses desktops that had been at a lost one |
 | [newcomer-drops-left-input](bugs/newcomer-drops-left-input.md) | A newcomer to a full desktop cost a client that had left its input |

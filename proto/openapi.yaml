@@ -1370,6 +1370,42 @@ paths:
             application/json:
               schema:
                 $ref: '#/components/schemas/driftdesk.v1.ListMovesResponse'
+  /driftdesk.v1.DriftdeskService/ListSettings:
+    post:
+      tags:
+        - driftdesk.v1.DriftdeskService
+      summary: ListSettings
+      description: Returns the settings that each site goes by, and where they come from.
+      operationId: driftdesk.v1.DriftdeskService.ListSettings
+      parameters:
+        - name: Connect-Protocol-Version
+          in: header
+          required: true
+          schema:
+            $ref: '#/components/schemas/connect-protocol-version'
+        - name: Connect-Timeout-Ms
+          in: header
+          schema:
+            $ref: '#/components/schemas/connect-timeout-header'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/driftdesk.v1.ListSettingsRequest'
+        required: true
+      responses:
+        default:
+          description: Error
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/connect.error'
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/driftdesk.v1.ListSettingsResponse'
   /driftdesk.v1.DriftdeskService/ListSightings:
     post:
       tags:
@@ -2454,6 +2490,42 @@ paths:
             application/json:
               schema:
                 $ref: '#/components/schemas/driftdesk.v1.SetHardwareResponse'
+  /driftdesk.v1.DriftdeskService/SetSetting:
+    post:
+      tags:
+        - driftdesk.v1.DriftdeskService
+      summary: SetSetting
+      description: Gives a setting a value for the cluster or for one site, or withdraws it. Sites that cannot be reached learn of it later.
+      operationId: driftdesk.v1.DriftdeskService.SetSetting
+      parameters:
+        - name: Connect-Protocol-Version
+          in: header
+          required: true
+          schema:
+            $ref: '#/components/schemas/connect-protocol-version'
+        - name: Connect-Timeout-Ms
+          in: header
+          schema:
+            $ref: '#/components/schemas/connect-timeout-header'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/driftdesk.v1.SetSettingRequest'
+        required: true
+      responses:
+        default:
+          description: Error
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/connect.error'
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/driftdesk.v1.SetSettingResponse'
   /driftdesk.v1.DriftdeskService/SetUplink:
     post:
       tags:
@@ -4586,6 +4658,15 @@ components:
             - roster
         - type: object
           properties:
+            settings:
+              type: boolean
+              title: settings
+              description: For SetSetting.
+          title: settings
+          required:
+            - settings
+        - type: object
+          properties:
             site:
               type: string
               title: site
@@ -5823,6 +5904,31 @@ components:
           title: lost_sites
           description: These were declared lost after since, or may have been. The moves that ended there are missing for good.
       title: ListMovesResponse
+      additionalProperties: false
+    driftdesk.v1.ListSettingsRequest:
+      type: object
+      properties:
+        site:
+          type: string
+          title: site
+          description: Empty means every site.
+      title: ListSettingsRequest
+      additionalProperties: false
+    driftdesk.v1.ListSettingsResponse:
+      type: object
+      properties:
+        sites:
+          type: array
+          items:
+            $ref: '#/components/schemas/driftdesk.v1.SiteSettings'
+          title: sites
+        unreachableSites:
+          type: array
+          items:
+            type: string
+          title: unreachable_sites
+          description: These include the sites that have yet to be upgraded.
+      title: ListSettingsResponse
       additionalProperties: false
     driftdesk.v1.ListSightingsRequest:
       type: object
@@ -7676,6 +7782,48 @@ components:
           description: What the caller may not expect of a desktop with so much memory.
       title: SetHardwareResponse
       additionalProperties: false
+    driftdesk.v1.SetSettingRequest:
+      type: object
+      properties:
+        key:
+          type: string
+          title: key
+        value:
+          type: string
+          title: value
+          description: As ListSettings writes it. Give either this or unset.
+        unset:
+          type: boolean
+          title: unset
+        site:
+          type: string
+          title: site
+          description: Empty means the cluster.
+        seen:
+          type: string
+          title: seen
+        all:
+          type: boolean
+          title: all
+          description: This must be set to leave site empty.
+      title: SetSettingRequest
+      additionalProperties: false
+    driftdesk.v1.SetSettingResponse:
+      type: object
+      properties:
+        sites:
+          type: array
+          items:
+            $ref: '#/components/schemas/driftdesk.v1.SiteSettings'
+          title: sites
+          description: Those that have the order, with what they now go by.
+        unreachableSites:
+          type: array
+          items:
+            type: string
+          title: unreachable_sites
+      title: SetSettingResponse
+      additionalProperties: false
     driftdesk.v1.SetUplinkRequest:
       type: object
       properties:
@@ -7743,6 +7891,62 @@ components:
           type: boolean
           title: copy_ahead
       title: SetUplinkResponse
+      additionalProperties: false
+    driftdesk.v1.Setting:
+      type: object
+      properties:
+        key:
+          type: string
+          title: key
+        value:
+          type: string
+          title: value
+        source:
+          type: string
+          title: source
+          description: '"site" or "cluster" for an order, "files" for what was carried over from nodes'' files, or "default".'
+        by:
+          type: string
+          title: by
+          description: Who gave the order.
+        differingFiles:
+          type: object
+          title: differing_files
+          additionalProperties:
+            type: string
+            title: value
+          description: The other values that nodes' files have, by node. They are ignored.
+      title: Setting
+      additionalProperties: false
+    driftdesk.v1.Setting.DifferingFilesEntry:
+      type: object
+      properties:
+        key:
+          type: string
+          title: key
+        value:
+          type: string
+          title: value
+      title: DifferingFilesEntry
+      additionalProperties: false
+    driftdesk.v1.SettingOrder:
+      type: object
+      properties:
+        key:
+          type: string
+          title: key
+        site:
+          type: string
+          title: site
+          description: Empty for the cluster.
+        value:
+          type: string
+          title: value
+          description: Empty if it withdraws the value.
+        issued:
+          title: issued
+          $ref: '#/components/schemas/google.protobuf.Timestamp'
+      title: SettingOrder
       additionalProperties: false
     driftdesk.v1.Sighting:
       type: object
@@ -7950,6 +8154,33 @@ components:
           description: For how long one move takes all the cores that it has to spare. Zero if that has not shown.
           $ref: '#/components/schemas/google.protobuf.Duration'
       title: SiteMeasures
+      additionalProperties: false
+    driftdesk.v1.SiteSettings:
+      type: object
+      properties:
+        site:
+          type: string
+          title: site
+        settings:
+          type: array
+          items:
+            $ref: '#/components/schemas/driftdesk.v1.Setting'
+          title: settings
+        orders:
+          type: array
+          items:
+            $ref: '#/components/schemas/driftdesk.v1.SettingOrder'
+          title: orders
+          description: The latest that the site has for each key, for the cluster and for itself.
+        latest:
+          title: latest
+          description: Of the latest order that it has for any site.
+          $ref: '#/components/schemas/google.protobuf.Timestamp'
+        longestLease:
+          title: longest_lease
+          description: The longest lease that it has granted and that may still run. A recovery may wait so long.
+          $ref: '#/components/schemas/google.protobuf.Duration'
+      title: SiteSettings
       additionalProperties: false
     driftdesk.v1.SiteSilent:
       type: object

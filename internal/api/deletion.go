@@ -27,7 +27,7 @@ const (
 )
 
 func (s *server) DeleteDesktop(ctx context.Context, q *apiv1.DeleteDesktopRequest) (*apiv1.DeleteDesktopResponse, error) {
-	trash := ledger.Trash{Name: q.GetName(), For: s.KeepDeleted}
+	trash := ledger.Trash{Name: q.GetName(), For: s.keepDeleted()}
 	if keep := q.GetKeep(); keep != nil {
 		if trash.For, trash.Renew = keep.AsDuration(), true; !keep.IsValid() || trash.For < 0 {
 			return nil, invalid("a desktop cannot be kept for %v", trash.For)

@@ -61,6 +61,7 @@ var rights = map[string]right{
 
 	apiv1.DriftdeskServiceStatusProcedure:           {role: pki.Viewer, anytime: true},
 	apiv1.DriftdeskServiceGetRevisionProcedure:      {role: pki.Helpdesk, anytime: true},
+	apiv1.DriftdeskServiceListSettingsProcedure:     {role: pki.Viewer},
 	apiv1.DriftdeskServiceListImagesProcedure:       {role: pki.Viewer},
 	apiv1.DriftdeskServiceListDesktopsProcedure:     {role: pki.Viewer},
 	apiv1.DriftdeskServiceListDeletedProcedure:      {role: pki.Viewer},

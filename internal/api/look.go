@@ -34,6 +34,8 @@ func (s *server) GetRevision(ctx context.Context, q *apiv1.GetRevisionRequest) (
 		return s.nameRevision(ctx, q)
 	case *apiv1.GetRevisionRequest_User:
 		return s.tokensRevision(ctx, s.sites(), subject.User)
+	case *apiv1.GetRevisionRequest_Settings:
+		return s.settingsRevision(ctx), nil
 	case *apiv1.GetRevisionRequest_Recovery:
 		return s.recoveryRevision(ctx)
 	case *apiv1.GetRevisionRequest_Roster:

@@ -35,7 +35,7 @@ func (s *server) MeasureRush(ctx context.Context, q *apiv1.MeasureRushRequest) (
 		return s.measureSite(ctx)
 	}
 	sites := s.sites()
-	answer := &apiv1.MeasureRushResponse{Time: timestamppb.Now(), TimeScale: float64(s.Scale), DueWithin: durationpb.New(s.DueWithin), LostSites: texts(without(s.lostSites(), []string{string(ledger.Nowhere)}))}
+	answer := &apiv1.MeasureRushResponse{Time: timestamppb.Now(), TimeScale: float64(s.Scale), DueWithin: durationpb.New(s.DueWithin()), LostSites: texts(without(s.lostSites(), []string{string(ledger.Nowhere)}))}
 	var history sync.WaitGroup
 	var failed error
 	var lastDay *apiv1.ListMovesResponse

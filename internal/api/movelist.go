@@ -56,8 +56,8 @@ func (s *server) ReportRush(ctx context.Context, q *apiv1.ReportRushRequest) (*a
 	}
 	report := rush.Report(all.GetMoves(), traffic, q.GetUntil().AsTime())
 	report.Links = slices.DeleteFunc(report.Links, func(l *apiv1.LinkReport) bool { return !admits(q.GetSite(), l.GetSite()) })
-	rush.AddNeeds(report, all.GetMoves(), s.DueWithin)
-	report.Since, report.Until, report.DueWithin = q.GetSince(), q.GetUntil(), durationpb.New(s.DueWithin)
+	rush.AddNeeds(report, all.GetMoves(), s.DueWithin())
+	report.Since, report.Until, report.DueWithin = q.GetSince(), q.GetUntil(), durationpb.New(s.DueWithin())
 	report.UnreachableSites, report.TruncatedSites, report.LostSites = all.GetUnreachableSites(), all.GetTruncatedSites(), all.GetLostSites()
 	return report, nil
 }
@@ -120,7 +120,7 @@ func (s *server) movesHere(ctx context.Context, q *apiv1.ListMovesRequest) (*api
 			break
 		}
 		if s.wanted(q, m) {
-			v := view{Desktop: &ledger.Desktop{Name: m.Desktop}, due: s.DueWithin}
+			v := view{Desktop: &ledger.Desktop{Name: m.Desktop}, due: s.DueWithin()}
 			v.User = m.User
 			answer.Moves = append(answer.Moves, v.describeMove(&m.Move, send.Progress{}))
 		}
@@ -176,7 +176,7 @@ func (s *server) wantedInFlight(q *apiv1.ListMovesRequest, d *ledger.Desktop) bo
 
 func (s *server) wanted(q *apiv1.ListMovesRequest, m ledger.MoveRecord) bool {
 	return admits(q.GetDesktop(), m.Desktop) && admits(q.GetUser(), m.User) && (admits(q.GetSite(), string(m.From)) || admits(q.GetSite(), string(m.To))) &&
-		between(q.GetSince(), q.GetUntil(), m.Requested) && (!q.GetLate() || m.Punctuality(s.DueWithin, time.Now()) == ledger.Late)
+		between(q.GetSince(), q.GetUntil(), m.Requested) && (!q.GetLate() || m.Punctuality(s.DueWithin(), time.Now()) == ledger.Late)
 }
 
 // admits reports whether a request's field lets a value through. An empty field lets any.

@@ -81,6 +81,8 @@ func describeOrder(c ledger.Command) ledger.Event {
 		return event("move.prepare", "to "+string(c.Site))
 	case ledger.SetPause:
 		return c.Pause.Event()
+	case ledger.SetSetting:
+		return c.Order.Event()
 	case ledger.AddToken:
 		return event("token.issue", fmt.Sprintf("%v, for %s", c.ID, c.User))
 	case ledger.Revoke:

@@ -241,7 +241,7 @@ func (s *server) decide(ctx context.Context, lost *apiv1.LostDesktop, discard bo
 		return nil, errorf(connect.CodeFailedPrecondition, "desktop %s is already being %s", name, prose.Either(discard, "recovered", "discarded"))
 	} else if d.Recovery == nil && d.Presence == ledger.Away {
 		c, err := prepare()
-		c.Recovery.KeepFor = s.KeepDeleted
+		c.Recovery.KeepFor = s.keepDeleted()
 		for _, site := range s.Roster.Sites() {
 			if slices.Contains(lost.GetStandbySites(), string(site)) {
 				c.Recovery.Standbys = append(c.Recovery.Standbys, site)

@@ -36,11 +36,11 @@ func TestEveryProcedureForEveryRole(t *testing.T) {
 
 	// These hold whatever the rules are changed to.
 	for role, names := range map[pki.Role]string{
-		pki.Viewer: `GetDesktop GetImageSkew ListDeleted ListDesktops ListDrains ListEvents ListImages ListLayers ListMembers ListStandbys ListTokens
+		pki.Viewer: `GetDesktop GetImageSkew ListDeleted ListDesktops ListDrains ListEvents ListImages ListLayers ListMembers ListSettings ListStandbys ListTokens
 			ListCheckpoints ListLostDesktops PlanCopy ListSightings ListMoves MeasureRush ObserveSite ReportRush SearchDesktops Status WatchMove WatchSites`,
 		pki.Helpdesk: "Book CancelMove ExpectReboot ForecastMove GetRevision PinDesktop PrepareMove RecordRevocation RecoverSite RequestMove RevokeTokens StartDesktop StopDesktop",
 		pki.Admin: `AssignDesktop ChooseCopy ConfirmRestore CopyCheckpoint CreateDesktop DeclareLost DeleteDesktop EndDrain EraseDesktop ExpelNode ExportDisk ImportImage InviteNode IssueCredential IssueToken
-			ListCredentials ListGateways RecordSightings RecoverDesktop OpenDisk PauseMoves ReaddressNode RebalanceSite RecordPause RestoreDesktop RevokeCredentials SetCommute SetUplink StackImage StartDrain`,
+			ListCredentials ListGateways RecordSightings RecoverDesktop OpenDisk PauseMoves ReaddressNode RebalanceSite RecordPause RestoreDesktop RevokeCredentials SetCommute SetSetting SetUplink StackImage StartDrain`,
 	} {
 		for name := range strings.FieldsSeq(names) {
 			require.Contains(t, paths, name)

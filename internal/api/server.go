@@ -71,11 +71,8 @@ type Config struct {
 	KeysDoubted func(suspected bool) bool
 	RunDir      string
 
-	// KeepDeleted is how long a deleted desktop can be restored, unless the call says.
-	KeepDeleted time.Duration
-
-	// DueWithin is how soon after its request a move must arrive to be on time.
-	DueWithin time.Duration
+	// DueWithin returns how soon after its request a move must arrive to be on time.
+	DueWithin func() time.Duration
 
 	// Scale speeds up the user's day, in the lab.
 	Scale policy.Scale

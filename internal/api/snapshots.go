@@ -66,7 +66,9 @@ func (s *server) listSnapshots(ctx context.Context, name string) (listing, error
 // listingOf shows a user only what is from their own time with the desktop.
 func (s *server) listingOf(ctx context.Context, d *ledger.Desktop, found *snapshots.Catalog) listing {
 	l := listing{Catalog: found, user: callerOf(ctx).isUser()}
-	tiers := s.Site.Agent.Snapshots().Schedule().Tiers(found.Spec.ID, found.Snapshots)
+	var schedule snapshots.Schedule
+	s.Site.Do(func() { schedule = s.Site.Agent.Snapshots().Schedule() })
+	tiers := schedule.Tiers(found.Spec.ID, found.Snapshots)
 	for _, snap := range found.Snapshots {
 		nodes := found.Nodes(snap.ID)
 		out := describeSnapshot(snap, tiers[snap.ID])

@@ -67,6 +67,7 @@ var scopes = map[protoreflect.Name]struct{ field, flag protoreflect.Name }{
 	"RemoveImageRequest":       {"site", "all"},
 	"RevokeCredentialsRequest": {"id", "all"},
 	"RevokeTokensRequest":      {"token_id", "all"},
+	"SetSettingRequest":        {"site", "all"},
 }
 
 func checkScope(m protoreflect.Message) error {

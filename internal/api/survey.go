@@ -101,6 +101,7 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence, found *alarm.L
 	reviewAlarms(state, agent.Directory(), found)
 	barAlarms(state, s.Members.View(), time.Now(), found)
 	credentialAlarms(state.Site, s.Members.View(), time.Now(), found)
+	settingAlarms(state, found)
 	surveyOrders(state, status, found)
 	s.surveyOffsite(state, status, found)
 	s.surveyDesktops(status, silent, found)

@@ -67,6 +67,7 @@ func newRootCommand() *cobra.Command {
 		newPrepareCommand(),
 		newRosterCommand(),
 		newRushCommand(),
+		newSettingsCommand(),
 		newSiteCommand(),
 		newSnapshotCommand(),
 		newStatusCommand(),

@@ -26,7 +26,7 @@ func (n *node) awaitStragglers(ctx context.Context) error {
 	began := time.Now()
 	needed := func(desktop string) bool {
 		awaited := true // also if the agent has stopped
-		if time.Since(began) >= time.Duration(n.cfg.FailoverAfter) {
+		if time.Since(began) >= n.site.Agent.FailoverAfter() {
 			n.site.Do(func() { awaited = n.site.Agent.AwaitsProcess(desktop) })
 		}
 		return awaited && n.witness.intact // or else none may run again

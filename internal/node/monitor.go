@@ -22,7 +22,7 @@ const answerWithin = 5 * time.Second
 func (n *node) monitor(alarms func(context.Context) []alarm.Alarm) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET "+api.MetricsPath, metrics.Handler(metrics.Node{
-		Alarms: alarms, Started: n.started, Identity: n.identity, DataDir: n.cfg.DataDir, Disk: n.disk, DueWithin: n.cfg.DueWithin(),
+		Alarms: alarms, Started: n.started, Identity: n.identity, DataDir: n.cfg.DataDir, Disk: n.disk, DueWithin: n.dueWithin,
 		Site: n.site, Link: n.mail.link, Shelf: n.shelf, Gateway: n.mail.gateway, Roster: n.roster, Scale: policy.Scale(n.cfg.TimeScale),
 	}))
 	mux.Handle("GET "+api.LivePath, n.probe(func() error { return nil }))

@@ -29,6 +29,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/release"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/settings"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/guest/process"
@@ -264,7 +265,7 @@ func (n *node) run(ctx context.Context) error {
 			Notes: n.notes(), RunDir: n.cfg.RunDir, KeysDoubted: n.keys.doubted, BesideOlder: n.besideOlder, Speaks: n.mail.transport.Speaks,
 			Site: n.site.At(loop.Low), Roster: n.roster, Members: n.mail.members, Identity: n.identity, Depot: n.depot, Guests: n.drivers, Log: n.log,
 			Progress: n.mover.Progress, FullHash: n.mover.FullHash, DryRun: dryrun.Forecaster{Config: transfers, Streams: streams, Read: n.mover.Read, FlowTo: n.mover.FlowTo}.Run, AttachDisk: disks.Attach, Uplink: n.mail.link.Settings,
-			Maintainer: n.maintainer, Monitor: monitor, DueWithin: n.cfg.DueWithin(), Scale: transfers.Scale, KeepDeleted: time.Duration(n.cfg.KeepDeleted),
+			Maintainer: n.maintainer, Monitor: monitor, DueWithin: n.dueWithin, Scale: transfers.Scale,
 			Immobile: n.immobile, Exchange: n.mail.exchange, Lags: n.mover.Lags, Usage: n.mover.Usage, Advance: n.mover.Advance, Holding: n.mail.receiver.Holding, UnsafeCopies: n.shelf.Unsafe, Load: n.mail.link.Load, Dial: n.mail.transport.DialAPI,
 		})
 	})
@@ -303,12 +304,12 @@ func (n *node) open(ctx context.Context) error {
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // never fails
 	handle, err := site.OpenHandle(site.Config{
-		Self: self, Roster: n.roster, Cluster: n.identity.Trust().Fingerprint().String(), Release: release.Name(), Memory: process.Capacity(int64(n.cfg.Memory), n.cfg.Tracker), FailoverAfter: time.Duration(n.cfg.FailoverAfter),
-		SiteLease: time.Duration(n.cfg.SiteLease), Rand: rand.New(rand.NewChaCha8(seed)), Log: n.log, FS: n.disk, LedgerFS: n.reserve.FS(n.disk), Dir: n.cfg.DataDir,
+		Self: self, Roster: n.roster, Cluster: n.identity.Trust().Fingerprint().String(), Release: release.Name(), Memory: process.Capacity(int64(n.cfg.Memory), n.cfg.Tracker),
+		Settings: n.cfg.Agreed, Stated: settings.Stated(n.cfg), LeaseMemento: n.leaseMemento(), Rand: rand.New(rand.NewChaCha8(seed)), Log: n.log, FS: n.disk, LedgerFS: n.reserve.FS(n.disk), Dir: n.cfg.DataDir,
 		SpillFS: vfs.Unsynced, SpillDir: filepath.Join(n.cfg.RunDir, "spills"), MarkDir: filepath.Join(n.cfg.RunDir, "marks"), LeaseFile: filepath.Join(n.cfg.RunDir, "leases"),
 		Intact: n.witness.intact, Adopted: adopted, Stragglers: n.machines.Stragglers(), Send: n.mail.send, Changed: n.changed, Failed: n.fail,
 		Boot:    func(d *ledger.Desktop, done func(guest.Control, error)) { n.boot(ctx, d, done) },
-		PutBack: n.witness.putBack, Served: n.hasServed(), Admitted: n.admitted, Rest: pace.RestAfter, Remaining: n.remaining, Stuck: n.stuck, Lull: n.cfg.Lull(), Schedule: n.schedule(), Ship: n.ship, ScrubEvery: time.Duration(n.cfg.ScrubEvery),
+		PutBack: n.witness.putBack, Served: n.hasServed(), Admitted: n.admitted, Rest: pace.RestAfter, Remaining: n.remaining, Stuck: n.stuck, Lull: n.cfg.Lull(), Schedule: n.schedule, Ship: n.ship, ScrubEvery: time.Duration(n.cfg.ScrubEvery),
 		Erase:     func(e ledger.Erasure) error { return n.erase(ctx, e) },
 		Stays:     func(d *ledger.Desktop) error { return n.mover.ErrIfStays(d) },
 		Speaks:    func(node cluster.Node) int { return n.mail.transport.Speaks(node) },
@@ -392,6 +393,6 @@ func (n *node) uplink() (scheduler cluster.Node, _ policy.Uplink) {
 	return n.site.Agent.Leader(), policy.Uplink{
 		Rate: int64(cmp.Or(set.Mbit, float64(n.cfg.UplinkMbit)) * policy.Mbit), CopyAhead: !set.NoCopyAhead,
 		DownRate: int64(cmp.Or(set.DownMbit, set.Mbit, float64(n.cfg.DownlinkMbit)) * policy.Mbit),
-		OnTime:   n.cfg.DueWithin(), Scale: policy.Scale(n.cfg.TimeScale),
+		OnTime:   n.dueWithin(), Scale: policy.Scale(n.cfg.TimeScale),
 	}
 }

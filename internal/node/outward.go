@@ -43,7 +43,7 @@ func (n *node) serveOutward(ctx context.Context, listener net.Listener) error {
 	var nodes outbound.Nodes
 	var listed time.Time
 	return outbound.Serve(ctx, listener, outbound.Config{
-		Allow: n.cfg.GuestAllow, NameServers: n.cfg.GuestDNS, Log: n.log, Dial: outbound.Dialer.DialContext,
+		InForce: n.guestPolicy, Log: n.log, Dial: outbound.Dialer.DialContext,
 		Uplink: n.mail.link.AdmitOutside, Exchange: n.mail.exchange, NoOutward: qemu.NoOutward,
 		Confirm: func(ctx context.Context) bool {
 			confirmed, _ := loop.Await(ctx, n.site.Real, func(done func(bool, error)) { // an error confirms nothing

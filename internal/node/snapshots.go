@@ -4,11 +4,12 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/snapshots"
+	"github.com/driftdesk/driftdesk/internal/net/config"
 )
 
-func (n *node) schedule() snapshots.Schedule {
-	s := snapshots.Schedule{Hourly: n.cfg.Snapshots.Hourly, Daily: n.cfg.Snapshots.Daily, Weekly: n.cfg.Snapshots.Weekly}
-	s.Every, s.Day = n.cfg.SnapshotPeriods()
+func (n *node) schedule(set config.Snapshots) snapshots.Schedule {
+	s := snapshots.Schedule{Hourly: set.Hourly, Daily: set.Daily, Weekly: set.Weekly}
+	s.Every, s.Day = set.Periods(n.cfg.TimeScale)
 	return s
 }
 

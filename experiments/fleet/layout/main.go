@@ -54,7 +54,7 @@ func layOut(file, dir string, rules []string) error {
 			address, api := fmt.Sprint(":", firstPort+2*len(nodes)), fmt.Sprint(":", firstPort+2*len(nodes)+1)
 			nodes = append(nodes, config.LocalNode{Address: host + address, API: host + api, Node: config.Node{
 				Name: name, Listen: "0.0.0.0" + address, APIListen: "0.0.0.0" + api, Memory: ampleMemory,
-				FailoverAfter: config.Duration(s.FailoverAfter), TimeScale: s.TimeScale,
+				Agreed: config.Agreed{FailoverAfter: config.Duration(s.FailoverAfter)}, TimeScale: s.TimeScale,
 				UplinkMbit: config.Mbit(site.UplinkMbit), DownlinkMbit: config.Mbit(site.DownlinkMbit),
 			}})
 			lists[host] += string(name) + "\n"

@@ -185,6 +185,12 @@ const (
 	// DriftdeskServiceSetUplinkProcedure is the fully-qualified name of the DriftdeskService's
 	// SetUplink RPC.
 	DriftdeskServiceSetUplinkProcedure = "/driftdesk.v1.DriftdeskService/SetUplink"
+	// DriftdeskServiceListSettingsProcedure is the fully-qualified name of the DriftdeskService's
+	// ListSettings RPC.
+	DriftdeskServiceListSettingsProcedure = "/driftdesk.v1.DriftdeskService/ListSettings"
+	// DriftdeskServiceSetSettingProcedure is the fully-qualified name of the DriftdeskService's
+	// SetSetting RPC.
+	DriftdeskServiceSetSettingProcedure = "/driftdesk.v1.DriftdeskService/SetSetting"
 	// DriftdeskServiceForecastMoveProcedure is the fully-qualified name of the DriftdeskService's
 	// ForecastMove RPC.
 	DriftdeskServiceForecastMoveProcedure = "/driftdesk.v1.DriftdeskService/ForecastMove"
@@ -391,6 +397,10 @@ type DriftdeskServiceClient interface {
 	PrepareMove(context.Context, *PrepareMoveRequest) (*PrepareMoveResponse, error)
 	// Changes what a site may send and receive over its uplink, and returns the settings now in force.
 	SetUplink(context.Context, *SetUplinkRequest) (*SetUplinkResponse, error)
+	// Returns the settings that each site goes by, and where they come from.
+	ListSettings(context.Context, *ListSettingsRequest) (*ListSettingsResponse, error)
+	// Gives a setting a value for the cluster or for one site, or withdraws it. Sites that cannot be reached learn of it later.
+	SetSetting(context.Context, *SetSettingRequest) (*SetSettingResponse, error)
 	// Says what a move would cost, or why it would be refused, and changes nothing. It watches the desktop for a few seconds.
 	ForecastMove(context.Context, *ForecastMoveRequest) (*ForecastMoveResponse, error)
 	// Orders that a node or a site be emptied by live moves, and returns once that is durable. The order stands until EndDrain.
@@ -773,6 +783,18 @@ func NewDriftdeskServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(driftdeskServiceMethods.ByName("SetUplink")),
 			connect.WithClientOptions(opts...),
 		),
+		listSettings: connect.NewClient[ListSettingsRequest, ListSettingsResponse](
+			httpClient,
+			baseURL+DriftdeskServiceListSettingsProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("ListSettings")),
+			connect.WithClientOptions(opts...),
+		),
+		setSetting: connect.NewClient[SetSettingRequest, SetSettingResponse](
+			httpClient,
+			baseURL+DriftdeskServiceSetSettingProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("SetSetting")),
+			connect.WithClientOptions(opts...),
+		),
 		forecastMove: connect.NewClient[ForecastMoveRequest, ForecastMoveResponse](
 			httpClient,
 			baseURL+DriftdeskServiceForecastMoveProcedure,
@@ -1021,6 +1043,8 @@ type driftdeskServiceClient struct {
 	cancelMove        *connect.Client[CancelMoveRequest, CancelMoveResponse]
 	prepareMove       *connect.Client[PrepareMoveRequest, PrepareMoveResponse]
 	setUplink         *connect.Client[SetUplinkRequest, SetUplinkResponse]
+	listSettings      *connect.Client[ListSettingsRequest, ListSettingsResponse]
+	setSetting        *connect.Client[SetSettingRequest, SetSettingResponse]
 	forecastMove      *connect.Client[ForecastMoveRequest, ForecastMoveResponse]
 	startDrain        *connect.Client[StartDrainRequest, StartDrainResponse]
 	endDrain          *connect.Client[EndDrainRequest, EndDrainResponse]
@@ -1490,6 +1514,24 @@ func (c *driftdeskServiceClient) SetUplink(ctx context.Context, req *SetUplinkRe
 	return nil, err
 }
 
+// ListSettings calls driftdesk.v1.DriftdeskService.ListSettings.
+func (c *driftdeskServiceClient) ListSettings(ctx context.Context, req *ListSettingsRequest) (*ListSettingsResponse, error) {
+	response, err := c.listSettings.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetSetting calls driftdesk.v1.DriftdeskService.SetSetting.
+func (c *driftdeskServiceClient) SetSetting(ctx context.Context, req *SetSettingRequest) (*SetSettingResponse, error) {
+	response, err := c.setSetting.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ForecastMove calls driftdesk.v1.DriftdeskService.ForecastMove.
 func (c *driftdeskServiceClient) ForecastMove(ctx context.Context, req *ForecastMoveRequest) (*ForecastMoveResponse, error) {
 	response, err := c.forecastMove.CallUnary(ctx, connect.NewRequest(req))
@@ -1883,6 +1925,10 @@ type DriftdeskServiceHandler interface {
 	PrepareMove(context.Context, *PrepareMoveRequest) (*PrepareMoveResponse, error)
 	// Changes what a site may send and receive over its uplink, and returns the settings now in force.
 	SetUplink(context.Context, *SetUplinkRequest) (*SetUplinkResponse, error)
+	// Returns the settings that each site goes by, and where they come from.
+	ListSettings(context.Context, *ListSettingsRequest) (*ListSettingsResponse, error)
+	// Gives a setting a value for the cluster or for one site, or withdraws it. Sites that cannot be reached learn of it later.
+	SetSetting(context.Context, *SetSettingRequest) (*SetSettingResponse, error)
 	// Says what a move would cost, or why it would be refused, and changes nothing. It watches the desktop for a few seconds.
 	ForecastMove(context.Context, *ForecastMoveRequest) (*ForecastMoveResponse, error)
 	// Orders that a node or a site be emptied by live moves, and returns once that is durable. The order stands until EndDrain.
@@ -2261,6 +2307,18 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 		connect.WithSchema(driftdeskServiceMethods.ByName("SetUplink")),
 		connect.WithHandlerOptions(opts...),
 	)
+	driftdeskServiceListSettingsHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServiceListSettingsProcedure,
+		svc.ListSettings,
+		connect.WithSchema(driftdeskServiceMethods.ByName("ListSettings")),
+		connect.WithHandlerOptions(opts...),
+	)
+	driftdeskServiceSetSettingHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServiceSetSettingProcedure,
+		svc.SetSetting,
+		connect.WithSchema(driftdeskServiceMethods.ByName("SetSetting")),
+		connect.WithHandlerOptions(opts...),
+	)
 	driftdeskServiceForecastMoveHandler := connect.NewUnaryHandlerSimple(
 		DriftdeskServiceForecastMoveProcedure,
 		svc.ForecastMove,
@@ -2557,6 +2615,10 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 			driftdeskServicePrepareMoveHandler.ServeHTTP(w, r)
 		case DriftdeskServiceSetUplinkProcedure:
 			driftdeskServiceSetUplinkHandler.ServeHTTP(w, r)
+		case DriftdeskServiceListSettingsProcedure:
+			driftdeskServiceListSettingsHandler.ServeHTTP(w, r)
+		case DriftdeskServiceSetSettingProcedure:
+			driftdeskServiceSetSettingHandler.ServeHTTP(w, r)
 		case DriftdeskServiceForecastMoveProcedure:
 			driftdeskServiceForecastMoveHandler.ServeHTTP(w, r)
 		case DriftdeskServiceStartDrainProcedure:
@@ -2832,6 +2894,14 @@ func (UnimplementedDriftdeskServiceHandler) PrepareMove(context.Context, *Prepar
 
 func (UnimplementedDriftdeskServiceHandler) SetUplink(context.Context, *SetUplinkRequest) (*SetUplinkResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.SetUplink is not implemented"))
+}
+
+func (UnimplementedDriftdeskServiceHandler) ListSettings(context.Context, *ListSettingsRequest) (*ListSettingsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.ListSettings is not implemented"))
+}
+
+func (UnimplementedDriftdeskServiceHandler) SetSetting(context.Context, *SetSettingRequest) (*SetSettingResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.SetSetting is not implemented"))
 }
 
 func (UnimplementedDriftdeskServiceHandler) ForecastMove(context.Context, *ForecastMoveRequest) (*ForecastMoveResponse, error) {

@@ -11488,6 +11488,7 @@ type GetRevisionRequest struct {
 	//	*GetRevisionRequest_User
 	//	*GetRevisionRequest_Roster
 	//	*GetRevisionRequest_Recovery
+	//	*GetRevisionRequest_Settings
 	Subject       isGetRevisionRequest_Subject `protobuf_oneof:"subject"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -11584,6 +11585,15 @@ func (x *GetRevisionRequest) GetRecovery() bool {
 	return false
 }
 
+func (x *GetRevisionRequest) GetSettings() bool {
+	if x != nil {
+		if x, ok := x.Subject.(*GetRevisionRequest_Settings); ok {
+			return x.Settings
+		}
+	}
+	return false
+}
+
 type isGetRevisionRequest_Subject interface {
 	isGetRevisionRequest_Subject()
 }
@@ -11618,6 +11628,11 @@ type GetRevisionRequest_Recovery struct {
 	Recovery bool `protobuf:"varint,6,opt,name=recovery,proto3,oneof"`
 }
 
+type GetRevisionRequest_Settings struct {
+	// For SetSetting.
+	Settings bool `protobuf:"varint,380,opt,name=settings,proto3,oneof"`
+}
+
 func (*GetRevisionRequest_Site) isGetRevisionRequest_Subject() {}
 
 func (*GetRevisionRequest_EverySite) isGetRevisionRequest_Subject() {}
@@ -11629,6 +11644,8 @@ func (*GetRevisionRequest_User) isGetRevisionRequest_Subject() {}
 func (*GetRevisionRequest_Roster) isGetRevisionRequest_Subject() {}
 
 func (*GetRevisionRequest_Recovery) isGetRevisionRequest_Subject() {}
+
+func (*GetRevisionRequest_Settings) isGetRevisionRequest_Subject() {}
 
 type GetRevisionResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -14177,6 +14194,472 @@ func (x *ListDrainsResponse) GetVerifying() bool {
 	return false
 }
 
+type ListSettingsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty means every site.
+	Site          string `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSettingsRequest) Reset() {
+	*x = ListSettingsRequest{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSettingsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSettingsRequest) ProtoMessage() {}
+
+func (x *ListSettingsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSettingsRequest.ProtoReflect.Descriptor instead.
+func (*ListSettingsRequest) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{183}
+}
+
+func (x *ListSettingsRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+type ListSettingsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Sites []*SiteSettings        `protobuf:"bytes,1,rep,name=sites,proto3" json:"sites,omitempty"`
+	// These include the sites that have yet to be upgraded.
+	UnreachableSites []string `protobuf:"bytes,2,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ListSettingsResponse) Reset() {
+	*x = ListSettingsResponse{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSettingsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSettingsResponse) ProtoMessage() {}
+
+func (x *ListSettingsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSettingsResponse.ProtoReflect.Descriptor instead.
+func (*ListSettingsResponse) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{184}
+}
+
+func (x *ListSettingsResponse) GetSites() []*SiteSettings {
+	if x != nil {
+		return x.Sites
+	}
+	return nil
+}
+
+func (x *ListSettingsResponse) GetUnreachableSites() []string {
+	if x != nil {
+		return x.UnreachableSites
+	}
+	return nil
+}
+
+type SiteSettings struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Site     string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Settings []*Setting             `protobuf:"bytes,2,rep,name=settings,proto3" json:"settings,omitempty"`
+	// The latest that the site has for each key, for the cluster and for itself.
+	Orders []*SettingOrder `protobuf:"bytes,3,rep,name=orders,proto3" json:"orders,omitempty"`
+	// Of the latest order that it has for any site.
+	Latest *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=latest,proto3" json:"latest,omitempty"`
+	// The longest lease that it has granted and that may still run. A recovery may wait so long.
+	LongestLease  *durationpb.Duration `protobuf:"bytes,5,opt,name=longest_lease,json=longestLease,proto3" json:"longest_lease,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SiteSettings) Reset() {
+	*x = SiteSettings{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteSettings) ProtoMessage() {}
+
+func (x *SiteSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteSettings.ProtoReflect.Descriptor instead.
+func (*SiteSettings) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{185}
+}
+
+func (x *SiteSettings) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *SiteSettings) GetSettings() []*Setting {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *SiteSettings) GetOrders() []*SettingOrder {
+	if x != nil {
+		return x.Orders
+	}
+	return nil
+}
+
+func (x *SiteSettings) GetLatest() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Latest
+	}
+	return nil
+}
+
+func (x *SiteSettings) GetLongestLease() *durationpb.Duration {
+	if x != nil {
+		return x.LongestLease
+	}
+	return nil
+}
+
+type Setting struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value string                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	// "site" or "cluster" for an order, "files" for what was carried over from nodes' files, or "default".
+	Source string `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
+	// Who gave the order.
+	By string `protobuf:"bytes,4,opt,name=by,proto3" json:"by,omitempty"`
+	// The other values that nodes' files have, by node. They are ignored.
+	DifferingFiles map[string]string `protobuf:"bytes,5,rep,name=differing_files,json=differingFiles,proto3" json:"differing_files,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Setting) Reset() {
+	*x = Setting{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Setting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Setting) ProtoMessage() {}
+
+func (x *Setting) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Setting.ProtoReflect.Descriptor instead.
+func (*Setting) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{186}
+}
+
+func (x *Setting) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Setting) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
+func (x *Setting) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *Setting) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *Setting) GetDifferingFiles() map[string]string {
+	if x != nil {
+		return x.DifferingFiles
+	}
+	return nil
+}
+
+type SettingOrder struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Empty for the cluster.
+	Site string `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	// Empty if it withdraws the value.
+	Value         string                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	Issued        *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=issued,proto3" json:"issued,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettingOrder) Reset() {
+	*x = SettingOrder{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[187]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettingOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettingOrder) ProtoMessage() {}
+
+func (x *SettingOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[187]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettingOrder.ProtoReflect.Descriptor instead.
+func (*SettingOrder) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{187}
+}
+
+func (x *SettingOrder) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *SettingOrder) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *SettingOrder) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
+func (x *SettingOrder) GetIssued() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Issued
+	}
+	return nil
+}
+
+type SetSettingRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// As ListSettings writes it. Give either this or unset.
+	Value string `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Unset bool   `protobuf:"varint,3,opt,name=unset,proto3" json:"unset,omitempty"`
+	// Empty means the cluster.
+	Site string `protobuf:"bytes,4,opt,name=site,proto3" json:"site,omitempty"`
+	Seen string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	// This must be set to leave site empty.
+	All           bool `protobuf:"varint,14,opt,name=all,proto3" json:"all,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetSettingRequest) Reset() {
+	*x = SetSettingRequest{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[188]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetSettingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetSettingRequest) ProtoMessage() {}
+
+func (x *SetSettingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[188]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetSettingRequest.ProtoReflect.Descriptor instead.
+func (*SetSettingRequest) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{188}
+}
+
+func (x *SetSettingRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *SetSettingRequest) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
+func (x *SetSettingRequest) GetUnset() bool {
+	if x != nil {
+		return x.Unset
+	}
+	return false
+}
+
+func (x *SetSettingRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *SetSettingRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
+	}
+	return ""
+}
+
+func (x *SetSettingRequest) GetAll() bool {
+	if x != nil {
+		return x.All
+	}
+	return false
+}
+
+type SetSettingResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those that have the order, with what they now go by.
+	Sites            []*SiteSettings `protobuf:"bytes,1,rep,name=sites,proto3" json:"sites,omitempty"`
+	UnreachableSites []string        `protobuf:"bytes,2,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *SetSettingResponse) Reset() {
+	*x = SetSettingResponse{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[189]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetSettingResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetSettingResponse) ProtoMessage() {}
+
+func (x *SetSettingResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[189]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetSettingResponse.ProtoReflect.Descriptor instead.
+func (*SetSettingResponse) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{189}
+}
+
+func (x *SetSettingResponse) GetSites() []*SiteSettings {
+	if x != nil {
+		return x.Sites
+	}
+	return nil
+}
+
+func (x *SetSettingResponse) GetUnreachableSites() []string {
+	if x != nil {
+		return x.UnreachableSites
+	}
+	return nil
+}
+
 type PauseMovesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty means every site.
@@ -14194,7 +14677,7 @@ type PauseMovesRequest struct {
 
 func (x *PauseMovesRequest) Reset() {
 	*x = PauseMovesRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[190]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14206,7 +14689,7 @@ func (x *PauseMovesRequest) String() string {
 func (*PauseMovesRequest) ProtoMessage() {}
 
 func (x *PauseMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[190]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14219,7 +14702,7 @@ func (x *PauseMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseMovesRequest.ProtoReflect.Descriptor instead.
 func (*PauseMovesRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{183}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{190}
 }
 
 func (x *PauseMovesRequest) GetSite() string {
@@ -14268,7 +14751,7 @@ type PauseMovesResponse struct {
 
 func (x *PauseMovesResponse) Reset() {
 	*x = PauseMovesResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[191]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14280,7 +14763,7 @@ func (x *PauseMovesResponse) String() string {
 func (*PauseMovesResponse) ProtoMessage() {}
 
 func (x *PauseMovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[191]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14293,7 +14776,7 @@ func (x *PauseMovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseMovesResponse.ProtoReflect.Descriptor instead.
 func (*PauseMovesResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{184}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{191}
 }
 
 func (x *PauseMovesResponse) GetSites() []string {
@@ -14326,7 +14809,7 @@ type RecordPauseRequest struct {
 
 func (x *RecordPauseRequest) Reset() {
 	*x = RecordPauseRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14338,7 +14821,7 @@ func (x *RecordPauseRequest) String() string {
 func (*RecordPauseRequest) ProtoMessage() {}
 
 func (x *RecordPauseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14351,7 +14834,7 @@ func (x *RecordPauseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordPauseRequest.ProtoReflect.Descriptor instead.
 func (*RecordPauseRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{185}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{192}
 }
 
 func (x *RecordPauseRequest) GetSite() string {
@@ -14404,7 +14887,7 @@ type RecordPauseResponse struct {
 
 func (x *RecordPauseResponse) Reset() {
 	*x = RecordPauseResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14416,7 +14899,7 @@ func (x *RecordPauseResponse) String() string {
 func (*RecordPauseResponse) ProtoMessage() {}
 
 func (x *RecordPauseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14429,7 +14912,7 @@ func (x *RecordPauseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordPauseResponse.ProtoReflect.Descriptor instead.
 func (*RecordPauseResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{186}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{193}
 }
 
 type RebalanceSiteRequest struct {
@@ -14442,7 +14925,7 @@ type RebalanceSiteRequest struct {
 
 func (x *RebalanceSiteRequest) Reset() {
 	*x = RebalanceSiteRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[187]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[194]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14454,7 +14937,7 @@ func (x *RebalanceSiteRequest) String() string {
 func (*RebalanceSiteRequest) ProtoMessage() {}
 
 func (x *RebalanceSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[187]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[194]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14467,7 +14950,7 @@ func (x *RebalanceSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceSiteRequest.ProtoReflect.Descriptor instead.
 func (*RebalanceSiteRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{187}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{194}
 }
 
 func (x *RebalanceSiteRequest) GetSite() string {
@@ -14485,7 +14968,7 @@ type RebalanceSiteResponse struct {
 
 func (x *RebalanceSiteResponse) Reset() {
 	*x = RebalanceSiteResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[188]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[195]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14497,7 +14980,7 @@ func (x *RebalanceSiteResponse) String() string {
 func (*RebalanceSiteResponse) ProtoMessage() {}
 
 func (x *RebalanceSiteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[188]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[195]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14510,7 +14993,7 @@ func (x *RebalanceSiteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceSiteResponse.ProtoReflect.Descriptor instead.
 func (*RebalanceSiteResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{188}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{195}
 }
 
 type AssignDesktopRequest struct {
@@ -14531,7 +15014,7 @@ type AssignDesktopRequest struct {
 
 func (x *AssignDesktopRequest) Reset() {
 	*x = AssignDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[189]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[196]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14543,7 +15026,7 @@ func (x *AssignDesktopRequest) String() string {
 func (*AssignDesktopRequest) ProtoMessage() {}
 
 func (x *AssignDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[189]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[196]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14556,7 +15039,7 @@ func (x *AssignDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignDesktopRequest.ProtoReflect.Descriptor instead.
 func (*AssignDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{189}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{196}
 }
 
 func (x *AssignDesktopRequest) GetName() string {
@@ -14610,7 +15093,7 @@ type AssignDesktopResponse struct {
 
 func (x *AssignDesktopResponse) Reset() {
 	*x = AssignDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[190]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[197]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14622,7 +15105,7 @@ func (x *AssignDesktopResponse) String() string {
 func (*AssignDesktopResponse) ProtoMessage() {}
 
 func (x *AssignDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[190]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[197]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14635,7 +15118,7 @@ func (x *AssignDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignDesktopResponse.ProtoReflect.Descriptor instead.
 func (*AssignDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{190}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{197}
 }
 
 func (x *AssignDesktopResponse) GetDesktop() *Desktop {
@@ -14658,7 +15141,7 @@ type PinDesktopRequest struct {
 
 func (x *PinDesktopRequest) Reset() {
 	*x = PinDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[191]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[198]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14670,7 +15153,7 @@ func (x *PinDesktopRequest) String() string {
 func (*PinDesktopRequest) ProtoMessage() {}
 
 func (x *PinDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[191]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[198]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14683,7 +15166,7 @@ func (x *PinDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinDesktopRequest.ProtoReflect.Descriptor instead.
 func (*PinDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{191}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{198}
 }
 
 func (x *PinDesktopRequest) GetName() string {
@@ -14723,7 +15206,7 @@ type PinDesktopResponse struct {
 
 func (x *PinDesktopResponse) Reset() {
 	*x = PinDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[199]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14735,7 +15218,7 @@ func (x *PinDesktopResponse) String() string {
 func (*PinDesktopResponse) ProtoMessage() {}
 
 func (x *PinDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[199]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14748,7 +15231,7 @@ func (x *PinDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinDesktopResponse.ProtoReflect.Descriptor instead.
 func (*PinDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{192}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{199}
 }
 
 func (x *PinDesktopResponse) GetDesktop() *Desktop {
@@ -14782,7 +15265,7 @@ type IssueTokenRequest struct {
 
 func (x *IssueTokenRequest) Reset() {
 	*x = IssueTokenRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[200]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14794,7 +15277,7 @@ func (x *IssueTokenRequest) String() string {
 func (*IssueTokenRequest) ProtoMessage() {}
 
 func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[200]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14807,7 +15290,7 @@ func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{193}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{200}
 }
 
 func (x *IssueTokenRequest) GetUser() string {
@@ -14890,7 +15373,7 @@ type IssueTokenResponse struct {
 
 func (x *IssueTokenResponse) Reset() {
 	*x = IssueTokenResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[194]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[201]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14902,7 +15385,7 @@ func (x *IssueTokenResponse) String() string {
 func (*IssueTokenResponse) ProtoMessage() {}
 
 func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[194]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[201]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14915,7 +15398,7 @@ func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenResponse.ProtoReflect.Descriptor instead.
 func (*IssueTokenResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{194}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{201}
 }
 
 func (x *IssueTokenResponse) GetToken() *Token {
@@ -14963,7 +15446,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[195]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[202]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14975,7 +15458,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[195]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[202]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14988,7 +15471,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{195}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{202}
 }
 
 func (x *ListTokensRequest) GetUser() string {
@@ -15008,7 +15491,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[196]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[203]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15020,7 +15503,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[196]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[203]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15033,7 +15516,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{196}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{203}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -15066,7 +15549,7 @@ type RevokeTokensRequest struct {
 
 func (x *RevokeTokensRequest) Reset() {
 	*x = RevokeTokensRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[197]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[204]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15078,7 +15561,7 @@ func (x *RevokeTokensRequest) String() string {
 func (*RevokeTokensRequest) ProtoMessage() {}
 
 func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[197]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[204]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15091,7 +15574,7 @@ func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokensRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{197}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{204}
 }
 
 func (x *RevokeTokensRequest) GetUser() string {
@@ -15142,7 +15625,7 @@ type RevokeTokensResponse struct {
 
 func (x *RevokeTokensResponse) Reset() {
 	*x = RevokeTokensResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[198]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[205]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15154,7 +15637,7 @@ func (x *RevokeTokensResponse) String() string {
 func (*RevokeTokensResponse) ProtoMessage() {}
 
 func (x *RevokeTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[198]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[205]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15167,7 +15650,7 @@ func (x *RevokeTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokensResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{198}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{205}
 }
 
 func (x *RevokeTokensResponse) GetTokens() []*Token {
@@ -15213,7 +15696,7 @@ type RecordRevocationRequest struct {
 
 func (x *RecordRevocationRequest) Reset() {
 	*x = RecordRevocationRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[199]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[206]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15225,7 +15708,7 @@ func (x *RecordRevocationRequest) String() string {
 func (*RecordRevocationRequest) ProtoMessage() {}
 
 func (x *RecordRevocationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[199]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[206]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15238,7 +15721,7 @@ func (x *RecordRevocationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRevocationRequest.ProtoReflect.Descriptor instead.
 func (*RecordRevocationRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{199}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{206}
 }
 
 func (x *RecordRevocationRequest) GetSite() string {
@@ -15320,7 +15803,7 @@ type RecordRevocationResponse struct {
 
 func (x *RecordRevocationResponse) Reset() {
 	*x = RecordRevocationResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[200]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[207]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15332,7 +15815,7 @@ func (x *RecordRevocationResponse) String() string {
 func (*RecordRevocationResponse) ProtoMessage() {}
 
 func (x *RecordRevocationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[200]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[207]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15345,7 +15828,7 @@ func (x *RecordRevocationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRevocationResponse.ProtoReflect.Descriptor instead.
 func (*RecordRevocationResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{200}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{207}
 }
 
 func (x *RecordRevocationResponse) GetDesktops() []*Desktop {
@@ -15385,7 +15868,7 @@ type ListGatewaysRequest struct {
 
 func (x *ListGatewaysRequest) Reset() {
 	*x = ListGatewaysRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[201]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[208]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15397,7 +15880,7 @@ func (x *ListGatewaysRequest) String() string {
 func (*ListGatewaysRequest) ProtoMessage() {}
 
 func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[201]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[208]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15410,7 +15893,7 @@ func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysRequest.ProtoReflect.Descriptor instead.
 func (*ListGatewaysRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{201}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{208}
 }
 
 func (x *ListGatewaysRequest) GetName() string {
@@ -15429,7 +15912,7 @@ type ListGatewaysResponse struct {
 
 func (x *ListGatewaysResponse) Reset() {
 	*x = ListGatewaysResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[202]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[209]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15441,7 +15924,7 @@ func (x *ListGatewaysResponse) String() string {
 func (*ListGatewaysResponse) ProtoMessage() {}
 
 func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[202]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[209]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15454,7 +15937,7 @@ func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysResponse.ProtoReflect.Descriptor instead.
 func (*ListGatewaysResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{202}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{209}
 }
 
 func (x *ListGatewaysResponse) GetGateways() []*Gateway {
@@ -15478,7 +15961,7 @@ type Gateway struct {
 
 func (x *Gateway) Reset() {
 	*x = Gateway{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[203]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[210]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15490,7 +15973,7 @@ func (x *Gateway) String() string {
 func (*Gateway) ProtoMessage() {}
 
 func (x *Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[203]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[210]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15503,7 +15986,7 @@ func (x *Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gateway.ProtoReflect.Descriptor instead.
 func (*Gateway) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{203}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{210}
 }
 
 func (x *Gateway) GetNode() string {
@@ -15549,7 +16032,7 @@ type DeclareLostRequest struct {
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[204]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[211]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15561,7 +16044,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[204]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[211]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15574,7 +16057,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{204}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{211}
 }
 
 func (x *DeclareLostRequest) GetTarget() string {
@@ -15642,7 +16125,7 @@ type DeclareLostResponse struct {
 
 func (x *DeclareLostResponse) Reset() {
 	*x = DeclareLostResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[205]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[212]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15654,7 +16137,7 @@ func (x *DeclareLostResponse) String() string {
 func (*DeclareLostResponse) ProtoMessage() {}
 
 func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[205]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[212]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15667,7 +16150,7 @@ func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostResponse.ProtoReflect.Descriptor instead.
 func (*DeclareLostResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{205}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{212}
 }
 
 func (x *DeclareLostResponse) GetConsequences() []string {
@@ -15733,7 +16216,7 @@ type LostDesktop struct {
 
 func (x *LostDesktop) Reset() {
 	*x = LostDesktop{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[206]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[213]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15745,7 +16228,7 @@ func (x *LostDesktop) String() string {
 func (*LostDesktop) ProtoMessage() {}
 
 func (x *LostDesktop) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[206]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[213]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15758,7 +16241,7 @@ func (x *LostDesktop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostDesktop.ProtoReflect.Descriptor instead.
 func (*LostDesktop) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{206}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{213}
 }
 
 func (x *LostDesktop) GetName() string {
@@ -15865,7 +16348,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[207]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[214]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15877,7 +16360,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[207]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[214]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15890,7 +16373,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{207}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{214}
 }
 
 func (x *Checkpoint) GetDesktop() string {
@@ -15979,7 +16462,7 @@ type ListCheckpointsRequest struct {
 
 func (x *ListCheckpointsRequest) Reset() {
 	*x = ListCheckpointsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[208]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[215]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15991,7 +16474,7 @@ func (x *ListCheckpointsRequest) String() string {
 func (*ListCheckpointsRequest) ProtoMessage() {}
 
 func (x *ListCheckpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[208]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[215]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16004,7 +16487,7 @@ func (x *ListCheckpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCheckpointsRequest.ProtoReflect.Descriptor instead.
 func (*ListCheckpointsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{208}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{215}
 }
 
 func (x *ListCheckpointsRequest) GetNames() []string {
@@ -16024,7 +16507,7 @@ type ListCheckpointsResponse struct {
 
 func (x *ListCheckpointsResponse) Reset() {
 	*x = ListCheckpointsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[209]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[216]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16036,7 +16519,7 @@ func (x *ListCheckpointsResponse) String() string {
 func (*ListCheckpointsResponse) ProtoMessage() {}
 
 func (x *ListCheckpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[209]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[216]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16049,7 +16532,7 @@ func (x *ListCheckpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCheckpointsResponse.ProtoReflect.Descriptor instead.
 func (*ListCheckpointsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{209}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{216}
 }
 
 func (x *ListCheckpointsResponse) GetCheckpoints() []*Checkpoint {
@@ -16083,7 +16566,7 @@ type LatestSnapshot struct {
 
 func (x *LatestSnapshot) Reset() {
 	*x = LatestSnapshot{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[210]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[217]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16095,7 +16578,7 @@ func (x *LatestSnapshot) String() string {
 func (*LatestSnapshot) ProtoMessage() {}
 
 func (x *LatestSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[210]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[217]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16108,7 +16591,7 @@ func (x *LatestSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatestSnapshot.ProtoReflect.Descriptor instead.
 func (*LatestSnapshot) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{210}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{217}
 }
 
 func (x *LatestSnapshot) GetDesktopId() string {
@@ -16158,7 +16641,7 @@ type ListLostDesktopsRequest struct {
 
 func (x *ListLostDesktopsRequest) Reset() {
 	*x = ListLostDesktopsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[211]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[218]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16170,7 +16653,7 @@ func (x *ListLostDesktopsRequest) String() string {
 func (*ListLostDesktopsRequest) ProtoMessage() {}
 
 func (x *ListLostDesktopsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[211]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[218]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16183,7 +16666,7 @@ func (x *ListLostDesktopsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLostDesktopsRequest.ProtoReflect.Descriptor instead.
 func (*ListLostDesktopsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{211}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{218}
 }
 
 func (x *ListLostDesktopsRequest) GetSite() string {
@@ -16215,7 +16698,7 @@ type ListLostDesktopsResponse struct {
 
 func (x *ListLostDesktopsResponse) Reset() {
 	*x = ListLostDesktopsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[212]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[219]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16227,7 +16710,7 @@ func (x *ListLostDesktopsResponse) String() string {
 func (*ListLostDesktopsResponse) ProtoMessage() {}
 
 func (x *ListLostDesktopsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[212]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[219]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16240,7 +16723,7 @@ func (x *ListLostDesktopsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLostDesktopsResponse.ProtoReflect.Descriptor instead.
 func (*ListLostDesktopsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{212}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{219}
 }
 
 func (x *ListLostDesktopsResponse) GetDesktops() []*LostDesktop {
@@ -16285,7 +16768,7 @@ type RecoverDesktopRequest struct {
 
 func (x *RecoverDesktopRequest) Reset() {
 	*x = RecoverDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[213]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[220]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16297,7 +16780,7 @@ func (x *RecoverDesktopRequest) String() string {
 func (*RecoverDesktopRequest) ProtoMessage() {}
 
 func (x *RecoverDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[213]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[220]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16310,7 +16793,7 @@ func (x *RecoverDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverDesktopRequest.ProtoReflect.Descriptor instead.
 func (*RecoverDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{213}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{220}
 }
 
 func (x *RecoverDesktopRequest) GetDesktop() *LostDesktop {
@@ -16344,7 +16827,7 @@ type RecoverDesktopResponse struct {
 
 func (x *RecoverDesktopResponse) Reset() {
 	*x = RecoverDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[214]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[221]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16356,7 +16839,7 @@ func (x *RecoverDesktopResponse) String() string {
 func (*RecoverDesktopResponse) ProtoMessage() {}
 
 func (x *RecoverDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[214]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[221]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16369,7 +16852,7 @@ func (x *RecoverDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverDesktopResponse.ProtoReflect.Descriptor instead.
 func (*RecoverDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{214}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{221}
 }
 
 func (x *RecoverDesktopResponse) GetDesktop() *Desktop {
@@ -16390,7 +16873,7 @@ type PlanCopyRequest struct {
 
 func (x *PlanCopyRequest) Reset() {
 	*x = PlanCopyRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[215]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[222]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16402,7 +16885,7 @@ func (x *PlanCopyRequest) String() string {
 func (*PlanCopyRequest) ProtoMessage() {}
 
 func (x *PlanCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[215]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[222]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16415,7 +16898,7 @@ func (x *PlanCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanCopyRequest.ProtoReflect.Descriptor instead.
 func (*PlanCopyRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{215}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{222}
 }
 
 func (x *PlanCopyRequest) GetName() string {
@@ -16441,7 +16924,7 @@ type PlanCopyResponse struct {
 
 func (x *PlanCopyResponse) Reset() {
 	*x = PlanCopyResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[216]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[223]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16453,7 +16936,7 @@ func (x *PlanCopyResponse) String() string {
 func (*PlanCopyResponse) ProtoMessage() {}
 
 func (x *PlanCopyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[216]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[223]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16466,7 +16949,7 @@ func (x *PlanCopyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanCopyResponse.ProtoReflect.Descriptor instead.
 func (*PlanCopyResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{216}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{223}
 }
 
 func (x *PlanCopyResponse) GetDesktop() *LostDesktop {
@@ -16490,7 +16973,7 @@ type CopyCheckpointRequest struct {
 
 func (x *CopyCheckpointRequest) Reset() {
 	*x = CopyCheckpointRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[217]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[224]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16502,7 +16985,7 @@ func (x *CopyCheckpointRequest) String() string {
 func (*CopyCheckpointRequest) ProtoMessage() {}
 
 func (x *CopyCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[217]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[224]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16515,7 +16998,7 @@ func (x *CopyCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CopyCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{217}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{224}
 }
 
 func (x *CopyCheckpointRequest) GetCheckpoint() *Checkpoint {
@@ -16549,7 +17032,7 @@ type CopyCheckpointResponse struct {
 
 func (x *CopyCheckpointResponse) Reset() {
 	*x = CopyCheckpointResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[218]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[225]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16561,7 +17044,7 @@ func (x *CopyCheckpointResponse) String() string {
 func (*CopyCheckpointResponse) ProtoMessage() {}
 
 func (x *CopyCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[218]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[225]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16574,7 +17057,7 @@ func (x *CopyCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*CopyCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{218}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{225}
 }
 
 func (x *CopyCheckpointResponse) GetCreate() *CreateDesktopRequest {
@@ -16597,7 +17080,7 @@ type Recoveries struct {
 
 func (x *Recoveries) Reset() {
 	*x = Recoveries{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[219]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[226]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16609,7 +17092,7 @@ func (x *Recoveries) String() string {
 func (*Recoveries) ProtoMessage() {}
 
 func (x *Recoveries) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[219]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[226]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16622,7 +17105,7 @@ func (x *Recoveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recoveries.ProtoReflect.Descriptor instead.
 func (*Recoveries) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{219}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{226}
 }
 
 func (x *Recoveries) GetRecoveries() []*Recoveries_Recovery {
@@ -16656,7 +17139,7 @@ type RecordSightingsRequest struct {
 
 func (x *RecordSightingsRequest) Reset() {
 	*x = RecordSightingsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[220]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[227]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16668,7 +17151,7 @@ func (x *RecordSightingsRequest) String() string {
 func (*RecordSightingsRequest) ProtoMessage() {}
 
 func (x *RecordSightingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[220]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[227]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16681,7 +17164,7 @@ func (x *RecordSightingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordSightingsRequest.ProtoReflect.Descriptor instead.
 func (*RecordSightingsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{220}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{227}
 }
 
 func (x *RecordSightingsRequest) GetSite() string {
@@ -16706,7 +17189,7 @@ type RecordSightingsResponse struct {
 
 func (x *RecordSightingsResponse) Reset() {
 	*x = RecordSightingsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[221]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[228]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16718,7 +17201,7 @@ func (x *RecordSightingsResponse) String() string {
 func (*RecordSightingsResponse) ProtoMessage() {}
 
 func (x *RecordSightingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[221]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[228]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16731,7 +17214,7 @@ func (x *RecordSightingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordSightingsResponse.ProtoReflect.Descriptor instead.
 func (*RecordSightingsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{221}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{228}
 }
 
 // What one site knows of a name.
@@ -16751,7 +17234,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[222]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[229]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16763,7 +17246,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[222]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[229]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16776,7 +17259,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{222}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{229}
 }
 
 func (x *Sighting) GetDesktop() *LostDesktop {
@@ -16827,7 +17310,7 @@ type ListSightingsRequest struct {
 
 func (x *ListSightingsRequest) Reset() {
 	*x = ListSightingsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[223]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[230]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16839,7 +17322,7 @@ func (x *ListSightingsRequest) String() string {
 func (*ListSightingsRequest) ProtoMessage() {}
 
 func (x *ListSightingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[223]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[230]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16852,7 +17335,7 @@ func (x *ListSightingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSightingsRequest.ProtoReflect.Descriptor instead.
 func (*ListSightingsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{223}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{230}
 }
 
 func (x *ListSightingsRequest) GetSite() string {
@@ -16885,7 +17368,7 @@ type ListSightingsResponse struct {
 
 func (x *ListSightingsResponse) Reset() {
 	*x = ListSightingsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[224]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[231]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16897,7 +17380,7 @@ func (x *ListSightingsResponse) String() string {
 func (*ListSightingsResponse) ProtoMessage() {}
 
 func (x *ListSightingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[224]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[231]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16910,7 +17393,7 @@ func (x *ListSightingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSightingsResponse.ProtoReflect.Descriptor instead.
 func (*ListSightingsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{224}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{231}
 }
 
 func (x *ListSightingsResponse) GetSightings() []*Sighting {
@@ -16940,7 +17423,7 @@ type RecoverSiteRequest struct {
 
 func (x *RecoverSiteRequest) Reset() {
 	*x = RecoverSiteRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[225]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[232]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16952,7 +17435,7 @@ func (x *RecoverSiteRequest) String() string {
 func (*RecoverSiteRequest) ProtoMessage() {}
 
 func (x *RecoverSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[225]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[232]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16965,7 +17448,7 @@ func (x *RecoverSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverSiteRequest.ProtoReflect.Descriptor instead.
 func (*RecoverSiteRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{225}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{232}
 }
 
 func (x *RecoverSiteRequest) GetConfirm() bool {
@@ -17021,7 +17504,7 @@ type RecoverSiteResponse struct {
 
 func (x *RecoverSiteResponse) Reset() {
 	*x = RecoverSiteResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[226]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[233]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17033,7 +17516,7 @@ func (x *RecoverSiteResponse) String() string {
 func (*RecoverSiteResponse) ProtoMessage() {}
 
 func (x *RecoverSiteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[226]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[233]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17046,7 +17529,7 @@ func (x *RecoverSiteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverSiteResponse.ProtoReflect.Descriptor instead.
 func (*RecoverSiteResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{226}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{233}
 }
 
 func (x *RecoverSiteResponse) GetConsequences() []string {
@@ -17078,7 +17561,7 @@ type OffsiteReport_Entry struct {
 
 func (x *OffsiteReport_Entry) Reset() {
 	*x = OffsiteReport_Entry{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[227]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[234]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17090,7 +17573,7 @@ func (x *OffsiteReport_Entry) String() string {
 func (*OffsiteReport_Entry) ProtoMessage() {}
 
 func (x *OffsiteReport_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[227]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[234]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17159,7 +17642,7 @@ type ListLayersResponse_Holding struct {
 
 func (x *ListLayersResponse_Holding) Reset() {
 	*x = ListLayersResponse_Holding{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[231]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[238]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17171,7 +17654,7 @@ func (x *ListLayersResponse_Holding) String() string {
 func (*ListLayersResponse_Holding) ProtoMessage() {}
 
 func (x *ListLayersResponse_Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[231]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[238]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17216,7 +17699,7 @@ type ListLayersResponse_Use struct {
 
 func (x *ListLayersResponse_Use) Reset() {
 	*x = ListLayersResponse_Use{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[232]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[239]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17228,7 +17711,7 @@ func (x *ListLayersResponse_Use) String() string {
 func (*ListLayersResponse_Use) ProtoMessage() {}
 
 func (x *ListLayersResponse_Use) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[232]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[239]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17295,7 +17778,7 @@ type ImportImageRequest_Header struct {
 
 func (x *ImportImageRequest_Header) Reset() {
 	*x = ImportImageRequest_Header{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[233]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[240]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17307,7 +17790,7 @@ func (x *ImportImageRequest_Header) String() string {
 func (*ImportImageRequest_Header) ProtoMessage() {}
 
 func (x *ImportImageRequest_Header) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[233]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[240]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17370,7 +17853,7 @@ type ImportImageRequest_Extent struct {
 
 func (x *ImportImageRequest_Extent) Reset() {
 	*x = ImportImageRequest_Extent{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[234]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[241]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17382,7 +17865,7 @@ func (x *ImportImageRequest_Extent) String() string {
 func (*ImportImageRequest_Extent) ProtoMessage() {}
 
 func (x *ImportImageRequest_Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[234]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[241]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17431,7 +17914,7 @@ type Readiness_Trip struct {
 
 func (x *Readiness_Trip) Reset() {
 	*x = Readiness_Trip{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[237]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[244]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17443,7 +17926,7 @@ func (x *Readiness_Trip) String() string {
 func (*Readiness_Trip) ProtoMessage() {}
 
 func (x *Readiness_Trip) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[237]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[244]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17527,7 +18010,7 @@ type Readiness_Site struct {
 
 func (x *Readiness_Site) Reset() {
 	*x = Readiness_Site{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[238]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[245]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17539,7 +18022,7 @@ func (x *Readiness_Site) String() string {
 func (*Readiness_Site) ProtoMessage() {}
 
 func (x *Readiness_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[238]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[245]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17614,7 +18097,7 @@ type Readiness_Reason struct {
 
 func (x *Readiness_Reason) Reset() {
 	*x = Readiness_Reason{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[239]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[246]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17626,7 +18109,7 @@ func (x *Readiness_Reason) String() string {
 func (*Readiness_Reason) ProtoMessage() {}
 
 func (x *Readiness_Reason) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[239]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[246]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17669,7 +18152,7 @@ type Recoveries_Recovery struct {
 
 func (x *Recoveries_Recovery) Reset() {
 	*x = Recoveries_Recovery{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[242]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[250]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17681,7 +18164,7 @@ func (x *Recoveries_Recovery) String() string {
 func (*Recoveries_Recovery) ProtoMessage() {}
 
 func (x *Recoveries_Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[242]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[250]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17694,7 +18177,7 @@ func (x *Recoveries_Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recoveries_Recovery.ProtoReflect.Descriptor instead.
 func (*Recoveries_Recovery) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{219, 0}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{226, 0}
 }
 
 func (x *Recoveries_Recovery) GetLost() *LostDesktop {
@@ -18697,7 +19180,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\tOvertaken\x12\x14\n" +
 	"\x05risks\x18\x01 \x03(\tR\x05risks\"!\n" +
 	"\tChallenge\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\xc9\x01\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\xe8\x01\n" +
 	"\x12GetRevisionRequest\x12\x14\n" +
 	"\x04site\x18\x01 \x01(\tH\x00R\x04site\x12\x1f\n" +
 	"\n" +
@@ -18705,7 +19188,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\fdesktop_name\x18\x03 \x01(\tH\x00R\vdesktopName\x12\x14\n" +
 	"\x04user\x18\x04 \x01(\tH\x00R\x04user\x12\x18\n" +
 	"\x06roster\x18\x05 \x01(\bH\x00R\x06roster\x12\x1c\n" +
-	"\brecovery\x18\x06 \x01(\bH\x00R\brecoveryB\t\n" +
+	"\brecovery\x18\x06 \x01(\bH\x00R\brecovery\x12\x1d\n" +
+	"\bsettings\x18\xfc\x02 \x01(\bH\x00R\bsettingsB\t\n" +
 	"\asubject\"1\n" +
 	"\x13GetRevisionResponse\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\tR\brevision\"\xb3\x02\n" +
@@ -18909,7 +19393,42 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\runsafe_copies\x18\x03 \x01(\rR\funsafeCopies\x12)\n" +
 	"\x10unsafe_snapshots\x18\x04 \x01(\rR\x0funsafeSnapshots\x12\x15\n" +
 	"\x05flows\x18\x98\x02 \x01(\rR\x05flows\x12\x1d\n" +
-	"\tverifying\x18\x99\x02 \x01(\bR\tverifying\"}\n" +
+	"\tverifying\x18\x99\x02 \x01(\bR\tverifying\")\n" +
+	"\x13ListSettingsRequest\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\"u\n" +
+	"\x14ListSettingsResponse\x120\n" +
+	"\x05sites\x18\x01 \x03(\v2\x1a.driftdesk.v1.SiteSettingsR\x05sites\x12+\n" +
+	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"\xfd\x01\n" +
+	"\fSiteSettings\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x121\n" +
+	"\bsettings\x18\x02 \x03(\v2\x15.driftdesk.v1.SettingR\bsettings\x122\n" +
+	"\x06orders\x18\x03 \x03(\v2\x1a.driftdesk.v1.SettingOrderR\x06orders\x122\n" +
+	"\x06latest\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x06latest\x12>\n" +
+	"\rlongest_lease\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\flongestLease\"\xf0\x01\n" +
+	"\aSetting\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\x12\x16\n" +
+	"\x06source\x18\x03 \x01(\tR\x06source\x12\x0e\n" +
+	"\x02by\x18\x04 \x01(\tR\x02by\x12R\n" +
+	"\x0fdiffering_files\x18\x05 \x03(\v2).driftdesk.v1.Setting.DifferingFilesEntryR\x0edifferingFiles\x1aA\n" +
+	"\x13DifferingFilesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"~\n" +
+	"\fSettingOrder\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\x12\x14\n" +
+	"\x05value\x18\x03 \x01(\tR\x05value\x122\n" +
+	"\x06issued\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x06issued\"\x8b\x01\n" +
+	"\x11SetSettingRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\x12\x14\n" +
+	"\x05unset\x18\x03 \x01(\bR\x05unset\x12\x12\n" +
+	"\x04site\x18\x04 \x01(\tR\x04site\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\x12\x10\n" +
+	"\x03all\x18\x0e \x01(\bR\x03all\"s\n" +
+	"\x12SetSettingResponse\x120\n" +
+	"\x05sites\x18\x01 \x03(\v2\x1a.driftdesk.v1.SiteSettingsR\x05sites\x12+\n" +
+	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"}\n" +
 	"\x11PauseMovesRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
 	"\x06paused\x18\x02 \x01(\bR\x06paused\x12\x16\n" +
@@ -19188,7 +19707,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x0fMOVE_KIND_AHEAD\x10\x01\x12\x13\n" +
 	"\x0fMOVE_KIND_FOUND\x10\x02\x12\x18\n" +
 	"\x14MOVE_KIND_CORRECTION\x10\x03\x12\x15\n" +
-	"\x11MOVE_KIND_RETREAT\x10\x042\xb97\n" +
+	"\x11MOVE_KIND_RETREAT\x10\x042\xe18\n" +
 	"\x10DriftdeskService\x12C\n" +
 	"\x06Status\x12\x1b.driftdesk.v1.StatusRequest\x1a\x1c.driftdesk.v1.StatusResponse\x12R\n" +
 	"\vGetRevision\x12 .driftdesk.v1.GetRevisionRequest\x1a!.driftdesk.v1.GetRevisionResponse\x12O\n" +
@@ -19252,6 +19771,9 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"CancelMove\x12\x1f.driftdesk.v1.CancelMoveRequest\x1a .driftdesk.v1.CancelMoveResponse\x12R\n" +
 	"\vPrepareMove\x12 .driftdesk.v1.PrepareMoveRequest\x1a!.driftdesk.v1.PrepareMoveResponse\x12L\n" +
 	"\tSetUplink\x12\x1e.driftdesk.v1.SetUplinkRequest\x1a\x1f.driftdesk.v1.SetUplinkResponse\x12U\n" +
+	"\fListSettings\x12!.driftdesk.v1.ListSettingsRequest\x1a\".driftdesk.v1.ListSettingsResponse\x12O\n" +
+	"\n" +
+	"SetSetting\x12\x1f.driftdesk.v1.SetSettingRequest\x1a .driftdesk.v1.SetSettingResponse\x12U\n" +
 	"\fForecastMove\x12!.driftdesk.v1.ForecastMoveRequest\x1a\".driftdesk.v1.ForecastMoveResponse\x12O\n" +
 	"\n" +
 	"StartDrain\x12\x1f.driftdesk.v1.StartDrainRequest\x1a .driftdesk.v1.StartDrainResponse\x12I\n" +
@@ -19307,7 +19829,7 @@ func file_driftdesk_v1_driftdesk_proto_rawDescGZIP() []byte {
 }
 
 var file_driftdesk_v1_driftdesk_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_driftdesk_v1_driftdesk_proto_msgTypes = make([]protoimpl.MessageInfo, 243)
+var file_driftdesk_v1_driftdesk_proto_msgTypes = make([]protoimpl.MessageInfo, 251)
 var file_driftdesk_v1_driftdesk_proto_goTypes = []any{
 	(MemberState)(0),                   // 0: driftdesk.v1.MemberState
 	(DesktopState)(0),                  // 1: driftdesk.v1.DesktopState
@@ -19500,68 +20022,76 @@ var file_driftdesk_v1_driftdesk_proto_goTypes = []any{
 	(*EndDrainResponse)(nil),           // 188: driftdesk.v1.EndDrainResponse
 	(*ListDrainsRequest)(nil),          // 189: driftdesk.v1.ListDrainsRequest
 	(*ListDrainsResponse)(nil),         // 190: driftdesk.v1.ListDrainsResponse
-	(*PauseMovesRequest)(nil),          // 191: driftdesk.v1.PauseMovesRequest
-	(*PauseMovesResponse)(nil),         // 192: driftdesk.v1.PauseMovesResponse
-	(*RecordPauseRequest)(nil),         // 193: driftdesk.v1.RecordPauseRequest
-	(*RecordPauseResponse)(nil),        // 194: driftdesk.v1.RecordPauseResponse
-	(*RebalanceSiteRequest)(nil),       // 195: driftdesk.v1.RebalanceSiteRequest
-	(*RebalanceSiteResponse)(nil),      // 196: driftdesk.v1.RebalanceSiteResponse
-	(*AssignDesktopRequest)(nil),       // 197: driftdesk.v1.AssignDesktopRequest
-	(*AssignDesktopResponse)(nil),      // 198: driftdesk.v1.AssignDesktopResponse
-	(*PinDesktopRequest)(nil),          // 199: driftdesk.v1.PinDesktopRequest
-	(*PinDesktopResponse)(nil),         // 200: driftdesk.v1.PinDesktopResponse
-	(*IssueTokenRequest)(nil),          // 201: driftdesk.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),         // 202: driftdesk.v1.IssueTokenResponse
-	(*ListTokensRequest)(nil),          // 203: driftdesk.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),         // 204: driftdesk.v1.ListTokensResponse
-	(*RevokeTokensRequest)(nil),        // 205: driftdesk.v1.RevokeTokensRequest
-	(*RevokeTokensResponse)(nil),       // 206: driftdesk.v1.RevokeTokensResponse
-	(*RecordRevocationRequest)(nil),    // 207: driftdesk.v1.RecordRevocationRequest
-	(*RecordRevocationResponse)(nil),   // 208: driftdesk.v1.RecordRevocationResponse
-	(*ListGatewaysRequest)(nil),        // 209: driftdesk.v1.ListGatewaysRequest
-	(*ListGatewaysResponse)(nil),       // 210: driftdesk.v1.ListGatewaysResponse
-	(*Gateway)(nil),                    // 211: driftdesk.v1.Gateway
-	(*DeclareLostRequest)(nil),         // 212: driftdesk.v1.DeclareLostRequest
-	(*DeclareLostResponse)(nil),        // 213: driftdesk.v1.DeclareLostResponse
-	(*LostDesktop)(nil),                // 214: driftdesk.v1.LostDesktop
-	(*Checkpoint)(nil),                 // 215: driftdesk.v1.Checkpoint
-	(*ListCheckpointsRequest)(nil),     // 216: driftdesk.v1.ListCheckpointsRequest
-	(*ListCheckpointsResponse)(nil),    // 217: driftdesk.v1.ListCheckpointsResponse
-	(*LatestSnapshot)(nil),             // 218: driftdesk.v1.LatestSnapshot
-	(*ListLostDesktopsRequest)(nil),    // 219: driftdesk.v1.ListLostDesktopsRequest
-	(*ListLostDesktopsResponse)(nil),   // 220: driftdesk.v1.ListLostDesktopsResponse
-	(*RecoverDesktopRequest)(nil),      // 221: driftdesk.v1.RecoverDesktopRequest
-	(*RecoverDesktopResponse)(nil),     // 222: driftdesk.v1.RecoverDesktopResponse
-	(*PlanCopyRequest)(nil),            // 223: driftdesk.v1.PlanCopyRequest
-	(*PlanCopyResponse)(nil),           // 224: driftdesk.v1.PlanCopyResponse
-	(*CopyCheckpointRequest)(nil),      // 225: driftdesk.v1.CopyCheckpointRequest
-	(*CopyCheckpointResponse)(nil),     // 226: driftdesk.v1.CopyCheckpointResponse
-	(*Recoveries)(nil),                 // 227: driftdesk.v1.Recoveries
-	(*RecordSightingsRequest)(nil),     // 228: driftdesk.v1.RecordSightingsRequest
-	(*RecordSightingsResponse)(nil),    // 229: driftdesk.v1.RecordSightingsResponse
-	(*Sighting)(nil),                   // 230: driftdesk.v1.Sighting
-	(*ListSightingsRequest)(nil),       // 231: driftdesk.v1.ListSightingsRequest
-	(*ListSightingsResponse)(nil),      // 232: driftdesk.v1.ListSightingsResponse
-	(*RecoverSiteRequest)(nil),         // 233: driftdesk.v1.RecoverSiteRequest
-	(*RecoverSiteResponse)(nil),        // 234: driftdesk.v1.RecoverSiteResponse
-	(*OffsiteReport_Entry)(nil),        // 235: driftdesk.v1.OffsiteReport.Entry
-	nil,                                // 236: driftdesk.v1.LinkLoad.FromSitesEntry
-	nil,                                // 237: driftdesk.v1.DesktopMeasures.LackingBytesEntry
-	nil,                                // 238: driftdesk.v1.ForecastRushRequest.LinkMbitEntry
-	(*ListLayersResponse_Holding)(nil), // 239: driftdesk.v1.ListLayersResponse.Holding
-	(*ListLayersResponse_Use)(nil),     // 240: driftdesk.v1.ListLayersResponse.Use
-	(*ImportImageRequest_Header)(nil),  // 241: driftdesk.v1.ImportImageRequest.Header
-	(*ImportImageRequest_Extent)(nil),  // 242: driftdesk.v1.ImportImageRequest.Extent
-	nil,                                // 243: driftdesk.v1.ListDesktopsResponse.UserSitesEntry
-	nil,                                // 244: driftdesk.v1.ListDesktopsResponse.UserSequelsEntry
-	(*Readiness_Trip)(nil),             // 245: driftdesk.v1.Readiness.Trip
-	(*Readiness_Site)(nil),             // 246: driftdesk.v1.Readiness.Site
-	(*Readiness_Reason)(nil),           // 247: driftdesk.v1.Readiness.Reason
-	nil,                                // 248: driftdesk.v1.IssueTokenResponse.RevisionsEntry
-	nil,                                // 249: driftdesk.v1.RecordRevocationRequest.EndorsementsEntry
-	(*Recoveries_Recovery)(nil),        // 250: driftdesk.v1.Recoveries.Recovery
-	(*durationpb.Duration)(nil),        // 251: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),      // 252: google.protobuf.Timestamp
+	(*ListSettingsRequest)(nil),        // 191: driftdesk.v1.ListSettingsRequest
+	(*ListSettingsResponse)(nil),       // 192: driftdesk.v1.ListSettingsResponse
+	(*SiteSettings)(nil),               // 193: driftdesk.v1.SiteSettings
+	(*Setting)(nil),                    // 194: driftdesk.v1.Setting
+	(*SettingOrder)(nil),               // 195: driftdesk.v1.SettingOrder
+	(*SetSettingRequest)(nil),          // 196: driftdesk.v1.SetSettingRequest
+	(*SetSettingResponse)(nil),         // 197: driftdesk.v1.SetSettingResponse
+	(*PauseMovesRequest)(nil),          // 198: driftdesk.v1.PauseMovesRequest
+	(*PauseMovesResponse)(nil),         // 199: driftdesk.v1.PauseMovesResponse
+	(*RecordPauseRequest)(nil),         // 200: driftdesk.v1.RecordPauseRequest
+	(*RecordPauseResponse)(nil),        // 201: driftdesk.v1.RecordPauseResponse
+	(*RebalanceSiteRequest)(nil),       // 202: driftdesk.v1.RebalanceSiteRequest
+	(*RebalanceSiteResponse)(nil),      // 203: driftdesk.v1.RebalanceSiteResponse
+	(*AssignDesktopRequest)(nil),       // 204: driftdesk.v1.AssignDesktopRequest
+	(*AssignDesktopResponse)(nil),      // 205: driftdesk.v1.AssignDesktopResponse
+	(*PinDesktopRequest)(nil),          // 206: driftdesk.v1.PinDesktopRequest
+	(*PinDesktopResponse)(nil),         // 207: driftdesk.v1.PinDesktopResponse
+	(*IssueTokenRequest)(nil),          // 208: driftdesk.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),         // 209: driftdesk.v1.IssueTokenResponse
+	(*ListTokensRequest)(nil),          // 210: driftdesk.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),         // 211: driftdesk.v1.ListTokensResponse
+	(*RevokeTokensRequest)(nil),        // 212: driftdesk.v1.RevokeTokensRequest
+	(*RevokeTokensResponse)(nil),       // 213: driftdesk.v1.RevokeTokensResponse
+	(*RecordRevocationRequest)(nil),    // 214: driftdesk.v1.RecordRevocationRequest
+	(*RecordRevocationResponse)(nil),   // 215: driftdesk.v1.RecordRevocationResponse
+	(*ListGatewaysRequest)(nil),        // 216: driftdesk.v1.ListGatewaysRequest
+	(*ListGatewaysResponse)(nil),       // 217: driftdesk.v1.ListGatewaysResponse
+	(*Gateway)(nil),                    // 218: driftdesk.v1.Gateway
+	(*DeclareLostRequest)(nil),         // 219: driftdesk.v1.DeclareLostRequest
+	(*DeclareLostResponse)(nil),        // 220: driftdesk.v1.DeclareLostResponse
+	(*LostDesktop)(nil),                // 221: driftdesk.v1.LostDesktop
+	(*Checkpoint)(nil),                 // 222: driftdesk.v1.Checkpoint
+	(*ListCheckpointsRequest)(nil),     // 223: driftdesk.v1.ListCheckpointsRequest
+	(*ListCheckpointsResponse)(nil),    // 224: driftdesk.v1.ListCheckpointsResponse
+	(*LatestSnapshot)(nil),             // 225: driftdesk.v1.LatestSnapshot
+	(*ListLostDesktopsRequest)(nil),    // 226: driftdesk.v1.ListLostDesktopsRequest
+	(*ListLostDesktopsResponse)(nil),   // 227: driftdesk.v1.ListLostDesktopsResponse
+	(*RecoverDesktopRequest)(nil),      // 228: driftdesk.v1.RecoverDesktopRequest
+	(*RecoverDesktopResponse)(nil),     // 229: driftdesk.v1.RecoverDesktopResponse
+	(*PlanCopyRequest)(nil),            // 230: driftdesk.v1.PlanCopyRequest
+	(*PlanCopyResponse)(nil),           // 231: driftdesk.v1.PlanCopyResponse
+	(*CopyCheckpointRequest)(nil),      // 232: driftdesk.v1.CopyCheckpointRequest
+	(*CopyCheckpointResponse)(nil),     // 233: driftdesk.v1.CopyCheckpointResponse
+	(*Recoveries)(nil),                 // 234: driftdesk.v1.Recoveries
+	(*RecordSightingsRequest)(nil),     // 235: driftdesk.v1.RecordSightingsRequest
+	(*RecordSightingsResponse)(nil),    // 236: driftdesk.v1.RecordSightingsResponse
+	(*Sighting)(nil),                   // 237: driftdesk.v1.Sighting
+	(*ListSightingsRequest)(nil),       // 238: driftdesk.v1.ListSightingsRequest
+	(*ListSightingsResponse)(nil),      // 239: driftdesk.v1.ListSightingsResponse
+	(*RecoverSiteRequest)(nil),         // 240: driftdesk.v1.RecoverSiteRequest
+	(*RecoverSiteResponse)(nil),        // 241: driftdesk.v1.RecoverSiteResponse
+	(*OffsiteReport_Entry)(nil),        // 242: driftdesk.v1.OffsiteReport.Entry
+	nil,                                // 243: driftdesk.v1.LinkLoad.FromSitesEntry
+	nil,                                // 244: driftdesk.v1.DesktopMeasures.LackingBytesEntry
+	nil,                                // 245: driftdesk.v1.ForecastRushRequest.LinkMbitEntry
+	(*ListLayersResponse_Holding)(nil), // 246: driftdesk.v1.ListLayersResponse.Holding
+	(*ListLayersResponse_Use)(nil),     // 247: driftdesk.v1.ListLayersResponse.Use
+	(*ImportImageRequest_Header)(nil),  // 248: driftdesk.v1.ImportImageRequest.Header
+	(*ImportImageRequest_Extent)(nil),  // 249: driftdesk.v1.ImportImageRequest.Extent
+	nil,                                // 250: driftdesk.v1.ListDesktopsResponse.UserSitesEntry
+	nil,                                // 251: driftdesk.v1.ListDesktopsResponse.UserSequelsEntry
+	(*Readiness_Trip)(nil),             // 252: driftdesk.v1.Readiness.Trip
+	(*Readiness_Site)(nil),             // 253: driftdesk.v1.Readiness.Site
+	(*Readiness_Reason)(nil),           // 254: driftdesk.v1.Readiness.Reason
+	nil,                                // 255: driftdesk.v1.Setting.DifferingFilesEntry
+	nil,                                // 256: driftdesk.v1.IssueTokenResponse.RevisionsEntry
+	nil,                                // 257: driftdesk.v1.RecordRevocationRequest.EndorsementsEntry
+	(*Recoveries_Recovery)(nil),        // 258: driftdesk.v1.Recoveries.Recovery
+	(*durationpb.Duration)(nil),        // 259: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),      // 260: google.protobuf.Timestamp
 }
 var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	13,  // 0: driftdesk.v1.Site.nodes:type_name -> driftdesk.v1.Node
@@ -19569,20 +20099,20 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	45,  // 2: driftdesk.v1.Site.out:type_name -> driftdesk.v1.LinkLoad
 	45,  // 3: driftdesk.v1.Site.in:type_name -> driftdesk.v1.LinkLoad
 	10,  // 4: driftdesk.v1.Site.offsite:type_name -> driftdesk.v1.OffsiteCopies
-	251, // 5: driftdesk.v1.OffsiteCopies.goal:type_name -> google.protobuf.Duration
-	251, // 6: driftdesk.v1.OffsiteCopies.oldest:type_name -> google.protobuf.Duration
-	252, // 7: driftdesk.v1.OffsiteCopy.as_of:type_name -> google.protobuf.Timestamp
-	252, // 8: driftdesk.v1.OffsiteCopy.none_since:type_name -> google.protobuf.Timestamp
-	235, // 9: driftdesk.v1.OffsiteReport.desktops:type_name -> driftdesk.v1.OffsiteReport.Entry
+	259, // 5: driftdesk.v1.OffsiteCopies.goal:type_name -> google.protobuf.Duration
+	259, // 6: driftdesk.v1.OffsiteCopies.oldest:type_name -> google.protobuf.Duration
+	260, // 7: driftdesk.v1.OffsiteCopy.as_of:type_name -> google.protobuf.Timestamp
+	260, // 8: driftdesk.v1.OffsiteCopy.none_since:type_name -> google.protobuf.Timestamp
+	242, // 9: driftdesk.v1.OffsiteReport.desktops:type_name -> driftdesk.v1.OffsiteReport.Entry
 	0,   // 10: driftdesk.v1.Member.state:type_name -> driftdesk.v1.MemberState
-	252, // 11: driftdesk.v1.Member.joined:type_name -> google.protobuf.Timestamp
+	260, // 11: driftdesk.v1.Member.joined:type_name -> google.protobuf.Timestamp
 	14,  // 12: driftdesk.v1.ListMembersResponse.members:type_name -> driftdesk.v1.Member
-	251, // 13: driftdesk.v1.InviteNodeRequest.life:type_name -> google.protobuf.Duration
-	252, // 14: driftdesk.v1.InviteNodeResponse.expires:type_name -> google.protobuf.Timestamp
+	259, // 13: driftdesk.v1.InviteNodeRequest.life:type_name -> google.protobuf.Duration
+	260, // 14: driftdesk.v1.InviteNodeResponse.expires:type_name -> google.protobuf.Timestamp
 	2,   // 15: driftdesk.v1.Credential.state:type_name -> driftdesk.v1.TokenState
-	252, // 16: driftdesk.v1.Credential.issued:type_name -> google.protobuf.Timestamp
-	252, // 17: driftdesk.v1.Credential.expires:type_name -> google.protobuf.Timestamp
-	252, // 18: driftdesk.v1.IssueCredentialRequest.expires:type_name -> google.protobuf.Timestamp
+	260, // 16: driftdesk.v1.Credential.issued:type_name -> google.protobuf.Timestamp
+	260, // 17: driftdesk.v1.Credential.expires:type_name -> google.protobuf.Timestamp
+	260, // 18: driftdesk.v1.IssueCredentialRequest.expires:type_name -> google.protobuf.Timestamp
 	25,  // 19: driftdesk.v1.IssueCredentialResponse.credential:type_name -> driftdesk.v1.Credential
 	25,  // 20: driftdesk.v1.ListCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
 	25,  // 21: driftdesk.v1.RevokeCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
@@ -19591,50 +20121,50 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	39,  // 24: driftdesk.v1.Desktop.stalls:type_name -> driftdesk.v1.Stall
 	38,  // 25: driftdesk.v1.Desktop.tokens:type_name -> driftdesk.v1.Token
 	37,  // 26: driftdesk.v1.Desktop.pin:type_name -> driftdesk.v1.Pin
-	251, // 27: driftdesk.v1.Desktop.leaves_home:type_name -> google.protobuf.Duration
-	251, // 28: driftdesk.v1.Desktop.leaves_work:type_name -> google.protobuf.Duration
+	259, // 27: driftdesk.v1.Desktop.leaves_home:type_name -> google.protobuf.Duration
+	259, // 28: driftdesk.v1.Desktop.leaves_work:type_name -> google.protobuf.Duration
 	138, // 29: driftdesk.v1.Desktop.usual_days:type_name -> driftdesk.v1.Weekdays
 	141, // 30: driftdesk.v1.Desktop.bookings:type_name -> driftdesk.v1.Booking
 	144, // 31: driftdesk.v1.Desktop.expected_reboot:type_name -> driftdesk.v1.Span
-	252, // 32: driftdesk.v1.Desktop.came_ahead:type_name -> google.protobuf.Timestamp
+	260, // 32: driftdesk.v1.Desktop.came_ahead:type_name -> google.protobuf.Timestamp
 	139, // 33: driftdesk.v1.Desktop.outlook:type_name -> driftdesk.v1.Outlook
 	35,  // 34: driftdesk.v1.Desktop.deletion:type_name -> driftdesk.v1.Deletion
-	252, // 35: driftdesk.v1.Desktop.fails_over:type_name -> google.protobuf.Timestamp
+	260, // 35: driftdesk.v1.Desktop.fails_over:type_name -> google.protobuf.Timestamp
 	34,  // 36: driftdesk.v1.Desktop.held_flows:type_name -> driftdesk.v1.HeldFlow
 	11,  // 37: driftdesk.v1.Desktop.offsite:type_name -> driftdesk.v1.OffsiteCopy
-	252, // 38: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
-	252, // 39: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
-	252, // 40: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
-	252, // 41: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
+	260, // 38: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
+	260, // 39: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
+	260, // 40: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
+	260, // 41: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
 	2,   // 42: driftdesk.v1.Token.state:type_name -> driftdesk.v1.TokenState
-	252, // 43: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
-	252, // 44: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
-	252, // 45: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
-	251, // 46: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
-	251, // 47: driftdesk.v1.Stall.length_at_most:type_name -> google.protobuf.Duration
+	260, // 43: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
+	260, // 44: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
+	260, // 45: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
+	259, // 46: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
+	259, // 47: driftdesk.v1.Stall.length_at_most:type_name -> google.protobuf.Duration
 	3,   // 48: driftdesk.v1.Move.state:type_name -> driftdesk.v1.MoveState
-	252, // 49: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
-	252, // 50: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
-	251, // 51: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
-	251, // 52: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
+	260, // 49: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
+	260, // 50: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
+	259, // 51: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
+	259, // 52: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
 	81,  // 53: driftdesk.v1.Move.source:type_name -> driftdesk.v1.Checksums
 	81,  // 54: driftdesk.v1.Move.destination:type_name -> driftdesk.v1.Checksums
-	251, // 55: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
+	259, // 55: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
 	42,  // 56: driftdesk.v1.Move.rounds:type_name -> driftdesk.v1.Round
 	39,  // 57: driftdesk.v1.Move.reboot:type_name -> driftdesk.v1.Stall
-	251, // 58: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
+	259, // 58: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
 	41,  // 59: driftdesk.v1.Move.time_spent:type_name -> driftdesk.v1.TimeSpent
 	4,   // 60: driftdesk.v1.Move.punctuality:type_name -> driftdesk.v1.Punctuality
 	7,   // 61: driftdesk.v1.Move.kind:type_name -> driftdesk.v1.MoveKind
-	251, // 62: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
-	251, // 63: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
-	251, // 64: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
-	251, // 65: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
+	259, // 62: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
+	259, // 63: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
+	259, // 64: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
+	259, // 65: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
 	8,   // 66: driftdesk.v1.ObserveSiteResponse.site:type_name -> driftdesk.v1.Site
 	45,  // 67: driftdesk.v1.ObserveSiteResponse.out:type_name -> driftdesk.v1.LinkLoad
 	45,  // 68: driftdesk.v1.ObserveSiteResponse.in:type_name -> driftdesk.v1.LinkLoad
 	40,  // 69: driftdesk.v1.ObserveSiteResponse.moves:type_name -> driftdesk.v1.Move
-	236, // 70: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
+	243, // 70: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
 	44,  // 71: driftdesk.v1.WatchSitesResponse.observations:type_name -> driftdesk.v1.ObserveSiteResponse
 	5,   // 72: driftdesk.v1.SearchDesktopsRequest.filter:type_name -> driftdesk.v1.DesktopFilter
 	50,  // 73: driftdesk.v1.SearchDesktopsResponse.desktops:type_name -> driftdesk.v1.DesktopSummary
@@ -19642,70 +20172,70 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	40,  // 75: driftdesk.v1.DesktopSummary.move:type_name -> driftdesk.v1.Move
 	35,  // 76: driftdesk.v1.DesktopSummary.deletion:type_name -> driftdesk.v1.Deletion
 	11,  // 77: driftdesk.v1.DesktopSummary.offsite:type_name -> driftdesk.v1.OffsiteCopy
-	252, // 78: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
-	252, // 79: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
+	260, // 78: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
+	260, // 79: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
 	40,  // 80: driftdesk.v1.ListMovesResponse.moves:type_name -> driftdesk.v1.Move
 	53,  // 81: driftdesk.v1.ListMovesResponse.traffic:type_name -> driftdesk.v1.Traffic
-	252, // 82: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
-	251, // 83: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
+	260, // 82: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
+	259, // 83: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
 	54,  // 84: driftdesk.v1.Traffic.in:type_name -> driftdesk.v1.LinkUse
 	54,  // 85: driftdesk.v1.Traffic.out:type_name -> driftdesk.v1.LinkUse
-	251, // 86: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
-	252, // 87: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
-	252, // 88: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
-	252, // 89: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
-	252, // 90: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
-	251, // 91: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
+	259, // 86: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
+	260, // 87: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
+	260, // 88: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
+	260, // 89: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
+	260, // 90: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
+	259, // 91: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
 	57,  // 92: driftdesk.v1.ReportRushResponse.total:type_name -> driftdesk.v1.MoveFigures
 	59,  // 93: driftdesk.v1.ReportRushResponse.links:type_name -> driftdesk.v1.LinkReport
 	40,  // 94: driftdesk.v1.ReportRushResponse.slowest:type_name -> driftdesk.v1.Move
-	252, // 95: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
-	251, // 96: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
+	260, // 95: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
+	259, // 96: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
 	58,  // 97: driftdesk.v1.MoveFigures.wait:type_name -> driftdesk.v1.Spread
 	58,  // 98: driftdesk.v1.MoveFigures.freeze:type_name -> driftdesk.v1.Spread
 	41,  // 99: driftdesk.v1.MoveFigures.time_spent:type_name -> driftdesk.v1.TimeSpent
-	251, // 100: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
-	251, // 101: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
-	251, // 102: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
+	259, // 100: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
+	259, // 101: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
+	259, // 102: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
 	57,  // 103: driftdesk.v1.LinkReport.moves:type_name -> driftdesk.v1.MoveFigures
 	54,  // 104: driftdesk.v1.LinkReport.use:type_name -> driftdesk.v1.LinkUse
-	252, // 105: driftdesk.v1.MeasureRushResponse.time:type_name -> google.protobuf.Timestamp
-	251, // 106: driftdesk.v1.MeasureRushResponse.due_within:type_name -> google.protobuf.Duration
+	260, // 105: driftdesk.v1.MeasureRushResponse.time:type_name -> google.protobuf.Timestamp
+	259, // 106: driftdesk.v1.MeasureRushResponse.due_within:type_name -> google.protobuf.Duration
 	63,  // 107: driftdesk.v1.MeasureRushResponse.sites:type_name -> driftdesk.v1.SiteMeasures
 	65,  // 108: driftdesk.v1.MeasureRushResponse.desktops:type_name -> driftdesk.v1.DesktopMeasures
 	62,  // 109: driftdesk.v1.MeasureRushResponse.slow_routes:type_name -> driftdesk.v1.SlowRoute
-	251, // 110: driftdesk.v1.SlowRoute.wait:type_name -> google.protobuf.Duration
+	259, // 110: driftdesk.v1.SlowRoute.wait:type_name -> google.protobuf.Duration
 	64,  // 111: driftdesk.v1.SiteMeasures.core_use:type_name -> driftdesk.v1.CoreUse
-	251, // 112: driftdesk.v1.SiteMeasures.move_cost:type_name -> google.protobuf.Duration
-	252, // 113: driftdesk.v1.CoreUse.start:type_name -> google.protobuf.Timestamp
-	251, // 114: driftdesk.v1.CoreUse.length:type_name -> google.protobuf.Duration
-	237, // 115: driftdesk.v1.DesktopMeasures.lacking_bytes:type_name -> driftdesk.v1.DesktopMeasures.LackingBytesEntry
-	251, // 116: driftdesk.v1.ForecastRushRequest.ahead:type_name -> google.protobuf.Duration
-	238, // 117: driftdesk.v1.ForecastRushRequest.link_mbit:type_name -> driftdesk.v1.ForecastRushRequest.LinkMbitEntry
+	259, // 112: driftdesk.v1.SiteMeasures.move_cost:type_name -> google.protobuf.Duration
+	260, // 113: driftdesk.v1.CoreUse.start:type_name -> google.protobuf.Timestamp
+	259, // 114: driftdesk.v1.CoreUse.length:type_name -> google.protobuf.Duration
+	244, // 115: driftdesk.v1.DesktopMeasures.lacking_bytes:type_name -> driftdesk.v1.DesktopMeasures.LackingBytesEntry
+	259, // 116: driftdesk.v1.ForecastRushRequest.ahead:type_name -> google.protobuf.Duration
+	245, // 117: driftdesk.v1.ForecastRushRequest.link_mbit:type_name -> driftdesk.v1.ForecastRushRequest.LinkMbitEntry
 	56,  // 118: driftdesk.v1.ForecastRushResponse.expected:type_name -> driftdesk.v1.ReportRushResponse
 	68,  // 119: driftdesk.v1.ForecastRushResponse.sites:type_name -> driftdesk.v1.SiteForecast
 	40,  // 120: driftdesk.v1.ForecastRushResponse.late:type_name -> driftdesk.v1.Move
 	69,  // 121: driftdesk.v1.SiteForecast.in:type_name -> driftdesk.v1.LinkDemand
 	69,  // 122: driftdesk.v1.SiteForecast.out:type_name -> driftdesk.v1.LinkDemand
-	252, // 123: driftdesk.v1.LinkDemand.by:type_name -> google.protobuf.Timestamp
+	260, // 123: driftdesk.v1.LinkDemand.by:type_name -> google.protobuf.Timestamp
 	73,  // 124: driftdesk.v1.ListStandbysResponse.standbys:type_name -> driftdesk.v1.Standby
 	72,  // 125: driftdesk.v1.ListStandbysResponse.content:type_name -> driftdesk.v1.StandbyContent
-	252, // 126: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
-	252, // 127: driftdesk.v1.Standby.disk_as_of:type_name -> google.protobuf.Timestamp
+	260, // 126: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
+	260, // 127: driftdesk.v1.Standby.disk_as_of:type_name -> google.protobuf.Timestamp
 	76,  // 128: driftdesk.v1.GetImageSkewResponse.images:type_name -> driftdesk.v1.ImageSkew
 	77,  // 129: driftdesk.v1.ImageSkew.sites:type_name -> driftdesk.v1.SiteSkew
 	78,  // 130: driftdesk.v1.SiteSkew.lacks:type_name -> driftdesk.v1.Lack
-	239, // 131: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
-	240, // 132: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
-	252, // 133: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
-	251, // 134: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
-	251, // 135: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
-	252, // 136: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
-	252, // 137: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
+	246, // 131: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
+	247, // 132: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
+	260, // 133: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
+	259, // 134: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
+	259, // 135: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
+	260, // 136: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
+	260, // 137: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
 	82,  // 138: driftdesk.v1.ListEventsResponse.events:type_name -> driftdesk.v1.Event
 	8,   // 139: driftdesk.v1.StatusResponse.sites:type_name -> driftdesk.v1.Site
-	241, // 140: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
-	242, // 141: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
+	248, // 140: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
+	249, // 141: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
 	32,  // 142: driftdesk.v1.ImportImageResponse.image:type_name -> driftdesk.v1.Image
 	32,  // 143: driftdesk.v1.StackImageResponse.image:type_name -> driftdesk.v1.Image
 	32,  // 144: driftdesk.v1.PushImageResponse.images:type_name -> driftdesk.v1.Image
@@ -19721,16 +20251,16 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	33,  // 154: driftdesk.v1.CreateDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	33,  // 155: driftdesk.v1.ListDesktopsResponse.desktops:type_name -> driftdesk.v1.Desktop
 	38,  // 156: driftdesk.v1.ListDesktopsResponse.tokens:type_name -> driftdesk.v1.Token
-	243, // 157: driftdesk.v1.ListDesktopsResponse.user_sites:type_name -> driftdesk.v1.ListDesktopsResponse.UserSitesEntry
+	250, // 157: driftdesk.v1.ListDesktopsResponse.user_sites:type_name -> driftdesk.v1.ListDesktopsResponse.UserSitesEntry
 	33,  // 158: driftdesk.v1.ListDesktopsResponse.departed:type_name -> driftdesk.v1.Desktop
-	244, // 159: driftdesk.v1.ListDesktopsResponse.user_sequels:type_name -> driftdesk.v1.ListDesktopsResponse.UserSequelsEntry
+	251, // 159: driftdesk.v1.ListDesktopsResponse.user_sequels:type_name -> driftdesk.v1.ListDesktopsResponse.UserSequelsEntry
 	33,  // 160: driftdesk.v1.GetDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	33,  // 161: driftdesk.v1.StartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	33,  // 162: driftdesk.v1.RestartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	251, // 163: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
+	259, // 163: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
 	33,  // 164: driftdesk.v1.StopDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	33,  // 165: driftdesk.v1.SetHardwareResponse.desktop:type_name -> driftdesk.v1.Desktop
-	251, // 166: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
+	259, // 166: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
 	35,  // 167: driftdesk.v1.DeleteDesktopResponse.deletion:type_name -> driftdesk.v1.Deletion
 	36,  // 168: driftdesk.v1.DeleteDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
 	33,  // 169: driftdesk.v1.RestoreDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
@@ -19738,252 +20268,264 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	33,  // 171: driftdesk.v1.ListDeletedResponse.desktops:type_name -> driftdesk.v1.Desktop
 	36,  // 172: driftdesk.v1.ListDeletedResponse.waiting:type_name -> driftdesk.v1.Erasure
 	136, // 173: driftdesk.v1.ListDeletedResponse.set_aside:type_name -> driftdesk.v1.AsideCopy
-	251, // 174: driftdesk.v1.SetCommuteRequest.leaves_home:type_name -> google.protobuf.Duration
-	251, // 175: driftdesk.v1.SetCommuteRequest.leaves_work:type_name -> google.protobuf.Duration
+	259, // 174: driftdesk.v1.SetCommuteRequest.leaves_home:type_name -> google.protobuf.Duration
+	259, // 175: driftdesk.v1.SetCommuteRequest.leaves_work:type_name -> google.protobuf.Duration
 	138, // 176: driftdesk.v1.SetCommuteRequest.usual_days:type_name -> driftdesk.v1.Weekdays
 	140, // 177: driftdesk.v1.Outlook.trips:type_name -> driftdesk.v1.ExpectedTrip
-	252, // 178: driftdesk.v1.Outlook.goes_ahead:type_name -> google.protobuf.Timestamp
-	252, // 179: driftdesk.v1.ExpectedTrip.time:type_name -> google.protobuf.Timestamp
-	252, // 180: driftdesk.v1.Booking.begins:type_name -> google.protobuf.Timestamp
-	252, // 181: driftdesk.v1.Booking.ends:type_name -> google.protobuf.Timestamp
+	260, // 178: driftdesk.v1.Outlook.goes_ahead:type_name -> google.protobuf.Timestamp
+	260, // 179: driftdesk.v1.ExpectedTrip.time:type_name -> google.protobuf.Timestamp
+	260, // 180: driftdesk.v1.Booking.begins:type_name -> google.protobuf.Timestamp
+	260, // 181: driftdesk.v1.Booking.ends:type_name -> google.protobuf.Timestamp
 	141, // 182: driftdesk.v1.BookRequest.bookings:type_name -> driftdesk.v1.Booking
 	141, // 183: driftdesk.v1.BookResponse.bookings:type_name -> driftdesk.v1.Booking
-	252, // 184: driftdesk.v1.Span.from:type_name -> google.protobuf.Timestamp
-	252, // 185: driftdesk.v1.Span.until:type_name -> google.protobuf.Timestamp
+	260, // 184: driftdesk.v1.Span.from:type_name -> google.protobuf.Timestamp
+	260, // 185: driftdesk.v1.Span.until:type_name -> google.protobuf.Timestamp
 	144, // 186: driftdesk.v1.ExpectRebootRequest.reboot:type_name -> driftdesk.v1.Span
 	138, // 187: driftdesk.v1.SetCommuteResponse.usual_days:type_name -> driftdesk.v1.Weekdays
-	245, // 188: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
-	246, // 189: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
-	252, // 190: driftdesk.v1.Snapshot.taken:type_name -> google.protobuf.Timestamp
+	252, // 188: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
+	253, // 189: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
+	260, // 190: driftdesk.v1.Snapshot.taken:type_name -> google.protobuf.Timestamp
 	155, // 191: driftdesk.v1.ListSnapshotsResponse.snapshots:type_name -> driftdesk.v1.Snapshot
 	155, // 192: driftdesk.v1.TakeSnapshotResponse.snapshot:type_name -> driftdesk.v1.Snapshot
 	33,  // 193: driftdesk.v1.RollBackDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	155, // 194: driftdesk.v1.RollBackDesktopResponse.to:type_name -> driftdesk.v1.Snapshot
 	155, // 195: driftdesk.v1.RollBackDesktopResponse.undo:type_name -> driftdesk.v1.Snapshot
 	33,  // 196: driftdesk.v1.CloneSnapshotResponse.desktop:type_name -> driftdesk.v1.Desktop
-	251, // 197: driftdesk.v1.RequestMoveRequest.waited:type_name -> google.protobuf.Duration
+	259, // 197: driftdesk.v1.RequestMoveRequest.waited:type_name -> google.protobuf.Duration
 	40,  // 198: driftdesk.v1.RequestMoveResponse.move:type_name -> driftdesk.v1.Move
 	40,  // 199: driftdesk.v1.WatchMoveResponse.move:type_name -> driftdesk.v1.Move
 	40,  // 200: driftdesk.v1.CancelMoveResponse.move:type_name -> driftdesk.v1.Move
-	251, // 201: driftdesk.v1.SetUplinkRequest.offsite_goal:type_name -> google.protobuf.Duration
-	251, // 202: driftdesk.v1.SetUplinkResponse.offsite_goal:type_name -> google.protobuf.Duration
-	251, // 203: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
-	251, // 204: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
-	251, // 205: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
-	252, // 206: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
+	259, // 201: driftdesk.v1.SetUplinkRequest.offsite_goal:type_name -> google.protobuf.Duration
+	259, // 202: driftdesk.v1.SetUplinkResponse.offsite_goal:type_name -> google.protobuf.Duration
+	259, // 203: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
+	259, // 204: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
+	259, // 205: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
+	260, // 206: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
 	184, // 207: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
 	184, // 208: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
-	252, // 209: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
-	33,  // 210: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	33,  // 211: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	38,  // 212: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
-	248, // 213: driftdesk.v1.IssueTokenResponse.revisions:type_name -> driftdesk.v1.IssueTokenResponse.RevisionsEntry
-	38,  // 214: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	38,  // 215: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	252, // 216: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
-	251, // 217: driftdesk.v1.RecordRevocationRequest.sweep_age:type_name -> google.protobuf.Duration
-	249, // 218: driftdesk.v1.RecordRevocationRequest.endorsements:type_name -> driftdesk.v1.RecordRevocationRequest.EndorsementsEntry
-	33,  // 219: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
-	251, // 220: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
-	38,  // 221: driftdesk.v1.RecordRevocationResponse.tokens:type_name -> driftdesk.v1.Token
-	211, // 222: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
-	214, // 223: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	215, // 224: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	155, // 225: driftdesk.v1.LostDesktop.snapshot:type_name -> driftdesk.v1.Snapshot
-	252, // 226: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
-	215, // 227: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	218, // 228: driftdesk.v1.ListCheckpointsResponse.snapshots:type_name -> driftdesk.v1.LatestSnapshot
-	155, // 229: driftdesk.v1.LatestSnapshot.snapshot:type_name -> driftdesk.v1.Snapshot
-	214, // 230: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	214, // 231: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
-	33,  // 232: driftdesk.v1.RecoverDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	214, // 233: driftdesk.v1.PlanCopyResponse.desktop:type_name -> driftdesk.v1.LostDesktop
-	215, // 234: driftdesk.v1.CopyCheckpointRequest.checkpoint:type_name -> driftdesk.v1.Checkpoint
-	108, // 235: driftdesk.v1.CopyCheckpointResponse.create:type_name -> driftdesk.v1.CreateDesktopRequest
-	250, // 236: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
-	230, // 237: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
-	214, // 238: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
-	230, // 239: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
-	11,  // 240: driftdesk.v1.OffsiteReport.Entry.offsite:type_name -> driftdesk.v1.OffsiteCopy
-	32,  // 241: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
-	73,  // 242: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
-	140, // 243: driftdesk.v1.Readiness.Trip.expected:type_name -> driftdesk.v1.ExpectedTrip
-	247, // 244: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
-	214, // 245: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
-	33,  // 246: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
-	85,  // 247: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
-	153, // 248: driftdesk.v1.DriftdeskService.GetRevision:input_type -> driftdesk.v1.GetRevisionRequest
-	83,  // 249: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
-	43,  // 250: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
-	46,  // 251: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
-	48,  // 252: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
-	51,  // 253: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
-	55,  // 254: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
-	60,  // 255: driftdesk.v1.DriftdeskService.MeasureRush:input_type -> driftdesk.v1.MeasureRushRequest
-	70,  // 256: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
-	74,  // 257: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
-	79,  // 258: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
-	87,  // 259: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
-	89,  // 260: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
-	91,  // 261: driftdesk.v1.DriftdeskService.InspectImage:input_type -> driftdesk.v1.InspectImageRequest
-	106, // 262: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
-	93,  // 263: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
-	95,  // 264: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
-	102, // 265: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
-	97,  // 266: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
-	99,  // 267: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
-	104, // 268: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
-	108, // 269: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
-	109, // 270: driftdesk.v1.DriftdeskService.HoldName:input_type -> driftdesk.v1.HoldNameRequest
-	112, // 271: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
-	114, // 272: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
-	116, // 273: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
-	120, // 274: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
-	118, // 275: driftdesk.v1.DriftdeskService.RestartDesktop:input_type -> driftdesk.v1.RestartDesktopRequest
-	122, // 276: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
-	124, // 277: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
-	126, // 278: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
-	130, // 279: driftdesk.v1.DriftdeskService.ChooseCopy:input_type -> driftdesk.v1.ChooseCopyRequest
-	132, // 280: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
-	134, // 281: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
-	137, // 282: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
-	142, // 283: driftdesk.v1.DriftdeskService.Book:input_type -> driftdesk.v1.BookRequest
-	145, // 284: driftdesk.v1.DriftdeskService.ExpectReboot:input_type -> driftdesk.v1.ExpectRebootRequest
-	166, // 285: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
-	168, // 286: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
-	156, // 287: driftdesk.v1.DriftdeskService.ListSnapshots:input_type -> driftdesk.v1.ListSnapshotsRequest
-	158, // 288: driftdesk.v1.DriftdeskService.TakeSnapshot:input_type -> driftdesk.v1.TakeSnapshotRequest
-	160, // 289: driftdesk.v1.DriftdeskService.DeleteSnapshot:input_type -> driftdesk.v1.DeleteSnapshotRequest
-	162, // 290: driftdesk.v1.DriftdeskService.RollBackDesktop:input_type -> driftdesk.v1.RollBackDesktopRequest
-	164, // 291: driftdesk.v1.DriftdeskService.CloneSnapshot:input_type -> driftdesk.v1.CloneSnapshotRequest
-	170, // 292: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
-	172, // 293: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
-	174, // 294: driftdesk.v1.DriftdeskService.GetFullHash:input_type -> driftdesk.v1.GetFullHashRequest
-	176, // 295: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
-	178, // 296: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
-	180, // 297: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
-	182, // 298: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
-	185, // 299: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
-	187, // 300: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
-	189, // 301: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
-	191, // 302: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
-	193, // 303: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
-	195, // 304: driftdesk.v1.DriftdeskService.RebalanceSite:input_type -> driftdesk.v1.RebalanceSiteRequest
-	197, // 305: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
-	199, // 306: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
-	201, // 307: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
-	203, // 308: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
-	205, // 309: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
-	207, // 310: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
-	209, // 311: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
-	15,  // 312: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
-	17,  // 313: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
-	19,  // 314: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
-	21,  // 315: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
-	23,  // 316: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
-	26,  // 317: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
-	28,  // 318: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
-	30,  // 319: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
-	212, // 320: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
-	231, // 321: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
-	216, // 322: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
-	228, // 323: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
-	219, // 324: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
-	221, // 325: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
-	223, // 326: driftdesk.v1.DriftdeskService.PlanCopy:input_type -> driftdesk.v1.PlanCopyRequest
-	225, // 327: driftdesk.v1.DriftdeskService.CopyCheckpoint:input_type -> driftdesk.v1.CopyCheckpointRequest
-	233, // 328: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
-	128, // 329: driftdesk.v1.DriftdeskService.ConfirmRestore:input_type -> driftdesk.v1.ConfirmRestoreRequest
-	66,  // 330: driftdesk.v1.ForecastService.ForecastRush:input_type -> driftdesk.v1.ForecastRushRequest
-	86,  // 331: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
-	154, // 332: driftdesk.v1.DriftdeskService.GetRevision:output_type -> driftdesk.v1.GetRevisionResponse
-	84,  // 333: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
-	44,  // 334: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
-	47,  // 335: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
-	49,  // 336: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
-	52,  // 337: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
-	56,  // 338: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
-	61,  // 339: driftdesk.v1.DriftdeskService.MeasureRush:output_type -> driftdesk.v1.MeasureRushResponse
-	71,  // 340: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
-	75,  // 341: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
-	80,  // 342: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
-	88,  // 343: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
-	90,  // 344: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
-	92,  // 345: driftdesk.v1.DriftdeskService.InspectImage:output_type -> driftdesk.v1.InspectImageResponse
-	107, // 346: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
-	94,  // 347: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
-	96,  // 348: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
-	103, // 349: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
-	98,  // 350: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
-	100, // 351: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
-	105, // 352: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
-	111, // 353: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
-	110, // 354: driftdesk.v1.DriftdeskService.HoldName:output_type -> driftdesk.v1.HoldNameResponse
-	113, // 355: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
-	115, // 356: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
-	117, // 357: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
-	121, // 358: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
-	119, // 359: driftdesk.v1.DriftdeskService.RestartDesktop:output_type -> driftdesk.v1.RestartDesktopResponse
-	123, // 360: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
-	125, // 361: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
-	127, // 362: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
-	131, // 363: driftdesk.v1.DriftdeskService.ChooseCopy:output_type -> driftdesk.v1.ChooseCopyResponse
-	133, // 364: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
-	135, // 365: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
-	147, // 366: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
-	143, // 367: driftdesk.v1.DriftdeskService.Book:output_type -> driftdesk.v1.BookResponse
-	146, // 368: driftdesk.v1.DriftdeskService.ExpectReboot:output_type -> driftdesk.v1.ExpectRebootResponse
-	167, // 369: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
-	169, // 370: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
-	157, // 371: driftdesk.v1.DriftdeskService.ListSnapshots:output_type -> driftdesk.v1.ListSnapshotsResponse
-	159, // 372: driftdesk.v1.DriftdeskService.TakeSnapshot:output_type -> driftdesk.v1.TakeSnapshotResponse
-	161, // 373: driftdesk.v1.DriftdeskService.DeleteSnapshot:output_type -> driftdesk.v1.DeleteSnapshotResponse
-	163, // 374: driftdesk.v1.DriftdeskService.RollBackDesktop:output_type -> driftdesk.v1.RollBackDesktopResponse
-	165, // 375: driftdesk.v1.DriftdeskService.CloneSnapshot:output_type -> driftdesk.v1.CloneSnapshotResponse
-	171, // 376: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
-	173, // 377: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
-	175, // 378: driftdesk.v1.DriftdeskService.GetFullHash:output_type -> driftdesk.v1.GetFullHashResponse
-	177, // 379: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
-	179, // 380: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
-	181, // 381: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
-	183, // 382: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
-	186, // 383: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
-	188, // 384: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
-	190, // 385: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
-	192, // 386: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
-	194, // 387: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
-	196, // 388: driftdesk.v1.DriftdeskService.RebalanceSite:output_type -> driftdesk.v1.RebalanceSiteResponse
-	198, // 389: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
-	200, // 390: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
-	202, // 391: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
-	204, // 392: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
-	206, // 393: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
-	208, // 394: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
-	210, // 395: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
-	16,  // 396: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
-	18,  // 397: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
-	20,  // 398: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
-	22,  // 399: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
-	24,  // 400: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
-	27,  // 401: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
-	29,  // 402: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
-	31,  // 403: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
-	213, // 404: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
-	232, // 405: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
-	217, // 406: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
-	229, // 407: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
-	220, // 408: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
-	222, // 409: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
-	224, // 410: driftdesk.v1.DriftdeskService.PlanCopy:output_type -> driftdesk.v1.PlanCopyResponse
-	226, // 411: driftdesk.v1.DriftdeskService.CopyCheckpoint:output_type -> driftdesk.v1.CopyCheckpointResponse
-	234, // 412: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
-	129, // 413: driftdesk.v1.DriftdeskService.ConfirmRestore:output_type -> driftdesk.v1.ConfirmRestoreResponse
-	67,  // 414: driftdesk.v1.ForecastService.ForecastRush:output_type -> driftdesk.v1.ForecastRushResponse
-	331, // [331:415] is the sub-list for method output_type
-	247, // [247:331] is the sub-list for method input_type
-	247, // [247:247] is the sub-list for extension type_name
-	247, // [247:247] is the sub-list for extension extendee
-	0,   // [0:247] is the sub-list for field type_name
+	193, // 209: driftdesk.v1.ListSettingsResponse.sites:type_name -> driftdesk.v1.SiteSettings
+	194, // 210: driftdesk.v1.SiteSettings.settings:type_name -> driftdesk.v1.Setting
+	195, // 211: driftdesk.v1.SiteSettings.orders:type_name -> driftdesk.v1.SettingOrder
+	260, // 212: driftdesk.v1.SiteSettings.latest:type_name -> google.protobuf.Timestamp
+	259, // 213: driftdesk.v1.SiteSettings.longest_lease:type_name -> google.protobuf.Duration
+	255, // 214: driftdesk.v1.Setting.differing_files:type_name -> driftdesk.v1.Setting.DifferingFilesEntry
+	260, // 215: driftdesk.v1.SettingOrder.issued:type_name -> google.protobuf.Timestamp
+	193, // 216: driftdesk.v1.SetSettingResponse.sites:type_name -> driftdesk.v1.SiteSettings
+	260, // 217: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
+	33,  // 218: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	33,  // 219: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	38,  // 220: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
+	256, // 221: driftdesk.v1.IssueTokenResponse.revisions:type_name -> driftdesk.v1.IssueTokenResponse.RevisionsEntry
+	38,  // 222: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
+	38,  // 223: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
+	260, // 224: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
+	259, // 225: driftdesk.v1.RecordRevocationRequest.sweep_age:type_name -> google.protobuf.Duration
+	257, // 226: driftdesk.v1.RecordRevocationRequest.endorsements:type_name -> driftdesk.v1.RecordRevocationRequest.EndorsementsEntry
+	33,  // 227: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
+	259, // 228: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
+	38,  // 229: driftdesk.v1.RecordRevocationResponse.tokens:type_name -> driftdesk.v1.Token
+	218, // 230: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
+	221, // 231: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	222, // 232: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	155, // 233: driftdesk.v1.LostDesktop.snapshot:type_name -> driftdesk.v1.Snapshot
+	260, // 234: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
+	222, // 235: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	225, // 236: driftdesk.v1.ListCheckpointsResponse.snapshots:type_name -> driftdesk.v1.LatestSnapshot
+	155, // 237: driftdesk.v1.LatestSnapshot.snapshot:type_name -> driftdesk.v1.Snapshot
+	221, // 238: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	221, // 239: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
+	33,  // 240: driftdesk.v1.RecoverDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	221, // 241: driftdesk.v1.PlanCopyResponse.desktop:type_name -> driftdesk.v1.LostDesktop
+	222, // 242: driftdesk.v1.CopyCheckpointRequest.checkpoint:type_name -> driftdesk.v1.Checkpoint
+	108, // 243: driftdesk.v1.CopyCheckpointResponse.create:type_name -> driftdesk.v1.CreateDesktopRequest
+	258, // 244: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
+	237, // 245: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
+	221, // 246: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
+	237, // 247: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
+	11,  // 248: driftdesk.v1.OffsiteReport.Entry.offsite:type_name -> driftdesk.v1.OffsiteCopy
+	32,  // 249: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
+	73,  // 250: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
+	140, // 251: driftdesk.v1.Readiness.Trip.expected:type_name -> driftdesk.v1.ExpectedTrip
+	254, // 252: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
+	221, // 253: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
+	33,  // 254: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
+	85,  // 255: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
+	153, // 256: driftdesk.v1.DriftdeskService.GetRevision:input_type -> driftdesk.v1.GetRevisionRequest
+	83,  // 257: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
+	43,  // 258: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
+	46,  // 259: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
+	48,  // 260: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
+	51,  // 261: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
+	55,  // 262: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
+	60,  // 263: driftdesk.v1.DriftdeskService.MeasureRush:input_type -> driftdesk.v1.MeasureRushRequest
+	70,  // 264: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
+	74,  // 265: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
+	79,  // 266: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
+	87,  // 267: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
+	89,  // 268: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
+	91,  // 269: driftdesk.v1.DriftdeskService.InspectImage:input_type -> driftdesk.v1.InspectImageRequest
+	106, // 270: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
+	93,  // 271: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
+	95,  // 272: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
+	102, // 273: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
+	97,  // 274: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
+	99,  // 275: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
+	104, // 276: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
+	108, // 277: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
+	109, // 278: driftdesk.v1.DriftdeskService.HoldName:input_type -> driftdesk.v1.HoldNameRequest
+	112, // 279: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
+	114, // 280: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
+	116, // 281: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
+	120, // 282: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
+	118, // 283: driftdesk.v1.DriftdeskService.RestartDesktop:input_type -> driftdesk.v1.RestartDesktopRequest
+	122, // 284: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
+	124, // 285: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
+	126, // 286: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
+	130, // 287: driftdesk.v1.DriftdeskService.ChooseCopy:input_type -> driftdesk.v1.ChooseCopyRequest
+	132, // 288: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
+	134, // 289: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
+	137, // 290: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
+	142, // 291: driftdesk.v1.DriftdeskService.Book:input_type -> driftdesk.v1.BookRequest
+	145, // 292: driftdesk.v1.DriftdeskService.ExpectReboot:input_type -> driftdesk.v1.ExpectRebootRequest
+	166, // 293: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
+	168, // 294: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
+	156, // 295: driftdesk.v1.DriftdeskService.ListSnapshots:input_type -> driftdesk.v1.ListSnapshotsRequest
+	158, // 296: driftdesk.v1.DriftdeskService.TakeSnapshot:input_type -> driftdesk.v1.TakeSnapshotRequest
+	160, // 297: driftdesk.v1.DriftdeskService.DeleteSnapshot:input_type -> driftdesk.v1.DeleteSnapshotRequest
+	162, // 298: driftdesk.v1.DriftdeskService.RollBackDesktop:input_type -> driftdesk.v1.RollBackDesktopRequest
+	164, // 299: driftdesk.v1.DriftdeskService.CloneSnapshot:input_type -> driftdesk.v1.CloneSnapshotRequest
+	170, // 300: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
+	172, // 301: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
+	174, // 302: driftdesk.v1.DriftdeskService.GetFullHash:input_type -> driftdesk.v1.GetFullHashRequest
+	176, // 303: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
+	178, // 304: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
+	180, // 305: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
+	191, // 306: driftdesk.v1.DriftdeskService.ListSettings:input_type -> driftdesk.v1.ListSettingsRequest
+	196, // 307: driftdesk.v1.DriftdeskService.SetSetting:input_type -> driftdesk.v1.SetSettingRequest
+	182, // 308: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
+	185, // 309: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
+	187, // 310: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
+	189, // 311: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
+	198, // 312: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
+	200, // 313: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
+	202, // 314: driftdesk.v1.DriftdeskService.RebalanceSite:input_type -> driftdesk.v1.RebalanceSiteRequest
+	204, // 315: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
+	206, // 316: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
+	208, // 317: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
+	210, // 318: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
+	212, // 319: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
+	214, // 320: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
+	216, // 321: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
+	15,  // 322: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
+	17,  // 323: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
+	19,  // 324: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
+	21,  // 325: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
+	23,  // 326: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
+	26,  // 327: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
+	28,  // 328: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
+	30,  // 329: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
+	219, // 330: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
+	238, // 331: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
+	223, // 332: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
+	235, // 333: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
+	226, // 334: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
+	228, // 335: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
+	230, // 336: driftdesk.v1.DriftdeskService.PlanCopy:input_type -> driftdesk.v1.PlanCopyRequest
+	232, // 337: driftdesk.v1.DriftdeskService.CopyCheckpoint:input_type -> driftdesk.v1.CopyCheckpointRequest
+	240, // 338: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
+	128, // 339: driftdesk.v1.DriftdeskService.ConfirmRestore:input_type -> driftdesk.v1.ConfirmRestoreRequest
+	66,  // 340: driftdesk.v1.ForecastService.ForecastRush:input_type -> driftdesk.v1.ForecastRushRequest
+	86,  // 341: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
+	154, // 342: driftdesk.v1.DriftdeskService.GetRevision:output_type -> driftdesk.v1.GetRevisionResponse
+	84,  // 343: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
+	44,  // 344: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
+	47,  // 345: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
+	49,  // 346: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
+	52,  // 347: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
+	56,  // 348: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
+	61,  // 349: driftdesk.v1.DriftdeskService.MeasureRush:output_type -> driftdesk.v1.MeasureRushResponse
+	71,  // 350: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
+	75,  // 351: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
+	80,  // 352: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
+	88,  // 353: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
+	90,  // 354: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
+	92,  // 355: driftdesk.v1.DriftdeskService.InspectImage:output_type -> driftdesk.v1.InspectImageResponse
+	107, // 356: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
+	94,  // 357: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
+	96,  // 358: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
+	103, // 359: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
+	98,  // 360: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
+	100, // 361: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
+	105, // 362: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
+	111, // 363: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
+	110, // 364: driftdesk.v1.DriftdeskService.HoldName:output_type -> driftdesk.v1.HoldNameResponse
+	113, // 365: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
+	115, // 366: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
+	117, // 367: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
+	121, // 368: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
+	119, // 369: driftdesk.v1.DriftdeskService.RestartDesktop:output_type -> driftdesk.v1.RestartDesktopResponse
+	123, // 370: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
+	125, // 371: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
+	127, // 372: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
+	131, // 373: driftdesk.v1.DriftdeskService.ChooseCopy:output_type -> driftdesk.v1.ChooseCopyResponse
+	133, // 374: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
+	135, // 375: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
+	147, // 376: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
+	143, // 377: driftdesk.v1.DriftdeskService.Book:output_type -> driftdesk.v1.BookResponse
+	146, // 378: driftdesk.v1.DriftdeskService.ExpectReboot:output_type -> driftdesk.v1.ExpectRebootResponse
+	167, // 379: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
+	169, // 380: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
+	157, // 381: driftdesk.v1.DriftdeskService.ListSnapshots:output_type -> driftdesk.v1.ListSnapshotsResponse
+	159, // 382: driftdesk.v1.DriftdeskService.TakeSnapshot:output_type -> driftdesk.v1.TakeSnapshotResponse
+	161, // 383: driftdesk.v1.DriftdeskService.DeleteSnapshot:output_type -> driftdesk.v1.DeleteSnapshotResponse
+	163, // 384: driftdesk.v1.DriftdeskService.RollBackDesktop:output_type -> driftdesk.v1.RollBackDesktopResponse
+	165, // 385: driftdesk.v1.DriftdeskService.CloneSnapshot:output_type -> driftdesk.v1.CloneSnapshotResponse
+	171, // 386: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
+	173, // 387: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
+	175, // 388: driftdesk.v1.DriftdeskService.GetFullHash:output_type -> driftdesk.v1.GetFullHashResponse
+	177, // 389: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
+	179, // 390: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
+	181, // 391: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
+	192, // 392: driftdesk.v1.DriftdeskService.ListSettings:output_type -> driftdesk.v1.ListSettingsResponse
+	197, // 393: driftdesk.v1.DriftdeskService.SetSetting:output_type -> driftdesk.v1.SetSettingResponse
+	183, // 394: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
+	186, // 395: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
+	188, // 396: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
+	190, // 397: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
+	199, // 398: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
+	201, // 399: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
+	203, // 400: driftdesk.v1.DriftdeskService.RebalanceSite:output_type -> driftdesk.v1.RebalanceSiteResponse
+	205, // 401: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
+	207, // 402: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
+	209, // 403: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
+	211, // 404: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
+	213, // 405: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
+	215, // 406: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
+	217, // 407: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
+	16,  // 408: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
+	18,  // 409: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
+	20,  // 410: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
+	22,  // 411: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
+	24,  // 412: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
+	27,  // 413: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
+	29,  // 414: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
+	31,  // 415: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
+	220, // 416: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
+	239, // 417: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
+	224, // 418: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
+	236, // 419: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
+	227, // 420: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
+	229, // 421: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
+	231, // 422: driftdesk.v1.DriftdeskService.PlanCopy:output_type -> driftdesk.v1.PlanCopyResponse
+	233, // 423: driftdesk.v1.DriftdeskService.CopyCheckpoint:output_type -> driftdesk.v1.CopyCheckpointResponse
+	241, // 424: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
+	129, // 425: driftdesk.v1.DriftdeskService.ConfirmRestore:output_type -> driftdesk.v1.ConfirmRestoreResponse
+	67,  // 426: driftdesk.v1.ForecastService.ForecastRush:output_type -> driftdesk.v1.ForecastRushResponse
+	341, // [341:427] is the sub-list for method output_type
+	255, // [255:341] is the sub-list for method input_type
+	255, // [255:255] is the sub-list for extension type_name
+	255, // [255:255] is the sub-list for extension extendee
+	0,   // [0:255] is the sub-list for field type_name
 }
 
 func init() { file_driftdesk_v1_driftdesk_proto_init() }
@@ -20007,6 +20549,7 @@ func file_driftdesk_v1_driftdesk_proto_init() {
 		(*GetRevisionRequest_User)(nil),
 		(*GetRevisionRequest_Roster)(nil),
 		(*GetRevisionRequest_Recovery)(nil),
+		(*GetRevisionRequest_Settings)(nil),
 	}
 	file_driftdesk_v1_driftdesk_proto_msgTypes[170].OneofWrappers = []any{}
 	file_driftdesk_v1_driftdesk_proto_msgTypes[172].OneofWrappers = []any{}
@@ -20017,7 +20560,7 @@ func file_driftdesk_v1_driftdesk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftdesk_v1_driftdesk_proto_rawDesc), len(file_driftdesk_v1_driftdesk_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   243,
+			NumMessages:   251,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -45,6 +45,8 @@ func Subject(order Order) *apiv1.GetRevisionRequest {
 		q.Subject = &apiv1.GetRevisionRequest_Site{Site: string(cluster.Node(target).Site())}
 	case *apiv1.SetUplinkRequest, *apiv1.StackImageRequest:
 		q.Subject = &apiv1.GetRevisionRequest_Site{Site: order.(interface{ GetSite() string }).GetSite()}
+	case *apiv1.SetSettingRequest:
+		q.Subject = &apiv1.GetRevisionRequest_Settings{Settings: true}
 	case *apiv1.ImportImageRequest_Header:
 		q.Subject = new(apiv1.GetRevisionRequest_Site)
 	case *apiv1.RevokeTokensRequest:

@@ -77,12 +77,9 @@ func Warrant(key *pki.Key, request proto.Message) *cluster.Warrant {
 	case *apiv1.RevokeTokensRequest:
 		return key.Warrant(cluster.Terms{User: q.GetUser(), Token: q.GetTokenId(), Left: q.GetLeft()})
 	case *apiv1.PauseMovesRequest:
-		seen := q.GetSeen() // which ends with the order's date
-		until, err := strconv.ParseInt(seen[strings.LastIndexByte(seen, ' ')+1:], 10, 64)
-		if err != nil { // a node dates it
-			until = time.Now().Add(time.Hour).UnixMicro()
-		}
-		return key.Warrant(cluster.Terms{Paused: q.GetPaused(), Site: cluster.Site(q.GetSite()), Until: until})
+		return key.Warrant(cluster.Terms{Paused: q.GetPaused(), Site: cluster.Site(q.GetSite()), Until: latestDate(q)})
+	case *apiv1.SetSettingRequest:
+		return key.Warrant(cluster.SettingTerms(q.GetKey(), cluster.Site(q.GetSite()), q.GetValue(), latestDate(q)))
 	case *apiv1.RecordRevocationRequest:
 		terms := cluster.Terms{User: q.GetUser(), Left: q.GetSuccessor() != 0}
 		if len(q.GetTokenIds()) == 1 && q.GetBefore() == nil && q.GetSweep() == 0 {
@@ -97,6 +94,16 @@ func Warrant(key *pki.Key, request proto.Message) *cluster.Warrant {
 		return key.Warrant(terms)
 	}
 	return nil
+}
+
+// latestDate returns the latest that an order may bear, in Unix microseconds.
+func latestDate(q Order) int64 {
+	seen := q.GetSeen() // which ends with the order's date
+	until, err := strconv.ParseInt(seen[strings.LastIndexByte(seen, ' ')+1:], 10, 64)
+	if err != nil { // a node dates it
+		return time.Now().Add(time.Hour).UnixMicro()
+	}
+	return until
 }
 
 // subjects lets authorize see each call's request, and the nonces that nodes have asked for.

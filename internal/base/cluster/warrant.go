@@ -1,6 +1,10 @@
 package cluster
 
-import "time"
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"time"
+)
 
 // A Warrant is an operator's signature of an order that sites pass on to each other, so that none takes a node's word for it.
 type Warrant struct {
@@ -9,7 +13,7 @@ type Warrant struct {
 	Signature   []byte `cbor:"3,keyasint"`
 }
 
-// Terms are what a Warrant allows: with a User a revocation, and otherwise that moves stop or go on.
+// Terms are what a Warrant allows: with a User a revocation, with a Setting a change of that, and otherwise that moves stop or go on.
 type Terms struct {
 	User  string `cbor:"1,keyasint,omitempty"`
 	Token string `cbor:"2,keyasint,omitempty"` // empty means all of User's
@@ -18,6 +22,14 @@ type Terms struct {
 	Paused bool  `cbor:"4,keyasint,omitempty"`
 	Site   Site  `cbor:"5,keyasint,omitempty"` // empty means all
 	Until  int64 `cbor:"6,keyasint,omitempty"` // the latest date that the order may bear, in Unix microseconds
+
+	Setting string `cbor:"7,keyasint,omitempty"` // a hash of its key and its value
+}
+
+// SettingTerms returns those of an order that gives a setting a value.
+func SettingTerms(key string, site Site, value string, until int64) Terms {
+	sum := sha256.Sum256([]byte(key + "\x00" + value))
+	return Terms{Setting: hex.EncodeToString(sum[:]), Site: site, Until: until}
 }
 
 // Warrants is what a roster knows of them. The zero value asks for none.

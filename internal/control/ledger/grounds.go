@@ -56,6 +56,6 @@ func (s *State) Believes(r Revocation, roster *cluster.Roster, now time.Time) bo
 // Warranted reports whether an operator may have given the order for a site. None can be given a later date, and so be used again.
 func (p Pause) Warranted(site cluster.Site, roster *cluster.Roster, now time.Time) bool {
 	return roster.Warranted(p.Warrant, now, func(terms cluster.Terms) bool {
-		return terms.User == "" && terms.Paused == p.On && (terms.Site == "" || terms.Site == site) && p.Issued.UnixMicro() <= terms.Until
+		return terms.User == "" && terms.Setting == "" && terms.Paused == p.On && (terms.Site == "" || terms.Site == site) && p.Issued.UnixMicro() <= terms.Until
 	})
 }

@@ -64,6 +64,8 @@ type State struct {
 
 	Barred Barred `cbor:",omitempty"`
 
+	Settings Settings `cbor:",omitzero"`
+
 	Leavers []Leaver `cbor:",omitempty"` // the latest, oldest first
 
 	Generations map[string]uint64 `cbor:",omitempty"` // the latest that the site has heard of, for each user's name

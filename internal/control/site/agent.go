@@ -28,6 +28,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/outbox"
 	"github.com/driftdesk/driftdesk/internal/control/port"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
+	"github.com/driftdesk/driftdesk/internal/control/settings"
 	"github.com/driftdesk/driftdesk/internal/control/sitelease"
 	"github.com/driftdesk/driftdesk/internal/control/snapshots"
 	"github.com/driftdesk/driftdesk/internal/control/vouch"
@@ -89,6 +90,7 @@ type Agent struct {
 	mismatches       *mismatches
 	matches          *matches
 	outbox           *outbox.Outbox
+	settings         *settings.Keeper
 	survey           *survey // nil unless one is under way
 
 	stalls  stallQueue
@@ -104,13 +106,14 @@ func Open(cfg Config) (*Agent, error) {
 	}
 	a.node = &port.Node{Membership: a, Self: cfg.Self, Roster: cfg.Roster, Loop: cfg.Loop, Rand: cfg.Rand, Log: cfg.Log}
 	a.outbox = outbox.New(a.node)
+	a.settings = newSettingsKeeper(a)
 	a.mismatches = &mismatches{node: a.node, sites: a.outbox, own: outbox.NewOwn(a.node)}
 	a.matches = &matches{node: a.node, auditing: map[string]int{}, owed: map[string]bool{}}
 	a.uplink.Store(new(ledger.Uplink))
 	a.copying, a.tidying = replica.Throttle{Loop: cfg.Loop, Rest: cfg.Rest, Cutover: a.anyCutover}, replica.Throttle{Loop: cfg.Loop, Rest: cfg.Rest}
 	a.failureDetector.a = a
-	a.siteLeases = sitelease.NewHolder(a.node, siteLeasePort{a}, cfg.SiteLease, sitelease.File{FS: cfg.SpillFS, Path: cfg.LeaseFile})
-	a.grantor = sitelease.NewGrantor(a.siteLeases)
+	a.siteLeases = sitelease.NewHolder(a.node, siteLeasePort{a}, time.Duration(cfg.Settings.SiteLease), sitelease.File{FS: cfg.SpillFS, Path: cfg.LeaseFile})
+	a.grantor = sitelease.NewGrantor(a.siteLeases, cfg.LeaseMemento)
 	a.orderRunner, a.balancer = newOrderRunner(a), newBalancer(a)
 	a.voucher = vouch.New(a.node, a.Votes, a.refresh)
 	a.guard, a.chimes = access.New(a.node, guardPort{a}, access.Config{Outbox: a.outbox, FS: cfg.SpillFS, AgesPath: path.Join(cfg.MarkDir, "ages")}), chimes{}
@@ -140,7 +143,7 @@ func Open(cfg Config) (*Agent, error) {
 	if err != nil {
 		return nil, err
 	}
-	if a.shelf, err = snapshots.Open(a.node, shelfPort{a}, snapshots.Config{FS: cfg.FS, Dir: cfg.Dir, Folders: a.folders, Schedule: cfg.Schedule, Ship: cfg.Ship, ScrubEvery: cfg.ScrubEvery, Speaks: cfg.Speaks}); err != nil {
+	if a.shelf, err = snapshots.Open(a.node, shelfPort{a}, snapshots.Config{FS: cfg.FS, Dir: cfg.Dir, Folders: a.folders, Schedule: a.schedule(), Ship: cfg.Ship, ScrubEvery: cfg.ScrubEvery, Speaks: cfg.Speaks}); err != nil {
 		return nil, err
 	}
 	a.ran, a.logbook = lastRan(cfg), logbook.Open(a.node, cfg.LedgerFS, cfg.Dir, logbook.Host{Steady: a.steadyTime, Filled: a.filled, Reminded: a.reminded})
@@ -241,12 +244,15 @@ func (a *Agent) changed(names []string) {
 		a.joined = joined
 		a.member.Joined()
 		a.cfg.Log.Info("joined the site", "incarnation", a.cfg.Self.Incarnation, "adopted", len(a.cfg.Adopted))
+		a.settings.Follow()
 		a.adopt()
 		a.folders.Start()
 		a.shelf.Start()
 		a.guard.Start()
 		names = slices.Concat(a.ledger.Names(), slices.Sorted(maps.Keys(a.ledger.Claims)))
 		defer a.leased(a.lease)
+	default:
+		a.settings.Follow()
 	}
 	if a.grantor.NoteLosses(); a.ledger.Version >= ledger.Version6 || !a.member.Restored() {
 		a.member.ForgetRestores()

@@ -10,8 +10,10 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/sitelease"
 	"github.com/driftdesk/driftdesk/internal/control/snapshots"
 	"github.com/driftdesk/driftdesk/internal/guest"
+	"github.com/driftdesk/driftdesk/internal/net/config"
 )
 
 // Config says what an Agent works with. Its functions are called on the loop, and must not block.
@@ -20,10 +22,14 @@ type Config struct {
 	Roster        *cluster.Roster
 	Cluster       string // its fingerprint
 	Release       string
-	Memory        int64 // for desktops
-	FailoverAfter time.Duration
-	SiteLease     time.Duration
+	Memory        int64  // for desktops
 	SnapshotEvery uint64 // entries of the ledger; zero for the default
+
+	// Settings are the node's own, of which its file has Stated some. The ledger's come first: see package settings.
+	Settings config.Agreed
+	Stated   map[string]string
+
+	LeaseMemento sitelease.Memento
 
 	// LeaseLoop, unless it is nil, is Loop at a higher priority, for the work that the node's lease waits for.
 	LeaseLoop loop.Loop
@@ -69,8 +75,8 @@ type Config struct {
 	// OffsiteLease is the shortest lease from another site under which an off-site copy is begun there.
 	OffsiteLease time.Duration
 
-	// Schedule says which snapshots are taken unasked.
-	Schedule snapshots.Schedule
+	// Schedule, unless it is nil, says which snapshots a setting has taken unasked, by this node's clock.
+	Schedule func(config.Snapshots) snapshots.Schedule
 
 	// Ship, unless it is nil, takes Send's place for the parts of snapshots that go to other sites.
 	Ship snapshots.Ship

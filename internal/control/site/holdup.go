@@ -117,9 +117,6 @@ func (d *desktop) reportHoldup() {
 	}
 }
 
-// FailoverAfter returns how long a host may be silent before its desktops boot elsewhere, by this node's settings.
-func (a *Agent) FailoverAfter() time.Duration { return a.cfg.FailoverAfter }
-
 // LedgerStuck reports whether this node has its lease, which needs no disk, and yet has long had nothing recorded.
 func (a *Agent) LedgerStuck() bool {
 	const stuckAfter = 5 * time.Second
@@ -140,7 +137,7 @@ func (d *desktop) noteProgress() {
 // awaitsDrain reports whether the desktop may yet leave with its memory.
 func (d *desktop) awaitsDrain() bool {
 	at := max(d.agent.holdups.progressed, d.shortAt)
-	return d.machine != nil && d.agent.ledger.Draining(d.agent.cfg.Self.Node) && at != 0 && d.agent.now().Sub(at) < d.agent.cfg.FailoverAfter
+	return d.machine != nil && d.agent.ledger.Draining(d.agent.cfg.Self.Node) && at != 0 && d.agent.now().Sub(at) < d.agent.FailoverAfter()
 }
 
 // sick reports whether the site should give up on this node's disk. It must stay up for its own desktops to be moved:

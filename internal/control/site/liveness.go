@@ -131,9 +131,9 @@ func (w *failureDetector) judge(node cluster.Node) {
 	health := ledger.Up
 	p.vouched = false
 	switch {
-	case silent >= a.cfg.FailoverAfter:
+	case silent >= a.FailoverAfter():
 		health = ledger.Gone
-	case p.heard.Sub(p.well) >= a.cfg.FailoverAfter:
+	case p.heard.Sub(p.well) >= a.FailoverAfter():
 		health = ledger.Sick
 	case silent >= downAfter || p.well < p.heard:
 		health = ledger.Down

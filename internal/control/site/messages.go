@@ -11,6 +11,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/health"
 	"github.com/driftdesk/driftdesk/internal/control/logbook"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
+	"github.com/driftdesk/driftdesk/internal/control/settings"
 	"github.com/driftdesk/driftdesk/internal/control/sitelease"
 	"github.com/driftdesk/driftdesk/internal/control/snapshots"
 	"github.com/driftdesk/driftdesk/internal/control/vouch"
@@ -41,7 +42,7 @@ var Messages = wire.NewUnion(map[byte]any{
 
 	64: access.AskTokens{}, 65: access.TokenList{}, 66: access.AskAges{}, 67: access.Ages{}, 180: access.UserNews{}, 181: access.UsersHeard{},
 
-	70: Paused{}, 71: PausedHeard{},
+	70: Paused{}, 71: PausedHeard{}, 111: settings.Compare{}, 112: settings.Known{}, 113: settings.Tell{},
 
 	80: copies.Purge{}, 81: copies.Purged{},
 

@@ -55,8 +55,8 @@ func (b *balancer) follow() {
 	}
 	if a.ledger.Rebalancing.On() {
 		b.alarm.In(orderRepeat)
-	} else if a.cfg.Lull > 0 {
-		b.alarm.In(a.cfg.Lull / looksInALull)
+	} else if a.lull() > 0 {
+		b.alarm.In(a.lull() / looksInALull)
 	}
 }
 
@@ -64,13 +64,13 @@ func (b *balancer) look() {
 	defer b.follow()
 	a, state := b.agent, b.agent.ledger.State
 	_, leading := a.member.Leading()
-	lull := a.cfg.Lull > 0 && a.now().Sub(b.stirred) >= a.cfg.Lull
+	lull := a.lull() > 0 && a.now().Sub(b.stirred) >= a.lull()
 	switch {
 	case b.proposing || !leading || !a.Current() || state.Version < ledger.Version6 || !lull && !state.Rebalancing.Ordered:
 	case state.RebalanceDue():
 		b.propose(ledger.Rebalance{MoveID: fmt.Sprintf("rebalance-%012x", a.cfg.Rand.Uint64()>>16)})
 	case !state.Rebalancing.On() && a.now() >= b.rested && state.Lopsided():
-		b.rested = a.now().Add(restingLulls * a.cfg.Lull)
+		b.rested = a.now().Add(restingLulls * a.lull())
 		b.propose(ledger.StartRebalance{})
 	}
 }

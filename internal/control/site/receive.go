@@ -110,6 +110,7 @@ func (a *Agent) dispatch(from cluster.Member, local bool, msg any) {
 		a.mismatches.receive(msg)
 		a.matches.receive(msg, a.cfg.Stragglers)
 		a.orderRunner.receive(from.Node, msg)
+		a.settings.Receive(from.Node, msg)
 		a.folders.Receive(from.Node, msg)
 		a.shelf.Receive(from.Node, msg)
 		a.guard.Receive(from.Node, msg)

@@ -69,7 +69,7 @@ func (d *desktop) peersInTouch() bool {
 
 // alone reports whether that has lasted, as it has not when a fault that all shared has just ended.
 func (d *desktop) alone() bool {
-	return d.inTouchSince != 0 && d.agent.now().Sub(d.inTouchSince) >= max(soundedFor, d.agent.cfg.FailoverAfter/2)
+	return d.inTouchSince != 0 && d.agent.now().Sub(d.inTouchSince) >= max(soundedFor, d.agent.FailoverAfter()/2)
 }
 
 func (a *Agent) soundingCame(from cluster.Node, msg any) {

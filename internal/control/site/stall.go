@@ -43,11 +43,11 @@ func (d *desktop) resigning() bool {
 	}
 	resign := ledger.Resign{Name: d.name, Epoch: rec.Epoch}
 	switch {
-	case failing && d.agent.now().Sub(d.failingSince) >= d.agent.cfg.FailoverAfter && !d.awaitsDrain():
+	case failing && d.agent.now().Sub(d.failingSince) >= d.agent.FailoverAfter() && !d.awaitsDrain():
 		resign.For = d.agent.now().Sub(d.failingSince)
 	case !failing && d.shunnedSince != 0 && rec.Joining == "" && (len(rec.Shunned) >= ledger.Replication || d.alone()):
 		// Spares are as silent as the peers, or the peers hear each other, so the fault is most likely this node's.
-		resign.For, resign.Isolated = d.agent.now().Sub(d.shunnedSince)+d.agent.cfg.FailoverAfter, true
+		resign.For, resign.Isolated = d.agent.now().Sub(d.shunnedSince)+d.agent.FailoverAfter(), true
 	default:
 		return false
 	}
@@ -74,7 +74,7 @@ func (d *desktop) shunning() bool {
 	}
 	var silent []cluster.Node
 	for peer, since := range w.Unanswered() {
-		patience := d.agent.cfg.FailoverAfter
+		patience := d.agent.FailoverAfter()
 		if peer.Node == rec.Joining && len(rec.Shunned) > 0 {
 			patience /= spareParts
 		}

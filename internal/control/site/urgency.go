@@ -32,9 +32,9 @@ func (u *urgency) weigh(a *Agent, found ledger.Ailment) ledger.Ailment {
 		u.sound = a.now()
 	}
 	switch waited := max(a.longestFailing(), a.now().Sub(u.sound)); {
-	case cause != "" && (u.cause != "" || waited >= min(heldAfter, a.cfg.FailoverAfter/2)):
+	case cause != "" && (u.cause != "" || waited >= min(heldAfter, a.FailoverAfter()/2)):
 		u.cause, u.seen = cause, a.now()
-	case waited >= a.cfg.FailoverAfter/2: // no reading shows why, so it might have been a busy moment
+	case waited >= a.FailoverAfter()/2: // no reading shows why, so it might have been a busy moment
 		u.cause, u.seen = ledger.SlowDisk, a.now()
 	case a.now().Sub(u.seen) >= urgentFor:
 		u.cause = ""

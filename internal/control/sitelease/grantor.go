@@ -26,8 +26,8 @@ const (
 type Grantor struct {
 	node   *port.Node
 	port   Port
-	length time.Duration
 	holder *Holder
+	bounds
 
 	term  uint64                      // the latest in which this node has led
 	since clock.Time                  // when it began to
@@ -36,8 +36,8 @@ type Grantor struct {
 }
 
 // NewGrantor returns the grantor of a holder's node, whose leases are as long as those that it takes.
-func NewGrantor(h *Holder) *Grantor {
-	return &Grantor{node: h.node, port: h.port, length: h.length, holder: h, lost: map[cluster.Site]clock.Time{}}
+func NewGrantor(h *Holder, m Memento) *Grantor {
+	return &Grantor{node: h.node, port: h.port, holder: h, bounds: newBounds(m, h.node.Now()), lost: map[cluster.Site]clock.Time{}}
 }
 
 // Asked takes another site's request for a lease, or its poll. It goes to the leader and back through the node that was asked, since the leader may be off the WAN.
@@ -68,7 +68,7 @@ func (g *Grantor) grant(through cluster.Node, q directory.AmILost) {
 		port.ProposeOnce(g.node, ledger.NoteLessee{Site: site}, nil)
 	default:
 		g.node.Send(through, directory.NotLost{
-			Nonce: q.Nonce, For: q.For, Lease: min(g.length, leases.Longest), Owes: state.Revoked.Owes(site), Strangers: state.Strangers(),
+			Nonce: q.Nonce, For: q.For, Lease: g.grantable(), Owes: state.Revoked.Owes(site), Strangers: state.Strangers(),
 			Off: ledger.Except(q.Off, ledger.Except(q.Off, leases.Off...)...),
 		})
 	}
@@ -99,12 +99,6 @@ func (g *Grantor) leads() bool {
 		g.term, g.since = term, g.node.Now()
 	}
 	return true
-}
-
-// longest returns how long any lease may run after it was asked for, by this node's clock. A restore may have lowered the ledger's figure.
-func (g *Grantor) longest() time.Duration {
-	longest := max(g.node.State().SiteLeases.Longest, g.length)
-	return longest + drift(longest)
 }
 
 // recorded returns the most that the ledger allows to be left of a lost site's leases.
@@ -149,17 +143,8 @@ func (g *Grantor) Follow() {
 			port.ProposeOnce(g.node, ledger.CountLease{Site: site, Left: left}, nil)
 		}
 	}
-	if !leads {
-		return
-	}
-	if len(leases.Running) > 0 && g.ended(leases.Running) {
+	if leads && len(leases.Running) > 0 && g.ended(leases.Running) {
 		g.canvass(leases.Running)
 	}
-	length := g.length
-	if state.Version < ledger.Version6 { // so the site can go back to the earlier release
-		length = min(length, max(leases.Longest, version5Lease))
-	}
-	if length > leases.Longest || length < leases.Longest && g.node.Now().Sub(g.since) > g.longest() {
-		port.ProposeOnce(g.node, ledger.BoundSiteLeases{Longest: length, Look: ledger.Look{Term: g.term}}, nil)
-	}
+	g.followLength(leads)
 }

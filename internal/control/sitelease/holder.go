@@ -42,6 +42,8 @@ type Holder struct {
 	file   File
 	unkept bool // the file could not be written
 
+	shortened clock.Time // when that last was
+
 	ends    map[cluster.Site]clock.Time // none is later than the grantor reckons
 	told    map[cluster.Site]clock.Time // the same for leases whose grantors owed this site no revocation
 	rounds  []round                     // oldest first

@@ -94,7 +94,7 @@ func Open(node *port.Node, p Port, cfg Config) (*Shelf, error) {
 
 func (s *Shelf) dir() string { return path.Join(s.cfg.Dir, DirName) }
 
-// Schedule returns the one that the node goes by. It may be called from any goroutine.
+// Schedule returns the one that the node goes by.
 func (s *Shelf) Schedule() Schedule { return s.cfg.Schedule }
 
 // Start is called once, when the daemon has joined its site.

@@ -18,6 +18,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/guest"
+	"github.com/driftdesk/driftdesk/internal/net/config"
 	"github.com/driftdesk/driftdesk/internal/storage/image"
 )
 
@@ -34,7 +35,7 @@ func newSite(t *testing.T, hook memfs.Hook) map[cluster.Node]*site.Handle {
 		fs := memfs.New()
 		fs.SetHook(hook)
 		handles[node], err = site.OpenHandle(site.Config{
-			Self: self, Roster: roster, Memory: 1 << 30, FailoverAfter: time.Hour, FS: fs, LedgerFS: fs, SpillFS: memfs.New(), SpillDir: "/spills", MarkDir: "/marks", Dir: "/data",
+			Self: self, Roster: roster, Memory: 1 << 30, Settings: config.Agreed{FailoverAfter: config.Duration(time.Hour)}, FS: fs, LedgerFS: fs, SpillFS: memfs.New(), SpillDir: "/spills", MarkDir: "/marks", Dir: "/data",
 			Rand: rand.New(rand.NewPCG(rand.Uint64(), 0)), Log: slog.New(slog.DiscardHandler),
 			Send: func(to cluster.Node, msg any) {
 				decoded, err := site.Messages.Decode(site.Messages.Append(nil, msg))

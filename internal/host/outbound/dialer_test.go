@@ -17,7 +17,7 @@ func TestAGuestsSocketTakesNoBroadcastAddress(t *testing.T) {
 }
 
 func TestAGuestThatIsAllowedNothingHasNoNameServer(t *testing.T) {
-	s := server{Config: Config{Allow: []config.Target{}}}
+	s := server{Config: Config{Policy: Policy{Allow: []config.Target{}}}}
 	_, err := s.destinations(t.Context(), netip.AddrPortFrom(guestnet.NameServer, 53))
 	require.ErrorIs(t, err, errNotListed)
 }

@@ -30,8 +30,8 @@ func TestNothingGoesOutUntilAnotherNodeHasConfirmedTheLease(t *testing.T) {
 		}
 	}
 	f := serving(t, Config{
-		Allow: []config.Target{{Range: netip.PrefixFrom(far.Addr(), 32)}},
-		Dial:  func(context.Context, string, string) (net.Conn, error) { dialed.Store(true); return theirs, nil },
+		Policy: Policy{Allow: []config.Target{{Range: netip.PrefixFrom(far.Addr(), 32)}}},
+		Dial:   func(context.Context, string, string) (net.Conn, error) { dialed.Store(true); return theirs, nil },
 		Confirm: func(ctx context.Context) bool {
 			select {
 			case confirmed := <-verdicts:

@@ -91,18 +91,25 @@ func (s server) attach(ctx context.Context, key guestnet.Key) {
 }
 
 func (s server) serveHolder(ctx context.Context, key guestnet.Key, h *holder) {
-	x, desktop := s.Exchange, ""
+	x, desktop, lists := s.Exchange, "", make(chan []guestnet.Flow, 1)
+	serving, cancel := context.WithCancel(ctx)
+	defer cancel()
+	x.workers.Go(func() { s.review(serving, h, lists) })
 	h.line.Run(func(f guestnet.Frame) {
 		switch f.Key = key; f.Kind {
 		case guestnet.List:
 			flows := guestnet.DecodeFlows(f.Body)
 			if desktop == "" {
 				desktop = string(f.Node)
-				s.review(ctx, h, flows)
 			}
 			x.mu.Lock()
 			h.flows = len(flows)
 			x.mu.Unlock()
+			select { // only the latest counts
+			case <-lists:
+			default:
+			}
+			lists <- flows
 		case guestnet.Sent, guestnet.Fetched:
 			x.workers.Go(func() {
 				if await(ctx, func() bool { return s.Uplink(desktop, f.Kind == guestnet.Fetched, int(f.Number)) }) == nil {
@@ -122,13 +129,6 @@ func (s server) serveHolder(ctx context.Context, key guestnet.Key, h *holder) {
 			}
 		}
 	})
-}
-
-// review cuts the flows that an earlier daemon allowed, and this one would not.
-func (s server) review(ctx context.Context, h *holder, flows []guestnet.Flow) {
-	nodes, _ := s.Nodes(ctx) // without them, the settings still apply
-	forbidden := slices.DeleteFunc(slices.Clone(flows), func(f guestnet.Flow) bool { return permit(s.Allow, nodes, f.To()) == nil })
-	h.line.Send(guestnet.Frame{Kind: guestnet.Cut, Body: guestnet.EncodeFlows(forbidden...)})
 }
 
 func (x *Exchange) deliverToHolder(f guestnet.Frame) {

@@ -22,7 +22,7 @@ func TestAGuestGetsAnAnswerFromAnotherPortOfItsServer(t *testing.T) {
 	asked, other := listen(), listen()
 	f := serving(t, Config{Dial: func(ctx context.Context, network, _ string) (net.Conn, error) {
 		return Dialer.DialContext(ctx, network, asked.LocalAddr().String())
-	}, Allow: []config.Target{database}})(true, netip.MustParseAddrPort("10.5.0.9:5432"))
+	}, Policy: Policy{Allow: []config.Target{database}}})(true, netip.MustParseAddrPort("10.5.0.9:5432"))
 	require.Empty(t, f.receive())
 	f.send([]byte("request"))
 	_, guest, err := asked.ReadFrom(make([]byte, 99))

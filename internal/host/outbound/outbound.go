@@ -23,7 +23,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/wire"
 	"github.com/driftdesk/driftdesk/internal/guest"
-	"github.com/driftdesk/driftdesk/internal/net/config"
 	"github.com/driftdesk/driftdesk/internal/net/guestnet"
 )
 
@@ -46,10 +45,13 @@ type Guest interface {
 
 // Config is what a Server needs. Its functions are called from many goroutines.
 type Config struct {
-	Allow       []config.Target  // nil means the public Internet
-	NameServers []netip.AddrPort // none means the system's
-	Log         *slog.Logger
-	Exchange    *Exchange // nil means that guests have no holders
+	Policy
+
+	// InForce, unless it is nil, waits until the policy is known, and returns it in place of that one. It also returns a channel that is closed once that may have changed.
+	InForce func(context.Context) (Policy, <-chan struct{}, error)
+
+	Log      *slog.Logger
+	Exchange *Exchange // nil means that guests have no holders
 
 	// Find returns the guest with an ID, if the node has it.
 	Find func(id string) (Guest, bool)
@@ -79,9 +81,6 @@ type server struct {
 
 // Serve takes supervisors' requests, as package guestnet describes them, at a unix socket until ctx ends. Then it resets the connections that no holder has.
 func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
-	if cfg.Allow == nil {
-		cfg.Allow = []config.Target{{Public: true}}
-	}
 	s := server{cfg, rate.NewLimiter(1, 10), new(sync.Map), new(tally)}
 	if cfg.Exchange != nil {
 		defer cfg.Exchange.workers.Wait()
@@ -126,17 +125,24 @@ func (s server) serve(serving context.Context, stream *net.UnixConn) {
 		case <-ctx.Done():
 		}
 	}()
-	desktop := g.Config().Desktop
-	sending := func(size int) error {
-		// The lease comes last, so that it is as fresh as can be when the bytes are written.
-		return await(ctx, func() bool { return mayRun(g) && s.Uplink(desktop, false, size) && mayRun(g) })
-	}
 	confirm := func() error { return await(ctx, func() bool { return s.Confirm == nil || s.Confirm(ctx) }) }
 	fresh := &freshStream{UnixConn: stream, confirm: confirm}
 	if q.Line && s.Exchange != nil {
 		_, _ = stream.Write(guestnet.AppendChunk(nil, nil)) // the line meets any error
 		s.serveGuest(serving, g, fresh)
 		return
+	}
+	if now, _, err := s.current(ctx); err == nil {
+		now.open(ctx, cancel, &workers, fresh, q, g)
+	}
+}
+
+// open makes a connection for a guest, and carries it until it ends or cut is called.
+func (s server) open(ctx context.Context, cut func(), workers *sync.WaitGroup, fresh *freshStream, q guestnet.Request, g Guest) {
+	stream, confirm, desktop := fresh.UnixConn, fresh.confirm, g.Config().Desktop
+	sending := func(size int) error {
+		// The lease comes last, so that it is as fresh as can be when the bytes are written.
+		return await(ctx, func() bool { return mayRun(g) && s.Uplink(desktop, false, size) && mayRun(g) })
 	}
 	to, err := s.destinations(ctx, q.To)
 	if s.NoOutward != nil && s.NoOutward(g.Config().Args) {
@@ -155,6 +161,7 @@ func (s server) serve(serving context.Context, stream *net.UnixConn) {
 		}
 		return
 	}
+	workers.Go(func() { s.cutIfForbidden(ctx, q.To, cut) })
 	if confirm() != nil || sending(0) != nil {
 		return
 	}
@@ -168,7 +175,7 @@ func (s server) serve(serving context.Context, stream *net.UnixConn) {
 		return
 	}
 	if q.To == nameServer {
-		socket = s.connectToNames(ctx, q.UDP, to, &workers)
+		socket = s.connectToNames(ctx, q.UDP, to, workers)
 	} else {
 		socket, err = s.connect(ctx, q.UDP, to[0])
 	}

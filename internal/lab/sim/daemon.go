@@ -13,7 +13,9 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
 	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/settings"
 	"github.com/driftdesk/driftdesk/internal/control/site"
+	"github.com/driftdesk/driftdesk/internal/control/sitelease"
 	"github.com/driftdesk/driftdesk/internal/guest"
 )
 
@@ -69,12 +71,14 @@ func openDaemon(n *node) (*daemon, error) {
 		d.syncs++
 		return sync()
 	})
+	own := n.ownSettings()
 	var err error
 	d.agent, err = site.Open(site.Config{
-		Self: d.self, Roster: d.known, Memory: int64(cmp.Or(w.room, ampleRoom)) * desktopMemory, FailoverAfter: w.failoverAfter, SnapshotEvery: w.snapshotEvery,
-		SiteLease: cmp.Or(w.siteLease, defaultSiteLease), Loop: d, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: n.logger(), FS: disk, LedgerFS: disk, Dir: dataDir,
+		Self: d.self, Roster: d.known, Memory: int64(cmp.Or(w.room, ampleRoom)) * desktopMemory, SnapshotEvery: w.snapshotEvery,
+		Settings: own.Agreed, Stated: settings.Stated(own), LeaseMemento: sitelease.Memento{Longest: n.longestLease, Save: func(longest time.Duration) { n.longestLease = longest }},
+		Loop: d, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: n.logger(), FS: disk, LedgerFS: disk, Dir: dataDir,
 		SpillFS: n.ram, SpillDir: "spills", MarkDir: "marks", LeaseFile: leaseFile, SpillLimit: w.spillLimit,
-		Remaining: d.remaining, Stays: d.stays, Schedule: w.schedule, ScrubEvery: w.scrubEvery, Speaks: w.speaks, OffsiteLease: w.offsiteLease,
+		Remaining: d.remaining, Stays: d.stays, Schedule: w.scheduleFor, ScrubEvery: w.scrubEvery, Speaks: w.speaks, OffsiteLease: w.offsiteLease,
 		Intact: n.witness, Adopted: adopted, Stragglers: n.stragglers,
 		Send: d.send, Boot: d.boot, Changed: d.changed, Failed: d.failed, Erase: d.erase,
 		PutBack: func() bool { return n.loaded == n.incarnation },

@@ -55,6 +55,8 @@ type node struct {
 	skew       time.Duration // of its date
 	trouble    trouble
 	usage      usage
+
+	etc
 }
 
 func newNode(w *world, name cluster.Node) *node {

@@ -169,9 +169,13 @@ func (c *Cluster) configure() error {
 			n := c.addNode(name, api)
 			settings = append(settings, config.LocalNode{Address: address, API: api, Earlier: c.options.otherRelease, Node: config.Node{
 				Name: name, DataDir: n.disk.data(), RunDir: n.runDir,
-				FailoverAfter: config.Duration(c.options.FailoverAfter), SiteLease: config.Duration(c.options.SiteLease), TimeScale: c.options.TimeScale, LogLevel: c.options.LogLevel,
+				TimeScale: c.options.TimeScale, LogLevel: c.options.LogLevel,
 				Memory: cmp.Or(s.Memory, ampleMemory), UplinkMbit: config.Mbit(s.Link.Mbit), DownlinkMbit: config.Mbit(s.Link.DownMbit), SharedLayers: s.SharedLayers,
-				QEMU: c.options.QEMU, QEMUAccel: c.options.QEMUAccel, GuestAllow: c.options.GuestAllow, GuestDNS: c.options.GuestDNS, Snapshots: c.options.Snapshots,
+				QEMU: c.options.QEMU, QEMUAccel: c.options.QEMUAccel,
+				Agreed: config.Agreed{
+					FailoverAfter: config.Duration(c.options.FailoverAfter), SiteLease: config.Duration(c.options.SiteLease),
+					GuestAllow: c.options.GuestAllow, GuestDNS: c.options.GuestDNS, Snapshots: c.options.Snapshots,
+				},
 			}})
 		}
 	}

@@ -30,7 +30,7 @@ func (c Client) Dial(ctx context.Context, network, address string) (net.Conn, er
 // LoadClient reads a client's settings.
 func LoadClient(path string) (Client, error) {
 	var c Client
-	err := load(path, &c, c.check)
+	err := load(path, &c, func([]byte) error { return c.check() })
 	return c, err
 }
 

@@ -44,10 +44,14 @@ func TestLocalClusterLoads(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, Node{
 		Name: "a/1", DataDir: dir + "/a-1/data", RunDir: dir + "/a-1/run", Authority: dir + "/a-1/authority", Identity: dir + "/a-1/identity",
-		Listen: "127.0.0.1:7001", APIListen: "127.0.0.1:8001", FailoverAfter: Duration(time.Second), SiteLease: Duration(7 * 24 * time.Hour), Memory: 3 << 30, UplinkMbit: 100,
-		SharedLayers: []string{dir + "/layers", "/srv/layers"}, Tracker: "auto", QEMU: "qemu-system-x86_64", QEMUAccel: "tcg", OnTime: Duration(15 * time.Minute), TimeScale: 1, LogLevel: slog.LevelDebug,
+		Listen: "127.0.0.1:7001", APIListen: "127.0.0.1:8001", Memory: 3 << 30, UplinkMbit: 100,
+		SharedLayers: []string{dir + "/layers", "/srv/layers"}, Tracker: "auto", QEMU: "qemu-system-x86_64", QEMUAccel: "tcg", TimeScale: 1, LogLevel: slog.LevelDebug,
 		ScrubEvery: Duration(7 * 24 * time.Hour), CollectAfter: Duration(24 * time.Hour),
-		KeepDeleted: Retention(7 * 24 * time.Hour), Snapshots: Snapshots{Every: Duration(time.Hour), Hourly: 24, Daily: 7, Weekly: 4},
+		Agreed: Agreed{
+			FailoverAfter: Duration(time.Second), SiteLease: Duration(7 * 24 * time.Hour), OnTime: Duration(15 * time.Minute),
+			KeepDeleted: Retention(7 * 24 * time.Hour), Snapshots: Snapshots{Every: Duration(time.Hour), Hourly: 24, Daily: 7, Weekly: 4},
+		},
+		Keys: []string{"api_listen", "data_dir", "failover_after", "listen", "log_level", "memory", "name", "qemu_accel", "run_dir", "shared_layers"},
 	}, n)
 	_, err = Load(LocalNodePath(dir, "a/0"))
 	require.NoError(t, err)

@@ -34,13 +34,13 @@ func Decode(data []byte, v any) error {
 }
 
 // load decodes a file into v and then calls finish. Every error names the file.
-func load(path string, v any, finish func() error) error {
+func load(path string, v any, finish func(data []byte) error) error {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
 	if err = Decode(data, v); err == nil {
-		err = finish()
+		err = finish(data)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)

@@ -39,24 +39,25 @@ func (t *Target) UnmarshalText(text []byte) (err error) {
 	return nil
 }
 
-// MarshalText implements encoding.TextMarshaler.
-func (t Target) MarshalText() ([]byte, error) {
-	text := []byte(publicTarget)
+func (t Target) String() string {
+	text := publicTarget
 	if !t.Public {
-		text = t.Range.AppendTo(nil)
+		text = t.Range.String()
 	}
 	if t.Port != 0 {
-		text = fmt.Appendf(text, ":%d", t.Port)
+		text += fmt.Sprint(":", t.Port)
 	}
-	return text, nil
+	return text
 }
+
+// MarshalText implements encoding.TextMarshaler.
+func (t Target) MarshalText() ([]byte, error) { return []byte(t.String()), nil }
 
 // NameServers are written as one IP address or a list of them, each with a port unless that is 53.
 type NameServers []netip.AddrPort
 
 // UnmarshalTOML implements the decoder's Unmarshaler.
 func (n *NameServers) UnmarshalTOML(raw []byte) error {
-	const usualPort = 53
 	var setting struct{ Value any }
 	if err := toml.Unmarshal(append([]byte("Value = "), raw...), &setting); err != nil {
 		return err
@@ -67,14 +68,24 @@ func (n *NameServers) UnmarshalTOML(raw []byte) error {
 	}
 	*n = nil
 	for _, entry := range list {
-		text := fmt.Sprint(entry)
-		server, err := netip.ParseAddrPort(text)
-		if address, bare := netip.ParseAddr(text); bare == nil {
-			server = netip.AddrPortFrom(address, usualPort)
-		} else if err != nil {
-			return unstable.NewParserError(raw, "%.60q is not a name server's IP address, with or without a port", text)
+		server, err := ParseNameServer(fmt.Sprint(entry))
+		if err != nil {
+			return unstable.NewParserError(raw, "%v", err)
 		}
 		*n = append(*n, server)
 	}
 	return nil
+}
+
+// ParseNameServer reads one of them.
+func ParseNameServer(text string) (netip.AddrPort, error) {
+	const usualPort = 53
+	if address, err := netip.ParseAddr(text); err == nil {
+		return netip.AddrPortFrom(address, usualPort), nil
+	}
+	server, err := netip.ParseAddrPort(text)
+	if err != nil {
+		return server, fmt.Errorf("%.60q is not a name server's IP address, with or without a port", text)
+	}
+	return server, nil
 }

@@ -46,30 +46,27 @@ var (
 
 // A Node is one daemon's settings. [Load] fills in every default and makes every path absolute.
 type Node struct {
-	Name          cluster.Node `toml:"name"`                     // SITE/NAME, as in the roster
-	DataDir       string       `toml:"data_dir,omitempty"`       // for what outlives a reboot
-	RunDir        string       `toml:"run_dir,omitempty"`        // for what must not outlive a reboot
-	Identity      string       `toml:"identity,omitempty"`       // the folder of the node's keys, certificate and roster, which it must be able to write to
-	Authority     string       `toml:"authority,omitempty"`      // the folder that holds the cluster's key if this node is a signer
-	Listen        string       `toml:"listen,omitempty"`         // for other nodes; by default DefaultPort on all addresses
-	APIListen     string       `toml:"api_listen,omitempty"`     // for clients; by default DefaultAPIPort
-	FailoverAfter Duration     `toml:"failover_after,omitempty"` // how long a host may be silent before its desktops boot elsewhere
-	SiteLease     Duration     `toml:"site_lease,omitempty"`     // how long a site may be cut off before it pauses the desktops that others could boot
-	Memory        Size         `toml:"memory,omitempty"`         // for desktops; by default 80% of the machine's, or of its cgroup's limit
-	UplinkMbit    Mbit         `toml:"uplink_mbit,omitempty"`    // the rate of the site's uplink, outwards
-	DownlinkMbit  Mbit         `toml:"downlink_mbit,omitempty"`  // and inwards, if that differs
-	ScrubEvery    Duration     `toml:"scrub_every,omitempty"`    // how often each layer and snapshot is read through for rot
-	CollectAfter  Duration     `toml:"collect_after,omitempty"`  // how long a layer that nothing needs is kept
-	KeepDeleted   Retention    `toml:"keep_deleted,omitempty"`   // how long a deleted desktop can be restored, unless its deletion says
-	Tracker       string       `toml:"tracker,omitempty"`        // how dirty pages are found: "auto", "kernel" or "compare"
-	QEMU          string       `toml:"qemu,omitempty"`           // the program that runs virtual machines: a path, or a name on the PATH
-	OnTime        Duration     `toml:"on_time,omitempty"`        // how soon after its request a move is due, in the user's day
-	GuestAllow    []Target     `toml:"guest_allow,omitempty"`    // what virtual machines may connect to; by default the public Internet
-	GuestDNS      NameServers  `toml:"guest_dns,omitempty"`      // where their questions go; by default those in /etc/resolv.conf
-	LogLevel      slog.Level   `toml:"log_level,omitempty"`
-	LogFormat     string       `toml:"log_format,omitempty"` // "json", or else text
+	Name         cluster.Node `toml:"name"`                    // SITE/NAME, as in the roster
+	DataDir      string       `toml:"data_dir,omitempty"`      // for what outlives a reboot
+	RunDir       string       `toml:"run_dir,omitempty"`       // for what must not outlive a reboot
+	Identity     string       `toml:"identity,omitempty"`      // the folder of the node's keys, certificate and roster, which it must be able to write to
+	Authority    string       `toml:"authority,omitempty"`     // the folder that holds the cluster's key if this node is a signer
+	Listen       string       `toml:"listen,omitempty"`        // for other nodes; by default DefaultPort on all addresses
+	APIListen    string       `toml:"api_listen,omitempty"`    // for clients; by default DefaultAPIPort
+	Memory       Size         `toml:"memory,omitempty"`        // for desktops; by default 80% of the machine's, or of its cgroup's limit
+	UplinkMbit   Mbit         `toml:"uplink_mbit,omitempty"`   // the rate of the site's uplink, outwards
+	DownlinkMbit Mbit         `toml:"downlink_mbit,omitempty"` // and inwards, if that differs
+	ScrubEvery   Duration     `toml:"scrub_every,omitempty"`   // how often each layer and snapshot is read through for rot
+	CollectAfter Duration     `toml:"collect_after,omitempty"` // how long a layer that nothing needs is kept
+	Tracker      string       `toml:"tracker,omitempty"`       // how dirty pages are found: "auto", "kernel" or "compare"
+	QEMU         string       `toml:"qemu,omitempty"`          // the program that runs virtual machines: a path, or a name on the PATH
+	LogLevel     slog.Level   `toml:"log_level,omitempty"`
+	LogFormat    string       `toml:"log_format,omitempty"` // "json", or else text
 
-	Snapshots Snapshots `toml:"snapshots,omitempty"`
+	Agreed
+
+	// Keys are those that the file has, such as "snapshots.every".
+	Keys []string `toml:"-"`
 
 	// StandbyQuota caps the disk for desktops that run elsewhere, which keeps the rest free. There is none by default, since standbys give way
 	// when the disk fills, and each that is evicted makes a first visit. Set it where other programs share the file system. See journal/standby-quota.md.
@@ -79,10 +76,6 @@ type Node struct {
 	// what that is worth was not measured. It is off because loading took 1.2 s of a 1.6 s return for 2 GiB, and 5 s for 8 GiB.
 	// Turn it on where other programs share the machine's RAM. See journal/standbys.md.
 	NoPreload bool `toml:"no_preload,omitempty"`
-
-	// NoRebalance leaves desktops on the nodes that a failover or a drain has put them on. That spares each a freeze, and is off since the site
-	// may then lack the room for another failure. Turn it on to choose the time yourself, with 'site rebalance'. See journal/rebalancing.md.
-	NoRebalance bool `toml:"no_rebalance,omitempty"`
 
 	// MoveUnverified lets a desktop leave this node although no pause has room to read all of its memory. That gains the moves of desktops
 	// that are too large for the node's cores, which read 5 to 20 GB/s each. It is off because such a desktop runs for seconds before its memory is known to be right.
@@ -110,9 +103,6 @@ type Node struct {
 	TimeScale float64 `toml:"time_scale,omitempty"`
 }
 
-// DueWithin returns on_time as this node's clock measures it.
-func (n Node) DueWithin() time.Duration { return time.Duration(float64(n.OnTime) / n.TimeScale) }
-
 // Defaults returns the settings of a node whose file is empty.
 func Defaults() (Node, error) {
 	memory, err := machineMemory()
@@ -120,25 +110,21 @@ func Defaults() (Node, error) {
 		return Node{}, fmt.Errorf("read the size of the machine's memory: %w", err)
 	}
 	return Node{
-		DataDir:       DefaultDataDir,
-		RunDir:        DefaultRunDir,
-		Authority:     authorityDir,
-		Listen:        fmt.Sprint(":", DefaultPort),
-		APIListen:     fmt.Sprint(":", DefaultAPIPort),
-		Identity:      identityDir,
-		FailoverAfter: Duration(30 * time.Second),
-		SiteLease:     Duration(DefaultSiteLease),
-		Memory:        min(memory, MemoryLimit()) / 5 * 4,
-		UplinkMbit:    DefaultUplinkMbit,
-		ScrubEvery:    Duration(7 * 24 * time.Hour),
-		CollectAfter:  Duration(24 * time.Hour),
-		KeepDeleted:   Retention(7 * 24 * time.Hour),
-		Snapshots:     Snapshots{Every: Duration(time.Hour), Hourly: 24, Daily: 7, Weekly: 4},
-		Tracker:       "auto",
-		QEMU:          "qemu-system-x86_64",
-		QEMUAccel:     "tcg",
-		OnTime:        Duration(15 * time.Minute),
-		TimeScale:     1,
+		DataDir:      DefaultDataDir,
+		RunDir:       DefaultRunDir,
+		Authority:    authorityDir,
+		Listen:       fmt.Sprint(":", DefaultPort),
+		APIListen:    fmt.Sprint(":", DefaultAPIPort),
+		Identity:     identityDir,
+		Memory:       min(memory, MemoryLimit()) / 5 * 4,
+		UplinkMbit:   DefaultUplinkMbit,
+		ScrubEvery:   Duration(7 * 24 * time.Hour),
+		CollectAfter: Duration(24 * time.Hour),
+		Agreed:       DefaultAgreed(),
+		Tracker:      "auto",
+		QEMU:         "qemu-system-x86_64",
+		QEMUAccel:    "tcg",
+		TimeScale:    1,
 	}, nil
 }
 
@@ -157,10 +143,12 @@ func Load(path string) (Node, error) {
 		return Node{}, err
 	}
 	n.StandbyQuota = unsetSize
-	err = load(path, &n, func() error {
-		if err := n.check(); err != nil {
+	err = load(path, &n, func(data []byte) error {
+		var table map[string]any
+		if err := cmp.Or(n.check(), Decode(data, &table)); err != nil {
 			return err
 		}
+		n.Keys = keysOf(table)
 		n.StandbyQuota = max(n.StandbyQuota, 0)
 		n.resolvePaths(dir)
 		return nil
@@ -174,14 +162,8 @@ func (n *Node) check() error {
 		return errors.New(`name is missing: give this node's name in the roster, such as "downtown/1"`)
 	case slices.Contains([]string{n.DataDir, n.RunDir, n.Identity, n.Authority, n.QEMU}, ""):
 		return errors.New("data_dir, run_dir, identity, authority and qemu cannot be empty: leave a key out for its default")
-	case n.FailoverAfter < Duration(time.Second):
-		return errors.New("failover_after must be at least 1s, or an election would reboot desktops")
-	case n.SiteLease < Duration(5*time.Second):
-		return errors.New("site_lease must be at least 5s, or an election at another site would pause desktops")
 	case n.ScrubEvery < Duration(time.Minute) || n.CollectAfter < Duration(time.Minute):
 		return errors.New("scrub_every and collect_after must be at least 1m")
-	case n.OnTime <= 0:
-		return errors.New("on_time must be above zero")
 	case !(n.TimeScale >= MinTimeScale && n.TimeScale <= MaxTimeScale):
 		return fmt.Errorf("time_scale is %v, and must be from %v to %v", n.TimeScale, MinTimeScale, MaxTimeScale)
 	case n.Memory < leastSize:
@@ -200,14 +182,11 @@ func (n *Node) check() error {
 			return err
 		}
 	}
-	return errors.Join(cluster.CheckAddress("listen", n.Listen), cluster.CheckAddress("api_listen", n.APIListen), CheckUplink(n.UplinkMbit), CheckDownlink(n.DownlinkMbit), n.Snapshots.check())
+	return errors.Join(cluster.CheckAddress("listen", n.Listen), cluster.CheckAddress("api_listen", n.APIListen), CheckUplink(n.UplinkMbit), CheckDownlink(n.DownlinkMbit), n.Check())
 }
 
-// Lull returns how long a site must be calm before it rebalances by itself, or zero if it never does. In the lab that still outlasts a restart.
+// Lull returns how long a site must be calm before it rebalances by itself. In the lab that still outlasts a restart.
 func (n *Node) Lull() time.Duration {
-	if n.NoRebalance {
-		return 0
-	}
 	return max(time.Duration(float64(3*time.Minute)/cmp.Or(n.TimeScale, 1)), 10*time.Second)
 }
 

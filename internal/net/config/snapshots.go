@@ -32,8 +32,8 @@ func (s Snapshots) check() error {
 	return nil
 }
 
-// SnapshotPeriods returns the time between scheduled snapshots, and the length of their day, as this node's clock measures them.
-func (n Node) SnapshotPeriods() (every, day time.Duration) {
-	scale := min(n.TimeScale, max(float64(n.Snapshots.Every)/float64(quickestScaled), 1))
-	return time.Duration(float64(n.Snapshots.Every) / scale), time.Duration(float64(24*time.Hour) / scale)
+// Periods returns the time between scheduled snapshots, and the length of their day, by the clock of a node with that time_scale.
+func (s Snapshots) Periods(timeScale float64) (every, day time.Duration) {
+	scale := min(timeScale, max(float64(s.Every)/float64(quickestScaled), 1))
+	return time.Duration(float64(s.Every) / scale), time.Duration(float64(24*time.Hour) / scale)
 }

@@ -31,7 +31,7 @@ const maxScrapes = 4
 // A Node is what the metrics are read from.
 type Node struct {
 	Started   time.Time // the counters leave out the events before it
-	DueWithin time.Duration
+	DueWithin func() time.Duration
 	Scale     policy.Scale
 	Roster    *cluster.Roster
 	Identity  *pki.Identity

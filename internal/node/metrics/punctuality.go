@@ -22,7 +22,7 @@ func (g gauges) readPunctuality(r *reading) {
 		history = state.Events
 		for _, d := range state.Desktops {
 			if m := d.Pending(); m != nil {
-				count[m.Punctuality(g.DueWithin, now)]++
+				count[m.Punctuality(g.DueWithin(), now)]++
 			}
 		}
 	})
@@ -34,7 +34,7 @@ func (g gauges) readPunctuality(r *reading) {
 		if now.Sub(m.Ended) > shareOver {
 			break
 		}
-		count[m.Punctuality(g.DueWithin, now)]++
+		count[m.Punctuality(g.DueWithin(), now)]++
 	}
 	counted := count[ledger.OnTime] + count[ledger.Late]
 	r.add("site_recent_moves", "Moves that count in the site's on-time share.", counted)

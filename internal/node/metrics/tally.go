@@ -31,7 +31,7 @@ var punctualities = map[ledger.Punctuality]string{ledger.OnTime: "on_time", ledg
 type tally struct {
 	self    cluster.Node
 	started time.Time
-	due     time.Duration
+	due     func() time.Duration
 	history func() ledger.Events
 
 	moves, counted, guesses *prometheus.CounterVec
@@ -42,7 +42,7 @@ type tally struct {
 	seen uint64 // the last event counted
 }
 
-func newTally(self cluster.Node, started time.Time, due time.Duration, history func() ledger.Events) *tally {
+func newTally(self cluster.Node, started time.Time, due func() time.Duration, history func() ledger.Events) *tally {
 	histogram := func(name, help string, buckets ...float64) prometheus.HistogramOpts {
 		return prometheus.HistogramOpts{Namespace: "driftdesk", Name: name, Help: help, Buckets: buckets}
 	}
@@ -110,7 +110,7 @@ func (t *tally) count(e ledger.Event) {
 		if label, guessed := map[ledger.Kind]string{ledger.Ahead: ahead, ledger.Found: guessRight, ledger.Correction: guessWrong, ledger.Retreat: back}[m.Kind]; guessed {
 			t.guesses.WithLabelValues(label).Inc()
 		}
-		if label, counts := punctualities[m.Punctuality(t.due, e.Time)]; counts {
+		if label, counts := punctualities[m.Punctuality(t.due(), e.Time)]; counts {
 			t.counted.WithLabelValues(label).Inc()
 		}
 	}

@@ -24,7 +24,7 @@ func TestTallyCountsEachOfItsOwnEventsOnce(t *testing.T) {
 		history.Others = append(history.Others, e)
 	}
 	registry := prometheus.NewPedanticRegistry()
-	registry.MustRegister(newTally("a/1", started, time.Minute, func() ledger.Events { return history }))
+	registry.MustRegister(newTally("a/1", started, func() time.Duration { return time.Minute }, func() ledger.Events { return history }))
 	counts := func() map[string]float64 {
 		families, err := registry.Gather()
 		require.NoError(t, err)

@@ -128,7 +128,7 @@ func (n *node) start(port uint16) {
 	}
 	daemon.Go(func() {
 		_ = outbound.Serve(ctx, listener, outbound.Config{
-			Allow: []config.Target{{Range: netip.PrefixFrom(far.Addr(), 32), Port: port}}, Log: log, Exchange: x,
+			Policy: outbound.Policy{Allow: []config.Target{{Range: netip.PrefixFrom(far.Addr(), 32), Port: port}}}, Log: log, Exchange: x,
 			Find: func(id string) (outbound.Guest, bool) {
 				found, _ := n.guests.Load(id)
 				s, ok := found.(*stay)

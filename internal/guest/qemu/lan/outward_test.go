@@ -64,7 +64,7 @@ func newRig(t *testing.T, dial func() (net.Conn, error)) *rig {
 	t.Cleanup(workers.Wait)
 	workers.Go(func() {
 		_ = outbound.Serve(t.Context(), listener, outbound.Config{
-			Allow: []config.Target{{Range: netip.PrefixFrom(far.Addr(), 32)}}, Log: slog.New(slog.DiscardHandler),
+			Policy: outbound.Policy{Allow: []config.Target{{Range: netip.PrefixFrom(far.Addr(), 32)}}}, Log: slog.New(slog.DiscardHandler),
 			Find:   func(string) (outbound.Guest, bool) { return alwaysLeased{}, true },
 			Nodes:  func(context.Context) (outbound.Nodes, error) { return outbound.Nodes{}, nil },
 			Uplink: func(string, bool, int) bool { return true },

@@ -1,0 +1,160 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/alarm"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/port"
+	"github.com/driftdesk/driftdesk/internal/control/settings"
+)
+
+func (s *server) keepDeleted() time.Duration {
+	return time.Duration(s.Site.Agent.Settings().KeepDeleted)
+}
+
+func (s *server) ListSettings(ctx context.Context, q *apiv1.ListSettingsRequest) (*apiv1.ListSettingsResponse, error) {
+	sites, err := s.chooseSites(q.GetSite())
+	if err != nil {
+		return nil, err
+	}
+	answer := new(apiv1.ListSettingsResponse)
+	answer.Sites, answer.UnreachableSites = collect(ctx, sites, unlessDown(s, s.settingsAt))
+	return answer, nil
+}
+
+// settingsAt returns a list of one.
+func (s *server) settingsAt(ctx context.Context, site cluster.Site) ([]*apiv1.SiteSettings, error) {
+	if site != s.self.Site() {
+		answer, err := listAt(ctx, s, site, peer.ListSettings, &apiv1.ListSettingsRequest{Site: string(site)})
+		return answer.GetSites(), err
+	}
+	s.Site.Refresh(ctx)
+	var found []*apiv1.SiteSettings
+	err := s.read(func(state *ledger.State) { found = append(found, describeSettings(state, s.Site.Agent.Settings())) })
+	return found, err
+}
+
+func describeSettings(state *ledger.State, inForce *settings.InForce) *apiv1.SiteSettings {
+	all := &apiv1.SiteSettings{Site: string(state.Site), LongestLease: durationpb.New(state.SiteLeases.Longest)}
+	for _, setting := range settings.All {
+		c := setting.Choose(state)
+		one := &apiv1.Setting{Key: setting.Key, Value: setting.Text(inForce.Agreed), Source: string(c.Source), By: c.Order.By, DifferingFiles: map[string]string{}}
+		if c.Source == settings.Default && !setting.IsDefault(inForce.Agreed) { // its ledger has yet to carry it over
+			one.Source = string(settings.Files)
+		}
+		for _, d := range setting.Dissents(state) {
+			one.DifferingFiles[string(d.Node)] = d.Text
+		}
+		all.Settings = append(all.Settings, one)
+	}
+	for _, o := range state.Settings.Orders {
+		if o.Issued.After(all.GetLatest().AsTime()) {
+			all.Latest = timestamppb.New(o.Issued)
+		}
+		if o.Site == "" || o.Site == state.Site {
+			all.Orders = append(all.Orders, &apiv1.SettingOrder{Key: o.Key, Site: string(o.Site), Value: o.Value, Issued: timestamppb.New(o.Issued)})
+		}
+	}
+	return all
+}
+
+// settingsRevision is a date after every order of the sites that answer, whatever the clocks say.
+func (s *server) settingsRevision(ctx context.Context) *apiv1.GetRevisionResponse {
+	r := revision{at: time.Now()}
+	for _, answer := range gather(ctx, s.sites(), lookWithin, s.settingsAt) {
+		for _, site := range answer.value {
+			if latest := site.GetLatest().AsTime(); !r.at.After(latest) {
+				r.at = latest.Add(time.Microsecond)
+			}
+		}
+	}
+	return r.answer()
+}
+
+// SetSetting records the order here, and then watches it spread to the sites that it is for.
+func (s *server) SetSetting(ctx context.Context, q *apiv1.SetSettingRequest) (*apiv1.SetSettingResponse, error) {
+	sites, err := s.chooseSites(q.GetSite())
+	if err != nil {
+		return nil, err
+	}
+	order, err := s.settingOrderOf(ctx, q)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.give(ctx, s.order(ctx, ledger.SetSetting{Order: order}, order.Event().Subject)); err != nil && !errors.Is(err, ledger.ErrExists) {
+		return nil, err
+	}
+	answer := new(apiv1.SetSettingResponse)
+	var late error
+	answer.Sites, answer.UnreachableSites, late = collectOrder(ctx, sites, unlessDown(s, func(ctx context.Context, site cluster.Site) ([]*apiv1.SiteSettings, error) {
+		return s.awaitSetting(ctx, site, order)
+	}))
+	return answer, late
+}
+
+func (s *server) settingOrderOf(ctx context.Context, q *apiv1.SetSettingRequest) (o ledger.SettingOrder, err error) {
+	o = ledger.SettingOrder{Key: q.GetKey(), Site: cluster.Site(q.GetSite()), Value: q.GetValue(), By: callerOf(ctx).Name, Warrant: callerOf(ctx).warrant(q)}
+	if q.GetUnset() == (o.Value != "") {
+		return o, invalid(`give either a value or else "unset": true, and not both`)
+	}
+	if err := settings.CheckOrder(o.Key, o.Site, o.Value); err != nil {
+		return o, invalid("%v", err)
+	}
+	if err := settings.CheckBeside(s.Site.Agent.Settings().Agreed, o); err != nil {
+		return o, invalid("%v", err)
+	}
+	if o.Issued, err = givenAt(q); err != nil {
+		return o, err
+	}
+	if !o.Warranted(s.Roster, time.Now()) {
+		return o, invalid("the order's signature is for an earlier date: pass on the revision that GetRevision gives")
+	}
+	return o, nil
+}
+
+// awaitSetting returns a site's settings once it has had an order.
+func (s *server) awaitSetting(ctx context.Context, site cluster.Site, order ledger.SettingOrder) ([]*apiv1.SiteSettings, error) {
+	for {
+		found, err := s.settingsAt(ctx, site)
+		if err != nil {
+			return nil, err
+		}
+		for _, one := range found {
+			for _, o := range one.GetOrders() {
+				theirs := ledger.SettingOrder{Key: o.GetKey(), Site: cluster.Site(o.GetSite()), Value: o.GetValue(), Issued: o.GetIssued().AsTime()}.Stamp()
+				if theirs == order.Stamp() {
+					return found, nil
+				} else if order.Stamp().GivesWayTo(theirs) {
+					return nil, fmt.Errorf("%s at site %s %w: look at it again before you repeat the order", order.Key, site, ledger.ErrOvertaken)
+				}
+			}
+		}
+		if err := clock.Sleep(ctx, port.Repeat); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// settingAlarms names the nodes whose files have a value that is ignored, unless an operator has since chosen another.
+func settingAlarms(state *ledger.State, found *alarm.List) {
+	for _, setting := range settings.All {
+		var nodes []cluster.Node
+		for _, d := range slices.DeleteFunc(setting.Dissents(state), func(d settings.Dissent) bool { return d.Overruled }) {
+			nodes = append(nodes, d.Node)
+		}
+		if len(nodes) > 0 {
+			found.RaiseAll(alarm.SettingIgnored, texts(nodes), "the site goes by %s = %.80s, and ignores another value in the file of %s", setting.Key, setting.Choose(state).Text, enumerate(nodes))
+		}
+	}
+}

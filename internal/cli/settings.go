@@ -1,0 +1,180 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/prose"
+	"github.com/driftdesk/driftdesk/internal/base/show"
+	"github.com/driftdesk/driftdesk/internal/control/settings"
+	"github.com/driftdesk/driftdesk/internal/net/config"
+)
+
+func newSettingsCommand() *cobra.Command {
+	var keys strings.Builder
+	for _, s := range settings.All {
+		fmt.Fprintf(&keys, "\n  %-17s %s (%s)", s.Key, s.About, s.Text(config.DefaultAgreed()))
+	}
+	cmd := &cobra.Command{
+		Use:   "settings",
+		Short: "Show or change the settings that all nodes must agree on",
+		Long: `Show the settings that each site goes by, and where each value comes from.
+
+An order for a site comes first, then one for the cluster, then what the site has carried over from its nodes' files, and last the default.
+` + keys.String(),
+		Example: `  driftdesk settings
+  driftdesk settings set keep_deleted 30d`,
+		Args: cobra.NoArgs,
+	}
+	cmd.AddCommand(newSettingsSetCommand(), newSettingsUnsetCommand())
+	site, output := siteFilter(cmd), jsonFlag(cmd)
+	return remote(cmd, func(cmd *cobra.Command, api *client.Client, _ []string) error {
+		answer, err := api.ListSettings(cmd.Context(), &apiv1.ListSettingsRequest{Site: *site})
+		if err != nil {
+			return err
+		}
+		every := *site == "" && len(answer.GetUnreachableSites()) == 0
+		err = output(answer, func(w io.Writer) { showSettings(w, answer.GetSites(), "", every) })
+		return cmp.Or(err, incomplete(answer.GetUnreachableSites()))
+	})
+}
+
+func newSettingsSetCommand() *cobra.Command {
+	return orderSetting(&cobra.Command{
+		Use:   "set KEY VALUE",
+		Short: "Give a setting a value, for the cluster or one site",
+		Long: `Give a setting a value. It takes effect at once, with no restart, and nodes and sites that join later get it too.
+A site that cannot be reached learns of it when it can. 'driftdesk settings --help' lists the keys.
+
+Write a list with commas. guest_allow may be "none", and guest_dns may be "system".`,
+		Example: `  driftdesk settings set failover_after 20s
+  driftdesk settings set guest_allow public:443,10.4.0.0/16 --site harbor`,
+		Args: takes("KEY", "VALUE"),
+	})
+}
+
+func newSettingsUnsetCommand() *cobra.Command {
+	return orderSetting(&cobra.Command{
+		Use:   "unset KEY",
+		Short: "Withdraw the cluster's value of a setting, or one site's",
+		Long: `Withdraw the cluster's value of a setting, or one site's own.
+A value that was carried over from nodes' files goes too, unless a node's file still has that key.`,
+		Example: `  driftdesk settings unset guest_allow --site harbor`,
+		Args:    takes("KEY"),
+	})
+}
+
+// orderSetting completes a command whose arguments are a key, and a value unless it withdraws that.
+func orderSetting(cmd *cobra.Command) *cobra.Command {
+	site, output := siteFilter(cmd), jsonFlag(cmd)
+	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
+		q := &apiv1.SetSettingRequest{Key: args[0], Unset: len(args) == 1, Site: *site, All: *site == ""}
+		if !q.GetUnset() {
+			if q.Value = strings.TrimSpace(args[1]); q.GetValue() == "" {
+				return exitf(exitUsage, "VALUE is empty: to withdraw a value, run 'driftdesk settings unset'")
+			}
+		}
+		if err := settings.CheckOrder(q.GetKey(), cluster.Site(*site), q.GetValue()); err != nil {
+			return exitf(exitUsage, "%v", err)
+		}
+		answer, err := api.SetSetting(cmd.Context(), q)
+		if err != nil {
+			return err
+		}
+		missed := incomplete(answer.GetUnreachableSites())
+		err = output(answer, func(w io.Writer) { showSettings(w, answer.GetSites(), q.GetKey(), q.GetAll() && missed == nil) })
+		if missed != nil {
+			return fmt.Errorf("%w; the order is recorded, and takes effect there once the site can be reached and is upgraded", missed)
+		}
+		return err
+	})
+}
+
+// showSettings has a row for each value of a key, or of all keys, with the sites that have it. Every means that no site is missing.
+func showSettings(w io.Writer, sites []*apiv1.SiteSettings, only string, every bool) {
+	type row struct{ key, value, from string }
+	var order []row
+	having := map[row][]string{}
+	for _, site := range sites {
+		for _, s := range site.GetSettings() {
+			if only != "" && s.GetKey() != only {
+				continue
+			}
+			r := row{s.GetKey(), s.GetValue(), sourceText(s)}
+			if having[r] == nil {
+				order = append(order, r)
+			}
+			having[r] = append(having[r], site.GetSite())
+		}
+	}
+	rank := func(r row) int {
+		return slices.IndexFunc(settings.All, func(s settings.Setting) bool { return s.Key == r.key })
+	}
+	slices.SortStableFunc(order, func(a, b row) int { return rank(a) - rank(b) })
+	rows := [][]string{{"KEY", "VALUE", "FROM", "SITES"}}
+	for _, r := range order {
+		rows = append(rows, []string{r.key, r.value, r.from, either(every && len(having[r]) == len(sites), "all", strings.Join(having[r], ","))})
+	}
+	if len(order) > 0 {
+		show.Table(w, rows)
+	}
+	for _, note := range slices.Concat(ignoredFiles(sites, only), lastingLeases(sites, only)) {
+		show.Line(w, "%s", note)
+	}
+}
+
+func sourceText(s *apiv1.Setting) string {
+	switch settings.Source(s.GetSource()) {
+	case settings.SiteOrder, settings.ClusterOrder:
+		return fmt.Sprintf("%s, for the %s", s.GetBy(), s.GetSource())
+	case settings.Files:
+		return "nodes' files"
+	case settings.Default:
+	}
+	return s.GetSource()
+}
+
+func ignoredFiles(sites []*apiv1.SiteSettings, only string) (notes []string) {
+	nodes := map[string][]string{}
+	for _, site := range sites {
+		for _, s := range site.GetSettings() {
+			for node, value := range s.GetDifferingFiles() {
+				if line := s.GetKey() + " = " + value; only == "" || s.GetKey() == only {
+					nodes[line] = append(nodes[line], node)
+				}
+			}
+		}
+	}
+	for _, line := range slices.Sorted(maps.Keys(nodes)) {
+		notes = append(notes, fmt.Sprintf("%s is ignored in the file of %s.", line, prose.Enumerate(slices.Sorted(slices.Values(nodes[line])))))
+	}
+	return notes
+}
+
+// lastingLeases says so if a recovery would wait for longer than site_lease.
+func lastingLeases(sites []*apiv1.SiteSettings, only string) []string {
+	var longest time.Duration
+	for _, site := range sites {
+		for _, s := range site.GetSettings() {
+			var lease config.Duration
+			granted := site.GetLongestLease().AsDuration()
+			if s.GetKey() == "site_lease" && cmp.Or(only, s.GetKey()) == s.GetKey() && lease.UnmarshalText([]byte(s.GetValue())) == nil && granted > time.Duration(lease) {
+				longest = max(longest, granted)
+			}
+		}
+	}
+	if longest == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("Leases of %s have been granted. Until they have run out, a recovery waits so long unless the lost site is said to be off.", settings.Span(longest))}
+}

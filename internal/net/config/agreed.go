@@ -1,0 +1,68 @@
+package config
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Agreed has the settings that must be the same at every node of a site. A node's file only proposes them: see package settings.
+type Agreed struct {
+	FailoverAfter Duration    `toml:"failover_after,omitempty"` // how long a host may be silent before its desktops boot elsewhere
+	SiteLease     Duration    `toml:"site_lease,omitempty"`     // how long a site may be cut off before it pauses the desktops that others could boot
+	KeepDeleted   Retention   `toml:"keep_deleted,omitempty"`   // how long a deleted desktop can be restored, unless its deletion says
+	OnTime        Duration    `toml:"on_time,omitempty"`        // how soon after its request a move is due, in the user's day
+	GuestAllow    []Target    `toml:"guest_allow,omitempty"`    // what virtual machines may connect to; nil means the public Internet
+	GuestDNS      NameServers `toml:"guest_dns,omitempty"`      // where their questions go; by default those in /etc/resolv.conf
+
+	// NoRebalance leaves desktops on the nodes that a failover or a drain has put them on. That spares each a freeze, and is off since the site
+	// may then lack the room for another failure. Turn it on to choose the time yourself, with 'site rebalance'. See journal/rebalancing.md.
+	NoRebalance bool `toml:"no_rebalance,omitempty"`
+
+	Snapshots Snapshots `toml:"snapshots,omitempty"`
+}
+
+// DefaultAgreed returns those of a cluster in which nobody has set any.
+func DefaultAgreed() Agreed {
+	return Agreed{
+		FailoverAfter: Duration(30 * time.Second),
+		SiteLease:     Duration(DefaultSiteLease),
+		KeepDeleted:   Retention(7 * 24 * time.Hour),
+		OnTime:        Duration(15 * time.Minute),
+		Snapshots:     Snapshots{Every: Duration(time.Hour), Hourly: 24, Daily: 7, Weekly: 4},
+	}
+}
+
+// longestLease leaves room for the sums of times that a lease enters into.
+const longestLease = 10 * 365 * 24 * time.Hour
+
+// Check says why a site cannot run with these, if it cannot.
+func (a Agreed) Check() error {
+	switch {
+	case a.FailoverAfter < Duration(time.Second):
+		return errors.New("failover_after must be at least 1s, or an election would reboot desktops")
+	case a.SiteLease < Duration(5*time.Second):
+		return errors.New("site_lease must be at least 5s, or an election at another site would pause desktops")
+	case a.SiteLease > Duration(longestLease):
+		return errors.New("site_lease must be at most 3650d")
+	case a.OnTime <= 0:
+		return errors.New("on_time must be above zero")
+	}
+	return a.Snapshots.check()
+}
+
+// keysOf returns the keys of a TOML table, sorted. They are in lower case, since the decoder takes any, and a key of an inner table follows its name and a dot.
+func keysOf(table map[string]any) (keys []string) {
+	for _, key := range slices.Sorted(maps.Keys(table)) {
+		inner, isTable := table[key].(map[string]any)
+		if !isTable {
+			keys = append(keys, strings.ToLower(key))
+		}
+		for _, below := range keysOf(inner) {
+			keys = append(keys, strings.ToLower(key)+"."+below)
+		}
+	}
+	return keys
+}
