@@ -2,6 +2,7 @@
 
 **The problem.** The manual said "give every node the same" of six keys, and nothing checked it. A node that joined had the defaults, so a guest that moved there [lost its servers](bugs/new-node-has-other-guest-policy.md), or gained the Internet.
 `failover_after` and `no_rebalance` were those of whichever node led. A change meant a restart of every daemon. The snapshots' schedule had the same fault, and there a node with smaller numbers deletes data.
+The goal for off-site copies was in the ledger, but a site that was new or cut off did not get it.
 
 Nothing here was chosen by measurement. Each choice is by the faults that it must outlast.
 

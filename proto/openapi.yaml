@@ -7856,10 +7856,6 @@ components:
             - "null"
           title: move_ahead
           description: Whether idle desktops may move ahead of their users, from the site and to it. That needs copy_ahead too.
-        offsiteGoal:
-          title: offsite_goal
-          description: How old the off-site copies of the site's desktops may be, from 10 s to 30 days. Zero goes back to four hours.
-          $ref: '#/components/schemas/google.protobuf.Duration'
         seen:
           type: string
           title: seen
@@ -7875,9 +7871,6 @@ components:
             - "null"
           title: move_ahead
           description: Unset by a node of protocol version 5.
-        offsiteGoal:
-          title: offsite_goal
-          $ref: '#/components/schemas/google.protobuf.Duration'
         mbit:
           type: number
           title: mbit

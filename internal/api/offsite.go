@@ -13,29 +13,15 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/recovery"
 )
 
-// The goals that an operator may set.
-const leastOffsiteGoal, mostOffsiteGoal = 10 * time.Second, 30 * 24 * time.Hour
-
-// parseOffsiteGoal returns nil for one that is not set.
-func parseOffsiteGoal(goal *durationpb.Duration) (*time.Duration, error) {
-	if goal == nil {
-		return nil, nil
-	}
-	if d := goal.AsDuration(); d != 0 && (d < leastOffsiteGoal || d > mostOffsiteGoal) {
-		return nil, invalid("the goal for off-site copies is %v, and must be from %v to %v", d, leastOffsiteGoal, mostOffsiteGoal)
-	}
-	return new(goal.AsDuration()), nil
-}
-
 // surveyOffsite adds a site's off-site copies to its status.
 func (s *server) surveyOffsite(state *ledger.State, status *apiv1.Site, found *alarm.List) {
 	if state.Version < ledger.Version6 {
 		return
 	}
-	goal := recovery.GoalOf(state, s.Roster, s.Scale)
+	goal := recovery.GoalOf(state, s.Roster, s.Scale.OffsiteGoal(s.Site.Agent.OffsiteGoal()))
 	e := goal.Exposure(state, time.Now())
 	status.Offsite = &apiv1.OffsiteCopies{
-		Goal: durationpb.New(s.Scale.OffsiteGoal(state.Uplink.OffsiteGoal)), NoOtherSite: goal == 0,
+		Goal: durationpb.New(s.Scale.OffsiteGoal(s.Site.Agent.OffsiteGoal())), NoOtherSite: goal == 0,
 		Copied: uint32(e.Copied), Uncopied: uint32(e.Uncopied), Fresh: uint32(e.Fresh), MissingGoal: uint32(len(e.Missing)), Oldest: durationpb.New(e.Oldest),
 	}
 	for _, d := range e.Missing {

@@ -108,9 +108,6 @@ func describeOrder(c ledger.Command) ledger.Event {
 		if c.MoveAhead != nil {
 			settings = append(settings, fmt.Sprint("move-ahead=", *c.MoveAhead))
 		}
-		if c.OffsiteGoal != nil {
-			settings = append(settings, fmt.Sprint("offsite-goal=", *c.OffsiteGoal))
-		}
 		return event("site.uplink", strings.Join(settings, " "))
 	case ledger.NameImage:
 		return event(prose.Either(c.Image.Pushed, "image.push", "image.name"), fmt.Sprintf("with top layer %.12s", c.Image.Layers[len(c.Image.Layers)-1]))

@@ -127,7 +127,7 @@ func (s *server) searchHere(ctx context.Context, q *apiv1.SearchDesktopsRequest)
 	stuck := s.ledgerStuck(ctx)
 	var goal recovery.Goal
 	if err := s.readLatest(ctx, func(state *ledger.State) {
-		records, goal = candidates(state, q), recovery.GoalOf(state, s.Roster, s.Scale)
+		records, goal = candidates(state, q), recovery.GoalOf(state, s.Roster, s.Scale.OffsiteGoal(s.Site.Agent.OffsiteGoal()))
 		for i, r := range records {
 			records[i].troubled = q.GetFilter() == apiv1.DesktopFilter_DESKTOP_FILTER_TROUBLED && r.Presence == ledger.Resident && s.viewOf(state, r.Desktop).trouble() != ""
 		}

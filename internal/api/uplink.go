@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -23,26 +22,19 @@ func (s *server) SetUplink(ctx context.Context, q *apiv1.SetUplinkRequest) (*api
 	if err := config.CheckDownlink(config.Mbit(q.GetDownlinkMbit())); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	goal, err := parseOffsiteGoal(q.GetOffsiteGoal())
-	if err != nil {
-		return nil, err
-	}
 	if site != s.self.Site() {
 		return atSite(ctx, s, site, noHedge, peer.SetUplink, q)
 	}
-	if q.Mbit == nil && q.DownlinkMbit == nil && q.CopyAhead == nil && q.MoveAhead == nil && goal == nil { // a look at the settings is no order
+	if q.Mbit == nil && q.DownlinkMbit == nil && q.CopyAhead == nil && q.MoveAhead == nil { // a look at the settings is no order
 		err = s.catchUp(ctx)
 	} else {
-		err = s.set(ctx, q, ledger.SetUplink{Mbit: q.Mbit, DownMbit: q.DownlinkMbit, CopyAhead: q.CopyAhead, MoveAhead: q.MoveAhead, OffsiteGoal: goal}, string(site))
+		err = s.set(ctx, q, ledger.SetUplink{Mbit: q.Mbit, DownMbit: q.DownlinkMbit, CopyAhead: q.CopyAhead, MoveAhead: q.MoveAhead}, string(site))
 	}
 	if err != nil {
 		return nil, err
 	}
 	set := s.Uplink()
 	answer := &apiv1.SetUplinkResponse{Mbit: float64(set.Rate) / policy.Mbit, DownlinkMbit: float64(set.Inwards().Rate) / policy.Mbit, CopyAhead: set.CopyAhead}
-	s.Site.Do(func() {
-		ordered := s.Site.Agent.Uplink()
-		answer.MoveAhead, answer.OffsiteGoal = new(!ordered.NoMoveAhead), durationpb.New(policy.Scale(1).OffsiteGoal(ordered.OffsiteGoal))
-	})
+	answer.MoveAhead = new(!s.Site.Agent.Uplink().NoMoveAhead)
 	return answer, nil
 }

@@ -39,7 +39,7 @@ type view struct {
 
 func (s *server) viewOf(state *ledger.State, d *ledger.Desktop) view {
 	_, twinned := state.UsableTwin(d)
-	return view{d, state.Live(d.Host), failsOver(state, d, s.Site.Agent.FailoverAfter()), s.Site.Agent.InDoubt(d.Name, verdictWithin), s.Site.Agent.Hosting(d.Name), s.DueWithin(), s.Scale, errIfUnproven(state, d), false, state.Lost(), s.Site.Agent.ShutsOut(d), twinned, state.MayHaveForgotten(), recovery.GoalOf(state, s.Roster, s.Scale)}
+	return view{d, state.Live(d.Host), failsOver(state, d, s.Site.Agent.FailoverAfter()), s.Site.Agent.InDoubt(d.Name, verdictWithin), s.Site.Agent.Hosting(d.Name), s.DueWithin(), s.Scale, errIfUnproven(state, d), false, state.Lost(), s.Site.Agent.ShutsOut(d), twinned, state.MayHaveForgotten(), recovery.GoalOf(state, s.Roster, s.Scale.OffsiteGoal(s.Site.Agent.OffsiteGoal()))}
 }
 
 // HeldUp falls back on the host's own word, since the ledger may be waiting for the same disks as the desktop.

@@ -8,17 +8,11 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/show"
-	"github.com/driftdesk/driftdesk/internal/net/config"
 )
-
-// sitesAtOnce bounds the sites that are being given a goal.
-const sitesAtOnce = 16
 
 const noOtherSite = "The cluster has one site, so no desktop has an off-site copy. Add a site, or keep exports elsewhere."
 
@@ -118,53 +112,19 @@ func newOffsiteGoalCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "goal [AGE]",
 		Short: "Show or set how old an off-site copy may be",
-		Long: `Show or set the greatest age of an off-site copy, for the desktops of every site or of one. 0s goes back to 4h.
+		Long: `Show or set the greatest age of an off-site copy, for the cluster or one site. That is offsite_goal in 'driftdesk settings'.
 
-Copies are renewed after an eighth of it, so that nearly all are within a quarter. A site that joins later starts at 4h.`,
+Copies are renewed after an eighth of it, so that nearly all are within a quarter.`,
 		Example: `  driftdesk offsite goal 1h
   driftdesk offsite goal 24h --site harbor`,
 		Args: cobra.MaximumNArgs(1),
 	}
-	site := siteFilter(cmd)
-	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
-		var goal *durationpb.Duration
-		for _, arg := range args {
-			var d config.Duration
-			if err := d.UnmarshalText([]byte(arg)); err != nil {
-				return exitf(exitUsage, "AGE: %v", err)
-			}
-			goal = durationpb.New(time.Duration(d))
+	const key = "offsite_goal"
+	return onSettings(cmd, func(c settingsCall, args []string) error {
+		if len(args) == 0 {
+			return c.show(key)
 		}
-		status, err := api.Status(cmd.Context(), &apiv1.StatusRequest{Site: *site})
-		if err != nil {
-			return err
-		}
-		sites := status.GetSites()
-		rows, errs := make([][]string, len(sites)), make([]error, len(sites))
-		var calls errgroup.Group
-		calls.SetLimit(sitesAtOnce)
-		var silent []string
-		for i, s := range sites {
-			switch rows[i] = []string{s.GetName(), ""}; {
-			case s.GetLeader() == "":
-				silent = append(silent, s.GetName())
-			case s.GetOffsite() == nil:
-				errs[i] = exitf(exitRefused, "%s makes no off-site copies until its nodes are upgraded", s.GetName())
-			default:
-				calls.Go(func() error {
-					now, err := api.SetUplink(cmd.Context(), &apiv1.SetUplinkRequest{Site: s.GetName(), OffsiteGoal: goal})
-					if errs[i] = err; err == nil {
-						rows[i][1] = now.GetOffsiteGoal().AsDuration().String()
-					}
-					return nil
-				})
-			}
-		}
-		_ = calls.Wait() // each has its own error
-		if slices.ContainsFunc(rows, func(row []string) bool { return row[1] != "" }) {
-			show.Table(cmd.OutOrStdout(), append([][]string{{"SITE", "GOAL"}}, rows...))
-		}
-		return cmp.Or(cmp.Or(errs...), incomplete(silent))
+		return c.set(key, args[0])
 	})
 }
 

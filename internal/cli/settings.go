@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"maps"
@@ -37,20 +38,11 @@ An order for a site comes first, then one for the cluster, then what the site ha
 		Args: cobra.NoArgs,
 	}
 	cmd.AddCommand(newSettingsSetCommand(), newSettingsUnsetCommand())
-	site, output := siteFilter(cmd), jsonFlag(cmd)
-	return remote(cmd, func(cmd *cobra.Command, api *client.Client, _ []string) error {
-		answer, err := api.ListSettings(cmd.Context(), &apiv1.ListSettingsRequest{Site: *site})
-		if err != nil {
-			return err
-		}
-		every := *site == "" && len(answer.GetUnreachableSites()) == 0
-		err = output(answer, func(w io.Writer) { showSettings(w, answer.GetSites(), "", every) })
-		return cmp.Or(err, incomplete(answer.GetUnreachableSites()))
-	})
+	return onSettings(cmd, func(c settingsCall, _ []string) error { return c.show("") })
 }
 
 func newSettingsSetCommand() *cobra.Command {
-	return orderSetting(&cobra.Command{
+	return onSettings(&cobra.Command{
 		Use:   "set KEY VALUE",
 		Short: "Give a setting a value, for the cluster or one site",
 		Long: `Give a setting a value. It takes effect at once, with no restart, and nodes and sites that join later get it too.
@@ -60,44 +52,67 @@ Write a list with commas. guest_allow may be "none", and guest_dns may be "syste
 		Example: `  driftdesk settings set failover_after 20s
   driftdesk settings set guest_allow public:443,10.4.0.0/16 --site harbor`,
 		Args: takes("KEY", "VALUE"),
-	})
+	}, func(c settingsCall, args []string) error { return c.set(args[0], args[1]) })
 }
 
 func newSettingsUnsetCommand() *cobra.Command {
-	return orderSetting(&cobra.Command{
+	return onSettings(&cobra.Command{
 		Use:   "unset KEY",
 		Short: "Withdraw the cluster's value of a setting, or one site's",
 		Long: `Withdraw the cluster's value of a setting, or one site's own.
 A value that was carried over from nodes' files goes too, unless a node's file still has that key.`,
 		Example: `  driftdesk settings unset guest_allow --site harbor`,
 		Args:    takes("KEY"),
+	}, func(c settingsCall, args []string) error { return c.order(args[0], "") })
+}
+
+// A settingsCall is a run of one of these commands.
+type settingsCall struct {
+	ctx    context.Context
+	api    *client.Client
+	site   string // empty for the cluster
+	output printer
+}
+
+func onSettings(cmd *cobra.Command, run func(settingsCall, []string) error) *cobra.Command {
+	site, output := siteFilter(cmd), jsonFlag(cmd)
+	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
+		return run(settingsCall{cmd.Context(), api, *site, output}, args)
 	})
 }
 
-// orderSetting completes a command whose arguments are a key, and a value unless it withdraws that.
-func orderSetting(cmd *cobra.Command) *cobra.Command {
-	site, output := siteFilter(cmd), jsonFlag(cmd)
-	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
-		q := &apiv1.SetSettingRequest{Key: args[0], Unset: len(args) == 1, Site: *site, All: *site == ""}
-		if !q.GetUnset() {
-			if q.Value = strings.TrimSpace(args[1]); q.GetValue() == "" {
-				return exitf(exitUsage, "VALUE is empty: to withdraw a value, run 'driftdesk settings unset'")
-			}
-		}
-		if err := settings.CheckOrder(q.GetKey(), cluster.Site(*site), q.GetValue()); err != nil {
-			return exitf(exitUsage, "%v", err)
-		}
-		answer, err := api.SetSetting(cmd.Context(), q)
-		if err != nil {
-			return err
-		}
-		missed := incomplete(answer.GetUnreachableSites())
-		err = output(answer, func(w io.Writer) { showSettings(w, answer.GetSites(), q.GetKey(), q.GetAll() && missed == nil) })
-		if missed != nil {
-			return fmt.Errorf("%w; the order is recorded, and takes effect there once the site can be reached and is upgraded", missed)
-		}
+// show prints one key, or with none all.
+func (c settingsCall) show(key string) error {
+	answer, err := c.api.ListSettings(c.ctx, &apiv1.ListSettingsRequest{Site: c.site})
+	if err != nil {
 		return err
-	})
+	}
+	missed := incomplete(answer.GetUnreachableSites())
+	return cmp.Or(c.output(answer, func(w io.Writer) { showSettings(w, answer.GetSites(), key, c.site == "" && missed == nil) }), missed)
+}
+
+func (c settingsCall) set(key, value string) error {
+	if value = strings.TrimSpace(value); value == "" {
+		return exitf(exitUsage, "the value is empty: to withdraw one, run 'driftdesk settings unset'")
+	}
+	return c.order(key, value)
+}
+
+// order gives a key a value, or with none withdraws it.
+func (c settingsCall) order(key, value string) error {
+	if err := settings.CheckOrder(key, cluster.Site(c.site), value); err != nil {
+		return exitf(exitUsage, "%v", err)
+	}
+	answer, err := c.api.SetSetting(c.ctx, &apiv1.SetSettingRequest{Key: key, Value: value, Unset: value == "", Site: c.site, All: c.site == ""})
+	if err != nil {
+		return err
+	}
+	missed := incomplete(answer.GetUnreachableSites())
+	err = c.output(answer, func(w io.Writer) { showSettings(w, answer.GetSites(), key, c.site == "" && missed == nil) })
+	if missed != nil {
+		return fmt.Errorf("%w; the order is recorded, and takes effect there once the site can be reached and is upgraded", missed)
+	}
+	return err
 }
 
 // showSettings has a row for each value of a key, or of all keys, with the sites that have it. Every means that no site is missing.

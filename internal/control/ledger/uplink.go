@@ -1,16 +1,11 @@
 package ledger
 
-import "time"
-
 // Uplink is what an operator has said about the site's link to the others.
 type Uplink struct {
 	Mbit        float64 // each way; zero leaves it to the nodes' files
 	DownMbit    float64 `cbor:",omitempty"` // inwards, in place of that
 	NoCopyAhead bool
 	NoMoveAhead bool `cbor:",omitempty"`
-
-	// OffsiteGoal is how old its desktops' off-site copies may be. Zero leaves that to the policy.
-	OffsiteGoal time.Duration `cbor:",omitempty"`
 }
 
 // SetUplink changes the parts of it that are not nil.
@@ -19,12 +14,10 @@ type SetUplink struct {
 	DownMbit  *float64 `cbor:",omitempty"`
 	CopyAhead *bool
 	MoveAhead *bool `cbor:",omitempty"`
-
-	OffsiteGoal *time.Duration `cbor:",omitempty"`
 }
 
 func (c SetUplink) needs() int {
-	if c.DownMbit != nil || c.MoveAhead != nil || c.OffsiteGoal != nil {
+	if c.DownMbit != nil || c.MoveAhead != nil {
 		return Version6
 	}
 	return 0
@@ -43,10 +36,7 @@ func (c SetUplink) apply(t *txn) error {
 	if c.MoveAhead != nil {
 		t.Uplink.NoMoveAhead = !*c.MoveAhead
 	}
-	if c.OffsiteGoal != nil {
-		t.Uplink.OffsiteGoal = *c.OffsiteGoal
-	}
-	if t.Version >= Version6 && (c.MoveAhead != nil || c.OffsiteGoal != nil || c.CopyAhead != nil) {
+	if t.Version >= Version6 && (c.MoveAhead != nil || c.CopyAhead != nil) {
 		t.review() // which calls moves ahead off, or has hosts begin them
 	}
 	return nil

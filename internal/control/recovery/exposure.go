@@ -13,12 +13,12 @@ import (
 // A Goal is what a site's off-site copies are judged by. The zero goal is missed by none: the site has no other to copy to, or has yet to be upgraded.
 type Goal time.Duration
 
-// GoalOf returns a site's.
-func GoalOf(state *ledger.State, roster *cluster.Roster, scale policy.Scale) Goal {
+// GoalOf returns a site's, given the one that is set.
+func GoalOf(state *ledger.State, roster *cluster.Roster, set time.Duration) Goal {
 	if state.Version < ledger.Version6 || !slices.ContainsFunc(roster.Sites(), state.IsOther) {
 		return 0
 	}
-	return Goal(scale.OffsiteGoal(state.Uplink.OffsiteGoal))
+	return Goal(set)
 }
 
 // MissedBy reports whether a resident's copy is too old, or overdue.

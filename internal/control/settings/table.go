@@ -57,6 +57,10 @@ var All = []Setting{
 		field: func(a *config.Agreed) value { return duration{&a.OnTime} },
 	},
 	{
+		Key: "offsite_goal", About: "how old a desktop's off-site copy may be",
+		field: func(a *config.Agreed) value { return duration{&a.OffsiteGoal} },
+	},
+	{
 		Key: "guest_allow", About: "what virtual machines may connect to",
 		field: func(a *config.Agreed) value { return (*targets)(&a.GuestAllow) },
 	},

@@ -13,6 +13,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/net/config"
+	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
 func stated(t *testing.T, file string) map[string]string {
@@ -62,6 +63,11 @@ func TestEveryFieldThatMustAgreeIsASettingInTheManual(t *testing.T) {
 		assert.NoError(t, err)
 		assert.Contains(t, string(manual), "`"+key+"`")
 	}
+}
+
+func TestTheDefaultsAreThoseThatThePolicyIsTunedFor(t *testing.T) {
+	require.EqualValues(t, policy.OffsiteGoal, config.DefaultAgreed().OffsiteGoal)
+	require.EqualValues(t, policy.OnTime, config.DefaultAgreed().OnTime)
 }
 
 func TestOrdersThatAreRefused(t *testing.T) {

@@ -1,6 +1,8 @@
 package site
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -17,15 +19,21 @@ func newSettingsKeeper(a *Agent) *settings.Keeper {
 		Changed: func(now config.Agreed) {
 			a.siteLeases.SetLength(time.Duration(now.SiteLease))
 			a.shelf.SetSchedule(a.schedule())
+			for _, name := range slices.Sorted(maps.Keys(a.desktops)) { // whose copies may now be due
+				a.cfg.Changed(a.ledger.Desktop(name))
+			}
 		},
 	})
 }
 
-// Settings returns those that the node goes by. Any goroutine may call it, and FailoverAfter.
+// Settings returns those that the node goes by. Any goroutine may call it, and the next two.
 func (a *Agent) Settings() *settings.InForce { return a.settings.InForce() }
 
 // FailoverAfter returns how long a host may be silent before its desktops boot elsewhere.
 func (a *Agent) FailoverAfter() time.Duration { return time.Duration(a.Settings().FailoverAfter) }
+
+// OffsiteGoal returns how old a desktop's off-site copy may be, in the user's day.
+func (a *Agent) OffsiteGoal() time.Duration { return time.Duration(a.Settings().OffsiteGoal) }
 
 func (a *Agent) schedule() snapshots.Schedule {
 	if a.cfg.Schedule == nil {

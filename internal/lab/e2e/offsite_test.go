@@ -125,9 +125,9 @@ func (w *world) loseBusyNorth(desktops, resting int) map[string]*apiv1.Recoverie
 
 func TestDesktopsThatNeverLeftALostSiteComeBack(t *testing.T) {
 	w := onLoopback(t)
-	require.Regexp(t, `north +4h0m0s`, w.must("offsite", "goal"))
-	require.Contains(t, w.fails(refused, "offsite", "goal", "1s"), "must be from 10s")
-	require.Regexp(t, `north +16s\s+south +16s\s+west +16s`, w.must("offsite", "goal", "16s"))
+	require.Regexp(t, `offsite_goal +4h +default +all`, w.must("offsite", "goal"))
+	require.Contains(t, w.fails(2, "offsite", "goal", "1s"), "must be from 10s")
+	require.Regexp(t, `offsite_goal +16s .* all`, w.must("offsite", "goal", "16s"))
 	resting := map[string]*mirror{}
 	for _, name := range []string{"stopped", "deleted"} {
 		resting[name] = w.idle(name).open(baseImage(baseKey))

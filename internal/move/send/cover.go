@@ -39,7 +39,7 @@ func (c *cover) aim(state *ledger.State, record *ledger.Desktop, goals map[targe
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now, others := time.Now(), slices.DeleteFunc(slices.Clone(c.mover.cfg.Roster.Sites()), func(site cluster.Site) bool { return !state.IsOther(site) })
-	c.schedule.Goal, c.schedule.HandedOver = c.mover.cfg.Scale.OffsiteGoal(state.Uplink.OffsiteGoal), record.HandedOver.Before
+	c.schedule.Goal, c.schedule.HandedOver = c.mover.cfg.Scale.OffsiteGoal(c.mover.cfg.Site.Agent.OffsiteGoal()), record.HandedOver.Before
 	if c.follow(now, record.Offsite); c.holder != "" && !slices.Contains(others, c.holder) {
 		c.note(ledger.Offsite{At: now})
 	} else if c.holder == "" && record.Offsite.At.IsZero() { // it is from before the upgrade, and no alarm counts without a time

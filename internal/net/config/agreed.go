@@ -14,6 +14,7 @@ type Agreed struct {
 	SiteLease     Duration    `toml:"site_lease,omitempty"`     // how long a site may be cut off before it pauses the desktops that others could boot
 	KeepDeleted   Retention   `toml:"keep_deleted,omitempty"`   // how long a deleted desktop can be restored, unless its deletion says
 	OnTime        Duration    `toml:"on_time,omitempty"`        // how soon after its request a move is due, in the user's day
+	OffsiteGoal   Duration    `toml:"offsite_goal,omitempty"`   // how old a desktop's off-site copy may be, in the user's day
 	GuestAllow    []Target    `toml:"guest_allow,omitempty"`    // what virtual machines may connect to; nil means the public Internet
 	GuestDNS      NameServers `toml:"guest_dns,omitempty"`      // where their questions go; by default those in /etc/resolv.conf
 
@@ -31,6 +32,7 @@ func DefaultAgreed() Agreed {
 		SiteLease:     Duration(DefaultSiteLease),
 		KeepDeleted:   Retention(7 * 24 * time.Hour),
 		OnTime:        Duration(15 * time.Minute),
+		OffsiteGoal:   Duration(4 * time.Hour),
 		Snapshots:     Snapshots{Every: Duration(time.Hour), Hourly: 24, Daily: 7, Weekly: 4},
 	}
 }
@@ -49,6 +51,8 @@ func (a Agreed) Check() error {
 		return errors.New("site_lease must be at most 3650d")
 	case a.OnTime <= 0:
 		return errors.New("on_time must be above zero")
+	case a.OffsiteGoal < Duration(10*time.Second) || a.OffsiteGoal > Duration(30*24*time.Hour):
+		return errors.New("offsite_goal must be from 10s to 30d")
 	}
 	return a.Snapshots.check()
 }

@@ -48,7 +48,7 @@ func TestLocalClusterLoads(t *testing.T) {
 		SharedLayers: []string{dir + "/layers", "/srv/layers"}, Tracker: "auto", QEMU: "qemu-system-x86_64", QEMUAccel: "tcg", TimeScale: 1, LogLevel: slog.LevelDebug,
 		ScrubEvery: Duration(7 * 24 * time.Hour), CollectAfter: Duration(24 * time.Hour),
 		Agreed: Agreed{
-			FailoverAfter: Duration(time.Second), SiteLease: Duration(7 * 24 * time.Hour), OnTime: Duration(15 * time.Minute),
+			FailoverAfter: Duration(time.Second), SiteLease: Duration(7 * 24 * time.Hour), OnTime: Duration(15 * time.Minute), OffsiteGoal: Duration(4 * time.Hour),
 			KeepDeleted: Retention(7 * 24 * time.Hour), Snapshots: Snapshots{Every: Duration(time.Hour), Hourly: 24, Daily: 7, Weekly: 4},
 		},
 		Keys: []string{"api_listen", "data_dir", "failover_after", "listen", "log_level", "memory", "name", "qemu_accel", "run_dir", "shared_layers"},

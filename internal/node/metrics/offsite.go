@@ -11,7 +11,7 @@ import (
 const mostNamed = 20
 
 func (g gauges) readOffsite(r *reading, state *ledger.State) {
-	goal := recovery.GoalOf(state, g.Roster, g.Scale)
+	goal := recovery.GoalOf(state, g.Roster, g.Scale.OffsiteGoal(g.Site.Agent.OffsiteGoal()))
 	e := goal.Exposure(state, time.Now())
 	r.add("site_offsite_goal_seconds", "How old an off-site copy may be. 0 if the site has no other to copy to.", time.Duration(goal).Seconds())
 	r.add("site_offsite_oldest_seconds", "The age of the oldest off-site copy of the site's desktops.", e.Oldest.Seconds())
