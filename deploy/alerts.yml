@@ -262,6 +262,20 @@ groups:
         annotations:
           summary: "{{ $labels.site }}: A node cannot look up other nodes' host names. Check its name server."
           runbook: docs/sick-nodes.md#a-path-that-is-cut
+      - alert: DriftdeskNodeDoubled
+        expr: max by (site, code) (driftdesk_alarms{code="node-doubled"}) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }}: A copy of a node runs beside it. Stop the copy."
+          runbook: docs/sick-nodes.md#a-copied-node-or-a-wrong-date
+      - alert: DriftdeskDateWrong
+        expr: max by (site, code) (driftdesk_alarms{code="date-wrong"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }}: A node's date differs from its site's by over five minutes. Set its clock."
+          runbook: docs/sick-nodes.md#a-copied-node-or-a-wrong-date
       - alert: DriftdeskSettingIgnored
         expr: max by (site, code) (driftdesk_alarms{code="setting-ignored"}) > 0
         for: 60m

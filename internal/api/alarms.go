@@ -9,11 +9,15 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
 // gatheredFor is how long a console makes do with the alarms that take a question to every node of the site.
 const gatheredFor = 5 * time.Second
+
+// datesWithin is how far a node's date may be from the others' with no alarm.
+const datesWithin = 5 * time.Minute
 
 // gatherAlarms returns the alarms that only the site's other nodes can tell of.
 func (s *server) gatherAlarms(ctx context.Context) []alarm.Alarm {
@@ -66,4 +70,12 @@ func (s *server) meteredAlarms(ctx context.Context) []alarm.Alarm {
 func (s *server) ownAlarms(found *alarm.List) {
 	s.Members.Alarms(found)
 	s.lookupAlarm(found)
+	s.Site.Do(func() {
+		if s.Site.Agent.Doubled() {
+			found.Raise(alarm.NodeDoubled, s.self, "another machine runs with the name and the keys of %s", s.self)
+		}
+		if off := s.Site.Agent.DateError(); off.Abs() > datesWithin {
+			found.Raise(alarm.DateWrong, s.self, "the clock of %s is %s %s the other nodes' of its site", s.self, prose.Length(off.Abs()), prose.Either(off > 0, "ahead of", "behind"))
+		}
+	})
 }

@@ -75,6 +75,10 @@ var (
 		"A node reaches some others only indirectly, or with small packets.", "Run 'driftdesk doctor' on it.")
 	LookupFails = row("lookup-fails", Nodes, Warning, 10*minute, "sick-nodes.md#a-path-that-is-cut",
 		"A node cannot look up other nodes' host names.", "Check its name server.")
+	NodeDoubled = row("node-doubled", Nodes, Warning, minute, "sick-nodes.md#a-copied-node-or-a-wrong-date",
+		"A copy of a node runs beside it.", "Stop the copy.")
+	DateWrong = row("date-wrong", Nodes, Warning, 10*minute, "sick-nodes.md#a-copied-node-or-a-wrong-date",
+		"A node's date differs from its site's by over five minutes.", "Set its clock.")
 	SettingIgnored = row("setting-ignored", Nodes, Warning, hour, "settings.md#nodes-files",
 		"A node's file differs from its site's settings.", "Choose a value with 'driftdesk settings set', or take the key out of the file.")
 	CopiesSetAside = row("copies-set-aside", Desktops, Warning, hour, "data-folders.md#copies-that-are-set-aside",

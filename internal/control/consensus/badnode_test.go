@@ -49,6 +49,9 @@ func TestCopiesOfALeaderStopNoLogAndNoLease(t *testing.T) {
 				}
 			}
 			records("first", g.site.Nodes...)
+			for name, n := range g.nodes {
+				require.Equal(t, n == original, n.Doubled(), name)
+			}
 
 			g.nodes[original.Leader()].HandOver(original.name)
 			records("second", g.site.Nodes...)

@@ -163,6 +163,7 @@ type Member struct {
 	asked      clock.Time
 	leased     clock.Time
 	rivalry    rivalry
+	doubles    doubles
 	replayed   replayed
 	barriers   []raft.ReadState // confirmed, and waiting for their entries
 	handling   bool
@@ -328,7 +329,7 @@ func (m *Member) Receive(from cluster.Node, msg any) {
 		m.answer(from, msg)
 		m.askBack(from)
 	case Standing:
-		if msg.Brief != nil {
+		if m.noteDouble(msg); msg.Brief != nil {
 			m.compareHistories(&msg)
 		} else {
 			m.compareWith(from, &msg)

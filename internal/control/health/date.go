@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -28,4 +29,19 @@ func (m *Monitor) compareDates(now clock.Time) {
 	}
 	slices.SortFunc(zeros, time.Time.Compare)
 	m.zero.Store(&zeros[len(zeros)-2])
+}
+
+// DateError returns how far the node's date is ahead of the nearest of its partners', or below zero behind. With fewer than two it cannot tell, and returns zero.
+func (m *Monitor) DateError() time.Duration {
+	now := m.cfg.Loop.Now()
+	var errors []time.Duration
+	for _, p := range m.paths {
+		if p.current(now) {
+			errors = append(errors, m.cfg.Loop.Wall().Sub(p.zero.Add(now.Sub(0))))
+		}
+	}
+	if len(errors) < 2 {
+		return 0
+	}
+	return slices.MinFunc(errors, func(a, b time.Duration) int { return cmp.Or(cmp.Compare(a.Abs(), b.Abs()), cmp.Compare(a, b)) })
 }

@@ -25,6 +25,12 @@ func (a *Agent) Awaited() []cluster.Node { return a.member.Awaited() }
 // Bereft reports whether this node has lost its ledger, and waits since no node that answers has one (L4).
 func (a *Agent) Bereft() bool { return a.member.Bereft() }
 
+// Doubled is consensus.Member.Doubled.
+func (a *Agent) Doubled() bool { return a.member.Doubled() }
+
+// DateError is health.Monitor.DateError.
+func (a *Agent) DateError() time.Duration { return a.vitals.monitor.DateError() }
+
 // Unsettled returns for how long this node has known of a desktop's open attempt or failover.
 func (a *Agent) Unsettled(name string) time.Duration {
 	if e := a.tasks[name]; e != nil {
