@@ -40,16 +40,20 @@ A file that differs raises an alarm, unless an order came after it. Otherwise ea
 
 ## The lease
 
-The grantor had a constant length, and three of its rules leaned on that without saying so.
+The grantor had a constant length, and four rules leaned on that without saying so.
 
 | Rule | What a change at run time did to it | Now |
 |---|---|---|
 | Lower the ledger's `Longest` once this leader has led for that long | A leader of long standing lowered it at once, while its long leases ran | It also waits so long from the shortening |
 | Grant up to `Longest` | A lowering could be on its way while the length rose again | One change is in flight at a time, and bounds the grants |
+| A waiver lasts a lease | A site that is cut off could go by a longer one than the others wait for | `Longest` falls only once every site has the order, and a longer lease is refused unless most sites answer |
 | After a restore, the node's file still says how long leases are | The ledger brings the old setting back with the old `Longest` | Each node notes `Longest` beside its keys |
 
 For the last, to assume the greatest lease after every restart of a site was turned down: a cluster with a short lease would wait for a week after each power cut.
 The note does not help if the keys' folders go back too. The same was true of the node's file, and the manual says what to do.
+
+`spec/length.pml` has the rules for the grantor. With the first or the last taken out of the code, the simulation's scripts run a desktop twice.
+If a site is cut off in the moment between a lengthening's check and its spreading, its waiver can still be too long. The command then names the sites that have not heard.
 
 A holder gives up what it has beyond a shorter lease, counted from then. Counted from the last renewal, which may be 20 s old, a change to 5 s would have paused a site that was in touch.
 

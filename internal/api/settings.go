@@ -17,6 +17,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/port"
 	"github.com/driftdesk/driftdesk/internal/control/settings"
+	"github.com/driftdesk/driftdesk/internal/net/config"
 )
 
 func (s *server) keepDeleted() time.Duration {
@@ -92,6 +93,9 @@ func (s *server) SetSetting(ctx context.Context, q *apiv1.SetSettingRequest) (*a
 	if err != nil {
 		return nil, err
 	}
+	if err := s.errIfLengthensAlone(ctx, order); err != nil {
+		return nil, err
+	}
 	if err := s.give(ctx, s.order(ctx, ledger.SetSetting{Order: order}, order.Event().Subject)); err != nil && !errors.Is(err, ledger.ErrExists) {
 		return nil, err
 	}
@@ -121,6 +125,18 @@ func (s *server) settingOrderOf(ctx context.Context, q *apiv1.SetSettingRequest)
 		return o, invalid("the order's signature is for an earlier date: pass on the revision that GetRevision gives")
 	}
 	return o, nil
+}
+
+// errIfLengthensAlone refuses what may lengthen the lease unless most sites will hear of it. A waiver here would otherwise outlast their wait.
+func (s *server) errIfLengthensAlone(ctx context.Context, o ledger.SettingOrder) error {
+	var lease config.Duration
+	if o.Key != settings.SiteLease || lease.UnmarshalText([]byte(o.Value)) == nil && lease <= s.Site.Agent.Settings().SiteLease {
+		return nil
+	}
+	if found, silent := collect(ctx, s.sites(), unlessDown(s, s.settingsAt)); len(found) <= len(silent) {
+		return unavailable("%s can be lengthened or unset only while most sites answer and are upgraded, since they grant it; there is no answer from %s", o.Key, enumerate(silent))
+	}
+	return nil
 }
 
 // awaitSetting returns a site's settings once it has had an order.

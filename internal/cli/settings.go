@@ -183,7 +183,7 @@ func lastingLeases(sites []*apiv1.SiteSettings, only string) []string {
 		for _, s := range site.GetSettings() {
 			var lease config.Duration
 			granted := site.GetLongestLease().AsDuration()
-			if s.GetKey() == "site_lease" && cmp.Or(only, s.GetKey()) == s.GetKey() && lease.UnmarshalText([]byte(s.GetValue())) == nil && granted > time.Duration(lease) {
+			if s.GetKey() == settings.SiteLease && cmp.Or(only, s.GetKey()) == s.GetKey() && lease.UnmarshalText([]byte(s.GetValue())) == nil && granted > time.Duration(lease) {
 				longest = max(longest, granted)
 			}
 		}

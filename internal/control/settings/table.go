@@ -35,12 +35,15 @@ type value interface {
 	fmt.Stringer
 }
 
+// SiteLease is the key of the lease between sites, which has rules of its own.
+const SiteLease = "site_lease"
+
 const snapshotsTravel = "a desktop that visited would lose snapshots there"
 
 // All lists the settings. A new one needs a field in config.Agreed, a row here and a row in docs/settings.md.
 var All = []Setting{
 	{
-		Key: "site_lease", About: "how long a site works on with no WAN", Everywhere: "each site waits for the others by its own value",
+		Key: SiteLease, About: "how long a site works on with no WAN", Everywhere: "each site waits for the others by its own value",
 		field: func(a *config.Agreed) value { return duration{&a.SiteLease} },
 	},
 	{

@@ -112,7 +112,7 @@ func Open(cfg Config) (*Agent, error) {
 	a.uplink.Store(new(ledger.Uplink))
 	a.copying, a.tidying = replica.Throttle{Loop: cfg.Loop, Rest: cfg.Rest, Cutover: a.anyCutover}, replica.Throttle{Loop: cfg.Loop, Rest: cfg.Rest}
 	a.failureDetector.a = a
-	a.siteLeases = sitelease.NewHolder(a.node, siteLeasePort{a}, time.Duration(cfg.Settings.SiteLease), sitelease.File{FS: cfg.SpillFS, Path: cfg.LeaseFile})
+	a.siteLeases = sitelease.NewHolder(a.node, siteLeasePort{a}, max(time.Duration(cfg.Settings.SiteLease), cfg.LeaseMemento.Longest), sitelease.File{FS: cfg.SpillFS, Path: cfg.LeaseFile})
 	a.grantor = sitelease.NewGrantor(a.siteLeases, cfg.LeaseMemento)
 	a.orderRunner, a.balancer = newOrderRunner(a), newBalancer(a)
 	a.voucher = vouch.New(a.node, a.Votes, a.refresh)

@@ -10,6 +10,7 @@ import (
 
 // The length of a lease may change at any time, and sites hear of that at different times. So no wait counts on it.
 // A wait counts on the ledger's Longest, which rises before a longer lease is granted, and falls only once the last has run out (R11).
+// It also stays while a site may not have heard, since a waiver there lasts for the length that it knows.
 
 // SetLength changes the length of the leases that the node takes and grants. It gives up what it holds beyond that, counted from now.
 func (h *Holder) SetLength(length time.Duration) {
@@ -72,7 +73,7 @@ func (g *Grantor) followLength(leads bool) {
 	if state.Version < ledger.Version6 { // so the site can go back to the earlier release
 		length = min(length, max(recorded, version5Lease))
 	}
-	outlasted := length < recorded && g.node.Now().Sub(max(g.since, g.holder.shortened)) > g.longest()
+	outlasted := length < recorded && g.node.Now().Sub(max(g.since, g.holder.shortened)) > g.longest() && g.port.Announced()
 	if leads && g.bounding == 0 && (length > recorded || outlasted) {
 		g.bounding = length
 		g.node.Propose(ledger.BoundSiteLeases{Longest: length, Look: ledger.Look{Term: g.term}}, func(error) { g.bounding = 0 })

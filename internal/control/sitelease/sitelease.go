@@ -50,6 +50,9 @@ type Port interface {
 	Leader() cluster.Node
 	Term() uint64
 
+	// Announced reports whether every other site that may run desktops is known to have had the orders that set the lease's length.
+	Announced() bool
+
 	// Refresh calls done once this node's ledger is as new as any node's is now, or with false once the node has no lease.
 	Refresh(done func(fresh bool))
 }

@@ -253,6 +253,18 @@ func TestASiteThatIsRestoredFromBeforeTheLeaseWasLengthenedOutwaitsTheLongerOne(
 	})
 }
 
+func TestTheWaitStaysLongWhileASiteHasNotHeardOfAShorterLease(t *testing.T) {
+	playOn(t, leasing(3), *plays, func(s stage) {
+		s.stormy = true
+		heal := s.silence("b", "c")
+		s.sets("b", "", "site_lease", "5s")
+		s.run(3 * shortSiteLease)
+		require.Equal(s, shortSiteLease, s.state("b").SiteLeases.Longest)
+		heal()
+		s.until("it falls", 3*soon, func() bool { return s.state("b").SiteLeases.Longest == 5*time.Second })
+	})
+}
+
 func TestAShorterLeaseStopsNobodyInTouchAndThenCounts(t *testing.T) {
 	playOn(t, leasing(3), *plays, func(s stage) {
 		s.tour("b", "a")

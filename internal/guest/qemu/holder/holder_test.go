@@ -97,6 +97,15 @@ func TestAFlowOutlivesEitherDaemonButNotANewRuleAtItsHolder(t *testing.T) {
 	a.serverIsReset()
 }
 
+func TestAFlowEndsOnceItsHoldersDaemonIsGivenARuleThatForbidsIt(t *testing.T) {
+	a, _, _, conn := away(t)
+	a.allow(far.Port())
+	require.Equal(t, "a", exchange(t, conn, "a"))
+	a.allow(far.Port() + 1)
+	isReset(t, conn)
+	a.serverIsReset()
+}
+
 func TestAHolderThatDiesResetsASilentConnection(t *testing.T) {
 	for name, die := range map[string]func(*node){"alone": func(n *node) { n.crash() }, "with its node": func(n *node) { n.stop(); n.crash() }} {
 		t.Run(name, func(t *testing.T) {

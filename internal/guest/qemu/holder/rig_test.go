@@ -83,6 +83,19 @@ type node struct {
 	older    bool                              // its next daemon knows no holders
 	machine  context.Context
 	crash    func() // its holders
+	allowed  atomic.Pointer[allowance]
+}
+
+type allowance struct {
+	port     uint16
+	replaced chan struct{}
+}
+
+// allow changes the one port that the node's daemon allows.
+func (n *node) allow(port uint16) {
+	if was := n.allowed.Swap(&allowance{port, make(chan struct{})}); was != nil {
+		close(was.replaced)
+	}
 }
 
 func (w *world) node(name cluster.Node) *node {
@@ -97,6 +110,7 @@ func (n *node) socket() string { return filepath.Join(n.dir, "outward") }
 
 // start starts a daemon that allows one port.
 func (n *node) start(port uint16) {
+	n.allow(port)
 	listener, err := socket.Keep(n.socket())
 	require.NoError(n.t, err)
 	log := slog.New(slog.DiscardHandler)
@@ -128,7 +142,11 @@ func (n *node) start(port uint16) {
 	}
 	daemon.Go(func() {
 		_ = outbound.Serve(ctx, listener, outbound.Config{
-			Policy: outbound.Policy{Allow: []config.Target{{Range: netip.PrefixFrom(far.Addr(), 32), Port: port}}}, Log: log, Exchange: x,
+			Log: log, Exchange: x,
+			InForce: func(context.Context) (outbound.Policy, <-chan struct{}, error) {
+				now := n.allowed.Load()
+				return outbound.Policy{Allow: []config.Target{{Range: netip.PrefixFrom(far.Addr(), 32), Port: now.port}}}, now.replaced, nil
+			},
 			Find: func(id string) (outbound.Guest, bool) {
 				found, _ := n.guests.Load(id)
 				s, ok := found.(*stay)

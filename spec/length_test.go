@@ -1,0 +1,23 @@
+//go:build external
+
+package spec
+
+import (
+	"fmt"
+	"testing"
+)
+
+const length = "length.pml"
+
+func TestNoChangeOfTheLeasesLengthShortensAWait(t *testing.T) { holds(t, length, "") }
+
+func TestEachRuleForTheLeasesLengthIsNeeded(t *testing.T) {
+	for i, name := range []string{
+		"a longer lease is granted before the ledger has its length",
+		"the ledger's figure falls as soon as the setting does",
+		"a lease outlasts a figure that is on its way",
+		"a restored site goes by its ledger alone",
+	} {
+		t.Run(fmt.Sprint(i+1, " ", name), counterexample{name, fmt.Sprintf("BREAK=%d", i+1), "1"}.in(length))
+	}
+}
