@@ -19,6 +19,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/show"
 	"github.com/driftdesk/driftdesk/internal/control/settings"
 	"github.com/driftdesk/driftdesk/internal/net/config"
+	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
 func newSettingsCommand() *cobra.Command {
@@ -143,7 +144,7 @@ func showSettings(w io.Writer, sites []*apiv1.SiteSettings, only string, every b
 	if len(order) > 0 {
 		show.Table(w, rows)
 	}
-	for _, note := range slices.Concat(ignoredFiles(sites, only), lastingLeases(sites, only)) {
+	for _, note := range slices.Concat(ignoredFiles(sites, only), leaseNotes(sites, only)) {
 		show.Line(w, "%s", note)
 	}
 }
@@ -176,20 +177,27 @@ func ignoredFiles(sites []*apiv1.SiteSettings, only string) (notes []string) {
 	return notes
 }
 
-// lastingLeases says so if a recovery would wait for longer than site_lease.
-func lastingLeases(sites []*apiv1.SiteSettings, only string) []string {
-	var longest time.Duration
+// leaseNotes says what follows from a short lease, and whether a recovery would wait for longer than that.
+func leaseNotes(sites []*apiv1.SiteSettings, only string) (notes []string) {
+	var lasting time.Duration
+	short := false
 	for _, site := range sites {
 		for _, s := range site.GetSettings() {
 			var lease config.Duration
-			granted := site.GetLongestLease().AsDuration()
-			if s.GetKey() == settings.SiteLease && cmp.Or(only, s.GetKey()) == s.GetKey() && lease.UnmarshalText([]byte(s.GetValue())) == nil && granted > time.Duration(lease) {
-				longest = max(longest, granted)
+			if s.GetKey() != settings.SiteLease || cmp.Or(only, s.GetKey()) != s.GetKey() || lease.UnmarshalText([]byte(s.GetValue())) != nil {
+				continue
+			}
+			short = short || time.Duration(lease) < policy.OffsiteLease
+			if granted := site.GetLongestLease().AsDuration(); granted > time.Duration(lease) {
+				lasting = max(lasting, granted)
 			}
 		}
 	}
-	if longest == 0 {
-		return nil
+	if short {
+		notes = append(notes, fmt.Sprintf("Under a lease of less than %s, no off-site copy is begun, and a longer cut pauses every desktop that has a copy or a standby.", settings.Span(policy.OffsiteLease)))
 	}
-	return []string{fmt.Sprintf("Leases of %s have been granted. Until they have run out, a recovery waits so long unless the lost site is said to be off.", settings.Span(longest))}
+	if lasting > 0 {
+		notes = append(notes, fmt.Sprintf("Leases of %s have been granted. Until they have run out, a recovery waits so long unless the lost site is said to be off.", settings.Span(lasting)))
+	}
+	return notes
 }
