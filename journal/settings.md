@@ -47,7 +47,7 @@ The grantor had a constant length, and four rules leaned on that without saying 
 | Lower the ledger's `Longest` once this leader has led for that long | A leader of long standing lowered it at once, while its long leases ran | It also waits so long from the shortening |
 | Grant up to `Longest` | A lowering could be on its way while the length rose again | One change is in flight at a time, and bounds the grants |
 | A waiver lasts a lease | A site that is cut off could go by a longer one than the others wait for | `Longest` falls only once every site has the order, and a longer lease is refused unless most sites answer |
-| After a restore, the node's file still says how long leases are | The ledger brings the old setting back with the old `Longest` | Each node notes `Longest` beside its keys |
+| After a restore, the node's file still says how long leases are | The ledger brings the old setting back with the old `Longest` | Each node notes `Longest` beside its keys. That counts for so long, and until every site has been heard |
 
 For the last, to assume the greatest lease after every restart of a site was turned down: a cluster with a short lease would wait for a week after each power cut.
 The note does not help if the keys' folders go back too. The same was true of the node's file, and the manual says what to do.

@@ -2,9 +2,11 @@ package sitelease
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
@@ -50,10 +52,16 @@ func (g *Grantor) grantable() time.Duration {
 // outstanding returns the length of the longest lease that the site is known to have granted, and that may still run.
 func (g *Grantor) outstanding() time.Duration {
 	longest := g.node.State().SiteLeases.Longest
-	if g.node.Now() < g.recalled {
-		return max(longest, g.memento.Longest)
+	if g.memento.Longest > longest && (g.node.Now() < g.recalled || g.anyUnheard()) {
+		return g.memento.Longest
 	}
 	return longest
+}
+
+// anyUnheard reports whether a site has granted nothing since this daemon started. It may go by a length that a restore has undone here, and waive for so long.
+func (g *Grantor) anyUnheard() bool {
+	h := g.holder
+	return slices.ContainsFunc(h.others(g.node.State().Contenders()), func(site cluster.Site) bool { return h.renewed[site] <= h.started })
 }
 
 // longest returns how long any lease may run after it was asked for, by this node's clock.

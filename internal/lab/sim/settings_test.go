@@ -240,17 +240,29 @@ func TestNoChangeOfTheLeaseLetsADesktopRunTwice(t *testing.T) {
 }
 
 func TestASiteThatIsRestoredFromBeforeTheLeaseWasLengthenedOutwaitsTheLongerOne(t *testing.T) {
-	playGrowing(t, 2, []cluster.Site{"a", "b"}, func(s stage) {
-		backups := s.backups()
-		s.sets("a", "", "site_lease", "2min")
-		s.run(10 * time.Second)
-		s.splits("a")
-		s.powerCut("b", func(n *node) { n.fs = backups[n] })
-		s.goBy("site_lease", "20s", "b")
-		s.command("b", ledger.LoseSite{Site: "a"})
-		s.until("the lost site is fenced", 3*time.Minute, func() bool { return s.state("b").LostSites["a"] && !s.state("b").LostMayRun() })
-		require.Nil(s, s.d.running(), "the desktop runs at a site that is fenced")
-	})
+	for name, meanwhile := range map[string]func(stage){
+		"that it has granted": func(stage) {},
+		"that an operator waives later": func(s stage) {
+			s.run(150 * time.Second)
+			s.saysNotLost("a")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playGrowing(t, 2, []cluster.Site{"a", "b"}, func(s stage) {
+				backups := s.backups()
+				s.sets("a", "", "site_lease", "2min")
+				s.run(10 * time.Second)
+				s.splits("a")
+				s.powerCut("b", func(n *node) { n.fs = backups[n] })
+				s.goBy("site_lease", "20s", "b")
+				meanwhile(s)
+				s.command("b", ledger.LoseSite{Site: "a"})
+				s.runsOn("a", soon)
+				s.until("the wait is over", 3*time.Minute, func() bool { return s.leader("b").daemon.agent.LeaseLeft() == 0 })
+				require.Nil(s, s.d.running(), "the desktop runs at a site that has been waited out")
+			})
+		})
+	}
 }
 
 func TestTheWaitStaysLongWhileASiteHasNotHeardOfAShorterLease(t *testing.T) {
