@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -134,7 +135,7 @@ func (s *server) errIfLengthensAlone(ctx context.Context, o ledger.SettingOrder)
 		return nil
 	}
 	if found, silent := collect(ctx, s.sites(), unlessDown(s, s.settingsAt)); len(found) <= len(silent) {
-		return unavailable("%s can be lengthened or unset only while most sites answer and are upgraded, since they grant it; there is no answer from %s", o.Key, enumerate(silent))
+		return errorf(connect.CodeFailedPrecondition, "%s can be lengthened or unset only while most sites answer and are upgraded, since they grant it; there is no answer from %s", o.Key, enumerate(silent))
 	}
 	return nil
 }

@@ -11,6 +11,9 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
+// sitesAtOnce bounds the silent sites that are being asked about.
+const sitesAtOnce = 16
+
 // copiesOfSilent returns what other sites have of the desktops of those that do not answer.
 func copiesOfSilent(ctx context.Context, api *client.Client, sites []string) []*apiv1.OffsiteReport_Entry {
 	entries := make([][]*apiv1.OffsiteReport_Entry, len(sites))

@@ -53,7 +53,9 @@ func TestOffsiteCopiesGoOnlyToSitesThatAreUpgraded(t *testing.T) {
 	for _, node := range w.Nodes(north) {
 		w.restart(node)
 	}
-	w.eventually(func(c *assert.CollectT) { assert.Contains(c, w.on("north/1").run("offsite", "goal", "10s").stdout, "10s") })
+	w.eventually(func(c *assert.CollectT) {
+		assert.Contains(c, w.on("north/1").run("offsite", "goal", "10s").stdout, "10s")
+	})
 	w.alarm(north, "have no off-site copy.*bob")
 	for _, node := range w.Nodes(west) {
 		w.restart(node)

@@ -64,7 +64,7 @@ func TestSettingsAreSetOnceAndReachNodesAndSitesThatComeLater(t *testing.T) {
 
 	f.stop("south/1", "south/2", "south/3")
 	require.Contains(t, f.expect(unreachable, "settings", "set", "guest_allow", "none", "--site", "south"), "the order is recorded")
-	require.Contains(t, f.expect(unreachable, "settings", "set", "site_lease", "2h", "--retry-for", "0"), "only while most sites answer")
+	require.Contains(t, f.expect(refused, "settings", "set", "site_lease", "2h"), "only while most sites answer")
 	for _, node := range []cluster.Node{"south/1", "south/2", "south/3"} {
 		f.start(node)
 	}
