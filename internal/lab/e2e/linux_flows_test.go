@@ -167,7 +167,7 @@ python3 call.py &
 while :; do ssh -T -o StrictHostKeyChecking=no $far echo <>echo >echo; done &
 (set -o pipefail; until curl -sSN --cacert ca.pem --resolve example.com:443:$far https://example.com/ | python3 sum.py >sum; do :; done; touch whole) &`
 
-func TestADebianGuestKeepsItsOwnFlowsThroughMoves(t *testing.T) {
+func TestMeasureADebianGuestsOwnFlowsThroughMoves(t *testing.T) {
 	if *flowMoves == 0 {
 		t.Skip("needs -debian and -flow-moves")
 	}
