@@ -100,9 +100,15 @@ func (s *shadow) putPacked(blocks []store.Block) {
 	if m == nil {
 		return
 	}
-	own := slices.Clone(blocks)
-	for i := range own {
-		own[i].Data = slices.Clone(own[i].Data)
+	own, room := slices.Clone(blocks), page.Borrow(len(blocks))[:0]
+	for i, b := range blocks {
+		if b.Data != nil {
+			room = append(room, b.Data...)
+			own[i].Data = room[len(room)-len(b.Data):]
+		}
 	}
-	s.do(func() { m.PutPacked(own) })
+	s.do(func() {
+		m.PutPacked(own)
+		page.Return(room)
+	})
 }
