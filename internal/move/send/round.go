@@ -96,8 +96,8 @@ func (t *transfer) sendBatch(r *reader) error {
 	s, p, v, round := t.sender, &t.plan, b.volume, &b.round
 	p.todo[v] = p.todo[v][b.planned:]
 	nearEnd := !round.Ahead && t.nearEnd()
-	roomy := round.Stored && s.mirror.Local() && !t.flow.Line().Slow() // so that whole pages cost less than diffs
-	b.parcel.NoDiffs = b.parcel.NoDiffs || roomy
+	roomy := round.Stored && !t.flow.Line().Slow() // so that whole pages cost less than diffs
+	b.parcel.NoDiffs = b.parcel.NoDiffs || roomy && s.mirror.Local()
 	s.mirror.Take(b.parcel, t.spliceRate(round.Long && !round.Stored))
 	if s.mirror.TakeBased(b.based); round.Ahead {
 		s.source.NoteAhead(b.parcel)
@@ -105,7 +105,8 @@ func (t *transfer) sendBatch(r *reader) error {
 	if round.Ahead && t.goal.first {
 		s.source.RememberBased(b.based)
 	}
-	goal, needless := t.goal, roomy && r.paced // no standby will need diffs against what such a move has sent
+	// Such a move waits for cores. Inside a site no standby will need its pages, and otherwise Source.Leave stores them.
+	goal, needless := t.goal, roomy && r.paced && !round.Ahead && (s.mirror.Local() || v == protocol.Memory)
 	remember := sync.OnceFunc(func() {
 		if !needless {
 			s.remember(goal, b.parcel)
