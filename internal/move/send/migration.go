@@ -237,7 +237,9 @@ func (m *migration) observe() error {
 	if err != nil {
 		return err
 	}
-	m.startChecks()
+	if t.plan.sends == nil { // through a long round they would only take its cores
+		m.startChecks()
+	}
 	o := m.outlook(path)
 	o.Checks = m.checks()
 	m.policy.Observe(o)
