@@ -82,7 +82,7 @@ The copies were written before those rules. This is what holding them against ea
 | A deletion said that the standbys were gone while a silent keeper still had the memory | The keepers confirm that, as they do a whole copy |
 | A desktop from before the upgrade had no time in its record, so no alarm ever named it | Its host notes one |
 | The three nodes report an eviction 3 s apart. The last report disowned a copy that had been made again, and sent the disk afresh to another site | A node that has a checkpoint again says nothing |
-| A disk is wiped and assigned, and its site is lost. The new user gets the last one's files | The change of user renews the copy at once, and the plan names the earlier user. To give the desktop to nobody would be stricter, and would change R7 |
+| A disk is wiped and assigned, and its site is lost. The new user gets the last one's files | The change of user renews the copy at once, and a recovery from before it is refused without `--other-user`, as such a rollback is. At first the plan only named the earlier user, which a recovery of 150 desktops would have passed unread. To give the desktop to nobody would change R7 |
 | `Move.Rebalance` and `Checkpoint.Deleted` reached a ledger in version 5, whose older nodes drop them | Left out there. A dump of every field of the state and the commands, by reflection and for both releases, found them |
 
 Tests on real nodes mostly end before a first copy is due, so they say little about copies. I ran 86 of them, on restores, cuts, drains, removals and lost sites, with the goal compiled in as 15 s. Five failed, each only where it asserts that no copy exists or that the goal is four hours.

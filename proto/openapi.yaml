@@ -7200,6 +7200,10 @@ components:
           type: boolean
           title: only_sound
           description: Refuses a checkpoint that has a rotten block. Otherwise such a one is used if no node has it sound.
+        otherUser:
+          type: boolean
+          title: other_user
+          description: Allows a checkpoint that has an earlier_user, whose files the present one then gets.
       title: RecoverDesktopRequest
       additionalProperties: false
     driftdesk.v1.RecoverDesktopResponse:

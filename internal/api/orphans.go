@@ -125,6 +125,10 @@ func (s *server) RecoverDesktop(ctx context.Context, q *apiv1.RecoverDesktopRequ
 		return s.discardAtKeeper(ctx, q)
 	case len(d.GetCheckpoints()) == 0:
 		return nil, errorf(connect.CodeFailedPrecondition, "desktop %s has no checkpoint to be recovered from", d.GetName())
+	case d.GetCheckpoints()[0].GetEarlierUser() != "" && !q.GetOtherUser():
+		c := d.GetCheckpoints()[0]
+		return nil, errorf(connect.CodeFailedPrecondition, "desktop %s would give %s the files of its earlier user %s: add --other-user to allow that, or boot a copy that is nobody's with --as",
+			d.GetName(), c.GetUser(), c.GetEarlierUser())
 	}
 	if answer, err = s.recoverFromAny(ctx, q, true); connect.CodeOf(coded(err)) == connect.CodeDataLoss && !q.GetOnlySound() {
 		return s.recoverFromAny(ctx, q, false) // a rotten block is a lesser loss than the desktop

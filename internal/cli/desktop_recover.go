@@ -45,6 +45,8 @@ and a virtual machine has no outward network until 'desktop set --outward'.`,
 	from := cmd.Flags().String("from", "", "use only the checkpoints at this `SITE` or node, even if others are later")
 	discard := cmd.Flags().Bool("discard", false, "erase the named desktops' standbys and snapshots instead, and free their names")
 	as := cmd.Flags().String("as", "", "boot a copy of the one named desktop under this `NAME`, even if its site is only silent")
+	otherUser := cmd.Flags().Bool("other-user", false, "also recover a desktop whose checkpoint is from an earlier user's time, and so give their files to the present one")
+	cmd.MarkFlagsMutuallyExclusive("other-user", "discard", "as")
 	cmd.MarkFlagsMutuallyExclusive("from", "discard")
 	cmd.MarkFlagsMutuallyExclusive("as", "discard")
 	cmd.MarkFlagsMutuallyExclusive("as", "site")
@@ -89,7 +91,7 @@ and a virtual machine has no outward network until 'desktop set --outward'.`,
 			return cmp.Or(output(result, func(w io.Writer) { printRecoveryPlan(w, lost, *discard) }),
 				exitf(exitRefused, "the plan gives up more of %s than any that was read on this machine, so nothing was done; to accept it as it is now, repeat the command", strings.Join(worse, ", ")))
 		}
-		failed := recoverAll(cmd.Context(), api, result.GetRecoveries(), *discard)
+		failed := recoverAll(cmd.Context(), api, result.GetRecoveries(), *discard, *otherUser)
 		read.end(result.GetRecoveries())
 		if err := output(result, func(w io.Writer) { printRecoveries(w, result.GetRecoveries()) }); err != nil || failed == 0 {
 			return err
@@ -127,12 +129,12 @@ func keepFrom(lost []*apiv1.LostDesktop, from string) error {
 	return nil
 }
 
-func recoverAll(ctx context.Context, api *client.Client, all []*apiv1.Recoveries_Recovery, discard bool) (failed int) {
+func recoverAll(ctx context.Context, api *client.Client, all []*apiv1.Recoveries_Recovery, discard, otherUser bool) (failed int) {
 	var calls errgroup.Group
 	calls.SetLimit(recoverAtOnce)
 	for _, r := range all {
 		calls.Go(func() error {
-			answer, err := api.RecoverDesktop(ctx, &apiv1.RecoverDesktopRequest{Desktop: r.GetLost(), Discard: discard})
+			answer, err := api.RecoverDesktop(ctx, &apiv1.RecoverDesktopRequest{Desktop: r.GetLost(), Discard: discard, OtherUser: otherUser})
 			if r.Desktop, r.Discarded = answer.GetDesktop(), discard && err == nil; err != nil {
 				r.Error = client.Message(err)
 			}
@@ -190,7 +192,7 @@ func printRecoveryPlan(w io.Writer, lost []*apiv1.LostDesktop, discard bool) {
 	printLaterSnapshots(w, lost, either(discard, cloneAdvice, rollbackAdvice))
 	for _, d := range lost {
 		if c := bestCheckpoint(d); c.GetEarlierUser() != "" && !discard {
-			show.Line(w, "%s goes back to before it was given to %s, and then has the files of its earlier user %s.", d.GetName(), c.GetUser(), c.GetEarlierUser())
+			show.Line(w, "%s goes back to before it was given to %s, and then has the files of its earlier user %s. That takes --other-user.", d.GetName(), c.GetUser(), c.GetEarlierUser())
 		}
 		if nodes := d.GetAsideNodes(); len(nodes) > 0 {
 			show.Line(w, "%s has a disk set aside on %s, which may be later: see 'driftdesk node export'.%s", d.GetName(), strings.Join(nodes, ", "),

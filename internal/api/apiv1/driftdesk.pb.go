@@ -16744,7 +16744,9 @@ type RecoverDesktopRequest struct {
 	// Erases its standbys and frees its name instead.
 	Discard bool `protobuf:"varint,2,opt,name=discard,proto3" json:"discard,omitempty"`
 	// Refuses a checkpoint that has a rotten block. Otherwise such a one is used if no node has it sound.
-	OnlySound     bool `protobuf:"varint,9,opt,name=only_sound,json=onlySound,proto3" json:"only_sound,omitempty"`
+	OnlySound bool `protobuf:"varint,9,opt,name=only_sound,json=onlySound,proto3" json:"only_sound,omitempty"`
+	// Allows a checkpoint that has an earlier_user, whose files the present one then gets.
+	OtherUser     bool `protobuf:"varint,460,opt,name=other_user,json=otherUser,proto3" json:"other_user,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -16796,6 +16798,13 @@ func (x *RecoverDesktopRequest) GetDiscard() bool {
 func (x *RecoverDesktopRequest) GetOnlySound() bool {
 	if x != nil {
 		return x.OnlySound
+	}
+	return false
+}
+
+func (x *RecoverDesktopRequest) GetOtherUser() bool {
+	if x != nil {
+		return x.OtherUser
 	}
 	return false
 }
@@ -19572,12 +19581,14 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x12\x1d\n" +
 	"\n" +
 	"lost_sites\x18\x03 \x03(\tR\tlostSites\x12\x19\n" +
-	"\arefusal\x18\xca\x02 \x01(\tR\arefusal\"\x85\x01\n" +
+	"\arefusal\x18\xca\x02 \x01(\tR\arefusal\"\xa5\x01\n" +
 	"\x15RecoverDesktopRequest\x123\n" +
 	"\adesktop\x18\x01 \x01(\v2\x19.driftdesk.v1.LostDesktopR\adesktop\x12\x18\n" +
 	"\adiscard\x18\x02 \x01(\bR\adiscard\x12\x1d\n" +
 	"\n" +
-	"only_sound\x18\t \x01(\bR\tonlySound\"I\n" +
+	"only_sound\x18\t \x01(\bR\tonlySound\x12\x1e\n" +
+	"\n" +
+	"other_user\x18\xcc\x03 \x01(\bR\totherUser\"I\n" +
 	"\x16RecoverDesktopResponse\x12/\n" +
 	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"@\n" +
 	"\x0fPlanCopyRequest\x12\x12\n" +

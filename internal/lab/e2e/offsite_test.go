@@ -226,7 +226,7 @@ func TestADiskThatOutrunsTheLinkStillGetsAnOffsiteCopy(t *testing.T) {
 	w.offsite(north, time.Now())
 }
 
-func TestAnOffsiteCopyFollowsAChangeOfUserOrItsRecoverySaysWhoseFilesItHas(t *testing.T) {
+func TestAnOffsiteCopyFollowsAChangeOfUserOrItsRecoveryGivesNobodyTheLastOnesFilesUnasked(t *testing.T) {
 	w := onLoopback(t)
 	w.must("offsite", "goal", "10s")
 	for _, name := range []string{"early", "late"} {
@@ -247,6 +247,10 @@ func TestAnOffsiteCopyFollowsAChangeOfUserOrItsRecoverySaysWhoseFilesItHas(t *te
 	plan := w.must("desktop", "recover")
 	require.Contains(t, plan, "late goes back to before it was given to bob, and then has the files of its earlier user ann")
 	require.NotContains(t, plan, "early goes back")
+	done := w.on(desk).run("desktop", "recover", "--yes", "--any-plan")
+	require.Regexp(t, `(?s)early +running.*late +lost.*would give bob the files of its earlier user ann`, done.stdout)
+	require.Contains(t, done.stderr, "1 of 2 desktops were not recovered")
+	require.Regexp(t, "late +running.*earlier user ann", w.must("desktop", "recover", "late", "--other-user", "--yes", "--any-plan"))
 }
 
 func TestADeletedDesktopIsNotErasedInACutWhileItsOffsiteCopyCouldBeRecovered(t *testing.T) {
