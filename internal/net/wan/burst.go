@@ -33,6 +33,8 @@ const (
 	shardOverhead = 20 + 8 + packetOverhead + layoutSize
 )
 
+func (l layout) finer() layout { return l.withData(min(l.size/fineShard, fineShards)) }
+
 // Pacing says how a burst is sent.
 type Pacing struct {
 	Rate int // bytes a second on the link, headers included
@@ -53,7 +55,7 @@ type schedule struct {
 // newSchedule makes the spare parity as much as an outage can take of the burst. If that is more than twice
 // the data, twice the data will do: it is spread over two outages' time, so half of it outlasts the one.
 func newSchedule(size int, p Pacing) schedule {
-	l := newLayout(size).withData(min(size/fineShard, fineShards))
+	l := newLayout(size).finer()
 	gap := max(time.Second*time.Duration(l.shardSize+shardOverhead)/time.Duration(p.Rate), 1)
 	outage := int(maxOutage/gap) + 1
 	run := min(longLossRun, outage)

@@ -21,12 +21,21 @@ const (
 	usualLossRun = 5
 )
 
+// datagramLayout gives parity to a message of more than one packet. On the WAN, where bytes cost more than packets, it is cut as a burst is.
+func datagramLayout(size int, far bool) layout {
+	switch l := newLayout(size); {
+	case l.dataShards() == 1:
+		return l
+	case far:
+		return l.finer().withParity(usualLossRun)
+	default:
+		return l.withParity(usualLossRun)
+	}
+}
+
 // sendDatagram queues a message's packets for its recipient, and a copy of each for every relay.
 func (t *Transport) sendDatagram(to *peer, relays []*peer, payload []byte) {
-	l := newLayout(len(payload))
-	if l.dataShards() > 1 {
-		l = l.withParity(usualLossRun)
-	}
+	l := datagramLayout(len(payload), to.Node.Site() != t.self.Site())
 	message, prefix, thirds := to.sealer.nextMessage(), l.encode(), slices.Insert(relays, 0, to.way.use().via)
 	send := func(index int, shard []byte) {
 		packet := to.sealer.seal(kindShard, message, index, prefix, shard)

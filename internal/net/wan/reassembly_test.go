@@ -125,6 +125,14 @@ func TestASmallBurstsParityIsSmallToo(t *testing.T) {
 	}
 }
 
+func TestADatagramJustOverOnePacketTakesAtMostFourTimesItsSizeOnTheWAN(t *testing.T) {
+	for _, size := range []int{maxShard + 1, 2000, 8000} {
+		l := datagramLayout(size, true)
+		require.GreaterOrEqual(t, l.parity, datagramLayout(size, false).parity)
+		require.Less(t, l.shards()*(l.shardSize+shardOverhead), 4*size)
+	}
+}
+
 func TestBurstSurvivesAnyOneOutage(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		s := newSchedule(rapid.IntRange(0, 1500).Draw(t, "KB")*1000, Pacing{rapid.IntRange(1, 1000).Draw(t, "Mbit/s") * 125_000, true})
