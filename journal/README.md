@@ -155,6 +155,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [leftovers](leftovers.md) | Keeping the memory that a desktop leaves |
 | [resting-cost](resting-cost.md) | What daemons spend on memory that has not changed |
 | [fast-path-account](fast-path-account.md) | Where a fast move's core-seconds go |
+| [empty-moves](empty-moves.md) | What a move costs when it has nothing to send |
 | [heirs-copy](heirs-copy.md) | Draining from the heir's copy |
 | [idle-daemons](idle-daemons.md) | What a daemon spends on waking up |
 | [last-profile](last-profile.md) | The last profile of the data's path |

@@ -43,7 +43,7 @@ Core-seconds are from profiles before and after, since two runs differ by more t
 
 ## The result
 
-[No goal was met](../docs/performance.md#fast-links-and-drains), and the whole is less than these parts. I had forecast 1,400 MB/s for a first visit and 2,400 for eight, and got 1,201 and 1,909.
+No goal was met, and the whole is less than these parts. I had forecast 1,400 MB/s for a first visit and 2,400 for eight, and got 1,201 and 1,909.
 Each comparison ran on another virtual machine, where one build's CPU varied by up to half. So only the first visit's 6% and the single drain's 17% look like gains, and eight show none.
 
 The receiver's CPU in a drain of one was 2.9 to 3.4 core-seconds a GB, against 2.1 to 2.2 on a quiet machine before huge pages were made in runs. The one run with 8 GiB was also far slower than an earlier build's, 662 and 1,551 against 1,206 and 2,265.
@@ -93,3 +93,34 @@ Seconds on ten Xeon cores and a tmpfs, once each. The image is Debian, with 1.4 
 
 Only the import was changed. Each of its two copies went through one core's zstd, which was 23 of its 44 core-seconds. Chunks are now packed four at a time, and go as raw zstd frames on a fast line, which older nodes can read.
 A peer still checks each block as it comes, on one core, and the whole layer again afterwards.
+
+## After the merge
+
+The merge added a check of the memory before RELEASE, its rehearsals, an audit that hashes every page, and a shadow that copies what it is given. On eight cores of an idle machine, in turn with 7abad894, the medians of three were then:
+
+| MB/s | 7abad894 | Merged | Times | 7abad894, in a later run | With the changes below | Times |
+|---|---|---|---|---|---|---|
+| First visit | 466 | 1,094 | 2.35 | 450 | 1,166 | 2.59 |
+| Drain of one | 551 | 2,525 | 4.6 | 585 | 2,169 | 3.7 |
+| Drain of eight | 600 | 1,597 | 2.66 | 597 | 1,546 | 2.59 |
+
+The later runs spread by a quarter, which is more than these changes gain, so only the profile shows what each does. Their build also had both changes of [empty-moves](empty-moves.md).
+`perf` found about seven of the eight cores busy throughout. These are core-seconds from the request to the last arrival, without the first touch of huge pages, which differs widely between machines.
+
+| Change | First visit, of 22.2 | Drain of eight, of 22.8 |
+|---|---|---|
+| The source stores its own copy of the memory after a fast move, and not during it | 1.6 less, and about as much more afterwards | None: a drain stores none |
+| No rehearsal runs through a long round | About 0.5 less | None |
+| One buffer for a batch's copy, in place of one for each page | Part of the first. It now serves only copies ahead | None |
+
+**The drain of eight misses its goal of three times.** On eight cores it is bound by work. SHA-256 takes 6 core-seconds, for the scan, the receiver and the audit. The old processes' ends take 1.4, the guests 1.2, and the checks 0.7.
+
+| Tried or weighed | Result |
+|---|---|
+| Copying each 64 bytes just before they are hashed, to hide the wait for RAM | I expected 4%. It was slower: 1,250 to 1,660 MB/s, against 1,600 to 2,010 |
+| Hashing an audit's pages in place; 2 lanes; steps of 128 or 256 bytes | All within 1,410 to 1,590 MB/s a core with eight busy, against 1,500 |
+| Eight moves at once in place of four, on 32 cores | 2,315 MB/s against 2,295 |
+| Putting audits off until the drain has ended | Not built. It would take a sixth off this figure, but a node may not stop before its audits, so no operator would gain |
+
+On 32 cores under half of them are busy. The first four moves' round takes 0.6 to 0.7 s, and the next four's 0.3, so I suspect fresh buffers and untouched memory.
+Then the pauses come about 45 ms apart, although each takes 15: a move that finds the node's one turn taken sleeps until its next sprint. Waking it is the next thing to try, and might gain a tenth.

@@ -47,6 +47,11 @@ But it takes a page that is swapped out for a hole, and an audit must miss none.
 
 The last row is why a [leftover](leftovers.md#following-the-standby) now keeps its mapping.
 
+## Where they are trusted now
+
+The audit and a leftover's load no longer trust them, so both sides' checksums are of pages that each has hashed itself. Two uses are left. The check in the pause comes on top of the tracker.
+And a sender takes the scan's hash for a page that matches, which the receiver then hashes, so a collision there fails the batch's digest.
+
 ## Rejected without building
 
 A load from disk could trust the store's CRC-32C, and skip its hash. The destination's checksum would then be a copy of what the sender once said, and not a check of the process's memory.

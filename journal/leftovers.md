@@ -54,3 +54,27 @@ That check is told to expect the standby's hashes, so a leftover no longer has a
 
 The second column also has a change that I did not measure alone: the audit, the leftover and the next process share one mapping in the daemon. Undoing it had been 0.15 core-seconds of a return of 2 GiB.
 The price is that a hollow leftover fills as its desktop does, within the room that it was always charged, and that it shows in the daemon's shared RSS.
+
+## Since memory is sealed
+
+The rules above held until a desktop's memory was sealed. No new process can map a sealed file for writing, so the merge copied a leftover whole into a new one, and `Follow` passed over it.
+That left the cost of a copy, and two faults. `Settle` took the copy on the word of its fingerprints, so the destination's checksum rested on XXH3. And stale pages were copied only to be overwritten.
+
+| Option | |
+|---|---|
+| Copy as the desktop leaves, and let `Follow` write to that | It holds each memory twice in a drain, when no room is promised for it. `Follow` gained only for memories under 512 MiB, since larger ones are preloaded |
+| Do not seal | The seal is what an unverified rescue rests on |
+| Take the audit's hashes for pages whose fingerprints still match | It saves a third of a load. But the process lives on after its audit, with no tracker, so only XXH3 would stand between its last writes and the checksum |
+| **Treat the leftover as a quick source of pages, and hash all that is loaded** | Chosen |
+
+`Leftovers.Pour` copies the pages whose audited hashes the standby still has into an ordinary empty process. The loader reads the rest from the store, hashes everything, and mends any page that the old process wrote late.
+So no process is given a memory, nobody waits for the old one to end, and a wrong leftover can cost only time. `Follow`, `Region.Unsealed` and the drivers' way to start from a given memory are gone.
+
+| One load, on eight busy cores | Pour | Hash | Pages that came from the leftover |
+|---|---|---|---|
+| A full 8 GiB, in four of five loads | 2.4 to 3.2 s | 0.9 to 1.5 s | All |
+| The fifth, which was the first | 5.7 s | 4.1 s | All |
+| 2 GiB, a quarter of it zeros | 0.9 to 1.0 s | 0.2 to 0.3 s | All |
+| The small Linux guest under QEMU, which then checked its own memory | 89 ms | 20 ms | 25,843 of 26,000 |
+
+Most of a pour is this virtual machine's first touch of fresh pages. A large desktop pays while nobody waits. A small one pays in its return, which is what `Follow` and the shared file had saved it. I did not measure that loss in a rush.

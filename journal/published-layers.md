@@ -109,6 +109,11 @@ The same moves on an image that itself holds the patched disk sent 4 and 3. The 
 | Another desktop's data, or the disk that another desktop was imported from | All of it, since the size of a transfer would tell one user about another |
 
 - `move --dry-run` and the schedule search a sample. They miss what a move's own pages have in common, and so err on the high side, the schedule by up to twice on a first visit.
-- A node reads each new layer once to make its **sketch**, an index in the data folder's `sketches` that takes 0.8% of the layer and at most 64 MiB. Until then it finds only whole blocks there, and those only in its smallest 20 GB of layers.
-- All sketches and tables together use at most 768 MiB of page cache. With a terabyte of layers, files of a few blocks are often found only if they have not shifted.
+- A node reads each new layer once to make its **sketch**, an index in the data folder's `sketches` that takes 0.8% of the layer and at most 64 MiB. Until then it finds only whole blocks there.
+- All sketches together use at most 512 MiB of RAM. With a terabyte of layers, files of a few blocks are often found only if they have not shifted.
 - A node keeps replaced blocks for up to 64 MiB of memory for each desktop, and 256 MiB in all, until they have been sent. A restart of its daemon drops them.
+
+## Once indexes were in RAM
+
+A mapped index had let a hung disk freeze a daemon, so every open layer now has its index in RAM. The budget for tables, and the probes of large layers' files, were then only a slower way to the same answer, and one that could hang. They are gone.
+The 559 MiB above no longer holds: twenty such images take their 15 GB of indexes with or without the catalog.
