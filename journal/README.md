@@ -130,6 +130,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [witnesses](witnesses.md) | Whom a restarted site must ask |
 | [site-lease](site-lease.md) | Stopping a site that is declared lost, and the lease's length |
 | [week-long-lease](week-long-lease.md) | Working on for seven days with no WAN, and recovery under that lease |
+| [long-cut-in-ci](long-cut-in-ci.md) | Five minutes with no WAN on real processes, and what the first runs showed |
 | [cuts-tested](cuts-tested.md) | That lease and the rules for orders, tested from the manual |
 | [waivers](waivers.md) | Why two true words ran a desktop twice, and the word that ends that |
 | [outliving-a-restart](outliving-a-restart.md) | Whose word a restarted site may take, and which waits after a power cut can end |

@@ -80,7 +80,7 @@ func clip(text string, most int) string {
 // end prints the ending, and returns errFailed if anything has failed.
 func (r *runner) end() error {
 	// The audit's reason has no other copy, so it goes last, and is not cut to a share.
-	isAudit := func(f failure) bool { return f.job == audit }
+	isAudit := func(f failure) bool { return strings.HasPrefix(f.job, audit) }
 	others := slices.DeleteFunc(slices.Clone(r.failures), isAudit)
 	share := max(endingBytes/max(len(others), 1), leastShare)
 	if len(r.failures) > 0 {

@@ -148,7 +148,7 @@ func (w workshop) audit(name, choice string) job {
 
 // longCut has a turn of its own, so that the audit's many cores are not held for its minutes.
 func (w workshop) longCut() job {
-	j := w.audit("the audit's long cut", "-test.run")
+	j := w.audit(audit+", the long cut", "-test.run")
 	j.need = aLongCut
 	return j
 }
