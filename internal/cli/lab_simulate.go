@@ -31,6 +31,7 @@ links are byte counts. It shows who would be on time, and checks no promise. See
 	flags.Float64Var(&o.WrongHints, "wrong-hints", 0, "give a mean of `N` wrong hints before each move")
 	flags.Float64Var(&o.ScreenKbitS, "screen-kbit-s", 0, "send a screen of `RATE` to each user who waits")
 	flags.BoolVar(&o.NoMovingAhead, "no-moving-ahead", false, "leave each desktop of a calendar where it is until its user asks for it")
+	flags.BoolVar(&o.NoGuessing, "no-guessing", false, "copy no new desktop of a calendar to where its neighbours work, to see what that gains")
 	flags.BoolVar(&o.NoOffsiteCopies, "no-offsite-copies", false, "leave off-site copies out, to see what they cost")
 	flags.StringToInt64Var(&o.NodeGiB, "node-gib", nil, "give each node of a calendar's site so much memory, as `SITE=GIB`")
 	step := flags.Duration("step", 0, fmt.Sprintf("plan a calendar's links every `TIME`, on many cores, or with 0 at every demand (default %v for large calendars)", day.DefaultStep))

@@ -181,7 +181,7 @@ func (n *node) run(ctx context.Context) error {
 			Program: n.cfg.QEMU, Accelerator: n.cfg.QEMUAccel, Tracker: n.cfg.Tracker, Log: n.log, BesideOlder: n.besideOlder,
 		}),
 	}
-	n.presence = presence.NewTracker(policy.Scale(n.cfg.TimeScale).Clock(policy.UseGap))
+	n.presence = presence.NewTracker(policy.Scale(n.cfg.TimeScale).Clock(policy.UseGap), policy.Scale(n.cfg.TimeScale).Clock(policy.SilentFor))
 	opened := make(chan struct{})
 	n.machines = machine.NewPool(n.drivers, n.log, func(name string) {
 		if <-opened; n.site != nil {

@@ -18,15 +18,17 @@ type Situation struct {
 	Asleep    bool           // so that none of it changes
 	Declined  []cluster.Site // that have refused or failed a move ahead, within AheadDeclinedFor
 	Booted    time.Time      // when its memory began, or zero if that was before it came to this host
+
+	Neighbours Neighbours // which matter only to a Newcomer
 }
 
 // advance gives a time to the one prospect, if any, to which an idle desktop should move ahead.
 //
 // Each half of the day fills one direction of an office's link. A desktop that goes there for the night has its changes copied outwards instead,
 // and leaves the morning to those whom nobody expected. One whose user has not come goes back.
-func (r *Routine) advance(a *attendance, days *expectations, prospects []Prospect, declined []cluster.Site) {
+func (r *Routine) advance(a *attendance, days *expectations, prospects []Prospect, s Situation) {
 	ahead := r.isAhead(a.Routine)
-	if len(prospects) == 0 || a.Site != r.Site && !ahead || !r.showsRests() {
+	if len(prospects) == 0 || a.Site != r.Site && !ahead || !r.showsRests() || r.follow(a, prospects, s) {
 		return
 	}
 	next, daysOff := a.next(days)
@@ -38,29 +40,25 @@ func (r *Routine) advance(a *attendance, days *expectations, prospects []Prospec
 		return
 	}
 	quietSince := later(a.lastUsed(), r.Came)
-	goes := quietSince.Add(a.scale.Clock(UseGap))
-	enough := r.enoughChance(a.Site, a.scale)
-	i := slices.IndexFunc(prospects, func(p Prospect) bool { return p.Site != a.Site && chance(p.Site) >= enough })
+	goes := quietSince.Add(a.scale.Clock(SilentFor))
+	var sooner time.Time
+	i := slices.IndexFunc(prospects, func(p Prospect) bool { return p.Site != a.Site && chance(p.Site) >= aheadChance })
 	if i >= 0 {
-		lead := a.lead()
-		goes = later(goes, later(a.time(next.in-float64(daysOff)).Add(-lead), quietSince.Add(lead/restPart)))
+		lead, leaves := a.lead(), a.time(next.in-float64(daysOff))
+		usually := min(lead, a.scale.Clock(aheadBy))
+		rested := later(goes, quietSince.Add(usually/restPart))
+		if goes = later(rested, leaves.Add(-usually)); !s.Asleep {
+			sooner = later(rested, leaves.Add(-lead))
+		}
 	} else if ahead {
 		i = slices.IndexFunc(prospects, func(p Prospect) bool { return p.Site == a.Site })
 	}
-	if i < 0 || slices.Contains(declined, prospects[i].Site) || prospects[0].Announced && !prospects[i].Announced {
+	if i < 0 || slices.Contains(s.Declined, prospects[i].Site) || prospects[0].Announced && !prospects[i].Announced {
 		return
 	}
 	p := &prospects[i]
-	p.Chance, p.Goes = 1, later(goes, a.now)
-	p.Leaves = p.Goes
-}
-
-// enoughChance returns the least at which to go ahead from a site. A wrong guess costs seconds, so where trips have had to queue it is worth many.
-func (r *Routine) enoughChance(from cluster.Site, scale Scale) float64 {
-	if slices.ContainsFunc(r.Trips, func(t Trip) bool { return t.From == from && t.Took > scale.Clock(queuedTrip) }) {
-		return queuedChance
-	}
-	return aheadChance
+	p.Chance, p.Goes, p.Sooner = 1, later(goes, a.now), sooner
+	p.Leaves, p.Burdens = p.Goes, p.Site != a.Site && (!s.Asleep || r.Reboot.Until.After(a.now))
 }
 
 // isAhead reports whether the desktop is away from its user, who has not wanted it since: it went ahead, or was left at work.
@@ -68,9 +66,9 @@ func (r *Routine) isAhead(user *Routine) bool {
 	return user.Site != r.Site && (!r.Came.IsZero() || r.Uses[len(r.Uses)-1].Site == r.Site)
 }
 
-// Unclaimed reports whether the desktop went ahead, and its user has not come to it.
+// Unclaimed reports whether the desktop went ahead, and its user has not come to it. At home that says nothing, since they may have come and not connected.
 func (r *Routine) Unclaimed() bool {
-	return !r.Came.IsZero() && !slices.ContainsFunc(r.Uses, func(u travel.Use) bool { return u.Site == r.Site && u.Until.Time().After(r.Came) })
+	return !r.Came.IsZero() && r.Site != r.homeSite() && !slices.ContainsFunc(r.Uses, func(u travel.Use) bool { return u.Site == r.Site && u.Until.Time().After(r.Came) })
 }
 
 // showsRests reports whether the desktop can be known to be idle. One that has only ever been moved may be in use in ways that its host does not see.
@@ -116,7 +114,7 @@ func (a *attendance) dayOff(day int) (off bool) {
 }
 
 // lead returns how long before its user a desktop may leave: for as long as it has nearly always been idle before they left.
-// So it waits for somebody who reads their mail at breakfast, and does not leave an office during lunch.
+// So it waits for somebody who reads their mail at breakfast.
 func (a *attendance) lead() time.Duration {
 	idle := make([]time.Duration, 0, travel.KeptUses)
 	for i := 1; i < len(a.Uses); i++ {
@@ -124,7 +122,7 @@ func (a *attendance) lead() time.Duration {
 			idle = append(idle, time.Duration(max(next.From-last.Until, 0))*time.Millisecond)
 		}
 	}
-	most := a.scale.Clock(aheadBy)
+	most := a.scale.Clock(relievingBy)
 	switch slices.Sort(idle); {
 	case len(idle) > 0:
 		return min(idle[len(idle)/3], most)
@@ -142,10 +140,10 @@ func (a *attendance) awaitUser(p *Prospect, days *expectations) {
 }
 
 // GoesAhead reports whether to request the move now, given the bytes that the standby lacked at the latest look.
-// Its sender asks after each look and each refresh. The bulk goes as a copy ahead, so the move itself is an ordinary short one.
+// Its sender asks after each look and each refresh. The bulk goes as a copy ahead, so the move itself is an ordinary short one, unless it Follows.
 // Cancel it if the user connects, or if Plan no longer gives the site a Goes.
 func (p Prospect) GoesAhead(now time.Time, lacking, memory int64) bool {
-	return !p.Goes.IsZero() && !p.Goes.After(now) && lacking <= max(memory/aheadLackPart, leastRefresh)
+	return !p.Goes.IsZero() && !p.Goes.After(now) && (p.Follows || lacking <= max(memory/aheadLackPart, leastRefresh))
 }
 
 // RoomAhead reports whether a site may take a desktop that nobody has asked for, if so much of its room would then be free.

@@ -236,9 +236,11 @@ func TestWithAnyHistoryADesktopThatIsLeftAloneSeldomMoves(t *testing.T) {
 	})
 }
 
-func TestAUserWhoHasHadToQueueIsWorthMoreWrongGuesses(t *testing.T) {
-	r := commuting().works(0, 14, 1).works(14, 22, 3)
-	require.Empty(t, r.goes(on(22, 0), free))
-	r.Trips[0].Took = time.Hour
-	require.EqualValues(t, "work", r.goes(on(22, 0), free))
+func TestDeparturesHalfADayApartSendNoDesktopToAndFro(t *testing.T) {
+	r := commuting().use("work", on(0, 10), on(0, 14)).use("home", on(0, 15), on(0, 16))
+	r.use("work", on(1, 22), on(1, 23)).use("home", on(2, 0), on(2, 1))
+	for date := 2; date < 5; date++ {
+		booked := *r
+		require.LessOrEqual(t, len(booked.book("fair", date, on(2, 1)).idle(on(2, 1), on(6, 0))), 6, date)
+	}
 }

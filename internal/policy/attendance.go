@@ -64,7 +64,7 @@ func (r *Routine) attendance(now time.Time, scale Scale) *attendance {
 	for i := range r.Trips {
 		if t := &r.Trips[i]; t.From == r.Site {
 			in := a.in(t.Asked)
-			clock += cmplx.Rect(faded(int(in)), 2*math.Pi*in)
+			clock += cmplx.Rect(math.Exp(min(max(in*float64(Day)/float64(habitFades), -50), 0)), 2*math.Pi*in) // no two weigh the same, so opposite times cannot cancel
 		}
 	}
 	if clock == 0 {
@@ -79,7 +79,7 @@ func (r *Routine) attendance(now time.Time, scale Scale) *attendance {
 		t := &r.Trips[i]
 		if t.From == r.Site {
 			at := a.in(t.Asked) - a.usual
-			day := int(math.Round(at))
+			day := int(math.Round(at + 1e-6)) // so that one which is half a day off stays on one side
 			a.stayed(came, day)
 			a.vote(day, 1)
 			a.departures = append(a.departures, departure{t.To, faded(day), day, at - float64(day)})

@@ -63,20 +63,21 @@ const (
 
 // Moving ahead of the user.
 const (
-	// UseGap is the longest break within one use.
-	UseGap = 20 * Minute
+	// UseGap is the longest break within one use. It outlasts a lunch, or breaks would push the weeks before them out of the record.
+	UseGap = 90 * Minute
+
+	// SilentFor is how long a user who has gone with no farewell counts as connected. A desktop rests as long before it leaves home.
+	SilentFor = 20 * Minute
 
 	// AheadDeclinedFor is how long a site is left alone, once it has refused or failed a desktop's move ahead.
 	AheadDeclinedFor = Hour
 
 	// A desktop goes to a site at which its user will next be with aheadChance, and leaves it again once that is below backChance.
-	aheadChance, backChance = 0.6, 0.2
-
-	// A chance of queuedChance is enough, if one of its trips from there has taken over queuedTrip.
-	queuedChance, queuedTrip = 0.3, Minute
+	aheadChance, backChance = 0.5, 0.2
 
 	// It goes at most so long before its user, and only once it has been idle for a part of that time.
-	aheadBy, restPart = 9 * Hour, 6
+	// If that relieves a crowded link, it may go as much as relievingBy before.
+	aheadBy, relievingBy, restPart = 9 * Hour, 12 * Hour, 6
 
 	leastHabit    = 2   // trips, since one may have been a visit
 	aheadLackPart = 256 // of its memory, that its standby may still lack as the move is requested
@@ -86,8 +87,8 @@ const (
 
 // Where a desktop goes next, and when. These are counts and chances.
 const (
-	// A desktop is copied ahead to this many sites at most, besides hints and its commute, and to none less likely than leastChance.
-	mostLearned, leastChance = 2, 0.2
+	// A desktop is copied ahead to this many sites at most, besides hints and its commute. A booking leaves the others at most unbookedChance.
+	mostLearned, unbookedChance = 2, 0.2
 
 	// A trip out of this site counts for this share of the next one. The last trip counts for this much towards going back.
 	tripFading, goingBack = 0.8, 0.75

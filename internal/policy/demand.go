@@ -18,6 +18,9 @@ type Uplink struct {
 	// Reverse is no setting, but what the other direction's schedule has in use. This one carries its acknowledgements.
 	Reverse int64
 
+	// Back is no setting either, but that schedule's Pressure.
+	Back time.Duration
+
 	OnTime time.Duration // from a request until its move is late
 	Scale  Scale
 }
@@ -66,7 +69,7 @@ type Need struct {
 	// Replaces is the number of its node's copy ahead that a forecast move would take over, and so would not wait for. It changes no grant's rate.
 	Replaces uint64 `cbor:",omitempty"`
 
-	// Unasked says that a move is ahead of its user. It goes after those that were asked for.
+	// Unasked says that a move is ahead of its user. It goes after those that were asked for, and is due a journey later.
 	Unasked bool `cbor:",omitempty"`
 
 	// Blocks says that moves or boots, whose deadlines it does not know, are waiting for the flow, or that it undoes a wrong guess. It then never waits for copying ahead.
@@ -151,4 +154,7 @@ type Grant struct {
 
 	// Quiet is how much longer than usual the flow may stay silent while it waits. The scheduler tells it when its turn comes.
 	Quiet time.Duration `cbor:",omitempty"`
+
+	// Only a copy ahead is told this direction's Schedule.Pressure, and the other's.
+	Pressure, Back time.Duration `cbor:",omitempty"`
 }

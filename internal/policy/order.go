@@ -20,7 +20,7 @@ const (
 	starved              // the one move that has waited longest, if that is very long
 	timely               // a move that can still be on time
 	pressing             // a move that cannot, but whose waiting costs more than its sending
-	unasked              // a move ahead, whose bulk has gone as a copy
+	unasked              // a move ahead, unless the link cannot afford it
 	late
 )
 
@@ -48,10 +48,10 @@ func (s *Schedule) rankWaiting(now clock.Time, uplink Uplink, total int64) int {
 			e.rank = rank{cuttingOver, float64(e.Bytes)}
 		case e.Class == UserClass:
 			e.rank, room = rank{standing: serving}, max(room-e.use(), total/2)
-		case e.Unasked:
-			e.rank = rank{unasked, -float64(e.Waited + now.Sub(e.heard))}
 		default:
-			e.waited, moves = e.Waited+now.Sub(e.heard), append(moves, e)
+			if e.waited, moves = e.Waited+now.Sub(e.heard), append(moves, e); e.Unasked {
+				e.waited -= uplink.Scale.Clock(guessedJourney)
+			}
 			if e.slack, e.impatience = e.slackAt(uplink, total), 1; roomy {
 				e.impatience = e.impatienceAt(uplink.Scale, total)
 			}
@@ -68,6 +68,11 @@ func (s *Schedule) rankWaiting(now clock.Time, uplink Uplink, total int64) int {
 		}
 		if oldest := slices.MinFunc(moves, compareDue); oldest.rank.standing != timely && oldest.waited > uplink.Scale.Clock(patience) {
 			oldest.rank.standing = starved
+		}
+	}
+	for _, e := range moves {
+		if e.Unasked {
+			e.rank.standing = max(e.rank.standing, unasked)
 		}
 	}
 	slices.SortFunc(s.waiting, compareRanks)
@@ -170,7 +175,7 @@ func rankMoves(moves []*entry, uplink Uplink, rate int64) {
 	heldUp := slices.ContainsFunc(moves, func(e *entry) bool { return e.impatience > 1 })
 	for _, e := range moves {
 		left := max(e.slack-urgentBefore, 0).Seconds() / uplink.OnTime.Seconds()
-		handicap := carried(rate, max(uplink.Scale.Clock(newFor)-e.waited, 0)/newPart)
+		handicap := carried(rate, max(uplink.Scale.Clock(newFor)-max(e.waited, 0), 0)/newPart)
 		urgency := min(math.Pow(left, -power), mostUrgency)
 		if heldUp && !e.brief(uplink.Scale, rate) {
 			urgency = min(urgency, yieldingUrgency)
@@ -212,7 +217,7 @@ func (e *entry) brief(scale Scale, rate int64) bool {
 
 // impatienceAt returns how many times shorter a move counts for its wait.
 func (e *entry) impatienceAt(scale Scale, rate int64) float64 {
-	if !e.brief(scale, rate) || e.waited > scale.Clock(impatientUntil) {
+	if e.Unasked || !e.brief(scale, rate) || e.waited > scale.Clock(impatientUntil) {
 		return 1
 	}
 	waited := float64(e.waited) / float64(scale.Clock(impatientFrom))
@@ -222,7 +227,7 @@ func (e *entry) impatienceAt(scale Scale, rate int64) float64 {
 // lateRank ranks a move that will be late whatever it gets. It leaves the link to copies that keep others on time,
 // unless it is small, others wait for it, or its user's screen would soon have cost as much. Each waits in proportion to its size.
 func (e *entry) lateRank(uplink Uplink, rate int64) rank {
-	r, scale := rank{late, float64(e.Bytes) / (time.Second + e.waited).Seconds()}, uplink.Scale
+	r, scale := rank{late, float64(e.Bytes) / (time.Second + max(e.waited, 0)).Seconds()}, uplink.Scale
 	small := max(carried(rate, max(scale.Clock(smallMove), lookahead)), carried(e.Screen, scale.Clock(restOfRush)))
 	if e.Bytes <= small || e.Blocks {
 		r.standing = pressing

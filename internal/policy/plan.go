@@ -182,7 +182,9 @@ func (p *plan) answer(e *entry, rate int64) {
 		Flow: e.Flow, Down: e.Down, Seq: p.seq, Rate: rate,
 		Capacity: p.capacity.found, Ceiling: p.capacity.ceiling, Place: p.place, Wait: p.wait(e),
 	}
-	g.Quiet = quiet(e, g)
+	if g.Quiet = quiet(e, g); e.Class == AheadClass {
+		g.Pressure, g.Back = p.Pressure(), p.uplink.Back
+	}
 	if e.grant, e.sent, e.asked, p.grants = g, p.now, false, append(p.grants, g); rate > 0 {
 		p.attend(e)
 	}

@@ -2,7 +2,7 @@
 // It has no clock, socket or goroutine. A node feeds it observations and carries out its answers,
 // and the day simulator does the same on a virtual clock.
 //
-//   - A Routine says where a desktop is likely to go next, and when.
+//   - A Routine says where a desktop is likely to go next, and when, and whether its user has left work or is on a break.
 //   - A Routine and a Vigil say when an idle desktop sleeps, wakes and is loaded ahead of its user.
 //   - A Refresh decides when to copy a desktop ahead to one such site, and which pages wait.
 //   - A Move decides when to send another round, to sprint, to pause or to refuse.

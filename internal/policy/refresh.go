@@ -55,6 +55,8 @@ type Refresh struct {
 	sent      int64 // bytes, since it began
 	confirmed time.Time
 	churn     churn
+
+	thereIsWorse, backIsWorse bool // as it last heard
 }
 
 // Look begins a look at the desktop.
@@ -183,6 +185,9 @@ func (r *Refresh) NextLook() time.Time {
 		gap = max(gap, queuedLooks*r.scanGap())
 	case r.AtFirstLooks():
 		gap = ShortestLook
+	}
+	if wait := r.prospect.Goes.Sub(r.now); wait > 0 {
+		gap = min(gap, max(wait, ShortestLook))
 	}
 	return r.now.Add(gap)
 }

@@ -35,6 +35,15 @@ type Prospect struct {
 	// Goes is the time from which the desktop should move there ahead of its user. It is zero if it should wait to be asked for.
 	Goes time.Time
 
+	// Sooner, unless it is zero, is when it may go instead if the way there is crowded.
+	Sooner time.Time
+
+	// Follows says that its user has set out, so that the move is requested at Goes however much it has to send.
+	Follows bool
+
+	// Burdens says that the desktop would go on changing there for a while, and may as well stay if the way back has no room for that.
+	Burdens bool
+
 	// Reboots says that the desktop will be restarted before it leaves, so that only its disk is worth copying.
 	Reboots bool
 
@@ -51,7 +60,7 @@ type Prospect struct {
 
 // Surprises reports whether a prospect differs enough from the last to look at the desktop at once.
 func (p Prospect) Surprises(last Prospect, now time.Time) bool {
-	return p.Announced != last.Announced || !p.Leaves.After(now) && last.Leaves.After(now)
+	return p.Announced != last.Announced || p.Follows != last.Follows || !p.Leaves.After(now) && last.Leaves.After(now)
 }
 
 // Prospects returns where a desktop is likely to go next: the sites that an operator has announced, and then the likeliest first.
@@ -76,10 +85,13 @@ func (r *Routine) Plan(now time.Time, scale Scale, onTime time.Duration, s Situa
 		like.Leaves = user.leaves(now, scale, precedents)
 	}
 	like.UsualBytes, like.UsualStay = r.usualStay()
-	like.Missed, like.Turns = r.missed(onTime)
+	like.Missed, like.Turns = user.missed(r.Site, onTime)
 	prospects := r.destinations(like, precedents, a, &days)
+	if len(prospects) == 0 && s.Neighbours.Site != "" && r.Newcomer(now, scale) {
+		return []Prospect{s.Neighbours.guess(like)}
+	}
 	if s.Free && !s.Connected {
-		r.advance(a, &days, prospects, s.Declined)
+		r.advance(a, &days, prospects, s)
 	}
 	for i := range prospects {
 		prospects[i].Reboots = r.rebootsBefore(prospects[i].Leaves, now, s.Booted, scale)
@@ -101,14 +113,14 @@ func (r *Routine) destinations(like Prospect, precedents []precedent, a *attenda
 	}
 	user.vote(precedents, func(site cluster.Site, chance float64) { at(site).Chance += chance })
 	slices.SortFunc(prospects, compareProspects)
-	prospects = slices.DeleteFunc(prospects[:min(len(prospects), mostLearned)], func(p Prospect) bool { return p.Chance < leastChance })
+	prospects = prospects[:min(len(prospects), mostLearned)]
 	if r.Commute.Home != "" {
 		at(r.Commute.Home).Chance = 1
 		at(r.Commute.Work).Chance = 1
 	}
 	if booked := days.likely(readyChance).booked; booked != "" {
 		for i := range prospects {
-			prospects[i].Chance = min(prospects[i].Chance, leastChance)
+			prospects[i].Chance = min(prospects[i].Chance, unbookedChance)
 		}
 		at(booked).Chance = 1
 	}
@@ -155,10 +167,10 @@ func compareProspects(a, b Prospect) int {
 }
 
 // missed returns a Prospect's Missed and Turns. The milliseconds of the first late request draw the day of the turn.
-func (r *Routine) missed(onTime time.Duration) (missed, turns int) {
+func (r *Routine) missed(from cluster.Site, onTime time.Duration) (missed, turns int) {
 	for i, trips := len(r.Trips)-1, 0; i >= 0 && (trips < missedAmong || missed == trips); i-- {
 		t := &r.Trips[i]
-		if t.From != r.Site {
+		if t.From != from {
 			continue
 		}
 		if trips++; t.Took > onTime {

@@ -37,6 +37,7 @@ type Schedule struct {
 	swept    clock.Time
 
 	capacity capacity
+	pressure pressure
 	carried  map[traffic]average
 	seq      uint64
 	inUse    int64
@@ -217,6 +218,7 @@ func (s *Schedule) AppendPlan(grants []Grant, now clock.Time, uplink Uplink) []G
 	s.expire(now)
 	s.seq = max(s.seq+1, uint64(now))
 	total := s.capacity.update(now, uplink.Goodput(), s.attended)
+	s.notePressure(now, uplink.Scale, uplink.Goodput())
 	urgent := s.rankWaiting(now, uplink, total)
 	useful, spare := s.ahead.awake.split()
 	p := newPlan(s, now, uplink, total)

@@ -25,8 +25,10 @@ func (r *Routine) User(idleUntil time.Time, scale Scale) *Routine {
 	if user.Site, user.Trips = first.Site, make([]Trip, 0, len(r.Uses)); len(r.Uses) == travel.KeptUses { // before them, some trips are missing
 		trips = trips[sort.Search(len(trips), func(i int) bool { return trips[i].Asked.After(first.From.Time()) }):]
 	}
+	var left time.Time // work, if that is where they are
 	take := func(t Trip) {
 		if t.To != user.Site {
+			t.Asked, left = cmp.Or(left, t.Asked), time.Time{}
 			t.From = user.Site
 			user.Site, user.Trips = t.To, append(user.Trips, t)
 		}
@@ -45,16 +47,17 @@ func (r *Routine) User(idleUntil time.Time, scale Scale) *Routine {
 		if u.Site != user.Site {
 			take(Trip{To: u.Site, Asked: u.From.Time()})
 		}
-		if u.Site != r.Commute.Work || u.Until == u.From {
+		if left = (time.Time{}); !r.worked(u) {
 			continue
 		}
-		next := idleUntil
-		if i+1 < len(r.Uses) {
+		next, home := idleUntil, r.homeSite()
+		if left = u.Until.Time(); i+1 < len(r.Uses) {
 			next = r.Uses[i+1].From.Time()
 		}
-		if next.Sub(u.Until.Time()) > scale.Clock(goneHomeAfter) { // with no word
+		followed := i+1 == len(r.Uses) && r.Came.After(left) && !idleUntil.IsZero()
+		if followed || next.Sub(left) > scale.Clock(goneHomeAfter) { // with no word
 			follow(u.Until)
-			take(Trip{To: r.Commute.Home, Asked: u.Until.Time()})
+			take(Trip{To: home, Asked: u.Until.Time()})
 		}
 	}
 	follow(math.MaxInt64)

@@ -100,6 +100,15 @@ func TestAMoveAheadIsNoTripAndAUserWhoFindsTheDesktopIsOnTime(t *testing.T) {
 	require.Contains(t, f.Desktop("bob").Uses, travel.UseOf("a", noon.Add(2*time.Hour), noon.Add(3*time.Hour)), "a use lasts until the next begins")
 }
 
+func TestAMorningsRequestIsNoCorrectionOfTheWayHome(t *testing.T) {
+	for after, want := range map[time.Duration]Kind{time.Hour: Correction, 14 * time.Hour: Asked} {
+		f := cameAhead(t, Version6)
+		require.NoError(t, f.at(0, SetCommute{Name: "bob", Commute: Commute{Home: "a", Work: "b"}}))
+		require.NoError(t, f.at(after, RequestMove{Name: "bob", ID: "m", To: "b", Gap: 90 * time.Minute}))
+		require.Equal(t, want, f.Desktop("bob").Pending().Kind, after)
+	}
+}
+
 func TestAWrongGuessCanOnlyLowerTheShare(t *testing.T) {
 	f := cameAhead(t, Version6)
 	require.NoError(t, f.at(0, RequestMove{Name: "bob", ID: "m", To: "b"}))

@@ -233,7 +233,10 @@ func (c RequestMove) apply(t *txn) error {
 		d.end(t.now, Superseded, "a later request sent it to "+string(c.To))
 		m := c.move(t)
 		if d.Awaits && c.To != t.Site {
-			m.Kind, d.Awaits = Correction, false
+			// A user may come home and not connect. Only one who asks within a break's time was wrongly thought to have left.
+			if d.Awaits = false; t.Site != d.Commute.Home || t.now.Sub(d.Came) <= c.Gap {
+				m.Kind = Correction
+			}
 		}
 		if t.Version >= Version6 && (c.To != t.Site || c.ToNode == "") {
 			t.use(d, travel.UseOf(c.To, t.now, t.now), c.Gap)

@@ -58,17 +58,17 @@ type desk struct {
 
 // A Tracker is safe for concurrent use, and none of its methods waits.
 type Tracker struct {
-	gap     time.Duration
-	changed chan struct{}
+	gap, patience time.Duration
+	changed       chan struct{}
 
 	mu    sync.Mutex
 	desks map[string]*desk
 	news  map[string]bool
 }
 
-// NewTracker takes the longest break within one use.
-func NewTracker(gap time.Duration) *Tracker {
-	return &Tracker{gap: gap, changed: make(chan struct{}, 1), desks: map[string]*desk{}, news: map[string]bool{}}
+// NewTracker takes the longest break within one use, and for how long a client that has fallen silent counts as connected.
+func NewTracker(gap, patience time.Duration) *Tracker {
+	return &Tracker{gap: gap, patience: max(patience, leastPatience), changed: make(chan struct{}, 1), desks: map[string]*desk{}, news: map[string]bool{}}
 }
 
 func (t *Tracker) desk(name string) *desk {
@@ -156,7 +156,7 @@ func (t *Tracker) Of(now time.Time, record *ledger.Desktop) State {
 		}
 	}
 	for i, v := range slices.Backward(d.visits) {
-		if now.Sub(v.heard) > max(t.gap, leastPatience) {
+		if now.Sub(v.heard) > t.patience {
 			d.end(i)
 		}
 	}

@@ -22,7 +22,7 @@ type rig struct {
 }
 
 func newRig() *rig {
-	return &rig{NewTracker(gap), ledger.Desktop{Name: "ann", Site: "a", Epoch: 1, History: ledger.History{Commute: ledger.Commute{Home: "a", Work: "b"}}}}
+	return &rig{NewTracker(gap, gap), ledger.Desktop{Name: "ann", Site: "a", Epoch: 1, History: ledger.History{Commute: ledger.Commute{Home: "a", Work: "b"}}}}
 }
 
 func (r *rig) hear(at time.Duration, s Sign) {

@@ -196,6 +196,20 @@ func (m *month) take(s *calendar.Step) {
 	}
 }
 
+// neighboursAt counts them as a new desktop is made. A node counts again at each review.
+func (m *month) neighboursAt(s *site) policy.Neighbours {
+	if s.counted != m.now {
+		s.counted, s.neighbours = m.now, policy.NeighboursOf(s.name, func(yield func(policy.Commute) bool) {
+			for _, u := range m.users {
+				if u != nil && u.site == s && !yield(u.routine.Commute) {
+					return
+				}
+			}
+		})
+	}
+	return s.neighbours
+}
+
 // commuteOf returns what nodes take from a row of the sheet.
 func commuteOf(row *calendar.Row) policy.Commute {
 	c := policy.Commute{Home: row.Home, Work: row.Office}

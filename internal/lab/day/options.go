@@ -41,6 +41,10 @@ type Options struct {
 	// It is off because sites move desktops ahead by default. Turn it on to see what moving ahead gains. See journal/moving-ahead.md.
 	NoMovingAhead bool
 
+	// NoGuessing gives a new desktop no standby where its neighbours work, so that a first visit is wholly unforeseen.
+	// It is off because nodes always guess. Turn it on to see what they gain by that. See journal/first-visits.md.
+	NoGuessing bool
+
 	// NoOffsiteCopies leaves those out, which frees the links for trips. It is off because no real cluster can.
 	// Turn it on to see what they cost. See journal/off-site-schedule.md.
 	NoOffsiteCopies bool

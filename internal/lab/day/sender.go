@@ -198,7 +198,8 @@ func (s *sender) lookAhead() {
 // goAhead asks for a move ahead if one is due, and reports whether it has.
 func (s *sender) goAhead(lacking int64) bool {
 	d := s.desktop
-	goes := d.pending == nil && s.prospect.GoesAhead(s.world.wall(), lacking, d.memory)
+	s.refresh.Heard(s.flow.claim.Status(s.world.now))
+	goes := d.pending == nil && s.refresh.GoesAhead(s.world.wall(), *s.prospect, lacking)
 	if goes {
 		s.stop()
 		d.advance(s.flow.to)

@@ -25,6 +25,9 @@ type site struct {
 	held              bool       // its desktops may not leave, nor be copied ahead
 	silenced, reached clock.Time // when it last began to be silent, and ceased to be
 
+	neighbours policy.Neighbours
+	counted    clock.Time // when those were
+
 	nodeMemory, used int64 // both are zero if it has all the memory that it wants
 }
 
@@ -50,8 +53,9 @@ type direction struct {
 
 type scheduler struct {
 	schedule policy.Schedule
-	reverse  int64 // as in policy.Uplink
-	stale    bool  // it must plan again
+	reverse  int64         // as in policy.Uplink
+	back     time.Duration // likewise
+	stale    bool          // it must plan again
 
 	// Of a world that is no shard.
 	meter meter
@@ -64,7 +68,7 @@ type scheduler struct {
 // plan appends the grants that are news.
 func (d *direction) plan(grants []policy.Grant, now clock.Time) []policy.Grant {
 	uplink := d.uplink
-	uplink.Reverse = d.reverse
+	uplink.Reverse, uplink.Back = d.reverse, d.back
 	return d.schedule.AppendPlan(grants, now, uplink)
 }
 
@@ -74,7 +78,7 @@ func (d *direction) acknowledge() {
 	if d == other {
 		other = &d.site.down
 	}
-	other.reverse = d.schedule.InUse()
+	other.reverse, other.back = d.schedule.InUse(), d.schedule.Pressure()
 }
 
 // setUplink changes what one of a site's schedulers shares out.

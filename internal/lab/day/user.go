@@ -47,6 +47,8 @@ func newUser(m *month, p *calendar.Person) *user {
 	u.advance = func(to *site) { u.request(&request{to: to, ahead: true}, aheadPhase, u.month.day, u.elapsed()) }
 	if p.Sheet != nil {
 		u.routine.Commute = commuteOf(p.Sheet)
+	} else if !m.options.NoGuessing {
+		u.situation.Neighbours = m.neighboursAt(u.site)
 	}
 	if !m.options.NoOffsiteCopies {
 		u.protect(p.Name)
@@ -127,7 +129,7 @@ func (u *user) listen() {
 	} else if u.reaches() {
 		u.setConnected(false)
 	} else {
-		u.silence.set(w, w.scale.Clock(policy.UseGap), func() {
+		u.silence.set(w, w.scale.Clock(policy.SilentFor), func() {
 			u.setConnected(false)
 			u.aim()
 		})

@@ -22,6 +22,7 @@ const notesApart = 250 * time.Millisecond
 var (
 	errUnsure     = errors.New("its host cannot yet tell whether anybody is connected")
 	errUnexpected = errors.New("its user is no longer expected there")
+	errBurdens    = errors.New("the way back has less room for its changes than the way there")
 )
 
 // ErrIfStays says why a desktop that this node hosts may not go ahead of its user now. It is called on the agent's loop.
@@ -42,7 +43,11 @@ func (m *Mover) prospects(record *ledger.Desktop) []policy.Prospect {
 		Free: m.cfg.Site.Agent.State().ErrIfBound(record) == nil, Connected: m.cfg.Presence.Of(now, record).Connected || record.Seat.Use.Site != "",
 		Declined: record.Declined(now.Add(-link.Scale.Clock(policy.AheadDeclinedFor))), Booted: record.BootedAt,
 	}
-	return (*policy.Routine)(record.Travels()).Plan(now, link.Scale, link.OnTime, s)
+	routine := (*policy.Routine)(record.Travels())
+	if record.User != "" && record.Pin == nil && routine.Newcomer(now, link.Scale) {
+		s.Neighbours = m.neighbours.of(m.cfg.Site.Agent.State(), now, link.Scale)
+	}
+	return routine.Plan(now, link.Scale, link.OnTime, s)
 }
 
 // Advance returns the prospect to which a desktop will move ahead, if any, or why it may not now. Both are zero unless this node hosts it, and it has somewhere to go.
@@ -57,6 +62,13 @@ func (m *Mover) Advance(name string) (next policy.Prospect, stays error) {
 			}
 		}
 	})
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if d := m.desktops[name]; d != nil && next.Burdens {
+		if s := d.senders[target{site: next.Site}]; s != nil && s.backIsWorse.Load() {
+			stays = cmp.Or(stays, errBurdens)
+		}
+	}
 	return next, stays
 }
 
@@ -117,7 +129,8 @@ func (m *Mover) revisit(name string) {
 func (t *transfer) goAhead(lacking int64) {
 	s, cfg := t.sender, t.sender.mover.cfg
 	record := s.source.Record
-	if g := s.aimed(); g.move != "" || !g.prospect.GoesAhead(time.Now(), lacking, record.Spec.MemoryBytes) {
+	s.backIsWorse.Store(s.refresh.Heard(t.flow.Status()))
+	if g := s.aimed(); g.move != "" || !s.refresh.GoesAhead(time.Now(), g.prospect, lacking) {
 		return
 	}
 	err := cfg.Site.Wait(s.ctx, func(done func(error)) {

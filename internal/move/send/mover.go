@@ -70,6 +70,7 @@ type Mover struct {
 	reviewing   chan struct{}
 	firstCopies *rate.Limiter
 	offsite     offsiteNotes
+	neighbours  neighbours
 
 	mu       sync.Mutex
 	desktops map[string]*desktop

@@ -40,6 +40,8 @@ type sender struct {
 	inSession atomic.Bool
 	yielded   atomic.Bool // its last session, to the off-site copy
 
+	backIsWorse atomic.Bool // as its refresh last heard
+
 	// These belong to the sender's goroutine.
 	route   *session.Route
 	mirror  *source.Mirror

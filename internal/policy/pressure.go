@@ -1,0 +1,65 @@
+package policy
+
+import (
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+)
+
+// An idle desktop goes on changing, and its changes are copied away from wherever it is. So a move ahead takes them off the way there, and puts them
+// on the way back. This file says how far behind each way is, so that no desktop moves them to the one that is worse off. See journal/two-ways.md.
+
+const (
+	// A direction's usual backlog fades in pressureFades, which outlasts a night. No moment counts for more than mostPressure, so that first copies are soon forgotten.
+	pressureFades, mostPressure = 2 * Day, 4 * Hour
+
+	slightPressure  = Minute     // which an idle link counts as having
+	crowdedPressure = Hour       // from which desktops go sooner
+	pressureRate    = 100 * Mbit // of the link for which pressures are given. A byte burdens a narrower one more
+	pressureMargin  = 1.5        // times that of the way there, which the way back may have
+)
+
+// A pressure is how long one direction of a link would take for all that is worth sending.
+type pressure struct {
+	at         clock.Time
+	now, usual time.Duration
+	told       time.Duration
+}
+
+func (p *pressure) note(now clock.Time, scale Scale, backlog time.Duration) {
+	part := min(float64(now.Sub(p.at))/float64(scale.Clock(pressureFades)), 1)
+	p.usual += time.Duration(part * float64(min(p.now, scale.Clock(mostPressure))-p.usual))
+	p.at, p.now = now, backlog
+}
+
+// Pressure returns that, as of the latest plan, or what it has been on average in the last days if that is longer. A narrow link's counts for more.
+func (s *Schedule) Pressure() time.Duration { return s.pressure.told }
+
+func (s *Schedule) notePressure(now clock.Time, scale Scale, rate int64) {
+	bytes := s.ahead.usefulBytes
+	for _, e := range s.waiting {
+		if e.Class == MoveClass {
+			bytes += e.Bytes
+		}
+	}
+	p := &s.pressure
+	p.note(now, scale, min(OnLink(bytes, rate), scale.Clock(Day)))
+	p.told = time.Duration(min(float64(max(p.now, p.usual, scale.Clock(slightPressure)))*pressureRate/float64(rate), float64(never)))
+}
+
+// Heard takes the standing of the refresh's flow, and reports whether the way back was the worse off when that was last known.
+func (r *Refresh) Heard(s Status) (backIsWorse bool) {
+	if s.Known {
+		r.backIsWorse = float64(s.Back) > pressureMargin*float64(s.Pressure)
+		r.thereIsWorse = float64(s.Pressure) > pressureMargin*float64(s.Back) && s.Pressure > r.Scale.Clock(crowdedPressure)
+	}
+	return r.backIsWorse
+}
+
+// GoesAhead is Prospect.GoesAhead with the links in view. The desktop goes sooner if that relieves the way there, and stays if it would burden the way back.
+func (r *Refresh) GoesAhead(now time.Time, p Prospect, lacking int64) bool {
+	if r.thereIsWorse && !p.Sooner.IsZero() {
+		p.Goes = p.Sooner
+	}
+	return p.GoesAhead(now, lacking, r.Memory) && (!p.Burdens || !r.backIsWorse)
+}
