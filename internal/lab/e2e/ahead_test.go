@@ -34,7 +34,7 @@ func (w *world) expectAtSouth(name string) {
 }
 
 // sit connects a user to the desktop of their name through a site, and asks for no move.
-func (w *world) sit(user string, at cluster.Site) {
+func (w *world) sit(user string, at cluster.Site) (leave func()) {
 	settings, _, err := w.api.NewUserToken(w.soon(), user, time.Hour)
 	require.NoError(w.t, err)
 	own := client.New(settings)
@@ -45,6 +45,7 @@ func (w *world) sit(user string, at cluster.Site) {
 	conn, err := terminal.Dial(w.soon(), "echo")
 	require.NoError(w.t, err)
 	w.works(conn)
+	return func() { terminal.Close() }
 }
 
 func TestIdleDesktopsGoAheadOfTheirUsers(t *testing.T) {
