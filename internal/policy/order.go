@@ -43,10 +43,10 @@ func (s *Schedule) rankWaiting(now clock.Time, uplink Uplink, total int64) int {
 	room, moves := total, s.scratch.moves[:0]
 	roomy := !s.isCrowded(uplink, total) && !s.isQueued(uplink, total)
 	for _, e := range s.waiting {
-		switch {
-		case e.Class == CutoverClass:
+		switch e.Class {
+		case CutoverClass:
 			e.rank = rank{cuttingOver, float64(e.Bytes)}
-		case e.Class == UserClass:
+		case UserClass:
 			e.rank, room = rank{standing: serving}, max(room-e.use(), total/2)
 		default:
 			if e.waited, moves = e.Waited+now.Sub(e.heard), append(moves, e); e.Unasked {
