@@ -197,8 +197,8 @@ A page that keeps changing would have to be sent twice, so it waits until the de
 a page is copied ahead only when it has been unchanged for about as long as there is until then. A user who leaves hours early therefore has more to send. After `driftdesk prepare`, no page waits for this reason.
 Changes that are usual all over a desktop's memory hold no page back. The host scans a desktop at least every ten minutes.
 
-An idle desktop [goes ahead](../docs/ahead.md) to a site at which its user will next be with a chance of 60%, or of 30% if one of its recent trips from home took over a minute. Its standby is made fresh first, so the move takes seconds.
-It goes back if the chance falls below 20%, as when the user is overdue. One that was left at work goes home by the same rule, after five hours.
+An idle desktop [goes ahead](../docs/ahead.md) to a site at which its user will next be with a chance of 50%, unless [the way back is worse off](two-ways.md). Its standby is made fresh first, so the move takes seconds.
+It goes back if the chance falls below 20%, as when the user is overdue. It goes home [once its user has probably left](leaving.md).
 
 It leaves at most nine hours before its user, not counting days of the week on which it is never used. It waits for a user who usually works at home first, and at least 20 minutes after any use.
 A desktop with no booking, no usual days and no connection on record never goes.

@@ -200,7 +200,8 @@ func TestFaultsOverlap(t *testing.T) {
 	}{
 		"a cut ends with the last":               {fmt.Sprintf(cut+cut, "town", "7h", "90m", "home", "8h10m", "30m"), 40, 0},
 		"a power cut reboots all":                {fmt.Sprintf(powerCut, "90m"), 30.5, 3},
-		"a site that restarts waits for all":     {fmt.Sprintf(powerCut+cut, "1m", "far", "6h", "4h"), 120.5, 3},
+		"a site that restarts waits for all":     {fmt.Sprintf(powerCut+cut, "1m", "far", "7h30s", "3h"), 121, 3},
+		"but not for one that was silent before": {fmt.Sprintf(powerCut+cut, "1m", "far", "6h", "4h"), 0, 3},
 		"but not for one that has answered once": {fmt.Sprintf(powerCut+cut, "1m", "far", "7h30m", "4h"), 0, 3},
 		"one node of three runs nothing":         {"{kind = 'kill', target = 'home/1', at = '7h', for = '2h'}, {kind = 'kill', target = 'home/2', at = '7h', for = '80m'}", 20.3, 2},
 		"the slower of two slow links holds": {

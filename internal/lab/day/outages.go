@@ -21,6 +21,9 @@ const (
 
 	// leastWitnessed is how many sites a cluster needs for its moves to have witnesses.
 	leastWitnessed = 4
+
+	// soleWitnessAfter is for how long one of three sites hears only one other, before it makes that its witness.
+	soleWitnessAfter = 7500 * time.Millisecond
 )
 
 var (
@@ -127,9 +130,12 @@ func (o *outages) assessSites() (changed bool) {
 		all, changed, s.silent = append(all, s), changed || silent != s.silent, silent
 	}
 	// A site whose nodes have all restarted cannot tell that from a restore. With no witnesses, it lets nothing leave until every other has answered.
+	// Of three sites, it does not wait for one that was silent before.
 	for _, s := range all {
 		if len(all) < leastWitnessed && !slices.ContainsFunc(s.nodes, func(n cluster.Node) bool { return !o.dead(n) }) {
-			o.awaits[s] = slices.Clone(all)
+			o.awaits[s] = slices.DeleteFunc(slices.Clone(all), func(other *site) bool {
+				return len(all) == leastWitnessed-1 && other.silent && s.silenced.Sub(other.silenced) > soleWitnessAfter
+			})
 		}
 		o.awaits[s] = slices.DeleteFunc(o.awaits[s], func(other *site) bool { return !s.silent && !other.silent })
 		held := len(o.awaits[s]) > 0
