@@ -53,3 +53,19 @@ func TestANewDesktopGetsAStandbyWhereItsNeighboursWork(t *testing.T) {
 	})
 	require.Empty(t, newcomer.show().GetMoves())
 }
+
+func TestNoDesktopGoesAheadToASiteWithANarrowWayOut(t *testing.T) {
+	w := onLoopback(t)
+	w.must("site", "uplink", "south", "--mbit", "10", "--downlink-mbit", "100")
+	w.must("site", "uplink", "north", "--move-ahead=false") // until its host has heard from both schedulers
+	d := w.give("ann", "ann", north)
+	w.expectAtSouth("ann")
+	w.eventually(func(c *assert.CollectT) {
+		assert.Regexp(c, `ann +north +south +yes`, w.on(desk).run("desktop", "ready").stdout)
+	})
+	w.must("site", "uplink", "north", "--move-ahead")
+	w.eventually(func(c *assert.CollectT) {
+		assert.Regexp(c, `ahead +not now: the way back has less room`, w.must("desktop", "show", "ann"))
+	})
+	require.Empty(t, d.show().GetMoves())
+}
