@@ -57,6 +57,10 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [real-month-day](real-month-day.md) | The whole of month-day.toml on real nodes |
 | [regulars-tail](regulars-tail.md) | The regulars' slowest moves |
 | [month-misses](month-misses.md) | The month's last misses |
+| [lived-month](lived-month.md) | The month with journeys, breaks and sleep |
+| [leaving](leaving.md) | Telling leaving from a break, and moving during the journey |
+| [two-ways](two-ways.md) | Why a move ahead heeds both ways of a link |
+| [first-visits](first-visits.md) | Guessing a new desktop's office, and what that does and does not show |
 | [days-with-copies](days-with-copies.md) | Real days, with off-site copies and snapshots |
 
 ## The freeze
