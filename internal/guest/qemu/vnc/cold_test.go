@@ -33,3 +33,9 @@ func TestOnlyANewKeyWaitsForAColdGuest(t *testing.T) {
 	r.relay.cold.until = time.Now()
 	r.until(func() bool { return len(r.server.heard()) == 4 })
 }
+
+func TestAColdGuestIsSentKeys(t *testing.T) {
+	r := typing(t, keyPositions)
+	r.relay.cold.until = time.Now().Add(time.Hour)
+	r.gives("+1e -1e +30 -30", tapAt(0x1e, 'a'), tapAt(0x30, 'b'))
+}

@@ -127,9 +127,6 @@ func (v *viewer) strike(f *feed, sym, position uint32, down bool) (done bool) {
 	if fresh && modifier(sym) == 0 && !isAltGr(sym) && !v.relay.cold.takesKey(time.Now()) { // a held key's repeats must not pile up
 		return false
 	}
-	if fresh && modifier(sym) == 0 && !isAltGr(sym) && !v.relay.cold.takesKey(time.Now()) { // a held key's repeats must not pile up
-		return false
-	}
 	if down {
 		v.comeBack(f)
 	}
