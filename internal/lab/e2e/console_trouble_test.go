@@ -58,7 +58,9 @@ func TestTheConsoleSaysWhyADesktopDoesNotRun(t *testing.T) {
 	w.must("desktop", "delete", "carol")
 	b.shows("total", "2")
 	move(d, west) // which leaves a checkpoint there on its way back
+	b.has("a.site[data-key=north] title", ", 0 desktops,")
 	move(d, north)
+	b.has("a.site[data-key=north] title", ", 1 desktop,") // so that this is the last that it hears
 	defer w.hit(w.KillDaemon, w.Nodes(north)...)()
 	b.has("#alarms", "north is unreachable")
 	b.has("#alarms", `its desktops run on.*could boot 1 desktop of the 1 that it had, from copies that are .* old.*site-silent`)

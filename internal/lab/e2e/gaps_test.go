@@ -6,7 +6,9 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -57,7 +59,10 @@ func TestARestoreOfEverySiteRevivesNoTokenAndNoCredential(t *testing.T) {
 
 	f.answersForAdmin(nodes...)
 	f.expect(0, "operator", "revoke", "ana")
-	require.Contains(t, f.expect(refused, "desktop", "create", "second", "--image", "base", "--memory", "1MiB", "--site", "south", "--user", "alice"), "waits for 'driftdesk site confirm'")
+	for said, end := "", time.Now().Add(patience); !strings.Contains(said, "waits for 'driftdesk site confirm'"); { // it is refused for another cause while north is slow to answer
+		require.True(t, time.Now().Before(end), said)
+		said = f.expect(refused, "desktop", "create", "second", "--image", "base", "--memory", "1MiB", "--site", "south", "--user", "alice")
+	}
 	f.expect(0, "site", "confirm", "south", "--restored")
 	f.expect(0, "site", "confirm", "north", "--restored")
 	require.Contains(t, f.as(alice, "desktop", "show", "alice").stderr, "revoked")

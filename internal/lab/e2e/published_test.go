@@ -3,8 +3,11 @@
 package e2e
 
 import (
+	"bytes"
+	"io/fs"
 	mathrand "math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -117,5 +120,15 @@ func TestARolloutThatWillSaveCopiesGoesBeforeThem(t *testing.T) {
 	layer := w.imports(north, "patched", noise(mib/16), "--on", "base")
 	w.must("image", "push", "patched", "--site", "south")
 	w.heldAt(layer, north, south)
-	require.Greater(t, large.standby(south).GetBytesBehind(), uint64(6*mib))
+	for _, dir := range w.stored(south, large.name) { // a list of standbys gives no lag for a copy that is changing
+		var copied int
+		require.NoError(t, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+			if err == nil && !entry.IsDir() {
+				content, _ := os.ReadFile(path) // or it has just been replaced
+				copied += len(content) - bytes.Count(content, []byte{0})
+			}
+			return err
+		}))
+		require.Less(t, copied, 6*mib)
+	}
 }
