@@ -12,21 +12,27 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 )
 
+// arriveUnheard moves a desktop from north to south, and strikes all of north before any of its nodes has heard the verdict.
+// Holding up the new host's verdict would not do, since its site's leader sends one too.
+func (d *desktop) arriveUnheard(fault nodeFault) (id string, _ heal) {
+	d.t.Helper()
+	strike := sync.OnceValue(func() heal { return d.hit(fault, d.Nodes(north)...) })
+	trap := d.trap("received Verdict", func(s step) order {
+		if s.Name == "received Verdict" { // by any of its nodes, each of which waits here
+			strike()
+		}
+		return order{}
+	}, func(step) {})
+	id = request(d, south)
+	d.sprung(trap)
+	return id, strike()
+}
+
 // The destination says that the move has arrived, and falls silent before the source can hear of it.
 func TestASourceThatMissedAnArrivalSaysThatItIsInDoubt(t *testing.T) {
 	w := onLoopback(t)
 	d := w.boot("alice", light())
-	var bootNorth func()
-	var once sync.Once
-	killNorth := func(s step) order {
-		if s.Name == "received Verdict" { // by any of its nodes, each of which waits here
-			once.Do(func() { bootNorth = w.hit(w.Kill, w.Nodes(north)...) })
-		}
-		return order{}
-	}
-	trap := d.trap("received Verdict", killNorth, func(step) {})
-	id := request(d, south)
-	w.sprung(trap)
+	id, bootNorth := d.arriveUnheard(w.Kill)
 	m, err := w.at("south/1").FollowMove(w.soon(), d.name, id, nil)
 	require.NoError(t, err)
 	require.Equal(t, arrived, m.GetState())

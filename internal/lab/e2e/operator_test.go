@@ -153,10 +153,7 @@ func TestDeclaringASiteLostEndsTheDoubtAboutACutover(t *testing.T) {
 func TestADesktopThatMovedOnFromALostSiteIsNotResumed(t *testing.T) {
 	w := onLoopback(t)
 	d := w.boot("alice", light())
-	var restart heal
-	trap := d.trap("send Verdict", nil, func(step) { restart = w.hit(w.KillDaemon, w.Nodes(north)...) })
-	request(d, south)
-	w.sprung(trap)
+	_, restart := d.arriveUnheard(w.KillDaemon)
 	w.on("south/1").must("move", "alice", "west")
 	w.hit(w.Pause, w.Nodes(south)...)
 	restart()
