@@ -1,9 +1,59 @@
 # What Driftdesk promises in protocol version 6
 
-A model that wrote none of the product took these from the customer's brief, the README, the changelog and docs/. P177 to P219 are new. Older rows were brought up to date from the changelog and guarantees.md, and not every page was read again.
+A model that wrote none of the product took these from the customer's brief, the README, the changelog and docs/. P177 to P219 are new in this version, and P220 to P249 came with the core that had been set aside. Older rows were brought up to date from the changelog and guarantees.md, and not every page was read again.
 Rows marked **brief** give the brief's own version of a promise that the documents weaken. "The assumptions" are those of [guarantees.md](../docs/guarantees.md#assumptions). Labels such as D1 are rules of [ownership.md](../docs/ownership.md).
 
-The results are model-labelled, from [one check](promise-check-in-version-6.md) on crowded cores. "Held" means that a rule covers at least part of the row and no case failed, and many such rows rest on one case. "Failed" means that the cause may be the crowding.
+The results are model-labelled. Those from P220 on are of [the check of the core](promise-check-of-the-core.md), which also says what it found of the older rows. The others are of [an earlier check](promise-check-in-version-6.md). Both had crowded cores. "Held" means that a rule covers at least part of the row and no case failed, and many such rows rest on one case. "Failed" means that the cause may be the crowding.
+
+## With the core: snapshots
+
+| Id | Promise | Conditions | Where | Result |
+|---|---|---|---|---|
+| P220 | A snapshot is the disk at one moment of the call, or at its date, and always reads the same. Taking one pauses nothing, and needs no other site. | The desktop's site is upgraded. | snapshots, guarantees | @ |
+| P221 | A named snapshot or an undo stays until it is deleted, through moves, faults, full disks and an upgrade. One that is deleted does not come back. | A node that has a sound copy is left. It cannot be listed or read while its desktop is at a site of 7abad894. | snapshots, guarantees | @ |
+| P222 | No user lists, deletes or rolls back to another person's snapshot, even under the same name. Only an admin reads one, and a rollback to another's time needs `--other-user`. |  | snapshots | @ |
+| P223 | The schedule keeps 24 hourly, 7 daily and 4 weekly ones, and drops one only for later ones that the same site has, or two. | The nodes have room. | snapshots | @ |
+| P224 | A rollback is whole or not at all, though its host or site fails, and one that is refused changes nothing. |  | guarantees, snapshots | @ |
+| P225 | A rollback keeps the disk that it replaces as an undo. With 32 of those, it is refused. |  | guarantees, snapshots | @ |
+| P226 | A clone has its snapshot's disk, and either can be erased without the other. A silent or lost site's snapshots can be read and cloned. | They had reached their second site. | snapshots | @ |
+| P231 | When disk runs short, scheduled snapshots are thinned under an alarm before a write waits. Rotten copies are fetched again. | Another node has them. | snapshots | @ |
+| P232 | A chain of exports with `--since` reads as its last snapshot. `node backup` and `node export` have snapshots. |  | snapshots | @ |
+
+## With the core: off-site copies
+
+| Id | Promise | Conditions | Where | Result |
+|---|---|---|---|---|
+| P227 | Every disk gets a copy at another site within the goal, whether it runs, is stopped or is deleted, and a new one after that site's loss. | Two upgraded sites, a `site_lease` of a day, and time on the link. | lost-site | @ |
+| P228 | A desktop that is recovered from it has the disk of one moment, with every write from before the time that its site or the plan showed. | As P78. | lost-site, guarantees | @ |
+| P229 | An off-site copy pauses nothing in a cut. | For `site_lease`. | lost-site | @ |
+| P230 | `status` names a desktop whose copy is older than the goal, or that has had none for an eighth of it. |  | lost-site | @ |
+| P233 | P56 holds for snapshots and off-site copies. A deleted desktop keeps its off-site disk until it is erased. | As P56. | snapshots, desktops | @ |
+
+## With the core: moves
+
+| Id | Promise | Conditions | Where | Result |
+|---|---|---|---|---|
+| P234 | An idle desktop moves ahead to where its user is expected, and P1, P8 and P19 hold for that move. Any requested move replaces it. | Both sites are upgraded, and allow it. | ahead | @ |
+| P235 | Nothing goes ahead while somebody is connected, while it is pinned, or to a site that is paused, drained or nearly full. A user books only their own desktop, and a new user inherits no booking. |  | ahead | @ |
+| P236 | A block that is sent as a reference to a published image arrives right, at any offset, though the layer rots. | Both nodes are upgraded. | patch-day | @ |
+| P237 | A lopsided site evens itself out, by itself or by `site rebalance`, and reboots nobody. | Not pinned desktops, nor with `no_rebalance`. | upkeep | @ |
+| P238 | Two sites that are cut from each other go through a third within about 4 s, and P1, P8, P19 and P30 hold. | A third reaches both. | sick-nodes, guarantees | @ |
+| P246 | P19 holds for a return to memory that was left behind, and for a link of over 400 Mbit/s, also between two releases. |  | moves | @ |
+
+## With the core: the site lease, settings and guests
+
+| Id | Promise | Conditions | Where | Result |
+|---|---|---|---|---|
+| P239 | A site with no lease goes on after `site recover --not-lost`, for one `site_lease`, through restarts of its daemons. | The word is true. | lost-site | @ |
+| P240 | Nothing else waives the lease, and a power cut ends a waiver. |  | lost-site, CHANGELOG | @ |
+| P241 | A site that is cut off keeps its lease when all its daemons restart. | Its machines stay up. | lost-site | @ |
+| P242 | A recovery waits for the longest lease that a site may hold, counted from the declaration, also after `site_lease` was shortened. | Not with `--switched-off`. | lost-site, settings | @ |
+| P243 | A setting that is ordered reaches every site, also one that was cut off, restored or not yet upgraded, and no earlier order undoes it. | Of two that cross, the later by the nodes' clocks wins. | settings | @ |
+| P244 | A site carries over what most of its nodes' files set, and names a node that differs. New nodes and sites get the cluster's values. |  | settings | @ |
+| P245 | UEFI variables and the TPM's state go with the disk through moves, failovers, snapshots and exports. An image or a clone has a fresh TPM. | KVM is untested. | qemu | @ |
+| P247 | A guest that starts no operating system is `held`, with an alarm. A new one has AVX2. | After 30 s. Every node is upgraded. | qemu | @ |
+| P248 | Each alarm has a code, subjects and advice, in `status`, the console and the metrics. |  | alarms | @ |
+| P249 | A running copy of a node, a dead clock or one hung disk stops no other node's work. |  | CHANGELOG, sick-nodes | @ |
 
 ## New: a site that is cut off
 
@@ -13,7 +63,7 @@ The results are model-labelled, from [one check](promise-check-in-version-6.md) 
 | P178 | Behind the cut, users sign in, desktops restart and nodes fail over. | As P177. The client's file or its memory has a node of the site. | lost-site, users | Failed in 2 of 16 |
 | P179 | A move across the cut waits for as long as it lasts, and goes on by itself. |  | lost-site, CHANGELOG | Held |
 | P180 | `status` says for how long a cut-off site works on, and how long a recovery has yet to wait. | After 30 s of silence. | lost-site | Held |
-| P181 | When its lease ends, a site keeps its users out, tells them why, and pauses the desktops that have standbys elsewhere. Both end at the first contact, with no reboot. |  | lost-site, guarantees | Held |
+| P181 | When its lease ends, a site keeps its users out, tells them why, and pauses the desktops that have standbys or off-site copies elsewhere. Both end at the first contact, with no reboot. |  | lost-site, guarantees | Held |
 | P188 | A revocation names the sites that have not heard it. Given on such a site's own network, it holds there at once, for a token or with `operator revoke --site`. | The latter needs protocol version 6. | users, security | Held |
 
 ## New: three ways to recover
@@ -23,7 +73,7 @@ The results are model-labelled, from [one check](promise-check-in-version-6.md) 
 | P182 | `desktop recover --yes` that has none of the three ways is refused at once, names them, and records nothing. | The lease has over 70 s left. | lost-site, CHANGELOG | Held |
 | P183 | After `site declare-lost --switched-off`, the desktops are recovered at once. | As P78. While some sites run 7abad894, it may wait a minute. | lost-site | Held |
 | P184 | If that word was false, the old copy stops at its site's first contact, and all its writes are kept there for `node export`. |  | lost-site | Held |
-| P185 | With no such word, a recovery waits for the lease, and the desktop never runs twice. | The assumptions. Nobody overrules the lease at the lost site. | lost-site, guarantees | Held |
+| P185 | With no such word, a recovery waits for the lease, and the desktop never runs twice. | The assumptions. Nobody falsely says `--not-lost` at the lost site. See P242. | lost-site, guarantees | Held |
 | P186 | `desktop recover NAME --as NEW` boots a copy of a checkpoint at once, on nobody's word. The original stays whole, no token opens the copy, and it has no outward network until `desktop set --outward`. | A site that answers grants the new name. | lost-site | Held |
 | P187 | Half of the sites or more are declared lost only with `--switched-off`. |  | lost-site | Held |
 
@@ -36,9 +86,9 @@ The results are model-labelled, from [one check](promise-check-in-version-6.md) 
 | P191 | A restored copy of a desktop that had left for a lost site is held until an operator chooses. |  | data-folders | Held |
 | P197 | `node restore` puts a file of `node backup` into an empty folder, and marks it. It refuses another node's file, one that is cut short, and a folder in use. `--in-place` marks a snapshot. | The daemon is stopped. | data-folders, help | Held |
 | P198 | After an announced restore, no desktop boots unasked from two old disks, no stale copy runs, and `--not-restored` is refused. |  | guarantees, data-folders | Held |
-| P199 | `site recover --not-restored` ends every wait that follows a power cut, in one step that a helpdesk may take on the site's LAN, and loses nothing. | The word is true. Moves and names still wait for silent sites. | data-folders, CHANGELOG | Held |
+| P199 | `site recover --not-restored --not-lost` ends every wait that follows a power cut, in one step that a helpdesk may take on the site's LAN, and loses nothing. | Both words are true. Moves and names still wait for silent sites. | data-folders, CHANGELOG | Held |
 | P200 | After a power cut, one of three sites does not wait for another that was silent before, nor a desktop for a site that it had only asked to move to. | That site had been silent for 8 s. | data-folders, CHANGELOG | Held |
-| P209 | An only site whose files are copies suspends its tokens until `site confirm`, which ends or restores them. |  | data-folders | Not reached |
+| P209 | An only site whose files are copies, or each site if all were restored, suspends its tokens until `site confirm`, which ends or restores them. |  | data-folders | Not reached |
 | P215 | An old backup that is copied over a replica, or another cluster's ledger, counts as damage, and is copied again from the other nodes. |  | data-folders, CHANGELOG | Not reached |
 
 ## New: the check of the memory
@@ -56,7 +106,7 @@ The results are model-labelled, from [one check](promise-check-in-version-6.md) 
 | Id | Promise | Conditions | Where | Result |
 |---|---|---|---|---|
 | P201 | A bare `--yes` accepts only a plan that was read on that machine, or what the command names. `--plan ID` accepts exactly that plan. | Not with `--any-plan`. | cli "Plans" | Held |
-| P202 | `delete` and `erase` of a desktop that has standbys are refused while no other site can record them, and only then. | Not with `--here-only`. | desktops | Held |
+| P202 | `delete` and `erase` of a desktop that has a standby or an off-site copy are refused while no other site can record them, and only then. | Not with `--here-only`. | desktops | Held |
 | P203 | `create`, `import`, `bulk-create` and `assign` refuse a user whose only desktop is at a silent or lost site. After `--new-user`, no earlier token opens the desktop. | Not with `--same-user`. | users | Held |
 | P204 | An order that names no site, token or desktop is refused unless it sets `all` or `nobody`. | In the binary form, once the site is upgraded. | cli | Held |
 | P205 | Every way in which an operator can read or use a desktop leaves an event, and a user's own connection leaves none. | Not reading a node's files as root. | security | Held |
@@ -72,7 +122,7 @@ The results are model-labelled, from [one check](promise-check-in-version-6.md) 
 
 | Id | Promise | Conditions | Where | Result |
 |---|---|---|---|---|
-| P210 | An emulated guest's clock and timers are right after a pause of any length. |  | qemu, CHANGELOG | Held |
+| P210 | An emulated guest's clock and timers are right after a pause of any length. | Not if its node was frozen for over 21 s: a known issue. | qemu, CHANGELOG | Held |
 | P211 | A guest that keeps restarting itself is `held`, with an alarm and an event. |  | CHANGELOG | Not reached |
 | P212 | A broken pipe on their output does not end `node`, `connect`, `console`, `disk serve` or `demo`. |  | CHANGELOG | Not reached |
 | P218 | The notes page saves a long edit whole or not at all, and shows every text of which a tab may have the last copy. |  | stand-in, CHANGELOG | Not reached |
@@ -146,7 +196,7 @@ The results are model-labelled, from [one check](promise-check-in-version-6.md) 
 | P30 | A user's bytes arrive once and in order, both ways, and none from a stale epoch. | The token is live. A console's buffers do not overflow. | README, guarantees, connections | Held |
 | P31 | A connection outlives moves, its gateway's crash or hang, the host daemon's restart and a change of site or address; only a reboot breaks it, with a reset, and the client is told. | The token is live; the ends are out of touch for under 5 minutes. Also reset when a desktop in doubt resumes after `declare-lost`. | guarantees, connections, users | Held |
 | P32 | A move adds at most 500 ms to a user's round trip. | P25, and no fault on the user's path. | guarantees | Failed in 71 of 681 |
-| P33 | `connect` leaves a dead gateway after 400 ms and two round trips, leaves a dead site for the desktop's own, and goes on within a second of its path healing. | It is not relayed through a third site. | connections, guarantees | Held |
+| P33 | `connect` leaves a dead gateway after 400 ms and two round trips, leaves a dead site for the desktop's own, and goes on within a second of its path healing. | For a path through a third site, see P238. | connections, guarantees | Held |
 | P34 | `connect` asks for a move to a site that has been clearly nearer for 10 s; a pin refuses the user's moves and hints, cancels theirs, and travels with the desktop. | Not with `--follow=false`, nor by P206. It first waits 90 s if its site only became slower, and 20 to 320 s to return to a site left in the last 15 minutes. | users | Held |
 | P35 | A TCP connection to a virtual machine's port, console or screen survives moves; moves do not set its clock back. |  | guest-network, qemu | Not reached |
 | P116 | A failed connection is reset and not closed, even if `connect` is killed. | Not on a unix socket whose client has sent nothing, or whose last write filled a quarter of its buffer. | users, guarantees | Held |
@@ -200,7 +250,7 @@ The results are model-labelled, from [one check](promise-check-in-version-6.md) 
 | P56 | Every copy of an erased desktop is removed, its private layer too, and `desktop deleted` lists each place until its copy is gone. | Each node comes back; no `site recover` or `declare-lost`; no site is restored in protocol version 2. A set-aside copy may stay if its name has a new desktop, and is listed. | guarantees, desktops, data-folders | Held |
 | P57 | An erased desktop does not come back, its name is free, and a new desktop of that name is left alone. | As P56. | guarantees | Held |
 | P58 | A deleted desktop expires when its time is up, and no setting of the date erases it early; `erase` refuses one that is in use. | Time in which its site is down does not count. A clock that was ahead keeps it longer. | desktops, guarantees | Held |
-| P94 | A `delete` or `erase` that ends with 0 holds though its site is lost at once. One with `--here-only` that no other site confirms in 3 s stands, ends with 4 and raises an alarm. | The desktop has standbys. | desktops, guarantees | Held |
+| P94 | A `delete` or `erase` that ends with 0 holds though its site is lost at once. One with `--here-only` that no other site confirms in 3 s stands, ends with 4 and raises an alarm. | The desktop has a standby or an off-site copy. | desktops, guarantees | Held |
 | P126 | A deletion removes the desktop's standbys, even at a site that was cut off. A restored node erases the desktops that were erased since. | Not all that were erased before version 3. | moves, desktops | Held |
 
 ## Access
