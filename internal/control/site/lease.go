@@ -14,7 +14,7 @@ func (a *Agent) leased(until clock.Time) {
 	if !a.standing.Allows(until) {
 		return
 	}
-	a.lease, a.outvoted = until, a.member.Outvote(a.isNewcomer) || a.now() < a.unbackedUntil
+	a.lease, a.outvoted = until, a.isOutvoted()
 	if a.refusesToStart() {
 		return
 	}

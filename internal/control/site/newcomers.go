@@ -47,5 +47,10 @@ func (a *Agent) isNewcomer(node cluster.Node) bool {
 	return ok && a.ledger.Member(node) != n.member && a.now().Sub(n.heard) < consensus.Lease
 }
 
+// isOutvoted reports whether the node's lease may rest on voters whose restart the ledger has yet to record.
+func (a *Agent) isOutvoted() bool {
+	return a.member.Outvote(a.isNewcomer) || a.now() < a.unbackedUntil
+}
+
 // stilled reports whether the desktop's process waits for a review (N5).
 func (d *desktop) stilled() bool { return d.agent.outvoted || d.agent.ledger.Stilled(d.record) }

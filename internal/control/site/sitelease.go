@@ -62,6 +62,9 @@ func (d *desktop) leaseOf(m guest.Control) clock.Time {
 
 // ErrIfCutOff refuses a desktop that would stand still as soon as it had arrived.
 func (a *Agent) ErrIfCutOff(from cluster.Site, standbys []cluster.Site) error {
+	if a.outvoted || a.isOutvoted() {
+		return fmt.Errorf("most voters of site %s have just restarted, so %s could not run the desktop yet", a.site(), a.cfg.Self.Node)
+	}
 	if a.siteLeases.End(append(slices.Clip(standbys), from)) > a.now().Add(handoff.MinLease) {
 		return nil
 	}
