@@ -246,6 +246,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [promise-check-in-version-4](promise-check-in-version-4.md) | What that check found, and which tests have changed |
 | [promises-in-version-6](promises-in-version-6.md) | The list as it now stands, with the result for each row |
 | [promise-check-in-version-6](promise-check-in-version-6.md) | The check of the long lease, twins and the check of the memory, on crowded cores |
+| [promise-check-of-the-core](promise-check-of-the-core.md) | The check of snapshots, off-site copies, moves ahead, patches and settings, once merged |
 | [costs-of-the-fixes](costs-of-the-fixes.md) | Writes and freezes, before and after |
 | [tests-without-their-fixes](tests-without-their-fixes.md) | Undoing each fix, to see that its test fails |
 | [tests-read-again](tests-read-again.md) | Which tests of 044f7a6 have changed, and which had become weaker |
@@ -571,6 +572,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [keep-6m-is-minutes](bugs/keep-6m-is-minutes.md) | `--keep 6m` erased a disk after six minutes |
 | [keep-mine-drops-last-copy](bugs/keep-mine-drops-last-copy.md) | Keep mine and a reload dropped the last copy |
 | [keeper-out-of-reach](bugs/keeper-out-of-reach.md) | A move failed with a false cause if only its standby's keeper was out of reach |
+| [outvoted-node-takes-move](bugs/outvoted-node-takes-move.md) | A node that held its desktops still took a move |
 | [stopped-site-looks-healthy](bugs/stopped-site-looks-healthy.md) | No metric showed that a site kept its users out |
 | [kept-out-user-told-unreachable](bugs/kept-out-user-told-unreachable.md) | A user who was kept out was told that the cluster could not be reached |
 | [keys-inside-data-folder](bugs/keys-inside-data-folder.md) | `init` put the keys inside the data folder |

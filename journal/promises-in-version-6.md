@@ -9,51 +9,51 @@ The results are model-labelled. Those from P220 on are of [the check of the core
 
 | Id | Promise | Conditions | Where | Result |
 |---|---|---|---|---|
-| P220 | A snapshot is the disk at one moment of the call, or at its date, and always reads the same. Taking one pauses nothing, and needs no other site. | The desktop's site is upgraded. | snapshots, guarantees | @ |
-| P221 | A named snapshot or an undo stays until it is deleted, through moves, faults, full disks and an upgrade. One that is deleted does not come back. | A node that has a sound copy is left. It cannot be listed or read while its desktop is at a site of 7abad894. | snapshots, guarantees | @ |
-| P222 | No user lists, deletes or rolls back to another person's snapshot, even under the same name. Only an admin reads one, and a rollback to another's time needs `--other-user`. |  | snapshots | @ |
-| P223 | The schedule keeps 24 hourly, 7 daily and 4 weekly ones, and drops one only for later ones that the same site has, or two. | The nodes have room. | snapshots | @ |
-| P224 | A rollback is whole or not at all, though its host or site fails, and one that is refused changes nothing. |  | guarantees, snapshots | @ |
-| P225 | A rollback keeps the disk that it replaces as an undo. With 32 of those, it is refused. |  | guarantees, snapshots | @ |
-| P226 | A clone has its snapshot's disk, and either can be erased without the other. A silent or lost site's snapshots can be read and cloned. | They had reached their second site. | snapshots | @ |
-| P231 | When disk runs short, scheduled snapshots are thinned under an alarm before a write waits. Rotten copies are fetched again. | Another node has them. | snapshots | @ |
-| P232 | A chain of exports with `--since` reads as its last snapshot. `node backup` and `node export` have snapshots. |  | snapshots | @ |
+| P220 | A snapshot is the disk at one moment of the call, or at its date, and always reads the same. Taking one pauses nothing, and needs no other site. | The desktop's site is upgraded. | snapshots, guarantees | Held |
+| P221 | A named snapshot or an undo stays until it is deleted, through moves, faults, full disks and an upgrade. One that is deleted does not come back. | A node that has a sound copy is left. It cannot be listed or read while its desktop is at a site of 7abad894. | snapshots, guarantees | Held |
+| P222 | No user lists, deletes or rolls back to another person's snapshot, even under the same name. Only an admin reads one, and a rollback to another's time needs `--other-user`. |  | snapshots | Held |
+| P223 | The schedule keeps 24 hourly, 7 daily and 4 weekly ones, and drops one only for later ones that the same site has, or two. | The nodes have room. | snapshots | Not reached |
+| P224 | A rollback is whole or not at all, though its host or site fails, and one that is refused changes nothing. |  | guarantees, snapshots | Held |
+| P225 | A rollback keeps the disk that it replaces as an undo. With 32 of those, it is refused. |  | guarantees, snapshots | Held |
+| P226 | A clone has its snapshot's disk, and either can be erased without the other. A silent or lost site's snapshots can be read and cloned. | They had reached their second site. | snapshots | Held |
+| P231 | When disk runs short, scheduled snapshots are thinned under an alarm before a write waits. Rotten copies are fetched again. | Another node has them. | snapshots | Held, for the alarm only |
+| P232 | A chain of exports with `--since` reads as its last snapshot. `node backup` and `node export` have snapshots. |  | snapshots | Not reached |
 
 ## With the core: off-site copies
 
 | Id | Promise | Conditions | Where | Result |
 |---|---|---|---|---|
-| P227 | Every disk gets a copy at another site within the goal, whether it runs, is stopped or is deleted, and a new one after that site's loss. | Two upgraded sites, a `site_lease` of a day, and time on the link. | lost-site | @ |
-| P228 | A desktop that is recovered from it has the disk of one moment, with every write from before the time that its site or the plan showed. | As P78. | lost-site, guarantees | @ |
-| P229 | An off-site copy pauses nothing in a cut. | For `site_lease`. | lost-site | @ |
-| P230 | `status` names a desktop whose copy is older than the goal, or that has had none for an eighth of it. |  | lost-site | @ |
-| P233 | P56 holds for snapshots and off-site copies. A deleted desktop keeps its off-site disk until it is erased. | As P56. | snapshots, desktops | @ |
+| P227 | Every disk gets a copy at another site within the goal, whether it runs, is stopped or is deleted, and a new one after that site's loss. | Two upgraded sites, a `site_lease` of a day, and time on the link. | lost-site | Failed on starved daemons |
+| P228 | A desktop that is recovered from it has the disk of one moment, with every write from before the time that its site or the plan showed. | As P78. | lost-site, guarantees | Held |
+| P229 | An off-site copy pauses nothing in a cut. | For `site_lease`. | lost-site | Held |
+| P230 | `status` names a desktop whose copy is older than the goal, or that has had none for an eighth of it. |  | lost-site | Held |
+| P233 | P56 holds for snapshots and off-site copies. A deleted desktop keeps its off-site disk until it is erased. | As P56. | snapshots, desktops | Held |
 
 ## With the core: moves
 
 | Id | Promise | Conditions | Where | Result |
 |---|---|---|---|---|
-| P234 | An idle desktop moves ahead to where its user is expected, and P1, P8 and P19 hold for that move. Any requested move replaces it. | Both sites are upgraded, and allow it. | ahead | @ |
-| P235 | Nothing goes ahead while somebody is connected, while it is pinned, or to a site that is paused, drained or nearly full. A user books only their own desktop, and a new user inherits no booking. |  | ahead | @ |
-| P236 | A block that is sent as a reference to a published image arrives right, at any offset, though the layer rots. | Both nodes are upgraded. | patch-day | @ |
-| P237 | A lopsided site evens itself out, by itself or by `site rebalance`, and reboots nobody. | Not pinned desktops, nor with `no_rebalance`. | upkeep | @ |
-| P238 | Two sites that are cut from each other go through a third within about 4 s, and P1, P8, P19 and P30 hold. | A third reaches both. | sick-nodes, guarantees | @ |
-| P246 | P19 holds for a return to memory that was left behind, and for a link of over 400 Mbit/s, also between two releases. |  | moves | @ |
+| P234 | An idle desktop moves ahead to where its user is expected, and P1, P8 and P19 hold for that move. Any requested move replaces it. | Both sites are upgraded, and allow it. | ahead | Held |
+| P235 | Nothing goes ahead while somebody is connected, while it is pinned, or to a site that is paused, drained or nearly full. A user books only their own desktop, and a new user inherits no booking. |  | ahead | Not reached |
+| P236 | A block that is sent as a reference to a published image arrives right, at any offset, though the layer rots. | Both nodes are upgraded. | patch-day | Held |
+| P237 | A lopsided site evens itself out, by itself or by `site rebalance`, and reboots nobody. | Not pinned desktops, nor with `no_rebalance`. | upkeep | Held |
+| P238 | Two sites that are cut from each other go through a third within about 4 s, and P1, P8, P19 and P30 hold. | A third reaches both. | sick-nodes, guarantees | Held |
+| P246 | P19 holds for a return to memory that was left behind, and for a link of over 400 Mbit/s, also between two releases. |  | moves | Held |
 
 ## With the core: the site lease, settings and guests
 
 | Id | Promise | Conditions | Where | Result |
 |---|---|---|---|---|
-| P239 | A site with no lease goes on after `site recover --not-lost`, for one `site_lease`, through restarts of its daemons. | The word is true. | lost-site | @ |
-| P240 | Nothing else waives the lease, and a power cut ends a waiver. |  | lost-site, CHANGELOG | @ |
-| P241 | A site that is cut off keeps its lease when all its daemons restart. | Its machines stay up. | lost-site | @ |
-| P242 | A recovery waits for the longest lease that a site may hold, counted from the declaration, also after `site_lease` was shortened. | Not with `--switched-off`. | lost-site, settings | @ |
-| P243 | A setting that is ordered reaches every site, also one that was cut off, restored or not yet upgraded, and no earlier order undoes it. | Of two that cross, the later by the nodes' clocks wins. | settings | @ |
-| P244 | A site carries over what most of its nodes' files set, and names a node that differs. New nodes and sites get the cluster's values. |  | settings | @ |
-| P245 | UEFI variables and the TPM's state go with the disk through moves, failovers, snapshots and exports. An image or a clone has a fresh TPM. | KVM is untested. | qemu | @ |
-| P247 | A guest that starts no operating system is `held`, with an alarm. A new one has AVX2. | After 30 s. Every node is upgraded. | qemu | @ |
-| P248 | Each alarm has a code, subjects and advice, in `status`, the console and the metrics. |  | alarms | @ |
-| P249 | A running copy of a node, a dead clock or one hung disk stops no other node's work. |  | CHANGELOG, sick-nodes | @ |
+| P239 | A site with no lease goes on after `site recover --not-lost`, for one `site_lease`, through restarts of its daemons. | The word is true. | lost-site | Held |
+| P240 | Nothing else waives the lease, and a power cut ends a waiver. |  | lost-site, CHANGELOG | Held |
+| P241 | A site that is cut off keeps its lease when all its daemons restart. | Its machines stay up. | lost-site | Held |
+| P242 | A recovery waits for the longest lease that a site may hold, counted from the declaration, also after `site_lease` was shortened. | Not with `--switched-off`. | lost-site, settings | Not reached |
+| P243 | A setting that is ordered reaches every site, also one that was cut off, restored or not yet upgraded, and no earlier order undoes it. | Of two that cross, the later by the nodes' clocks wins. | settings | Held |
+| P244 | A site carries over what most of its nodes' files set, and names a node that differs. New nodes and sites get the cluster's values. |  | settings | Not reached |
+| P245 | UEFI variables and the TPM's state go with the disk through moves, failovers, snapshots and exports. An image or a clone has a fresh TPM. | KVM is untested. | qemu | Not reached |
+| P247 | A guest that starts no operating system is `held`, with an alarm. A new one has AVX2. | After 30 s. Every node is upgraded. | qemu | Not reached |
+| P248 | Each alarm has a code, subjects and advice, in `status`, the console and the metrics. |  | alarms | Not reached |
+| P249 | A running copy of a node, a dead clock or one hung disk stops no other node's work. |  | CHANGELOG, sick-nodes | Not reached |
 
 ## New: a site that is cut off
 

@@ -1,0 +1,1 @@
+# The promises, checked after the merge of the core
