@@ -25,6 +25,9 @@ const (
 	// Firmware and a boot loader that find nothing to start read less than leastSystem of the disk, and write nothing.
 	leastSystem = mib
 	startWithin = 30 * time.Second
+
+	// Emulated UEFI needs 7 s of a core before it reads any, so time in which QEMU waited for one does not count towards this.
+	firmwareTakes = 15 * time.Second
 )
 
 // vitals follow a machine that should be running.
@@ -40,9 +43,18 @@ type vitals struct {
 
 	unstarted bool // no operating system had started when this supervisor got the machine
 	checks    int
+	overdue   bool // it has had the time to
 }
 
 func (v *supervisor) unstarted() bool { return v.vitals.unstarted && v.disk.used.Load() < leastSystem }
+
+func hadTimeToStart(ran time.Duration, threads map[int]thread) bool {
+	var waited time.Duration
+	for _, t := range threads {
+		waited = max(waited, t.waited)
+	}
+	return ran > startWithin && ran-waited > firmwareTakes
+}
 
 // checkVitals does what is due, and says why the guest does not really run, if it does not.
 func (v *supervisor) checkVitals(now clock.Time) (trouble string) {
@@ -51,6 +63,9 @@ func (v *supervisor) checkVitals(now clock.Time) (trouble string) {
 		if w.checkAt = now.Add(checkEvery); v.disk.traffic.inFlight.Load() == 0 { // a wait for the disk is the disk's to report
 			w.missed.Add(1)
 			w.checks++
+		}
+		if v.unstarted() && !w.overdue {
+			w.overdue = hadTimeToStart(time.Duration(w.checks)*checkEvery, threadsOf(v.qemu.cmd.Process.Pid))
 		}
 		// The taps end, or a guest with no network would never lock its screen.
 		unheeded := time.Duration(v.users.console.check()) * checkEvery
@@ -74,7 +89,7 @@ func (v *supervisor) checkVitals(now clock.Time) (trouble string) {
 		return "its QEMU keeps halting it"
 	case w.restarts.loop(now):
 		return "its guest keeps restarting itself, as when it has too little memory or a broken kernel"
-	case v.unstarted() && time.Duration(w.checks)*checkEvery > startWithin:
+	case v.unstarted() && w.overdue:
 		return "its guest has started no operating system: its disk may have no boot loader, or one for another firmware"
 	case ignored >= deadAfter && v.users.lan.HasSpoken():
 		return "its guest has stopped answering on its network, and does not wake"

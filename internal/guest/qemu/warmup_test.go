@@ -54,3 +54,13 @@ func TestUnderKVMAWarmUpEndsWithThePageFaults(t *testing.T) {
 	}
 	require.Equal(t, 4*warmUpPoll, time.Duration(at))
 }
+
+func TestAGuestThatWaitsForACoreIsGivenLongerToStart(t *testing.T) {
+	const s = time.Second
+	waited := func(d time.Duration) map[int]thread { return map[int]thread{1: {waited: d / 2}, 2: {waited: d}} }
+	require.False(t, hadTimeToStart(29*s, nil))
+	require.True(t, hadTimeToStart(31*s, nil))
+	require.True(t, hadTimeToStart(31*s, waited(15*s)), "two guests on a core")
+	require.False(t, hadTimeToStart(56*s, waited(49*s)), "eight, as after a power cut")
+	require.True(t, hadTimeToStart(128*s, waited(112*s)))
+}
