@@ -95,7 +95,9 @@ func (d *Driver) validate(c guest.Config) error {
 		return err
 	}
 	if settings, _ := ParseSettings(c.Args); settings.IsUEFI() {
-		return cmp.Or(d.installed(), UEFIInstalled())
+		if err := UEFIInstalled(); err != nil {
+			return cmp.Or(d.installed(), fmt.Errorf("at %s, %w", d.options.Node, err))
+		}
 	}
 	return d.installed()
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
-// These are QEMU's models of x86-64-v3 and later, and the flag that adds its chief feature to any other.
 func TestAnEmulatedGuestsProcessorsDoNotShareOneCore(t *testing.T) {
 	arguments := spec{Config: guest.Config{MemoryBytes: 256 * mib, Accelerator: guest.Emulation}, Settings: Settings{CPUs: 2}}.arguments()
 	at := slices.Index(arguments, "-accel")
