@@ -456,6 +456,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [ejected-card-stays-gone](bugs/ejected-card-stays-gone.md) | A device that a guest ejected stayed gone through its restarts, and came back at a move |
 | [ejected-disk-misses-restart](bugs/ejected-disk-misses-restart.md) | A guest that ejected its disk and restarted at once never booted |
 | [emptied-folder-takes-keys](bugs/emptied-folder-takes-keys.md) | Emptying a data folder could delete the node's keys |
+| [emptied-run-dir-breaks-tpm](bugs/emptied-run-dir-breaks-tpm.md) | A guest's TPM failed for good after run_dir was emptied |
 | [emptied-run-dir-hangs-disks](bugs/emptied-run-dir-hangs-disks.md) | Desktops hung on their disks after run_dir was emptied |
 | [emptied-run-dir-leaks-guests](bugs/emptied-run-dir-leaks-guests.md) | Guests kept their memory for ever after run_dir was emptied |
 | [emptied-run-dir-loses-ledger-mark](bugs/emptied-run-dir-loses-ledger-mark.md) | An emptied run folder made a later restart pass for a restore |

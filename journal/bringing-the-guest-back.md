@@ -9,6 +9,8 @@ Eight files conflicted, and all of it compiled after two more edits. **No UEFI g
 | The same, after that | It calls `fchmod` on each file that it reads, and the filter refuses that. I first blamed the option `mode=0600`, and `strace` showed otherwise | The filter answers that call with success and does nothing | Allowing it. Landlock does not guard modes, and swtpm can open the system's libraries |
 | `open …/screen: no such file` | The supervisor now holds QEMU's screen socket from its start. A UEFI QEMU has none until it has read its variables, which needs a lease | It is held at the first run | |
 
+The first two exceptions went again when swtpm's state [moved into memory](bugs/emptied-run-dir-breaks-tpm.md).
+
 ## A guest beside the last release
 
 A node of 7abad894 has no port for the agent, and refuses settings that it does not know. So a guest that boots with that port could not be drained to such a node.

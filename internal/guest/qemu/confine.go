@@ -18,8 +18,6 @@ import (
 // confineVariable has a program and its arguments, a line each. This program then confines itself to its working folder, and becomes that one.
 const confineVariable = "DRIFTDESK_CONFINE"
 
-const writerName = "confine-writer"
-
 // confined returns a command that runs a program with no access to the node's keys or data, nor to any other process or socket.
 func confined(program string, arguments ...string) *exec.Cmd {
 	path, err := exec.LookPath(program)
@@ -27,13 +25,6 @@ func confined(program string, arguments ...string) *exec.Cmd {
 		Path: "/proc/self/exe", Args: []string{"confine", Command}, Err: err,
 		Env: append(os.Environ(), confineVariable+"="+strings.Join(append([]string{path}, arguments...), "\n")),
 	}
-}
-
-// confinedWriter is confined for a program that keeps plain files in its folder.
-func confinedWriter(program string, arguments ...string) *exec.Cmd {
-	cmd := confined(program, arguments...)
-	cmd.Args[0] = writerName
-	return cmd
 }
 
 // confine returns only if it fails.
@@ -46,13 +37,9 @@ func confine(variable string) error {
 	if _, err := rights.LandlockGetABIVersion(); err != nil {
 		return fmt.Errorf("a guest needs Landlock to confine it, so add landlock to the kernel's lsm= list: %w", err)
 	}
-	within := "."
+	sockets := "."
 	if isScript(program) { // which may add a monitor
-		within = "/"
-	}
-	made, writer := landlock.AccessFSSet(rights.AccessFSMakeSock), os.Args[0] == writerName
-	if writer {
-		made, within = rights.AccessFSMakeReg|rights.AccessFSWriteFile|rights.AccessFSTruncate|rights.AccessFSRemoveFile, "."
+		sockets = "/"
 	}
 	bin := filepath.Dir(program)
 	readable := []string{".", bin, "/proc", "/sys", "/etc/qemu"}
@@ -68,10 +55,10 @@ func confine(variable string) error {
 		landlock.RODirs(reachable(readable, true)...),
 		landlock.ROFiles(reachable([]string{"/etc/ld.so.cache", "/etc/localtime"}, false)...),
 		landlock.RWFiles(reachable([]string{"/dev/null", "/dev/zero", "/dev/urandom", "/dev/kvm"}, false)...),
-		landlock.PathAccess(made, within), // and no link, which would lead the supervisor elsewhere
+		landlock.PathAccess(rights.AccessFSMakeSock, sockets), // and no link, which would lead the supervisor elsewhere
 	)
 	if err == nil {
-		err = cmp.Or(os.Unsetenv(confineVariable), unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0), dropCapabilities(), filterCalls(writer))
+		err = cmp.Or(os.Unsetenv(confineVariable), unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0), dropCapabilities(), filterCalls())
 	}
 	if err == nil {
 		err = unix.Exec(command[0], command, os.Environ())

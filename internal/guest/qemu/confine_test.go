@@ -125,21 +125,3 @@ func TestAProgramThatAScriptWrapsMakesNoSocketOutsideItsFolder(t *testing.T) {
 	output, err := cmd.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 }
-
-func TestAWriterMakesOnlyPlainFilesAndOnlyInItsFolder(t *testing.T) {
-	dir, outside := t.TempDir(), filepath.Join(t.TempDir(), "key")
-	require.NoError(t, os.WriteFile(outside, []byte("secret"), 0o600))
-	for _, c := range []struct {
-		command []string
-		allowed bool
-	}{
-		{[]string{"cp", "/proc/version", "state"}, true}, {[]string{"mv", "state", "renamed"}, true},
-		{[]string{"ln", "-s", outside, "link"}, false}, {[]string{"ln", outside, "hard"}, false}, {[]string{"mkfifo", "pipe"}, false},
-		{[]string{"cp", "renamed", outside}, false}, {[]string{"cat", outside}, false},
-	} {
-		cmd := confinedWriter(c.command[0], c.command[1:]...)
-		cmd.Dir = dir
-		out, err := cmd.CombinedOutput()
-		require.Equal(t, c.allowed, err == nil, "%v: %s", c.command, out)
-	}
-}

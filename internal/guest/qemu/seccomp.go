@@ -38,7 +38,6 @@ const numberAt, architectureAt, firstArgument, secondArgument = 0, 4, 16, 24
 var (
 	allow  = filter{{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW}}
 	refuse = filter{{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ERRNO | uint32(unix.EPERM)}}
-	ignore = filter{{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ERRNO}} // the call succeeds, and does nothing
 )
 
 func loadWord(offset uint32) filter {
@@ -58,7 +57,7 @@ func unless(value uint32, steps ...filter) filter {
 }
 
 // filterCalls binds this thread, and the program that it becomes.
-func filterCalls(writer bool) error {
+func filterCalls() error {
 	arch, known := architectures[runtime.GOARCH]
 	if !known {
 		return fmt.Errorf("there is no filter of system calls for %s", runtime.GOARCH)
@@ -78,9 +77,6 @@ func filterCalls(writer bool) error {
 		when(unix.SYS_FCNTL, loadWord(secondArgument), when(unix.F_SETOWN, refuse), when(unix.F_SETOWN_EX, refuse), allow),
 		when(unix.SYS_IOCTL, loadWord(secondArgument), when(fioSetOwn, refuse), when(unix.SIOCSPGRP, refuse), allow),
 	)
-	if writer { // swtpm sets the mode of each file that it reads, and gives up if it cannot
-		f = append(f, when(unix.SYS_FCHMOD, ignore)...)
-	}
 	for _, call := range slices.Concat(forbidden, arch.older) {
 		f = append(f, when(call, refuse)...)
 	}

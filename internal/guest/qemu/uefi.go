@@ -8,12 +8,12 @@ import (
 	"io"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/chans"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/guest/nbd"
@@ -28,7 +28,6 @@ var firstVariables = map[Firmware]string{UEFI: "/usr/share/OVMF/OVMF_VARS_4M.fd"
 
 const (
 	tpmProgram = "swtpm"
-	tpmFolder  = "tpm"
 
 	// slowCommand is when the TPM counts as making a key, which can take a second. QEMU cannot be saved meanwhile.
 	slowCommand = 20 * time.Millisecond
@@ -54,6 +53,9 @@ type uefi struct {
 	theirs    []*os.File    // as flashFD and tpmFD
 	failed    chan error
 
+	tpm  firmware.TPMFile
+	busy sync.Mutex // held from the start of a command until its outcome is noted
+
 	halted  atomic.Bool  // so the disk may not change
 	command atomic.Int64 // when the TPM's present one began, as a clock.Time, or zero
 }
@@ -66,11 +68,14 @@ func startUEFI(ctx context.Context, s spec, d *disk) (*uefi, error) {
 	if err != nil {
 		return nil, err
 	}
+	if u.tpm, err = firmware.NewTPMFile(); err != nil {
+		return nil, err
+	}
 	id := identityOf(s.Config)
 	u.store = firmware.Store{
 		Disk: wholeDisk{d, s.Config.DiskBytes, &u.halted}, FormerEnds: s.Settings.FormerDiskBytes,
 		Owner: firmware.Owner(id[:]), FreshTPM: s.Settings.FreshTPM,
-		Template: template, TPMDir: filepath.Join(s.Dir, tpmFolder), Changed: make(chan struct{}, 1),
+		Template: template, Changed: make(chan struct{}, 1),
 	}
 	u.variables = sync.OnceValues(func() ([]byte, error) {
 		if s.Config.Arriving || s.Trial {
@@ -79,7 +84,10 @@ func startUEFI(ctx context.Context, s spec, d *disk) (*uefi, error) {
 		for close(u.asked); u.halted.Load(); {
 			time.Sleep(time.Millisecond)
 		}
-		variables, err := u.store.Boot(ctx)
+		variables, tpm, err := u.store.Boot(ctx)
+		if err == nil {
+			err = u.tpm.Put(tpm)
+		}
 		if err != nil {
 			u.fail(fmt.Errorf("read the firmware's state: %w", err))
 		}
@@ -88,13 +96,13 @@ func startUEFI(ctx context.Context, s spec, d *disk) (*uefi, error) {
 	flash, theirFlash, flashErr := socket.Pair()
 	qemu, theirTPM, qemuErr := socket.Pair()
 	swtpm, itsEnd, swtpmErr := socket.Pair()
-	if err := errors.Join(flashErr, qemuErr, swtpmErr, os.Mkdir(u.store.TPMDir, 0o700)); err != nil {
+	if err := errors.Join(flashErr, qemuErr, swtpmErr); err != nil {
 		return nil, err
 	}
 	u.theirs = []*os.File{theirFlash, theirTPM}
 	var complaint lastBytes
-	cmd := confinedWriter(tpmProgram, "socket", "--tpm2", "--tpmstate", "dir=.", "--ctrl", "type=unixio,clientfd=3")
-	cmd.Dir, cmd.Stderr, cmd.ExtraFiles, cmd.SysProcAttr = u.store.TPMDir, &complaint, []*os.File{itsEnd}, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	cmd := confined(tpmProgram, "socket", "--tpm2", "--tpmstate", "backend-uri=file:///proc/self/fd/4", "--ctrl", "type=unixio,clientfd=3")
+	cmd.Dir, cmd.Stderr, cmd.ExtraFiles, cmd.SysProcAttr = s.Dir, &complaint, []*os.File{itsEnd, u.tpm.File}, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := errors.Join(cmd.Start(), itsEnd.Close()); err != nil {
 		return nil, err
 	}
@@ -135,13 +143,14 @@ func (u *uefi) sync() error { return u.store.Sync(context.Background()) }
 
 // execute answers without storing only if the machine has stopped. What it changed then moves with the devices, and is stored when that next runs.
 func (u *uefi) execute(command func() error) error {
+	u.busy.Lock()
 	u.command.Store(int64(clock.Now()))
 	err := command()
-	if u.command.Store(0); err != nil {
-		return err
+	if u.command.Store(0); err == nil {
+		err = u.noteTPM()
 	}
-	if u.store.Touch(); u.halted.Load() {
-		return nil
+	if u.busy.Unlock(); err != nil || u.halted.Load() {
+		return err
 	}
 	if err := u.sync(); !errors.Is(err, errLater) {
 		return err
@@ -149,13 +158,29 @@ func (u *uefi) execute(command func() error) error {
 	return nil
 }
 
+func (u *uefi) noteTPM() error {
+	state, err := u.tpm.Get()
+	if err != nil {
+		return fmt.Errorf("read the TPM's state: %w", err)
+	}
+	u.store.NoteTPM(state)
+	return nil
+}
+
 // The methods below do nothing for a machine with a BIOS, whose uefi is nil.
 
 func (u *uefi) resume() {
-	if u != nil {
-		u.halted.Store(false)
-		u.store.Touch()
+	if u == nil {
+		return
 	}
+	if u.busy.TryLock() { // for a state that has arrived with the devices
+		if err := u.noteTPM(); err != nil {
+			u.fail(err)
+		}
+		u.busy.Unlock()
+	}
+	u.halted.Store(false)
+	chans.Signal(u.store.Changed)
 }
 
 // halt is for a machine that has stopped. The disk's term bounds its wait.

@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"flag"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -48,6 +49,12 @@ func TestAKeyThatIsSealedInTheTPMGoesWhereverTheDiskDoes(t *testing.T) {
 		require.NoError(t, err, said)
 		require.Equal(t, "a TPM with no key", strings.TrimSpace(said))
 		w.must("desktop", "stop", name, "--force")
+	}
+	emptied, _ := filepath.Glob(filepath.Join(w.nodes[g.host()].RunDir, "*"))
+	require.NotEmpty(t, emptied)
+	for _, path := range emptied {
+		require.NoError(t, os.Rename(path, path+".gone")) // or the daemon would refill it meanwhile
+		require.NoError(t, os.RemoveAll(path+".gone"))
 	}
 	opens("grep -w avx2 /proc/cpuinfo | grep -qw aes && vault plans")
 

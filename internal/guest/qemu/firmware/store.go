@@ -3,19 +3,12 @@ package firmware
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"sync"
 
 	"github.com/driftdesk/driftdesk/internal/base/chans"
 	"github.com/driftdesk/driftdesk/internal/guest/nbd"
 )
-
-// tpmFile is where swtpm keeps what outlasts a power cut. It replaces the file in one step.
-const tpmFile = "tpm2-00.permall"
 
 // A Store is between one QEMU and the area. It is safe for concurrent use.
 //
@@ -25,7 +18,6 @@ type Store struct {
 	Disk       nbd.Device // all of it
 	FormerEnds []int64    // the sizes that it has had before, oldest first
 	Template   []byte     // the variables of a new machine
-	TPMDir     string
 	Owner      Owner
 	FreshTPM   bool // another owner's is disregarded
 
@@ -38,6 +30,7 @@ type Store struct {
 
 	mu      sync.Mutex // guards the rest
 	pending []write
+	tpm     []byte // as it was last noted
 	owed    uint64 // how many changes have not been saved
 }
 
@@ -46,14 +39,12 @@ type write struct {
 	data []byte
 }
 
-// Boot gives the TPM its state, and returns the variables.
-func (s *Store) Boot(ctx context.Context) ([]byte, error) {
+// Boot returns the variables, and the TPM's state unless that is new.
+func (s *Store) Boot(ctx context.Context) (variables, tpm []byte, err error) {
 	s.syncing.Lock()
 	defer s.syncing.Unlock()
-	if err := s.load(ctx); err != nil || len(s.saved.tpm) == 0 {
-		return s.saved.variables, err
-	}
-	return s.saved.variables, os.WriteFile(filepath.Join(s.TPMDir, tpmFile), s.saved.tpm, 0o600)
+	err = s.load(ctx)
+	return s.saved.variables, s.saved.tpm, err
 }
 
 func (s *Store) load(ctx context.Context) (err error) {
@@ -74,27 +65,30 @@ func (s *Store) load(ctx context.Context) (err error) {
 }
 
 // Write changes the variables, within the Template's length.
-func (s *Store) Write(p []byte, off int64) { s.note(write{off, bytes.Clone(p)}) }
+func (s *Store) Write(p []byte, off int64) { s.note(nil, write{off, bytes.Clone(p)}) }
 
-// Touch says that the TPM's state may have changed.
-func (s *Store) Touch() { s.note() }
+// NoteTPM takes the TPM's present state. An empty one changes nothing.
+func (s *Store) NoteTPM(state []byte) { s.note(state) }
 
-func (s *Store) note(writes ...write) {
+func (s *Store) note(tpm []byte, writes ...write) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if len(tpm) > 0 {
+		s.tpm = tpm
+	}
 	s.pending, s.owed = append(s.pending, writes...), s.owed+1
 	chans.Signal(s.Changed)
 }
 
-func (s *Store) unsaved() ([]write, uint64) {
+func (s *Store) unsaved() (writes []write, tpm []byte, owed uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.pending, s.owed
+	return s.pending, s.tpm, s.owed
 }
 
 // Sync returns once every change so far is on the disk. After an error they are still to be synced.
 func (s *Store) Sync(ctx context.Context) error {
-	if _, owed := s.unsaved(); owed == 0 {
+	if _, _, owed := s.unsaved(); owed == 0 {
 		return nil
 	}
 	s.syncing.Lock()
@@ -102,15 +96,13 @@ func (s *Store) Sync(ctx context.Context) error {
 	if err := s.load(ctx); err != nil {
 		return err
 	}
-	writes, owed := s.unsaved()
+	writes, tpm, owed := s.unsaved()
 	next := state{s.saved.serial + 1, s.Owner, bytes.Clone(s.saved.variables), s.saved.tpm}
 	for _, w := range writes {
 		copy(next.variables[w.off:], w.data)
 	}
-	if tpm, err := os.ReadFile(filepath.Join(s.TPMDir, tpmFile)); err == nil {
+	if tpm != nil {
 		next.tpm = tpm
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return err
 	}
 	if !bytes.Equal(next.variables, s.saved.variables) || !bytes.Equal(next.tpm, s.saved.tpm) {
 		if err := next.write(ctx, s.Disk, s.Disk.Size()-AreaBytes); err != nil {

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -43,8 +41,7 @@ func (d *fakeDisk) Zero(ctx context.Context, off, length int64) error {
 var zeros = make([]byte, 4*AreaBytes)
 
 func TestABootFindsWhatWasLastSyncedThroughPowerCutsAndGrowth(t *testing.T) {
-	dir, ctx, space := t.TempDir(), t.Context(), make([]byte, len(zeros))
-	file := filepath.Join(dir, tpmFile)
+	ctx, space := t.Context(), make([]byte, len(zeros))
 	rapid.Check(t, func(t *rapid.T) {
 		clear(space)
 		disk := &fakeDisk{data: space[:AreaBytes+4096]}
@@ -55,16 +52,14 @@ func TestABootFindsWhatWasLastSyncedThroughPowerCutsAndGrowth(t *testing.T) {
 				former, disk.data = append(former, disk.Size()), space[:disk.Size()+AreaBytes]
 			}
 			disk.left = rapid.IntRange(0, 4).Draw(t, "changes")
-			require.NoError(t, os.RemoveAll(file))
-			s := &Store{Disk: disk, FormerEnds: former, Template: []byte{0, 0xff}, TPMDir: dir}
-			variables, err := s.Boot(ctx)
+			s := &Store{Disk: disk, FormerEnds: former, Template: []byte{0, 0xff}}
+			variables, tpm, err := s.Boot(ctx)
 			if errors.Is(err, errCut) {
 				continue
 			}
 			require.NoError(t, err)
 			require.Contains(t, []byte{synced, tried}, variables[0])
 			if synced = variables[0]; synced != 0 {
-				tpm, _ := os.ReadFile(file)
 				require.Equal(t, []byte{synced}, tpm)
 			}
 			seen := disk.data[:disk.Size()-AreaBytes]
@@ -72,7 +67,7 @@ func TestABootFindsWhatWasLastSyncedThroughPowerCutsAndGrowth(t *testing.T) {
 			for {
 				tried++
 				s.Write([]byte{tried}, 0)
-				require.NoError(t, os.WriteFile(file, []byte{tried}, 0o600))
+				s.NoteTPM([]byte{tried})
 				if s.Sync(ctx) != nil {
 					break
 				}
@@ -90,20 +85,17 @@ func TestAMachineWhoseStateIsDamagedGetsNoNewOne(t *testing.T) {
 	require.True(t, IsArea(disk.data))
 	disk.data[headerBytes]++
 	disk.data[slotBytes+headerBytes]++
-	_, err := (&Store{Disk: disk, Template: []byte{0}}).Boot(t.Context())
+	_, _, err := (&Store{Disk: disk, Template: []byte{0}}).Boot(t.Context())
 	require.ErrorIs(t, err, errDamaged)
 }
 
 func TestAFreshTPMReplacesOnlyAnotherOwners(t *testing.T) {
 	disk := &fakeDisk{data: make([]byte, AreaBytes), left: 100}
 	boot := func(owner byte, fresh bool, next string) string {
-		s := &Store{Disk: disk, Template: []byte{0}, TPMDir: t.TempDir(), Owner: Owner{owner}, FreshTPM: fresh}
-		_, err := s.Boot(t.Context())
+		s := &Store{Disk: disk, Template: []byte{0}, Owner: Owner{owner}, FreshTPM: fresh}
+		_, found, err := s.Boot(t.Context())
 		require.NoError(t, err)
-		file := filepath.Join(s.TPMDir, tpmFile)
-		found, _ := os.ReadFile(file) // there is none for a new TPM
-		require.NoError(t, os.WriteFile(file, []byte(next), 0o600))
-		s.Touch()
+		s.NoteTPM([]byte(next))
 		require.NoError(t, s.Sync(t.Context()))
 		return string(found)
 	}
