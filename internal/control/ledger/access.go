@@ -165,7 +165,7 @@ func (t *txn) setUser(d *Desktop, c SetUser) {
 		d.Generation = c.Generation
 		t.handOver(d)
 	} else if d.User != "" && !d.Tenant().Is(c.User, c.Generation) {
-		d.forgetUser()
+		t.forgetUser(d)
 	}
 	t.setTenancy(d, c.Generation, c.Lapsed)
 	if d.Earlier, d.Intended = c.Earlier, ""; t.Version >= Version5 {
@@ -186,7 +186,7 @@ func (t *txn) setUser(d *Desktop, c SetUser) {
 
 func (t *txn) changeUser(d *Desktop, user string) {
 	if d.User != "" {
-		d.forgetUser()
+		t.forgetUser(d)
 	}
 	was := d.Tenant()
 	if d.Access = (Access{User: user, Pin: d.Pin}); t.Version >= Version5 {

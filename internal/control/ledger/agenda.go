@@ -26,6 +26,9 @@ type Agenda struct {
 	Came   time.Time `cbor:",omitzero"`
 	Awaits bool      `cbor:",omitempty"`
 
+	// Passed is when the desktop last passed from a user. Its history keeps the trips up to then, which say nothing of the next.
+	Passed time.Time `cbor:",omitzero"`
+
 	BookingAllowance, RestartAllowance Allowance `cbor:",omitzero"`
 }
 
@@ -33,7 +36,11 @@ type Agenda struct {
 type Seat struct{ Use travel.Use }
 
 // forgetUser takes out where one person has been and will be, as the desktop passes from them.
-func (a *Agenda) forgetUser() { a.Uses, a.Bookings, a.Seat, a.Awaits = nil, nil, Seat{}, false }
+func (t *txn) forgetUser(d *Desktop) {
+	if t.Version >= Version6 {
+		d.Uses, d.Bookings, d.Seat, d.Awaits, d.Passed = nil, nil, Seat{}, false, t.now
+	}
+}
 
 // withoutAgenda takes out what a node of an earlier version would drop.
 func (h *History) withoutAgenda() {

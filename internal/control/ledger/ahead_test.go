@@ -183,3 +183,19 @@ func TestBookingsStayWithAPersonAndNotWithTheirName(t *testing.T) {
 		require.Equal(t, [2]bool{kept, kept}, [2]bool{len(d.Bookings) > 0, len(d.Uses) > 0})
 	}
 }
+
+func TestTheTripsOfOneUserPredictNothingOfTheNext(t *testing.T) {
+	f := goingAhead(t)
+	for _, user := range []string{"ann", "bob"} {
+		require.NoError(t, f.at(0, SetUser{Name: "ann", User: user}))
+	}
+	d := *f.Desktop("ann")
+	d.Trips = []travel.Trip{{From: "a", To: "b", Asked: noon.Add(-9 * time.Hour)}}
+	d.Moves = []Move{
+		{From: "b", To: "a", Outcome: Arrived, Requested: noon.Add(-time.Hour)},
+		{From: "a", To: "c", Outcome: Arrived, Requested: noon.Add(time.Hour)},
+	}
+	trips := d.Travels().Trips
+	require.Len(t, trips, 1)
+	require.EqualValues(t, "c", trips[0].To)
+}

@@ -38,6 +38,9 @@ func (d *Desktop) Travels() *travel.Record {
 			r.Trips = append(r.Trips, trip)
 		}
 	}
+	if !d.Passed.IsZero() {
+		r.Trips = slices.DeleteFunc(r.Trips, func(t travel.Trip) bool { return !t.Asked.After(d.Passed) })
+	}
 	return r
 }
 
