@@ -31,14 +31,18 @@ func TestStepsGiveTheSameReportOnAnyNumberOfCores(t *testing.T) {
 
 func TestStepsAndTerseFlowsHardlyChangeTheAnswer(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	play := func(step *time.Duration) *report.Report {
-		return crowdedMorning(t, Options{Step: step, NoOffsiteCopies: true}) // or chance would decide which first copies enter town
-	}
-	exact := play(new(time.Duration(0)))
-	require.Less(t, exact.Punctuality(nil).Percent(), 90.0)
-	for _, r := range []*report.Report{play(nil), play(new(DefaultStep))} {
-		require.InDelta(t, exact.Punctuality(nil).Percent(), r.Punctuality(nil).Percent(), 2)
-		require.InEpsilon(t, inbound(exact)/float64(exact.Phases[0].Length), inbound(r)/float64(r.Phases[0].Length), 0.01)
+	for _, uncopied := range []bool{false, true} {
+		play := func(step *time.Duration) *report.Report {
+			return crowdedMorning(t, Options{Step: step, NoOffsiteCopies: uncopied})
+		}
+		exact := play(new(time.Duration(0)))
+		require.Less(t, exact.Punctuality(nil).Percent(), 90.0)
+		for _, r := range []*report.Report{play(nil), play(new(DefaultStep))} {
+			require.InDelta(t, exact.Punctuality(nil).Percent(), r.Punctuality(nil).Percent(), 2)
+			if uncopied { // or chance would decide which first copies enter town
+				require.InEpsilon(t, inbound(exact)/float64(exact.Phases[0].Length), inbound(r)/float64(r.Phases[0].Length), 0.01)
+			}
+		}
 	}
 }
 
