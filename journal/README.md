@@ -251,6 +251,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [tests-without-their-fixes](tests-without-their-fixes.md) | Undoing each fix, to see that its test fails |
 | [tests-read-again](tests-read-again.md) | Which tests of 044f7a6 have changed, and which had become weaker |
 | [tests-that-the-core-changed](tests-that-the-core-changed.md) | Which older tests the core had loosened, and what became of each |
+| [guests-and-snapshots-in-use](guests-and-snapshots-in-use.md) | UEFI guests, snapshots and settings used by the manual, and a second reading of the changed tests |
 | [costs-of-version-5](costs-of-version-5.md) | What the fixes since 044f7a6 cost |
 | [costs-of-version-6](costs-of-version-6.md) | A rush before and after the rules of version 6 |
 | [freezes-tried](freezes-tried.md) | The check of the memory, the pages and the clock, tried by a second person |
