@@ -50,12 +50,9 @@ func TestAKeyThatIsSealedInTheTPMGoesWhereverTheDiskDoes(t *testing.T) {
 		require.Equal(t, "a TPM with no key", strings.TrimSpace(said))
 		w.must("desktop", "stop", name, "--force")
 	}
-	emptied, _ := filepath.Glob(filepath.Join(w.nodes[g.host()].RunDir, "*"))
-	require.NotEmpty(t, emptied)
-	for _, path := range emptied {
-		require.NoError(t, os.Rename(path, path+".gone")) // or the daemon would refill it meanwhile
-		require.NoError(t, os.RemoveAll(path+".gone"))
-	}
+	guests := filepath.Join(w.nodes[g.host()].RunDir, "qemu")
+	require.NoError(t, os.Rename(guests, guests+".gone")) // or the guest would refill it meanwhile
+	require.NoError(t, os.RemoveAll(guests+".gone"))
 	opens("grep -w avx2 /proc/cpuinfo | grep -qw aes && vault plans")
 
 	for i := range *sealedMoves {
