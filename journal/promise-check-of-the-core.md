@@ -7,6 +7,8 @@ That includes 395 readings of snapshots, 20 rollbacks, 9 clones, and 25 desktops
 
 **It says little about time.** CI shared its cores, and the load was 100 to 365 on 32. It has under a fifth of the moves that a final check needs, and only 4 moves of virtual machines.
 
+Two last runs came as the load fell, after the fix below, and are not in those figures. Each had half of its nodes on 7abad894 at first, and no violation. A storm had 69 moves and 50 faults. `tools/audit`, with seed 864101 and no long cut, had 323 moves, 20 faults and a lost site, and its freezes took 82 ms at the median and 243 ms at most.
+
 ## What was added to the checker
 
 | Scenario | What it does |
