@@ -126,4 +126,4 @@ The merged core failed four tests in its first run, and five measurements counte
 | `TestARestoreOfEverySiteRevivesNoTokenAndNoCredential` | Daemons stood still for 1.5 s, so the order was refused for a silent site, and not with the expected words | Every try must be refused, and one with those words |
 | `TestALinuxGuestArrivesAfterAnAttemptWhoseReadyWasLate` | A new assertion forbade a case that the receiver provides for: loading the devices changed the memory, which is then sent again. Which pages changed is not known, and four more runs did not show it | It forbids only the loss of the standby. That is weaker than the assertion that came with the guest, and no weaker than the test of c2c6de63 |
 | `TestASiteWorksOnThroughALongCut` | 15 requests for a disk took 508 to 714 ms, in 50 s in which every desktop was three times slower | Unchanged |
-| `TestAWaitingConnectionIsResetWhenTheGuestRestartsItself` | **Not found.** A new guest showed its prompt, and its first command had no answer for five minutes. No node logged anything | BOOTS |
+| `TestAWaitingConnectionIsResetWhenTheGuestRestartsItself` | **Not found.** A new guest showed its prompt, and its first command had no answer for five minutes. No node logged anything | Unchanged. Over 700 more boots and logins, at a load of 200 to 330, did not show it. It is among the [open leads](open-bugs.md) |
