@@ -5,9 +5,13 @@ The [README](../README.md#known-issues) has those with a test.
 | Bug | Why it has none |
 |---|---|
 | [kvm-unguarded](bugs/kvm-unguarded.md) | KVM is allowed, and has never been run. No test can show what fails under it, since no machine that runs the tests has it |
+| [Placement ignores a missing `swtpm`](guests-and-snapshots-in-use.md) | A node says which kinds of guest it can run, and UEFI is no kind of its own. A creation that reaches such a node is refused, and a failover to it takes over 10 s longer. No test has been written |
+| [Snapshots during an upgrade](promise-check-of-the-core.md) | While a desktop is at a site of 7abad894, its snapshots cannot be listed or read, and `desktop export` blames the name. No test has been written |
 
 ## Seen once, and not explained
 
+- At a load of 300, a new guest showed its prompt and then did not answer its first command for five minutes. [Over 700 more boots](merging-the-core.md#failures-in-whole-runs-of-ci) did not show it.
+- In [the audit's long cut](long-cut-in-ci.md), one reply took 740 ms just after a dead node had started again, while the same desktop answered others.
 - Three of about 25 audits that shared their cores, on a host that took up to a third of some, had a user wait 514 to 589 ms with no fault on the path.
 - On crowded cores, a move stopped a busy emulated guest for 643 ms.
 - Under random faults, two stops were listed 0.6 and 1.4 s too short, and on crowded cores one move arrived 66 s after the last fault.
