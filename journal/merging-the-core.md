@@ -124,6 +124,6 @@ The merged core failed four tests in its first run, and five measurements counte
 | `TestARolloutThatWillSaveCopiesGoesBeforeThem` | It read a standby's lag, which is given only while the keeper holds what was measured. It had passed because no batch had landed yet | It counts the bytes on the standby's disks, against the same half of the copy |
 | `TestTheConsoleSaysWhyADesktopDoesNotRun` | The site was killed before the console had heard that the desktop was back | It waits for that site's count to fall and rise |
 | `TestARestoreOfEverySiteRevivesNoTokenAndNoCredential` | Daemons stood still for 1.5 s, so the order was refused for a silent site, and not with the expected words | Every try must be refused, and one with those words |
-| `TestALinuxGuestArrivesAfterAnAttemptWhoseReadyWasLate` | A new assertion forbade a case that the receiver provides for: loading the devices changed the memory, which is then sent again. Which pages changed is not known, and four more runs did not show it | It forbids only the loss of the standby. That is weaker than the assertion that came with the guest, and no weaker than the test of c2c6de63 |
+| `TestALinuxGuestArrivesAfterAnAttemptWhoseReadyWasLate` | A new assertion forbade a case that the receiver provides for: loading the devices changed the memory, which is then sent again. Which pages changed is not known, and four more runs did not show it | The assertion, which came with the guest, is taken out again. The retry inside a site must still arrive whole, but **no test shows that it spares the memory's second sending.** My first replacement could never fail, as a second reader saw. A bound on the bytes told 1.8 MB from 23.5 with `pour` taken out, but may depend on which node had the desktop before |
 | `TestASiteWorksOnThroughALongCut` | 15 requests for a disk took 508 to 714 ms, in 50 s in which every desktop was three times slower | Unchanged |
 | `TestAWaitingConnectionIsResetWhenTheGuestRestartsItself` | **Not found.** A new guest showed its prompt, and its first command had no answer for five minutes. No node logged anything | Unchanged. Over 700 more boots and logins, at a load of 200 to 330, did not show it. It is among the [open leads](open-bugs.md) |

@@ -11,6 +11,7 @@ The [README](../README.md#known-issues) has those with a test.
 ## Seen once, and not explained
 
 - At a load of 300, a new guest showed its prompt and then did not answer its first command for five minutes. [Over 700 more boots](merging-the-core.md#failures-in-whole-runs-of-ci) did not show it.
+- At the same load, a guest's memory differed after it was poured into a new process for a retry inside its site, and was sent again. The move arrived whole.
 - In [the audit's long cut](long-cut-in-ci.md), one reply took 740 ms just after a dead node had started again, while the same desktop answered others.
 - Three of about 25 audits that shared their cores, on a host that took up to a third of some, had a user wait 514 to 589 ms with no fault on the path.
 - On crowded cores, a move stopped a busy emulated guest for 643 ms.

@@ -45,7 +45,6 @@ func TestALinuxGuestArrivesAfterAnAttemptWhoseReadyWasLate(t *testing.T) {
 	retried(func() { // where the spent process has the only copy of what was sent
 		from := g.host()
 		move(g.desktop, slices.DeleteFunc(g.Nodes(south), func(n cluster.Node) bool { return n == from })[0])
-		require.NotContains(t, g.log(from), "part of the standby was lost") // it may still be sent again if loading the devices has changed it
 	})
 	g.eventually(func(c *assert.CollectT) { assert.Len(c, g.qemus(), 1) })
 	require.NotContains(t, g.console.said(), "rebooted")

@@ -120,6 +120,7 @@ func TestARolloutThatWillSaveCopiesGoesBeforeThem(t *testing.T) {
 	layer := w.imports(north, "patched", noise(mib/16), "--on", "base")
 	w.must("image", "push", "patched", "--site", "south")
 	w.heldAt(layer, north, south)
+	require.NotEmpty(t, w.stored(south, large.name))
 	for _, dir := range w.stored(south, large.name) { // a list of standbys gives no lag for a copy that is changing
 		var copied int
 		require.NoError(t, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
@@ -129,6 +130,7 @@ func TestARolloutThatWillSaveCopiesGoesBeforeThem(t *testing.T) {
 			}
 			return err
 		}))
+		require.Positive(t, copied, "not even its label was read")
 		require.Less(t, copied, 6*mib)
 	}
 }
