@@ -254,6 +254,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [guests-and-snapshots-in-use](guests-and-snapshots-in-use.md) | UEFI guests, snapshots and settings used by the manual, and a second reading of the changed tests |
 | [costs-of-version-5](costs-of-version-5.md) | What the fixes since 044f7a6 cost |
 | [costs-of-version-6](costs-of-version-6.md) | A rush before and after the rules of version 6 |
+| [rush-with-the-core](rush-with-the-core.md) | A rush before and after the merge of the core, and whose its disk waits are |
 | [freezes-tried](freezes-tried.md) | The check of the memory, the pages and the clock, tried by a second person |
 | [open-bugs](open-bugs.md) | The open bugs that have no test yet |
 | [set-aside-work](set-aside-work.md) | Unreleased features in the history, and the fixes that were taken from them |

@@ -13,6 +13,7 @@ Three new seeds then had no violation, with longest waits of 310, 243 and 395 ms
 **What is left.** Every idle node boots its first desktop at once, so a disk that takes over 33 ms for 4 MiB makes 15 of them wait over 500 ms. On a disk that slow, boots also outlast the nodes' patience.
 The test below has 36 ms. Its longest wait fell from 1,620 to 1,080 ms.
 One run of northlake.toml since then had 703 violations, on a disk that took up to 1.7 s to sync a block. It has not been traced. [Later runs](../costs-of-version-5.md#the-whole-city) had 260, 0 and 1.
+Three runs of rush-hour.toml at 7b69b9c3 had 36, 3 and 3, and ten of its boots alone had none. [Each wait was set beside the disk's load](../rush-with-the-core.md#whose-the-disk-waits-are).
 
 **What might fix it.** First boots could be spread by chance too, which would delay every lone boot. Nodes could be told that they share a disk. Or a desktop's writes could cost the disk less. None of those has been tried.
 Giving the last boot 30 s to finish its writes, while they are slow, brought the test to between 576 and 720 ms. That is no fix, and breaks the bound on a boot's wait, so it was not kept.
