@@ -1,6 +1,6 @@
 # Starting when the user leaves
 
-All figures are simulated, with month-lived.toml and seed 9102, unless they say otherwise.
+All figures are simulated, with month-lived.toml and seed 9102, unless they say otherwise. [lived-month](lived-month.md#what-each-change-gains) has each change by itself.
 
 ## The problem
 
@@ -18,7 +18,7 @@ The odds grow with the silence, as the breaks that would have ended drop out. At
 
 ## What I got wrong
 
-- **I had a sleeper send its hot pages,** since they no longer change. But two thirds of breaks outlast `sleep_after`, so that sent about 9 GB a day that were written again after lunch. Without it, late evenings fell from 29 to 14, in a step that had three smaller changes. Giving sleepers' copies a lower cost as well lost rotas.toml four points.
+- **I had a sleeper send its hot pages,** since they no longer change. But two thirds of breaks outlast `sleep_after`, so that sent about 9 GB a day that were written again after lunch. It makes 24 evenings late, for 13. Giving sleepers' copies a lower cost as well lost rotas.toml four points.
 - **Late trips stayed on the record for ever.** A desktop's weight comes from its last eight trips, and one that it spares its user is no trip. So soon everybody's were late, and nobody was favoured. They are now counted among the user's trips. On rotas.toml with a narrow way out, that took the share from 97.2% to 98.2%, and the unluckiest regular from 58% to 83%.
 - The ledger called each morning's request a wrong guess, since the desktop still awaited its user at home. It now does so only within 90 minutes of its coming.
 - A desktop with one trip took its origin for home, so one that had moved house would have been sent back each night. That now holds only during the first visit.

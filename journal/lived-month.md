@@ -40,12 +40,33 @@ roamers.toml, uneven-links.toml and rotas.toml were written next, before any tun
 
 ## What each change gains
 
+Each row changes one thing in the final policy, on month-lived.toml with seed 9102. `experiments/variants/lived-knobs.patch` has the switches. Under 0.05 points may be noise.
+
+| | On time, % | Within a minute | Regulars' arrivals within 30 s | Their p99.9, minutes | Late evenings |
+|---|---|---|---|---|---|
+| The policy as it was merged | 98.79 | 92.1 | 97.2 | 61 | 57 |
+| **The final one** | **99.64** | **98.5** | **99.5** | **13** | **13** |
+| With no guess at first visits | 99.11 | 96.0 | 98.4 | 12 | 11 |
+| With no rule for leaving, `LEAVE=0` | 99.43 | 95.5 | 99.5 | 52 | 52 |
+| With it, but the standby must be fresh first, `FOLLOW=0` | 99.55 | 96.8 | 99.5 | 32 | 30 |
+| With uses joined over 20 minutes, `GAP=20` | 99.61 | 98.4 | 99.4 | 14 | 14 |
+| With no standby at an unlikely site, `LEAST=0.2` | 99.61 | 98.1 | 98.8 | 14 | 17 |
+| Heedless of the way back, `PRESS=0` | 99.64 | 98.4 | 99.5 | 14 | 12 |
+| With moving ahead off | 99.11 | 96.1 | 98.4 | 129 | 53 |
+| *Lost:* sleepers send their hot pages, `STILL=1` | 99.58 | 97.8 | 99.5 | 19 | 24 |
+| *Lost:* sleepers wake 90 minutes before their user is expected, `WAKE=45` | 99.64 | 98.7 | 99.4 | 12 | 12 |
+| *Lost:* the way in holds three hours of copies while the way out is crowded, `ACKS=3` | 93.80 | 84.1 | 99.2 | 260 | 1,028 |
+
+The last two were meant to cut the workday's outward bytes. Waking early was to send the catching up before the link fills, but its guess is only last week's hours, and it broke the format's rule that a sleeper wakes for its user.
+Holding the way in was to save its acknowledgements, about 8 GB a day. I did not trace why it did such harm. A held way in looks crowded, which keeps desktops from going home, but that seems too little.
+Leaving off-site copies out saved 5 of 29 late evenings in an early build, so they stay as they were. **The workday's outward bytes are thus no fewer than before.**
+
 [leaving](leaving.md), [two-ways](two-ways.md) and [first-visits](first-visits.md) have the steps as they were taken. [performance.md](../docs/performance.md#a-month-simulated) has the judged seeds.
 
 ## What is left
 
 - **The cut.** A suburb is cut off from 05:00 to 11:00, and about 25 of its 68 commuters' desktops are still there: those of people who work at home first, and of those who were not expected. With their breaks and the wrong guesses that is 40 to 55 long waits, where the p99.9 allows about 62. So a seed with many heavy days misses that goal.
-- **Evenings of over 550 people.** Sleep makes them worse than they need be. Each desktop catches up as its user sits down, so 36 GB land on the way out just as it fills.
+- **Evenings of over 550 people.** Each desktop catches up as its user sits down, so 36 GB land on the way out just as it fills.
 - **month.toml's evenings** are as they were, since it has no journeys. Its office changes 48.5 GB an hour behind a link that carries 41.5, and I found nothing that [month-misses](month-misses.md) had not tried.
 
 ## The simulator's speed

@@ -45,12 +45,12 @@ Twelve hours everywhere would send desktops away before the evening's use on lin
 
 ## What is left
 
-| On time, %, with moving ahead on and off | Seed 9201 | 9202 |
-|---|---|---|
-| roamers.toml | 99.03, 99.01 | 98.83, 98.81 |
-| uneven-links.toml | 97.96, 96.06 | 98.71, 96.97 |
-| rotas.toml | 94.3, 57.1 | 83.1, 48.1 |
+| On time, %, with moving ahead on and off | Seed 9201 | 9202 | 9203 |
+|---|---|---|---|
+| roamers.toml | 99.03, 99.01 | 98.83, 98.81 | 98.99, 98.95 |
+| uneven-links.toml | 97.96, 96.06 | 98.71, 96.97 | 99.03, 96.79 |
+| rotas.toml | 94.3, 57.1 | 83.1, 48.1 | 88.1, 53.6 |
 
 That is evidence, and no proof: an idle link is taken to have room until it has been behind once. month.toml still has fewer trips within a minute than it might, since its evenings queue.
 
-With seed 9102, *narrow* collapses to 4% with moving ahead on or off. Its way out is at nine tenths of its rate on average, and one bad day tips it over.
+With seed 9102, *narrow* collapses to 4% with moving ahead on or off. Its way out is at nine tenths of its rate on average, and I take it that one bad day tips it over. Without [the rule for a swamped link](swamped-links.md) it is worse still, so that is not the cause.
