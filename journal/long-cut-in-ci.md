@@ -31,3 +31,5 @@ Compilers had just filled the machine, so that one `connect` may have gone witho
 ## It is out of CI for now
 
 One run of five has passed, and one failure has no cause. So the turn was taken out again, by reverting what 876552f8 did to `tools/ci`. The test and its limits are unchanged, and `go test -tags external ./tools/audit -run LongCut` runs it.
+
+Two more runs, of b1aef3a6's code, each had six cores and a tmpfs of its own. Both passed with no violation. That supports a lack of cores as the cause of runs 3 to 5, and does not explain run 2. Neither shared its cores with other tests, as a turn in CI would.

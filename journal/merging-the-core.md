@@ -4,7 +4,7 @@ The core is the work of 6c2b1869 on moves ahead, speed, shared patches, off-site
 This entry covers its second merge, with the rules that came after 7abad894: protocol version 6, the week's lease, twins, witnesses of checkpoints, and the check of sealed memory before RELEASE.
 53 files conflicted, and 5 more in a later step. Where the two differed, the later rule holds.
 
-**Nobody has reviewed either merge.** The first had lost four things in silence, which are listed below. Expect more of that kind in what has not been run.
+The sections up to the failures in CI describe the branch before its review, which [off-site-copies](off-site-copies.md), [only-copies](only-copies.md) and [tests-that-the-core-changed](tests-that-the-core-changed.md) record. **Nobody had then reviewed either merge.** The first had lost four things in silence, which are listed below. Expect more of that kind in what has not been run.
 
 ## Decide first
 
@@ -127,3 +127,5 @@ The merged core failed four tests in its first run, and five measurements counte
 | `TestALinuxGuestArrivesAfterAnAttemptWhoseReadyWasLate` | A new assertion forbade a case that the receiver provides for: loading the devices changed the memory, which is then sent again. Which pages changed is not known, and four more runs did not show it | The assertion, which came with the guest, is taken out again. The retry inside a site must still arrive whole, but **no test shows that it spares the memory's second sending.** My first replacement could never fail, as a second reader saw. A bound on the bytes told 1.8 MB from 23.5 with `pour` taken out, but may depend on which node had the desktop before |
 | `TestASiteWorksOnThroughALongCut` | 15 requests for a disk took 508 to 714 ms, in 50 s in which every desktop was three times slower | Unchanged |
 | `TestAWaitingConnectionIsResetWhenTheGuestRestartsItself` | **Not found.** A new guest showed its prompt, and its first command had no answer for five minutes. No node logged anything | Unchanged. Over 700 more boots and logins, at a load of 200 to 330, did not show it. It is among the [open leads](open-bugs.md) |
+
+The third run, of b1aef3a6, passed whole in 29 minutes, with about seven cores of other work at idle priority beside it. It had no long cut.

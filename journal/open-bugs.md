@@ -27,6 +27,8 @@ The [README](../README.md#known-issues) has those with a test.
 
 ## Leads that nobody has tried
 
+By reading, `connect --service vnc` may not tell a user that they are kept out for as long as the screen has output.
+
 No tester has tried the fixes that followed 77613513. Readers of them left this one, which is not confirmed.
 
 - [A swapped disk](bugs/swapped-disk-boots-unnoticed.md) may still go unnoticed if the substitute's daemon restarts between being listed and its next logbook entry. That takes two disks that are put back unannounced, which is outside the assumptions.

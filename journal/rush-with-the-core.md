@@ -110,3 +110,17 @@ These runs do not say whether nodes with a disk each would have the waits.
 ## Not run
 
 `northlake.toml` was not run. [A run takes about eight minutes](costs-of-version-5.md#the-whole-city), and there was no time for six.
+
+## The days and the whole map
+
+Each ran once with b1aef3a6's code and seed 63201, which was chosen before the first. The days ran at the same time, on eight cores each, and the map on all 32.
+**All had their data on a tmpfs,** since the one disk could not be theirs alone. So none meets the goal of data on a disk, and they say nothing of waits for one.
+
+| | On time, % (goal) | Violations | Longest freeze, ms | Other goals |
+|---|---|---|---|---|
+| day.toml | 97.3 (97.2) | 0 | 252 | Met |
+| day-crowded.toml | 92.4 (92) | **4** | 236 | Met |
+| northlake.toml | 100 | 0 | 177 | Met. A move took 0.34 s at the median and 1.2 s at p99 |
+
+Both days pass by one move or less. The four violations are waits for a disk of 566 to 626 ms, within a quarter of a second of each other, at one site and half a minute into the set-up.
+With no disk under them, the likely cause is a lack of cores. Tests were being compiled on other cores then, and I did not trace it.
