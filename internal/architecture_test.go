@@ -19,11 +19,11 @@ import (
 
 const prefix = "github.com/driftdesk/driftdesk/internal/"
 
-// A table is the folders that docs/architecture.md lists, in order.
+// A table is the folders that docs/dev/architecture.md lists, in order.
 type table []string
 
 func readTable(t *testing.T) (listed table) {
-	page, err := os.ReadFile("../docs/architecture.md")
+	page, err := os.ReadFile("../docs/dev/architecture.md")
 	require.NoError(t, err)
 	for _, row := range regexp.MustCompile("(?m)^\\| `([a-z]+)` \\|").FindAllStringSubmatch(string(page), -1) {
 		listed = append(listed, row[1])
@@ -65,7 +65,7 @@ func TestImportsPointDownTheTable(t *testing.T) {
 }
 
 func TestThePageNamesEveryPackageOfTheControlPlane(t *testing.T) {
-	page, err := os.ReadFile("../docs/architecture.md")
+	page, err := os.ReadFile("../docs/dev/architecture.md")
 	require.NoError(t, err)
 	packages, err := os.ReadDir("control")
 	require.NoError(t, err)

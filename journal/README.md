@@ -290,7 +290,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 
 ## Older names
 
-Older entries name packages by paths such as `internal/ledger`. They now lie in the folders that [docs/architecture.md](../docs/architecture.md#packages) lists. Some names have also changed:
+Older entries name packages by paths such as `internal/ledger`. They now lie in the folders that [docs/architecture.md](../docs/dev/architecture.md#packages) lists. Some names have also changed:
 
 | In older entries | Today |
 |---|---|
@@ -304,7 +304,7 @@ Older entries name packages by paths such as `internal/ledger`. They now lie in 
 
 ## Bugs
 
-Each file says how a bug showed, its cause, its fix and what that cost. The [README](../README.md#known-issues) lists those that are open.
+Each file says how a bug showed, its cause, its fix and what that cost. The [known issues](../docs/known-issues.md) are those that are open.
 
 | Entry | Subject |
 |---|---|

@@ -46,7 +46,7 @@ Confirming entries to itself before they are durable departs from the library's 
 | Kernel | Before `40de8160`, a scan skips a range that has lost its whole page table | That commit's case is `MADV_DONTNEED` on a huge page. Nothing here discards a guest's pages through its mapping, and QEMU has no balloon |
 | QMP | `x-ignore-shared` is experimental, and may be withdrawn | A QEMU that lacks it fails as the desktop starts, and not in a move |
 | QMP | `cont` can be refused just after the event that says a migration is complete | `save` also waits for the stream to close, which comes later. Its comment now says so |
-| Redis | `CONFIG GET` takes no patterns. `MULTI` is unknown, so the commands that follow it run at once | [stand-in.md](../docs/stand-in.md) lists the commands, and a client gets an error for both `MULTI` and `EXEC` |
+| Redis | `CONFIG GET` takes no patterns. `MULTI` is unknown, so the commands that follow it run at once | [stand-in.md](../docs/dev/stand-in.md) lists the commands, and a client gets an error for both `MULTI` and `EXEC` |
 
 ## Not checked
 

@@ -95,7 +95,7 @@ The violations are waits for a disk of 508 to 649 ms: three while all 525 deskto
 
 ## Separate machines
 
-These runs use [`lab drive`](../docs/scenarios.md#a-cluster-of-your-own), on clusters made with `init` and `join`, at an MTU of 1,500. Three home sites share one path to downtown: 100 Mbit/s each way, 40 ms, 2 ms of jitter and 0.2% loss.
+These runs use [`lab drive`](../docs/dev/scenarios.md#a-cluster-of-your-own), on clusters made with `init` and `join`, at an MTU of 1,500. Three home sites share one path to downtown: 100 Mbit/s each way, 40 ms, 2 ms of jitter and 0.2% loss.
 Each node is a virtual machine with 3 or 4 EPYC cores, 4 GiB a core, and ext4 on a loop device. The machines share their hosts, and their network is a tunnel that uses their own cores.
 The path's rate is divided among the machines that are sending, each with its own queue. Each figure is one run.
 **These builds lack today's handling of a [crowded link](link-scheduler.md#a-backlog-used-little-over-half-of-the-link):** its order, its lanes (but for one row) and its smaller sprints. Today's has not run a rush on separate machines.
@@ -451,7 +451,7 @@ These are of commit 3e09e85, by [the manual's method](../docs/performance.md#a-r
 
 ## The whole rush at c663966
 
-`whole-rush.toml` ran once with [`lab drive`](../docs/scenarios.md#a-cluster-of-your-own), at commit c663966 and with seed 1. Each end had 14 virtual machines with four cores and a disk of 22 GB.
+`whole-rush.toml` ran once with [`lab drive`](../docs/dev/scenarios.md#a-cluster-of-your-own), at commit c663966 and with seed 1. Each end had 14 virtual machines with four cores and a disk of 22 GB.
 One shared path had 100 Mbit/s, 40 ms, 2 ms of jitter, 0.2% loss and an MTU of 1,500. The machines share their hosts, and their network is a tunnel that uses their own cores.
 The nodes had `failover_after = "3s"`, and the four of the smallest home site had `memory = "17GiB"`.
 

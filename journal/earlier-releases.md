@@ -124,7 +124,7 @@ While nodes still run the previous release:
 - On a link that is too small, [far more moves are on time](../docs/moves.md#copying-ahead), because copying ahead finishes the cheapest desktops first.
 - Copying ahead [sends real guests' pages in fewer bytes](../docs/performance.md#a-real-desktops-refreshes) between upgraded nodes that have idle cores, and a downloaded file no longer crosses the link twice.
 - A commuting virtual machine's pages are [copied ahead once they are likely to last](../docs/moves.md#what-goes-first), and a standby that does not change costs its link under 100 bytes a second.
-- `rush forecast`, `rush report` and `move list` say [how moves will go or went](../docs/rush.md), and `lab simulate` [plays a scenario in seconds](../docs/simulator.md).
+- `rush forecast`, `rush report` and `move list` say [how moves will go or went](../docs/rush.md), and `lab simulate` [plays a scenario in seconds](../docs/dev/simulator.md).
 - `desktop ready` asks each standby's keeper, and says no for a full site, paused moves or a pinned desktop. It ends with a summary by site, and has `--summary`, `--not-ready` and `--to`.
 - A desktop that writes fast moves sooner on a busy node. The daemon [raises the priority](../docs/overload.md) of the threads that finish a move.
 - `prepare` lasts 24 hours in place of 12.
@@ -156,4 +156,4 @@ While nodes still run the previous release:
 - `desktop bulk-create` takes the columns `guest`, `cpus`, `leaves home` and `leaves work`, and more headings for the others. `token bulk-issue` issues tokens for a sheet.
 - A user's name may be a mail address.
 - `connect` names its gateway, and says why it left the one before. It no longer leaves a sound gateway while its user is idle, and leaves a dead one within a second. A lost packet next to a freeze costs much less. Upgrade users' machines to gain all of that.
-- The stand-in's notes page no longer merges texts. If two tabs were edited apart, it [asks which to keep](../docs/stand-in.md#web).
+- The stand-in's notes page no longer merges texts. If two tabs were edited apart, it [asks which to keep](../docs/dev/stand-in.md#web).

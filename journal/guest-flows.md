@@ -83,7 +83,7 @@ With the small guest, in one run at a load above 60, on a cluster that was upgra
 
 ## The timers of a guest's connections
 
-A TCP connection survives all that [a user's connection](../docs/connections.md) does, since `connect` runs one end and the other is in the guest's memory.
+A TCP connection survives all that [a user's connection](../docs/dev/connections.md) does, since `connect` runs one end and the other is in the guest's memory.
 It is reset when the desktop reboots. If the guest restarts itself, the reset comes within 15 s of its network being up again. Either side may close its own half. An upload that is cut off reaches the guest as a reset: at once if its token ends, and after five minutes if `connect` is killed or out of touch.
 
 If the holder lives, the far end gets a reset within about 30 s, as it does when the desktop stops.

@@ -1,6 +1,6 @@
 # Open bugs that have no expected-to-fail test
 
-The [README](../README.md#known-issues) has those with a test.
+The [known issues](../docs/known-issues.md) are those with a test.
 
 | Bug | Why it has none |
 |---|---|

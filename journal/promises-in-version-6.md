@@ -1,7 +1,7 @@
 # What Driftdesk promises in protocol version 6
 
 A model that wrote none of the product took these from the customer's brief, the README, the changelog and docs/. P177 to P219 are new in this version, and P220 to P249 came with the core that had been set aside. Older rows were brought up to date from the changelog and guarantees.md, and not every page was read again.
-Rows marked **brief** give the brief's own version of a promise that the documents weaken. "The assumptions" are those of [guarantees.md](../docs/guarantees.md#assumptions). Labels such as D1 are rules of [ownership.md](../docs/ownership.md).
+Rows marked **brief** give the brief's own version of a promise that the documents weaken. "The assumptions" are those of [guarantees.md](../docs/guarantees.md#assumptions). Labels such as D1 are rules of [ownership.md](../docs/dev/ownership.md).
 
 The results are model-labelled. Those from P220 on are of [the check of the core](promise-check-of-the-core.md), which also says what it found of the older rows. The others are of [an earlier check](promise-check-in-version-6.md). Both had crowded cores. "Held" means that a rule covers at least part of the row and no case failed, and many such rows rest on one case. "Failed" means that the cause may be the crowding.
 

@@ -1,5 +1,5 @@
 /*
- * Why two of three copies cannot go on while the third is silent, if either has rebooted (Q1 and L3 of docs/ownership.md),
+ * Why two of three copies cannot go on while the third is silent, if either has rebooted (Q1 and L3 of docs/dev/ownership.md),
  * unless that one left a note with the other as it stopped (L6). A copy is a desktop's replica or a voter's log. absent_test.go lists the searches.
  *
  * Flags

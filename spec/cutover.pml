@@ -1,5 +1,5 @@
 /*
- * Driftdesk's cutover, settlement and failover. Labels (M1, S2, ...) are the rules of docs/ownership.md.
+ * Driftdesk's cutover, settlement and failover. Labels (M1, S2, ...) are the rules of docs/dev/ownership.md.
  *
  * cutover_test.go lists the searches and runs them:  go test -tags external ./spec
  * To see a counterexample, in an empty folder:

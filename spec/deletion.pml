@@ -1,5 +1,5 @@
 /*
- * A desktop that is deleted and restored, and whose site is then lost (R7 of docs/ownership.md). lineage_test.go lists the searches.
+ * A desktop that is deleted and restored, and whose site is then lost (R7 of docs/dev/ownership.md). lineage_test.go lists the searches.
  *
  * One desktop, two other sites that may each have its off-site copy, and its name's registrar.
  *

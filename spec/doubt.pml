@@ -1,5 +1,5 @@
 /*
- * A cutover whose destination is declared lost (R6 of docs/ownership.md). recovery_test.go lists the searches.
+ * A cutover whose destination is declared lost (R6 of docs/dev/ownership.md). recovery_test.go lists the searches.
  *
  * Site 0 has paused the desktop and released it to site 1, and hears no verdict. The desktop may or may not have arrived,
  * and may go on among sites 1 to 3. Site 1 is lost, and site 2 may be too. Any site may be silent for any time.

@@ -1,5 +1,5 @@
 /*
- * A cutover that its destination's ledger may forget (M3, S3 and S5 of docs/ownership.md). putback_test.go lists the searches.
+ * A cutover that its destination's ledger may forget (M3, S3 and S5 of docs/dev/ownership.md). putback_test.go lists the searches.
  *
  * The source has opened an attempt. The destination's ledger may go back to before it, at any moment,
  * and the desktop may by then have run there, and gone on to a third site. The source's host may die.

@@ -1,5 +1,5 @@
 /*
- * Ledgers that an operator has forced (the forks of X5 in docs/ownership.md). review_test.go lists the searches.
+ * Ledgers that an operator has forced (the forks of X5 in docs/dev/ownership.md). review_test.go lists the searches.
  *
  * Three nodes share a log. An operator forces it twice at most, through any node and with any survivors, some of which the order may not reach.
  *

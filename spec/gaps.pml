@@ -1,5 +1,5 @@
 /*
- * Which site may say what was revoked, after restores (N11 of docs/ownership.md). gaps_test.go lists the searches.
+ * Which site may say what was revoked, after restores (N11 of docs/dev/ownership.md). gaps_test.go lists the searches.
  *
  * One token is revoked at some moment, and every site hears. Any site may be backed up at any time, restored from that backup
  * as often as RESTORES allows, or restarted. Each restore is announced. An operator may end a suspended token.

@@ -1,5 +1,5 @@
 /*
- * The leases that a daemon leaves in run_dir for the next (R10 and R12 of docs/ownership.md). sitelease_test.go lists the searches.
+ * The leases that a daemon leaves in run_dir for the next (R10 and R12 of docs/dev/ownership.md). sitelease_test.go lists the searches.
  *
  * sitelease.pml takes a site's leases to run down all the time, and to end with its power. This shows that the file changes neither.
  * The holder's daemon may restart and its machine reboot at any time. A snapshot of the file may be put back at any time, in any boot.

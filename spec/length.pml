@@ -1,5 +1,5 @@
 /*
- * A lease whose length changes while leases run (R11 of docs/ownership.md). length_test.go lists the searches.
+ * A lease whose length changes while leases run (R11 of docs/dev/ownership.md). length_test.go lists the searches.
  *
  * sitelease.pml takes a grantor to know the longest lease that it has granted. This shows that it does.
  * The setting may change at any time, leaders come and go, and the ledger may be restored from a backup.

@@ -1,5 +1,5 @@
 /*
- * A replica whose files go back while its node stays on, and so keeps its incarnation (D8 of docs/ownership.md). mark_test.go lists the searches.
+ * A replica whose files go back while its node stays on, and so keeps its incarnation (D8 of docs/dev/ownership.md). mark_test.go lists the searches.
  *
  * Node 0 is the host, and writes in one term. Then one node's daemon restarts, on files of any age.
  * Its mark has stayed, or shows that it was copied or removed. The host's may also have gone back unnoticed, and both its peers then answer in time.

@@ -1,5 +1,5 @@
 /*
- * A failover after any number of disks have been put back (Q2 and D11 of docs/ownership.md). putback_test.go lists the searches.
+ * A failover after any number of disks have been put back (Q2 and D11 of docs/dev/ownership.md). putback_test.go lists the searches.
  *
  * Node 2 is the one that may lag. Nodes 0 and 1 acknowledge the write, and their disks may be saved at any moment.
  * Then all three restart, each of the two perhaps on what was saved, and are read.

@@ -1,5 +1,5 @@
 /*
- * Recovering a desktop whose site is lost. Labels (R1, ...) are the rules of docs/ownership.md.
+ * Recovering a desktop whose site is lost. Labels (R1, ...) are the rules of docs/dev/ownership.md.
  * recovery_test.go lists the searches, and cutover.pml says how to see a counterexample.
  *
  * The desktop runs at a site that may end. Two other sites hold standbys, and a third is its name's registrar.

@@ -1,5 +1,5 @@
 /*
- * A ledger that may be old (rules N4, N5 and N7 of docs/ownership.md). review_test.go lists the searches.
+ * A ledger that may be old (rules N4, N5 and N7 of docs/dev/ownership.md). review_test.go lists the searches.
  *
  * A desktop begins at site 0, whose ledger is later put back to that moment. Site 1 is its name's other registrar.
  *

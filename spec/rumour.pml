@@ -1,5 +1,5 @@
 /*
- * A restored site that is told that its desktop has left (N10 of docs/ownership.md). review_test.go lists the searches.
+ * A restored site that is told that its desktop has left (N10 of docs/dev/ownership.md). review_test.go lists the searches.
  *
  * The desktop has moved from a to b, and a is back from before that. A third site is the registrar, has a standby, and remembers the move.
  *

@@ -1,5 +1,5 @@
 /*
- * A checkpoint whose desktop goes back, or is deleted (R7 and R8 of docs/ownership.md). lineage_test.go lists the searches.
+ * A checkpoint whose desktop goes back, or is deleted (R7 and R8 of docs/dev/ownership.md). lineage_test.go lists the searches.
  *
  * One desktop, one replica of its standby at another site, and its name's registrar. The standby may miss any news.
  *

@@ -1,5 +1,5 @@
 /*
- * The two sides of a cut, once the leases across it have run out (R10 and R12 of docs/ownership.md). sitelease_test.go lists the searches.
+ * The two sides of a cut, once the leases across it have run out (R10 and R12 of docs/dev/ownership.md). sitelease_test.go lists the searches.
  *
  * Up to six sites are added in turn, each on either side. Side 0 runs a desktop whose standby is on side 1.
  * Each side may declare the other's sites lost. Sites may be switched off, and the other side is told so at once.

@@ -1,5 +1,5 @@
 /*
- * The lease between sites (R10 and R11 of docs/ownership.md). sitelease_test.go lists the searches.
+ * The lease between sites (R10 and R11 of docs/dev/ownership.md). sitelease_test.go lists the searches.
  *
  * Site 0 runs a desktop, and need never hear that it is lost. Site 1 has the standby. There are four sites,
  * and any message may be lost or late. Site 0 is declared lost, and site 3 may be too, which then goes on granting leases. sides.pml has further losses.

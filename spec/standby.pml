@@ -1,5 +1,5 @@
 /*
- * Replacing a replica of a standby (R5 of docs/ownership.md). checkpoint_test.go lists the searches.
+ * Replacing a replica of a standby (R5 of docs/dev/ownership.md). checkpoint_test.go lists the searches.
  *
  * Three of a site's four nodes are listed. Any node may be silent for any time, and miss checkpoints meanwhile.
  *

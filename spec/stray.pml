@@ -1,5 +1,5 @@
 /*
- * A node that is put back to a history which a restore of its site has undone (L5 and D10 of docs/ownership.md). lineage_test.go lists the searches.
+ * A node that is put back to a history which a restore of its site has undone (L5 and D10 of docs/dev/ownership.md). lineage_test.go lists the searches.
  *
  * Three nodes each have a copy: the ledger, or with DISK=1 a replica. The whole site is restored once, from Monday's backups.
  * It goes on, and then restarts just as one node is put back to any backup of its own, which may be from Tuesday.

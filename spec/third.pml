@@ -1,5 +1,5 @@
 /*
- * Among three sites, one is the only witness while the other is silent (rule W5 of docs/ownership.md). review_test.go lists the searches.
+ * Among three sites, one is the only witness while the other is silent (rule W5 of docs/dev/ownership.md). review_test.go lists the searches.
  *
  * A desktop begins at site 0, which keeps one backup and restarts once. It may take either other site for silent at any time, rightly or not.
  *

@@ -1,5 +1,5 @@
 /*
- * Two sites that have one desktop after restores (N6 of docs/ownership.md). review_test.go lists the searches.
+ * Two sites that have one desktop after restores (N6 of docs/dev/ownership.md). review_test.go lists the searches.
  *
  * Site 0 has just been put back, and holds its copy. Site 1 may be using its own, and may restart.
  *

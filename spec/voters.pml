@@ -1,5 +1,5 @@
 /*
- * When a ledger may be old (L3 and N4 of docs/ownership.md). review_test.go lists the searches.
+ * When a ledger may be old (L3 and N4 of docs/dev/ownership.md). review_test.go lists the searches.
  *
  * Three voters store one entry. Any may restart on a disk that lacks it, and is then admitted by a census, which is one step.
  *

@@ -1,5 +1,5 @@
 /*
- * A site that goes on with no lease from the others (R14 of docs/ownership.md). sitelease_test.go lists the searches.
+ * A site that goes on with no lease from the others (R14 of docs/dev/ownership.md). sitelease_test.go lists the searches.
  *
  * The holder runs a desktop, and the grantor has its standby. They may be out of touch for ever. The holder's power may fail and return at any time.
  * Operators give three words, each only at a moment at which it is true: that no disk was put back, that the holder has not been declared lost,

@@ -1,5 +1,5 @@
 /*
- * A restarted site that goes on without every other's answer (rules W1 to W5 of docs/ownership.md). review_test.go lists the searches.
+ * A restarted site that goes on without every other's answer (rules W1 to W5 of docs/dev/ownership.md). review_test.go lists the searches.
  *
  * A desktop begins at site 0, whose witnesses are sites 1 to 3. Site 4 is no witness. Site 0 keeps one backup at a time,
  * and restarts twice: on its own ledger, or on the backup, in which case the ledger that it had becomes the backup.

@@ -1,5 +1,5 @@
 /*
- * A host that gives up a desktop which it cannot run, and whose own lease is not waited out (D6 and L2 of docs/ownership.md). yield_test.go lists the searches.
+ * A host that gives up a desktop which it cannot run, and whose own lease is not waited out (D6 and L2 of docs/dev/ownership.md). yield_test.go lists the searches.
  *
  * Flags
  *   STOPPED  1 is a stopped desktop, whose host serves its disk

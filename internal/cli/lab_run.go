@@ -19,7 +19,7 @@ func newLabRunCommand() *cobra.Command {
 		Use:   "run FILE",
 		Short: "Play a scenario and check the promises",
 		Long: `Play a scenario on a new local cluster, check the promises, and clean up. It exits 0 when the run
-was valid and no promise was broken. The format is in docs/scenarios.md.`,
+was valid and no promise was broken. The format is in docs/dev/scenarios.md.`,
 		Example: "  driftdesk lab run scenarios/first-move.toml --report first-move.json",
 	}
 	var options lab.Options
@@ -34,7 +34,7 @@ func newLabDriveCommand() *cobra.Command {
 		Short: "Play a scenario on a cluster that is already running",
 		Long: `Play a scenario on a test cluster of your own, check the promises, and delete the desktops that it made.
 You shape the links and inject the faults. Each node's daemon needs DRIFTDESK_PROBE, the address at which
-its desktops reach --listen, and DRIFTDESK_NODE, its own name. See docs/scenarios.md.`,
+its desktops reach --listen, and DRIFTDESK_NODE, its own name. See docs/dev/scenarios.md.`,
 		Example: "  driftdesk lab drive rush.toml --listen 10.0.0.9:7500 --links ./shape-links --report rush.json",
 	}
 	var r lab.Remote

@@ -16,7 +16,7 @@ func newLabSimulateCommand() *cobra.Command {
 		Use:   "simulate FILE",
 		Short: "Play a scenario in seconds, with desktops and links as byte counts",
 		Long: `Play a scenario on a virtual clock. The nodes' own policy decides what is sent and when, and desktops and
-links are byte counts. It shows who would be on time, and checks no promise. See docs/simulator.md.`,
+links are byte counts. It shows who would be on time, and checks no promise. See docs/dev/simulator.md.`,
 		Example: `  driftdesk lab simulate scenarios/day.toml
   driftdesk lab simulate scenarios/whole-rush.toml --true-size --days 5 --commuters 1.25
   driftdesk lab simulate scenarios/month.toml --seed 2`,

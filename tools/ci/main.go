@@ -1,4 +1,4 @@
-// Command ci runs the project's checks. .ci/run and .ci/changed start it, and docs/testing.md describes it.
+// Command ci runs the project's checks. .ci/run and .ci/changed start it, and docs/dev/testing.md describes it.
 package main
 
 import (

@@ -1,5 +1,5 @@
 // Package copies looks after a node's copies of desktops' disks: their folders, when their replicas open and close, standbys'
-// checkpoints, what is set aside, and erasures. Nothing else removes a copy. Labels such as D7 are the rules of docs/ownership.md.
+// checkpoints, what is set aside, and erasures. Nothing else removes a copy. Labels such as D7 are the rules of docs/dev/ownership.md.
 //
 // Folders is the node's share, and a Holding is one desktop's. Their methods are called on the loop, unless they say that they block.
 package copies

@@ -1,5 +1,5 @@
 // Package directory is a site's dealings with the others about names: who may use one, where its desktop is, and which sites are lost.
-// The answers are in the ledger. This package asks and answers the questions. Labels such as N2 are the rules of docs/ownership.md.
+// The answers are in the ledger. This package asks and answers the questions. Labels such as N2 are the rules of docs/dev/ownership.md.
 package directory
 
 import (

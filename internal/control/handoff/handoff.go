@@ -1,5 +1,5 @@
 // Package handoff passes a desktop's ownership from one host to another, by the
-// rules of docs/ownership.md, whose labels (M5, S2, ...) the comments use.
+// rules of docs/dev/ownership.md, whose labels (M5, S2, ...) the comments use.
 //
 // Each party to an attempt is a state machine with no clock, socket or goroutine.
 // It is given messages and the time, and acts through a port. Tick does what is due,

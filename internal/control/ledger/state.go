@@ -1,5 +1,5 @@
 // Package ledger is a site's agreed record of its nodes, desktops, epochs and attempts,
-// and the commands that change it. Labels such as M1 are the rules of docs/ownership.md.
+// and the commands that change it. Labels such as M1 are the rules of docs/dev/ownership.md.
 package ledger
 
 import (

@@ -1,4 +1,4 @@
-// Package logbook shows that a node's disk has gone back, even to a snapshot, which leaves no trace in its files (D11 of docs/ownership.md).
+// Package logbook shows that a node's disk has gone back, even to a snapshot, which leaves no trace in its files (D11 of docs/dev/ownership.md).
 //
 // Every second a node syncs an entry with the time by its clock, and then tells its listeners: the rest of its site, and nodes of its witnesses while too few of those keep up.
 // They keep what they hear in their own logbooks. A disk that lacks an entry of which another node has heard has lost what it had synced.

@@ -1,7 +1,7 @@
 // Package recovery decides what an operator's order to go on without a node, a ledger or a site gives up, and says so before it is given.
 //
 // It is functions of a ledger's state and of what other sites have reported, with no clock, socket or goroutine. The API gathers
-// those and carries the plans out, and so does the simulation. Labels such as X5 are the rules of docs/ownership.md.
+// those and carries the plans out, and so does the simulation. Labels such as X5 are the rules of docs/dev/ownership.md.
 package recovery
 
 import (

@@ -1,4 +1,4 @@
-// Package replica keeps a desktop's overlay on three nodes of a site, by rules D1 and D2 of docs/ownership.md.
+// Package replica keeps a desktop's overlay on three nodes of a site, by rules D1 and D2 of docs/dev/ownership.md.
 //
 // One replica at a time has a Writer, which streams its writes to the others. There is no
 // history to replay: a peer that has missed anything is compared with the writer by hash

@@ -4,7 +4,7 @@
 //
 // It decides from present state rather than from events, so a missed message or a restart costs
 // only time. It runs on a loop and reaches the world only through its Config. Labels such as
-// D3 are the rules of docs/ownership.md.
+// D3 are the rules of docs/dev/ownership.md.
 package site
 
 import (

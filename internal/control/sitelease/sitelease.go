@@ -2,7 +2,7 @@
 //
 // A site's leader grants leases to the sites that its ledger has not lost, and after a loss tells the ledger when every site's have
 // run out (R11). Every node holds its site's leases in memory, and leaves them for its next daemon. Neighbours share them, so that they also outlast
-// a host while the site is cut off (R10). The labels are the rules of docs/ownership.md.
+// a host while the site is cut off (R10). The labels are the rules of docs/dev/ownership.md.
 //
 // A lease is asked for with directory.AmILost. It lasts no longer than its grantor says, and only its grantor says that it has run out.
 // So sites need not agree on its length, as they do not during an upgrade.

@@ -9,7 +9,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
-// A cause is the main reason for which a trip is late, if it turns out to be. docs/simulator.md explains each.
+// A cause is the main reason for which a trip is late, if it turns out to be. docs/dev/simulator.md explains each.
 type cause string
 
 const (

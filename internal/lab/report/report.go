@@ -1,4 +1,4 @@
-// Package report is the result of a lab run, in the JSON form that docs/scenarios.md and internal/lab/README.md define.
+// Package report is the result of a lab run, in the JSON form that docs/dev/scenarios.md and internal/lab/README.md define.
 package report
 
 import (

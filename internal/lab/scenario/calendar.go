@@ -42,7 +42,7 @@ type Span [2]time.Duration
 // At returns the time that lies a fraction of the way through.
 func (s Span) At(u float64) time.Duration { return s[0] + time.Duration(u*float64(s[1]-s[0])) }
 
-// A Habit says how a group's people come and go. docs/calendars.md explains each field.
+// A Habit says how a group's people come and go. docs/dev/calendars.md explains each field.
 type Habit struct {
 	Office        []cluster.Site // which may include Home
 	SiteZipf      float64

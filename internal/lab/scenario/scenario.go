@@ -1,4 +1,4 @@
-// Package scenario reads the files that docs/scenarios.md defines, and turns one
+// Package scenario reads the files that docs/dev/scenarios.md defines, and turns one
 // and a seed into a plan: every desktop, its profiles, and every request.
 package scenario
 

@@ -76,7 +76,7 @@ func TestDefaults(t *testing.T) {
 
 // example returns the first on a page of the docs.
 func example(t *testing.T, name string) string {
-	page, err := os.ReadFile("../../../docs/" + name + ".md")
+	page, err := os.ReadFile("../../../docs/dev/" + name + ".md")
 	require.NoError(t, err)
 	_, text, _ := strings.Cut(string(page), "```toml\n")
 	text, _, _ = strings.Cut(text, "```")

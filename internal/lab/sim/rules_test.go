@@ -13,7 +13,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/replica"
 )
 
-// Rules of docs/ownership.md whose loss random faults seldom or never show.
+// Rules of docs/dev/ownership.md whose loss random faults seldom or never show.
 
 func TestLateAnswerRenewsNoLease(t *testing.T) {
 	playOn(t, patient, *plays, func(s stage) {

@@ -17,7 +17,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
-// The traps are faults that a simpler protocol than that of docs/ownership.md would get wrong. In each, a move to b/1 has b/2 and b/3 as its peers.
+// The traps are faults that a simpler protocol than that of docs/dev/ownership.md would get wrong. In each, a move to b/1 has b/2 and b/3 as its peers.
 
 // READY is lost, the source resumes and then dies. It boots at the source. The verified image never runs.
 func TestTrap01StaleImage(t *testing.T) {

@@ -3,7 +3,7 @@
 //
 // Agents, Raft, ledgers, replicas, stores and the handoff are the product's own. Desktops'
 // processes and the bulk transfer are small models that drive the product's interfaces.
-// Claims C1 to C5 of docs/ownership.md are judged from what those processes saw.
+// Claims C1 to C5 of docs/dev/ownership.md are judged from what those processes saw.
 //
 // All choices come from one seed, so a run that fails does so again, with a trace if asked.
 package sim
