@@ -175,6 +175,9 @@ type Emulator interface {
 	// If it succeeds, Resume will. After ErrUnfit, the process has ended.
 	Restore(ctx context.Context) error
 
+	// Wake is Restore for a guest that has been asleep, however long. Its clocks are told all that time.
+	Wake(ctx context.Context) error
+
 	// WarmUp returns how long after its Resume a guest that has been restored is likely to be silent.
 	WarmUp() time.Duration
 

@@ -170,6 +170,14 @@ func (r *Region) Write(first page.Number, src []byte) error {
 	return r.access(first, len(src), func(run []byte) { copy(run, src) })
 }
 
+// Edit is Visit for writing. The pages that use does not touch stay holes.
+func (r *Region) Edit(first page.Number, count int, use func([]byte)) error {
+	if r.sealed.Load() {
+		return ErrSealed
+	}
+	return r.Visit(first, count, use)
+}
+
 // Zero turns count pages into a hole, or clears them if that would split a huge page, which takes far longer.
 func (r *Region) Zero(first page.Number, count int) error {
 	if err := r.checkRun(first, count*page.Size); err != nil || count == 0 {

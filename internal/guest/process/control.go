@@ -64,6 +64,7 @@ const (
 	Restore
 	PressPowerButton
 	Answer
+	Wake
 	requests
 
 	maxRequests = 8

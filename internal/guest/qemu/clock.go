@@ -87,6 +87,12 @@ func (k *timekeeper) advance(stream []byte, saved reading, now clock.Time, wall 
 	}
 }
 
+// wake is advance for a guest that has slept, however long.
+func (k *timekeeper) wake(stream []byte, saved reading, now clock.Time, wall time.Time) {
+	slept := max(wall.Sub(time.Unix(0, saved.at)), 0)
+	k.advance(stream, reading{saved.due + slept, wall.UnixNano()}, now, wall)
+}
+
 // forward returns a stopped machine's clocks after one step.
 func (k *timekeeper) forward(c clocks, now clock.Time) clocks {
 	behind := max(now.Sub(k.origin)-c.Shown, 0)

@@ -182,6 +182,10 @@ func (m machine) Restore(ctx context.Context) error {
 	return retype(m.Ask(ctx, process.Restore), guest.ErrUnfit)
 }
 
+func (m machine) Wake(ctx context.Context) error {
+	return retype(m.Ask(ctx, process.Wake), guest.ErrUnfit)
+}
+
 func (m machine) PressPowerButton(ctx context.Context) error {
 	return m.Ask(ctx, process.PressPowerButton)
 }

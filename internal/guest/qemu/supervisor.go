@@ -154,7 +154,10 @@ func (v *supervisor) pinScreen() (err error) {
 
 func (v *supervisor) loop(ctx context.Context) error {
 	for ctx.Err() == nil {
-		if err := v.control.Attend(process.Restore, func() error { return v.restore(ctx) }); err != nil {
+		if err := v.control.Attend(process.Restore, func() error { return v.restore(ctx, v.time.advance) }); err != nil {
+			return err
+		}
+		if err := v.control.Attend(process.Wake, func() error { return v.restore(ctx, v.time.wake) }); err != nil {
 			return err
 		}
 		if err := v.control.Attend(process.Checkpoint, v.checkpoint); err != nil { // and the turn resumes it
@@ -293,7 +296,7 @@ func (v *supervisor) halt() error {
 	return nil
 }
 
-func (v *supervisor) restore(ctx context.Context) error {
+func (v *supervisor) restore(ctx context.Context, setClocks func([]byte, reading, clock.Time, time.Time)) error {
 	if !v.awaited {
 		return errors.New("only an arriving guest can be restored, and only once")
 	}
@@ -308,7 +311,7 @@ func (v *supervisor) restore(ctx context.Context) error {
 	}
 	before := threadsOf(v.qemu.cmd.Process.Pid)
 	err := v.qemu.load(ctx, v.spec.late(v.reserve.model), &v.reserve.devices, v.flash, func(plain []byte) {
-		v.time.advance(plain, v.reserve.clock, clock.Now(), time.Now())
+		setClocks(plain, v.reserve.clock, clock.Now(), time.Now())
 	})
 	if err == nil {
 		v.control.Expect(forecastWarmUp(before, threadsOf(v.qemu.cmd.Process.Pid)))
