@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/netip"
 	"testing"
 	"time"
@@ -37,7 +38,7 @@ func TestEveryLaneDelivers(t *testing.T) {
 func TestListenChecksTheRoster(t *testing.T) {
 	bed := newTestbed(t, "a")
 	for _, name := range []cluster.Node{"a/1", "a/9"} {
-		_, err := Listen(Config{Identity: bed.issue(name), Roster: bed.roster, Listen: "127.0.0.1:0", Log: slog.New(slog.DiscardHandler)})
+		_, err := Listen(Config{Identity: bed.issue(name), Roster: bed.roster, Listen: net.JoinHostPort(ownHost(), "0"), Log: slog.New(slog.DiscardHandler)})
 		require.ErrorContains(t, err, "the roster does not list "+string(name))
 	}
 }

@@ -77,6 +77,9 @@ func TestAViewerThatWantsAColourMapGetsOneAtAnyDepth(t *testing.T) {
 func TestAViewerBeyondTheMostWaitsForItsPictureAndMayType(t *testing.T) {
 	r := newRig(t)
 	r.open()
+	// A new relay holds keys until it knows that the keyboard is empty, and its line has had two rounds.
+	r.until(r.relay.typeahead.takesKey)
+	r.turn()
 	r.send(uint8(updateRequest), false, [4]byte{}, r.size, keyAt(0x1e, true))
 	for i := range uint64(mostShown) {
 		r.relay.feeds[2*i] = &feed{asked: true}
