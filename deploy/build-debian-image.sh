@@ -29,7 +29,7 @@ $desktop || grub-mkimage -O i386-pc -o "$work/core.img" -p '(hd0,msdos1)/boot/gr
 kernel=linux-image-cloud-amd64
 ! $desktop || kernel=linux-image-amd64 # the other has no driver for the screen
 packages=("$kernel" systemd-sysv udev dbus ifupdown isc-dhcp-client iproute2 procps e2fsprogs fdisk
-  cloud-init cloud-guest-utils libnss-myhostname openssh-server sudo ca-certificates curl "${@:2}")
+  qemu-guest-agent util-linux-extra cloud-init cloud-guest-utils libnss-myhostname openssh-server sudo ca-certificates curl "${@:2}")
 ! $desktop || packages+=(shim-signed grub-efi-amd64-signed xserver-xorg-core xserver-xorg-input-libinput lightdm lightdm-gtk-greeter
   xfce4 xfce4-terminal mousepad firefox-esr fonts-dejavu-core adwaita-icon-theme librsvg2-common dbus-x11 libpam-systemd x11-xserver-utils
   polkitd spice-vdagent xrdp xorgxrdp xauth fuse3 systemd-timesyncd unattended-upgrades)

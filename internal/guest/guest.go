@@ -142,6 +142,9 @@ type Guest interface {
 	// Answer waits for a sign that the process is alive, and would act on Resume. An Emulator gives that by Restore instead.
 	Answer(ctx context.Context) error
 
+	// Worked returns how much of a core's time the guest has used in this process, as of up to a second ago. It does not block.
+	Worked() (time.Duration, error)
+
 	// SetNote has a paused guest keep a few hundred bytes for any daemon, until it is resumed. It does not block.
 	SetNote([]byte)
 

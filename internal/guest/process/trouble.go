@@ -22,10 +22,22 @@ type vitals struct {
 	beat    atomic.Int64  // a clock.Time; zero from a process of an earlier release, which is never called hung
 	length  atomic.Uint32 // of trouble, written after it
 	trouble [200]byte
+	worked  atomic.Int64 // a time.Duration
 }
 
 // Beat says that the guest's loop is alive. It wakes nobody.
 func (c Control) Beat(p Permit) { c.beat.Store(int64(p.Now)) }
+
+// SetWorked says how much of a core's time the guest has used in this process.
+func (c Control) SetWorked(total time.Duration) { c.worked.Store(int64(total)) }
+
+func (p *process) Worked() (total time.Duration, _ error) {
+	if !p.Takes(Wake) { // which came with the same release
+		return 0, guest.ErrOldProcess
+	}
+	p.steer(func(c Control) { total = time.Duration(c.worked.Load()) })
+	return total, nil
+}
 
 // SetTrouble says why the guest does not really run, as guest.Control's Trouble gives it, or with no text that it does again.
 // Each text that lasts goes into the site's ledger and its events, so it should hold no figure that changes. One goroutine at a time may call it.

@@ -33,6 +33,8 @@ type catchUp struct {
 	dial    func() *dial // nil if the clocks cannot be set, and must run on
 	stepAt  clock.Time
 	threads map[int]thread // at the last step
+	seen    clock.Time     // when keepTime was last called
+	leapt   bool           // the clocks may have, since the guest was last reminded
 }
 
 func newCatchUp(s spec, pid int) catchUp {
@@ -50,6 +52,7 @@ func (v *supervisor) keepTime(p process.Permit) time.Duration {
 	if v.qemu.busy() {
 		return stepGap
 	}
+	v.remind(p.Now)
 	idle := v.disk.traffic.inFlight.Load() == 0 || p.Now >= c.stepAt.Add(diskPatience)
 	switch {
 	case left > 0 && v.time.lost < leastLoss || c.dial() == nil:

@@ -21,9 +21,13 @@ var uptimes = regexp.MustCompile(`up (\d+\.\d+) `)
 
 // ticking returns a guest that keeps telling its uptime, as long as its timers work.
 func (r *rig) ticking(source string) vm {
-	v := r.running("echo " + source + " >/sys/devices/system/clocksource/clocksource0/current_clocksource; while sleep 0.1; do echo up $(cat /proc/uptime); done")
+	v := r.running(tickBy(source))
 	v.says("up ", 5)
 	return v
+}
+
+func tickBy(source string) string {
+	return "echo " + source + " >/sys/devices/system/clocksource/clocksource0/current_clocksource; while sleep 0.1; do echo up $(cat /proc/uptime); done"
 }
 
 // lag is how far the guest's next uptime is behind this machine's clock.

@@ -3,6 +3,7 @@ package qemu
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -28,6 +29,12 @@ const timerSection = "\x05timer\x00\x00\x00\x00\x00\x00\x00\x02"
 //
 //	nanoseconds:8
 const kvmClockSection = "\x08kvmclock\x00\x00\x00\x00\x00\x00\x00\x01"
+
+// The HPET's counter is the machine's clock and an offset, which follows this in nanoseconds.
+const hpetSection = "\x0bhpet/offset\x00\x00\x00\x01"
+
+// hpetTurn is how long its low 32 bits take to come round.
+const hpetTurn = 1 << 32 * 10 * time.Nanosecond
 
 type clocks struct {
 	Cycles, Unused uint64
@@ -69,34 +76,50 @@ func (k *timekeeper) read(now clock.Time, wall time.Time) reading {
 	return reading{now.Sub(k.origin), wall.UnixNano()}
 }
 
-// advance puts the clocks in the start of a stream forward, and never back. It leaves alone a stream that it does not understand.
+// advance puts the clocks in the start of a stream forward by a step, and never back. It leaves alone a stream that it does not understand.
 func (k *timekeeper) advance(stream []byte, saved reading, now clock.Time, wall time.Time) {
-	c, place := clocksIn(stream)
-	if c.Shown <= 0 {
-		return
-	}
 	gap := wall.Sub(time.Unix(0, saved.at))
 	if gap < 0 || gap > longestGap {
 		gap = usualGap
 	}
-	k.origin = now.Add(-max(saved.due, c.Shown) - gap)
-	later := k.forward(c, now)
-	_, _ = binary.Encode(place, binary.BigEndian, later) // they were read from there
-	if _, kvm, _ := bytes.Cut(stream, []byte(kvmClockSection)); len(kvm) >= 8 {
-		binary.BigEndian.PutUint64(kvm, binary.BigEndian.Uint64(kvm)+uint64(later.Shown-c.Shown))
-	}
+	k.load(stream, saved.due, gap, longestStep, now)
 }
 
-// wake is advance for a guest that has slept, however long.
+// wake is advance for a guest that has slept. Steps would take a minute for each hour, so its clocks leap all the way.
+// The HPET is held back to whole turns and a step, which is all that a guest that reads 32 bits of it can bear.
 func (k *timekeeper) wake(stream []byte, saved reading, now clock.Time, wall time.Time) {
-	slept := max(wall.Sub(time.Unix(0, saved.at)), 0)
-	k.advance(stream, reading{saved.due + slept, wall.UnixNano()}, now, wall)
+	leap := k.load(stream, saved.due, max(wall.Sub(time.Unix(0, saved.at)), 0), math.MaxInt64, now)
+	addTo(stream, hpetSection, -max(leap%hpetTurn-longestStep, 0))
+}
+
+// load returns how far it has put the clocks forward, which were saved a gap ago.
+func (k *timekeeper) load(stream []byte, due, gap, most time.Duration, now clock.Time) time.Duration {
+	c, place := clocksIn(stream)
+	if c.Shown <= 0 {
+		return 0
+	}
+	k.origin = now.Add(-max(due, c.Shown) - gap)
+	later := k.forwardBy(most, c, now)
+	_, _ = binary.Encode(place, binary.BigEndian, later) // they were read from there
+	addTo(stream, kvmClockSection, later.Shown-c.Shown)
+	return later.Shown - c.Shown
+}
+
+// addTo changes the nanoseconds with which a section begins, if the stream has it.
+func addTo(stream []byte, section string, more time.Duration) {
+	if _, word, _ := bytes.Cut(stream, []byte(section)); len(word) >= 8 {
+		binary.BigEndian.PutUint64(word, binary.BigEndian.Uint64(word)+uint64(more))
+	}
 }
 
 // forward returns a stopped machine's clocks after one step.
 func (k *timekeeper) forward(c clocks, now clock.Time) clocks {
+	return k.forwardBy(longestStep, c, now)
+}
+
+func (k *timekeeper) forwardBy(most time.Duration, c clocks, now clock.Time) clocks {
 	behind := max(now.Sub(k.origin)-c.Shown, 0)
-	step := min(behind, longestStep)
+	step := min(behind, most)
 	if k.stopped, k.lost = now, behind; step == behind {
 		k.lost = 0
 	}

@@ -65,3 +65,22 @@ func TestKVMsClockGoesForwardWithTheOthers(t *testing.T) {
 	new(timekeeper).advance(stream, reading{shown + lost, saved.UnixNano()}, clock.Time(time.Hour), saved)
 	require.Equal(t, clocks(shown+lost), stream)
 }
+
+func TestAWakingLeapsAllTheWayButShowsTheHPETAtMostAStep(t *testing.T) {
+	const shown, offset = 100 * time.Second, -time.Second
+	stream := func(at, hpet time.Duration) []byte {
+		stream, _ := binary.Append([]byte(timerSection), binary.BigEndian, clocks{Cycles: 3 * uint64(at), Shown: at})
+		stream = binary.BigEndian.AppendUint64(append(stream, kvmClockSection...), uint64(at))
+		return binary.BigEndian.AppendUint64(append(stream, hpetSection...), uint64(hpet))
+	}
+	saved, now := time.Unix(1e9, 0), clock.Time(time.Hour)
+	for slept, hidden := range map[time.Duration]time.Duration{
+		-time.Hour: 0, time.Second: 0, 30 * time.Second: 28 * time.Second, 5000*hpetTurn + time.Second: 0, 5000*hpetTurn + 7*time.Second: 5 * time.Second,
+	} {
+		var k timekeeper
+		woken := stream(shown, offset)
+		k.wake(woken, reading{shown, saved.UnixNano()}, now, saved.Add(slept))
+		require.Equal(t, stream(shown+max(slept, 0), offset-hidden), woken, slept)
+		require.Zero(t, k.lost, "no step may follow")
+	}
+}

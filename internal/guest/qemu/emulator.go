@@ -46,6 +46,7 @@ type emulator struct {
 	cmd       *exec.Cmd
 	dir       string
 	monitor   *qmp.Client
+	setter    net.Conn   // to the guest's agent, if it has one
 	starting  chan error // tells when a QEMU that waited for its firmware has a monitor; nil if it has
 	asking    sync.Mutex // held while monitor is in use by aside
 	cpus      int
@@ -78,16 +79,20 @@ func startEmulator(s spec, ram, disk, card, agent *os.File, c *console, u *uefi,
 	if err != nil {
 		return nil, err
 	}
-	e := &emulator{cmd: confined(s.Program, s.arguments()...), dir: s.Dir, cpus: s.Settings.CPUs, ended: make(chan struct{})}
+	setter, port, err := socket.Pair()
+	if err != nil {
+		return nil, err
+	}
+	e := &emulator{setter: setter, cmd: confined(s.Program, s.arguments()...), dir: s.Dir, cpus: s.Settings.CPUs, ended: make(chan struct{})}
 	e.disk, e.extras = s.disk(), s.extras(s.bootModel())
 	e.cmd.Dir, e.cmd.Stdin, e.cmd.Stdout, e.cmd.Stderr = s.Dir, c.stdin, c.stdout, &e.complaint
-	e.cmd.ExtraFiles = []*os.File{ram, theirs, disk, card, agent}
+	e.cmd.ExtraFiles = []*os.File{ram, theirs, disk, card, agent, port}
 	var waits chan struct{}
 	if u != nil {
 		e.cmd.ExtraFiles, waits = append(e.cmd.ExtraFiles, u.theirs...), u.asked
 	}
 	e.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	if err := errors.Join(e.cmd.Start(), theirs.Close(), disk.Close(), card.Close()); err != nil {
+	if err := errors.Join(e.cmd.Start(), theirs.Close(), disk.Close(), card.Close(), port.Close()); err != nil {
 		return nil, fmt.Errorf("%w: %w", guest.ErrNoEmulator, err)
 	}
 	_ = monitor.SetDeadline(time.Now().Add(startTimeout))

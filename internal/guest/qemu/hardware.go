@@ -19,6 +19,7 @@ const (
 	diskFD
 	cardFD
 	agentFD
+	setterFD
 	flashFD // only with UEFI, as is the next
 	tpmFD
 )
@@ -37,7 +38,7 @@ const (
 	firstModel     model = iota // of guests that booted under 5ede9da, or during the upgrade from it
 	networkedModel              // adds a network card and a cloud-init seed
 	tabletModel                 // adds a pointer that reports positions, as viewers send them
-	agentModel                  // adds a serial port for an agent, which shares the clipboard and sizes the screen
+	agentModel                  // adds serial ports for two agents: one shares the clipboard and sizes the screen, and one sets the clock
 
 	latestModel = agentModel
 )
@@ -60,8 +61,9 @@ func (s spec) extras(m model) []qmp.Args {
 		},
 		tabletModel: {{"driver": "virtio-tablet-pci", "addr": "a"}},
 		agentModel: {
-			{"driver": "virtio-serial-pci", "addr": "b", "id": "ports", "max_ports": 2},
+			{"driver": "virtio-serial-pci", "addr": "b", "id": "ports", "max_ports": 3},
 			{"driver": "virtserialport", "bus": "ports.0", "nr": 1, "chardev": "agent", "name": vdagent.PortName},
+			{"driver": "virtserialport", "bus": "ports.0", "nr": 2, "chardev": "setter", "name": setterPort},
 		},
 	}
 	return slices.Concat(added[:m+1]...)
@@ -122,6 +124,7 @@ func (s spec) arguments() []string {
 		"-vnc", "unix:" + screenSocket + ",share=ignore,key-delay-ms=0,lock-key-sync=on,display=screen",
 		"-chardev", "stdio,id=console,signal=off", "-serial", "chardev:console",
 		"-chardev", fmt.Sprintf("socket,id=agent,fd=%d", agentFD),
+		"-chardev", fmt.Sprintf("socket,id=setter,fd=%d", setterFD),
 		"-chardev", fmt.Sprintf("socket,id=monitor,fd=%d", monitorFD), "-mon", "chardev=monitor,mode=control",
 	}
 	if arguments = append(arguments, s.board()...); s.Config.Arriving {

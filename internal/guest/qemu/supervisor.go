@@ -157,7 +157,7 @@ func (v *supervisor) loop(ctx context.Context) error {
 		if err := v.control.Attend(process.Restore, func() error { return v.restore(ctx, v.time.advance) }); err != nil {
 			return err
 		}
-		if err := v.control.Attend(process.Wake, func() error { return v.restore(ctx, v.time.wake) }); err != nil {
+		if err := v.control.Attend(process.Wake, func() error { v.catchUp.leapt = true; return v.restore(ctx, v.time.wake) }); err != nil {
 			return err
 		}
 		if err := v.control.Attend(process.Checkpoint, v.checkpoint); err != nil { // and the turn resumes it

@@ -4,6 +4,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu/qmp"
@@ -64,6 +66,7 @@ func (v *supervisor) checkVitals(now clock.Time) (trouble string) {
 			w.missed.Add(1)
 			w.checks++
 		}
+		v.control.SetWorked(v.qemu.worked())
 		if v.unstarted() && !w.overdue {
 			w.overdue = hadTimeToStart(time.Duration(w.checks)*checkEvery, threadsOf(v.qemu.cmd.Process.Pid))
 		}
@@ -95,6 +98,14 @@ func (v *supervisor) checkVitals(now clock.Time) (trouble string) {
 		return "its guest has stopped answering on its network, and does not wake"
 	}
 	return ""
+}
+
+// worked returns QEMU's processor time, which includes that of the guest's processors.
+func (e *emulator) worked() time.Duration {
+	const perProcess = 2 // the kind of clock, as clock_getcpuclockid has it
+	var used unix.Timespec
+	_ = unix.ClockGettime(int32(^e.cmd.Process.Pid<<3|perProcess), &used) // it fails only once QEMU has ended
+	return time.Duration(used.Nano())
 }
 
 // noteRestart is for whoever has just had an answer from the monitor.

@@ -107,6 +107,7 @@ func (d *desktop) listenToObserver(ctx context.Context) {
 
 func (d *desktop) loop(ctx context.Context) error {
 	defer context.AfterFunc(ctx, d.alarm.Ring)()
+	var worked time.Duration // in its turns, since it may share its process
 	for rested := clock.Now(); ; {
 		if err := d.takeNews(ctx); err != nil {
 			return err
@@ -118,7 +119,8 @@ func (d *desktop) loop(ctx context.Context) error {
 			return err
 		}
 		if d.control.Beat(p); p.MayRun() {
-			wait = min(wait, process.BeatWithin)
+			wait, worked = min(wait, process.BeatWithin), worked+clock.Now().Sub(p.Now)
+			d.control.SetWorked(worked)
 		}
 		switch {
 		case p.Retired && (d.batch == nil || d.observer == nil):
