@@ -29,6 +29,8 @@ func (m *Aftermath) addHandover(id string, since *Attempt, r Revocation) {
 	}
 }
 
+const causePredecessor = "its memory was its last user's"
+
 // catchUp follows resume.
 func (t *txn) catchUp(d *Desktop, a *Attempt, m Aftermath) {
 	if t.Version < Version5 {
@@ -47,9 +49,8 @@ func (t *txn) catchUp(d *Desktop, a *Attempt, m Aftermath) {
 		t.changeUser(d, h.User)
 		access.Predecessor = d.Predecessor
 		t.note(Event{Action: "desktop.reassigned", Subject: d.Name, Detail: "by an order that was given after its cutover"})
-		if shared := h.Memory != 0 && h.Memory == d.Booted; !d.Stopped && h.User != "" && !was.Is(h.User, h.Generation) && !shared {
-			d.Outage = Stall{Ended: t.now, Cause: "its memory was its last user's", Rebooted: true}
-			d.renew(t.Index)
+		if shared := h.Memory != 0 && h.Memory == d.Booted; !d.Off() && h.User != "" && !was.Is(h.User, h.Generation) && !shared {
+			t.forfeit(d, causePredecessor)
 		}
 	}
 	d.Access = access

@@ -44,7 +44,7 @@ func (t *txn) forgetUser(d *Desktop) {
 
 // withoutAgenda takes out what a node of an earlier version would drop.
 func (h *History) withoutAgenda() {
-	h.Agenda, h.Commute.Days = Agenda{}, 0
+	h.Agenda, h.Slumber, h.Commute.Days = Agenda{}, Slumber{}, 0
 	for i := range h.Moves {
 		h.Moves[i].Kind, h.Moves[i].Waited, h.Moves[i].Rebalance = Asked, 0, false
 	}

@@ -74,7 +74,7 @@ func (s *State) ErrIfBound(d *Desktop) error {
 	switch {
 	case d.Pin != nil:
 		return fmt.Errorf("it %w", ErrPinned)
-	case d.Deletion != nil || d.Stopped || !d.Started || d.Revoked:
+	case d.Deletion != nil || d.Off() || d.Dozing() || !d.Started || d.Revoked:
 		return errors.New("it is not running")
 	}
 	return cmp.Or(s.ErrIfNoneAhead(), s.hosts(d.Host.Node), s.ErrIfHeld(d))

@@ -70,7 +70,7 @@ func (c Accept) apply(t *txn) error {
 		case slices.ContainsFunc(a.Replicas, func(m cluster.Member) bool { return indexOf(d.Replicas, m.Node) < 0 }):
 			return ErrStale
 		}
-		if err := cmp.Or(t.Receives(a.To), t.Pause.Err(t.Site)); err != nil {
+		if err := cmp.Or(t.Receives(a.To), t.Pause.Err(t.Site), t.errIfUnbedded(d, a.History.Save)); err != nil {
 			return err
 		}
 		if a.Index = t.Index; t.Version < revisionsSince { // some of the site's nodes would drop them

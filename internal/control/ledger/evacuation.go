@@ -51,6 +51,8 @@ func (s *State) Burden(d *Desktop, node cluster.Node) Burden {
 		return Running
 	case node == WholeSite && s.Orphaned(d):
 		return Standby
+	case s.HandsSaveOn(d, node):
+		return Replica
 	case !s.Removing(node) || !slices.Contains(d.Copies(), node):
 		return Clear
 	case d.Presence == Resident:
@@ -128,7 +130,7 @@ func (s *State) nextStep(d *Desktop, now time.Time) Step {
 	case s.Draining(WholeSite) || s.Draining(d.Host.Node):
 		step.move, step.Obstacle = s.wayOut(d, now)
 		step.Due = step.Obstacle == ""
-	case d.Joining == "":
+	case d.Joining == "" && (d.Save == nil || slices.ContainsFunc(d.Copies(), s.Removing)):
 		if step.Due = s.hasSpare(d); !step.Due {
 			step.Obstacle = "no other node is up and has the disk for its replica"
 		}

@@ -40,7 +40,7 @@ func (t *txn) handOver(d *Desktop) {
 		epoch = d.Unproven
 	}
 	d.HandedOver = Revocation{Before: t.now, Handover: Handover{d.Name, d.Spec.ID, max(epoch, last.Handover.Epoch), d.User, d.Generation, d.Lapsed, 0}}
-	if t.Version >= Version5 && d.Started && !d.Stopped {
+	if t.Version >= Version5 && d.hasMemory() {
 		d.HandedOver.Handover.Memory = d.Booted
 	}
 	t.noteGeneration(d.User, d.Generation)
@@ -145,12 +145,14 @@ func (t *txn) recallHandover(r Revocation) bool {
 		case !d.Assigned.IsZero() && t.Version >= Version5: // only clocks could say which came last
 			t.note(Event{Action: "desktop.reassigned", Subject: d.Name, Detail: fmt.Sprintf("to nobody, since nothing shows whether it was last given to %q or to %q: see 'driftdesk desktop assign'", d.User, user)})
 			t.changeUser(d, "")
+			t.forfeitPredecessors(d)
 			return nil
 		case !d.Assigned.IsZero() && d.Assigned.After(r.Before):
 			t.endTokens(d, "a change of user that the site's ledger had lost, and which seems to be from before its present one")
 			return nil
 		default:
 			t.changeUser(d, user)
+			t.forfeitPredecessors(d)
 			t.note(Event{Action: "desktop.reassigned", Subject: d.Name, Detail: fmt.Sprintf("to user %q, by an order that the site's ledger had lost", user)})
 		}
 		if h := d.HandedOver.Handover; d.Assigned.IsZero() || d.Generation == 0 {

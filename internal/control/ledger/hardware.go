@@ -31,6 +31,8 @@ func (c SetHardware) apply(t *txn) error {
 			return nil
 		case d.RollingBack():
 			return d.ErrIfRollingBack()
+		case d.Asleep():
+			return d.ErrIfAsleep()
 		case !d.Stopped:
 			return fmt.Errorf("desktop %s %w", d.Name, ErrNotStopped)
 		case spec.DiskBytes < d.Spec.DiskBytes:

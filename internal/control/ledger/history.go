@@ -57,6 +57,7 @@ type History struct {
 
 	Access
 	Agenda
+	Slumber
 	Setbacks
 }
 

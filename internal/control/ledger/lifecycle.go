@@ -200,6 +200,13 @@ func (c Start) apply(t *txn) error {
 		}
 		d.Started, d.Overlap, d.Floor, d.Outage = true, 0, c.Floor, Stall{}
 		d.Unbootable = nil
+		if d.Save != nil { // its memory goes on from an earlier epoch's
+			if t.root(d); d.Waking() { // Z3
+				t.note(Event{Action: "desktop.woke", Subject: d.Name, Length: max(t.now.Sub(d.Save.At), 0)})
+				d.Save, d.WokeAt = nil, t.now
+			}
+			return nil
+		}
 		idle := t.Version >= Version5 && d.Stopped && d.Booted == 0 // so that it still NeverRanHere
 		if t.root(d); t.Version >= Version4 && !idle {
 			if d.Booted = d.Epoch; t.Version >= Version6 {

@@ -37,9 +37,8 @@ func (c Mismatch) apply(t *txn) error {
 		m := d.Move(c.MoveID)
 		known := m != nil && m.Reason == ReasonMismatch
 		tainted := d.Booted < c.Epoch || c.Epoch == 0 && m != nil && !known
-		if t.Version >= Version4 && tainted && d.Started && !d.Stopped {
-			d.Outage = Stall{Ended: t.now, Cause: causeMismatch, Rebooted: true}
-			d.renew(t.Index)
+		if t.Version >= Version4 && tainted && d.hasMemory() {
+			t.forfeit(d, causeMismatch)
 		}
 		if known {
 			return nil

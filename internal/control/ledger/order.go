@@ -118,7 +118,7 @@ func aspects(c Command) (changes aspect, dependsOn []aspect) {
 		return aspectPower, []aspect{aspectDeletion, aspectPower, aspectUser, aspectMove}
 	case SetHardware:
 		return aspectHardware, []aspect{aspectDeletion, aspectHardware}
-	case Wake, PowerCycle:
+	case Wake, PowerCycle, Sleep:
 		return aspectPower, []aspect{aspectDeletion, aspectPower, aspectUser}
 	case RollBack:
 		return aspectDisk, []aspect{aspectDeletion, aspectUser, aspectDisk}

@@ -63,7 +63,10 @@ func (c PowerCycle) apply(t *txn) error {
 		if err := cmp.Or(d.ErrIfStoppedByOperator(), c.charge(d, t.now)); err != nil {
 			return err
 		}
-		d.Stopped, d.PoweredOff = true, false
+		d.Stopped, d.PoweredOff, d.Save = true, false, nil
+		if d.Dozing() {
+			t.endDoze(d, "it was restarted first")
+		}
 		return t.power(d, true)
 	})
 }
@@ -76,15 +79,19 @@ func (d *Desktop) ErrIfStoppedByOperator() error {
 	if d.RollingBack() {
 		return d.ErrIfRollingBack()
 	}
-	if d.Stopped && !d.PoweredOff {
+	if d.Off() && !d.PoweredOff {
 		return fmt.Errorf("desktop %s %w", d.Name, ErrStoppedByOperator)
 	}
 	return nil
 }
 
 // power starts or stops a desktop, in a new epoch on the same host, unless it is so already. A host that cannot run it yields it (D6).
+// A start wakes a sleeper, and a stop voids its save (Z4).
 func (t *txn) power(d *Desktop, on bool) error {
-	if d.Stopped != on {
+	if on {
+		t.rouse(d, "by an order")
+	}
+	if d.Off() != on {
 		return nil
 	}
 	if err := cmp.Or(d.errIfContested(), d.ErrIfRollingBack()); err != nil && on {
@@ -92,7 +99,7 @@ func (t *txn) power(d *Desktop, on bool) error {
 	}
 	d.Stopped, d.Crowded, d.Outage, d.Overhead = !on, false, Stall{}, t.overhead(d.Spec)
 	d.Unbootable, d.Holdup.Loop = nil, ""
-	d.Halted = ""
+	d.Halted, d.Save = "", nil
 	d.renew(t.Index)
 	switch {
 	case !on || d.Recovering():

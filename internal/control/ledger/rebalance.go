@@ -103,7 +103,7 @@ func (s *State) shiftable(d *Desktop) bool {
 			return false
 		}
 	}
-	return d.InUse() && d.Started && !d.Stopped && !d.Held && d.Pin == nil && d.Attempt == nil && !d.Revoked && s.Live(d.Host) && !s.Degraded(d)
+	return d.InUse() && d.Started && !d.Off() && !d.Dozing() && !d.Held && d.Pin == nil && d.Attempt == nil && !d.Revoked && s.Live(d.Host) && !s.Degraded(d)
 }
 
 // StartRebalance begins a rebalancing, or makes the one under way an operator's.

@@ -37,13 +37,15 @@ type Checkpoint struct {
 	Resumptions  Resumptions `cbor:",omitempty"`
 
 	HandedOver Revocation `cbor:",omitzero"` // the latest that its site knew of
+
+	SleepAfter time.Duration `cbor:",omitempty"`
 }
 
 // Checkpoint describes a resident whose overlay had the root at the given time. The caller adds the disk's position.
 func (d *Desktop) Checkpoint(root page.Hash, at time.Time) Checkpoint {
 	return Checkpoint{
-		Root: root, Epoch: d.Sighting().Epoch, At: at, Stopped: d.Stopped, Deleted: d.Deletion != nil, Commute: d.Commute, Access: Access{User: d.User, Tokens: d.Tokens, Pin: d.Pin, Tenancy: d.Tenancy},
-		Disk: lineage.Copy[store.Position]{Lineage: d.Lineage}, Rewound: d.Rewound, Resumptions: d.Resumptions, HandedOver: d.HandedOver,
+		Root: root, Epoch: d.Sighting().Epoch, At: at, Stopped: d.Off(), Deleted: d.Deletion != nil, Commute: d.Commute, Access: Access{User: d.User, Tokens: d.Tokens, Pin: d.Pin, Tenancy: d.Tenancy},
+		Disk: lineage.Copy[store.Position]{Lineage: d.Lineage}, Rewound: d.Rewound, Resumptions: d.Resumptions, HandedOver: d.HandedOver, SleepAfter: d.SleepAfter,
 	}
 }
 
@@ -191,6 +193,9 @@ func (t *txn) recover(d *Desktop, epoch cluster.Epoch) error {
 	d.History = History{Commute: was.Commute, Access: d.RecoveredAccess(was), Setbacks: d.Setbacks}.clone()
 	if d.merge(Setbacks{Rewound: was.Rewound}); t.Guarded() {
 		d.Resumptions = was.Resumptions
+	}
+	if t.Version >= Version6 {
+		d.SleepAfter = was.SleepAfter
 	}
 	d.Standbys = slices.DeleteFunc(slices.Clone(r.Standbys), func(site cluster.Site) bool { return site == t.Site || t.LostSites[site] })
 	if r.Discard {

@@ -281,6 +281,9 @@ func (t *txn) lift() {
 			t.rewind(d)
 			t.reprieve(d)
 		}
+		if d.Save != nil && !d.Dozing() && d.Attempt == nil { // Z4
+			t.forfeit(d, "its site's ledger had gone back, and it may have woken meanwhile")
+		}
 	})
 }
 

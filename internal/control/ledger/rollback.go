@@ -74,7 +74,7 @@ func (c RollBack) apply(t *txn) error {
 		}
 		if !d.RollingBack() {
 			undo := hashOf(fmt.Sprint(d.Spec.ID, d.Highest, t.now.UnixNano())) | 1
-			d.Rollback = Rollback{Stage: Saving, Undo: undo, Since: t.now, By: Actor{Name: t.actor, User: !c.Token.IsOperator()}, Start: !d.Stopped}
+			d.Rollback = Rollback{Stage: Saving, Undo: undo, Since: t.now, By: Actor{Name: t.actor, User: !c.Token.IsOperator()}, Start: !d.Off()}
 		}
 		d.Rollback.To, d.Stopped = c.To, false // so that even a stopped desktop gets a new epoch, which ends all other writers
 		return t.power(d, false)

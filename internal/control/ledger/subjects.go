@@ -29,7 +29,7 @@ type Staffing struct {
 }
 
 // Run is what keeps Epoch from running. Only a Resident that is not Stopped is Crowded, and Overlap is no later than Highest.
-// One that is RollingBack is Stopped, and has no Attempt.
+// One that is RollingBack is Stopped, and has no Attempt. One that is Dozing is not Stopped, and has none either. A Save is in the Bed.
 type Run struct {
 	// Overhead is what its emulator takes beside its memory. It is set as the desktop is admitted, so that an upgrade uses up no room that was promised.
 	Overhead int64 `cbor:",omitempty"`
@@ -51,6 +51,9 @@ type Run struct {
 	Standstill Standstill `cbor:",omitzero"`
 
 	Rollback Rollback `cbor:",omitzero"`
+
+	Doze Doze `cbor:",omitzero"`
+	Bed  Bed  `cbor:",omitzero"`
 }
 
 // Integrity is whether the disk has every acknowledged write, and an operator's leave to do without some.

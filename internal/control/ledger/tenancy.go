@@ -140,7 +140,7 @@ func (a *Access) owned(tokens ...Token) []Token {
 // ErrIfOccupied returns an error that wraps ErrOccupied, if the command would hand over memory that it must not.
 func (c SetUser) ErrIfOccupied(d *Desktop) error {
 	unused := d.Tenant() == Tenant{} && d.Marks[aspectUser].Revision == 0
-	if !c.Vacant || d.Stopped || unused || c.User == "" || c.User == d.User && !d.Lapsed || d.Tenant().Is(c.User, c.Generation) {
+	if !c.Vacant || d.Off() || unused || c.User == "" || c.User == d.User && !d.Lapsed || d.Tenant().Is(c.User, c.Generation) {
 		return nil
 	}
 	return fmt.Errorf("desktop %s %w", d.Name, ErrOccupied)

@@ -46,6 +46,7 @@ func (t *txn) edit(name string, change func(*Desktop) error) error {
 	t.callOff(d)
 	t.divert(d)
 	t.resumeMove(d)
+	t.followSleep(old, d)
 	t.bequeath(d)
 	t.recruit(d)
 	t.markHost(old, d)

@@ -75,7 +75,7 @@ func (m *Move) awaitsMatch() bool {
 // UnverifiedMoves returns those that the desktop's present memory has been through, and whose sources have said nothing of it.
 func (d *Desktop) UnverifiedMoves() (moves []Move) {
 	for i := range d.Moves {
-		if m := &d.Moves[i]; m.awaitsMatch() && d.Booted < m.Unverified.Epoch && !d.Stopped {
+		if m := &d.Moves[i]; m.awaitsMatch() && d.Booted < m.Unverified.Epoch && !d.Off() {
 			moves = append(moves, *m)
 		}
 	}

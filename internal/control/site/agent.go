@@ -28,6 +28,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/outbox"
 	"github.com/driftdesk/driftdesk/internal/control/port"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
+	"github.com/driftdesk/driftdesk/internal/control/saves"
 	"github.com/driftdesk/driftdesk/internal/control/settings"
 	"github.com/driftdesk/driftdesk/internal/control/sitelease"
 	"github.com/driftdesk/driftdesk/internal/control/snapshots"
@@ -52,6 +53,7 @@ type Agent struct {
 	folders *copies.Folders
 	logbook *logbook.Book
 	shelf   *snapshots.Shelf
+	saves   *saves.Keeper
 	member  *consensus.Member
 	ledger  *ledger.Ledger
 	joined  uint64     // the index at which this daemon joined; it does nothing before
@@ -146,6 +148,7 @@ func Open(cfg Config) (*Agent, error) {
 	if a.shelf, err = snapshots.Open(a.node, shelfPort{a}, snapshots.Config{FS: cfg.FS, Dir: cfg.Dir, Folders: a.folders, Schedule: a.schedule(), Ship: cfg.Ship, ScrubEvery: cfg.ScrubEvery, Speaks: cfg.Speaks}); err != nil {
 		return nil, err
 	}
+	a.saves = saves.Open(a.node, cfg.Saves, cfg.ScrubEvery)
 	a.ran, a.logbook = lastRan(cfg), logbook.Open(a.node, cfg.LedgerFS, cfg.Dir, logbook.Host{Steady: a.steadyTime, Filled: a.filled, Reminded: a.reminded})
 	a.member, err = consensus.Open(consensus.Config{
 		Self: cfg.Self.Node, Cluster: cfg.Cluster, Site: a.group(), Loop: cmp.Or(cfg.LeaseLoop, cfg.Loop), Rand: cfg.Rand, Log: cfg.Log, Send: a.Send,
@@ -248,6 +251,7 @@ func (a *Agent) changed(names []string) {
 		a.adopt()
 		a.folders.Start()
 		a.shelf.Start()
+		a.saves.Start()
 		a.guard.Start()
 		names = slices.Concat(a.ledger.Names(), slices.Sorted(maps.Keys(a.ledger.Claims)))
 		defer a.leased(a.lease)
@@ -270,6 +274,7 @@ func (a *Agent) changed(names []string) {
 		a.outbox.Post("matches of "+name, func() []outbox.Letter { return a.matches.letters(name) })
 		a.guard.FollowDesktop(record)
 		a.shelf.FollowDesktop(record)
+		a.saves.Follow(record)
 		a.balancer.note(record)
 		a.cfg.Changed(record)
 	}

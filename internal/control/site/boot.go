@@ -91,8 +91,9 @@ func (d *desktop) syncBoot() {
 		d.yield()
 	case d.agent.now() < d.bootAt && d.machine == nil:
 		d.alarm.By(d.bootAt)
+	case needsProcess && rec.Save != nil && !d.mayWake():
 	case needsProcess:
-		d.log.Info("booting", "epoch", rec.Epoch)
+		d.log.Info("booting", "epoch", rec.Epoch, "waking", rec.Save != nil)
 		d.bind(d.blank, rec.Epoch)
 		d.booted, d.blank, d.again = rec.Epoch, nil, true
 		d.failures.began = d.agent.now()
@@ -106,18 +107,19 @@ func (d *desktop) create() {
 		d.alarm.By(d.createAt)
 		return
 	}
-	epoch := d.record.Epoch
+	rec := d.record
 	d.creating = true
-	d.agent.cfg.Boot(d.record, func(m guest.Control, err error) {
+	d.agent.cfg.Boot(rec, func(m guest.Control, err error) {
 		d.creating, d.trouble, d.createAt = false, err, d.agent.now().Add(retryBoot)
 		switch {
 		case err != nil:
 			d.log.Error("cannot boot the desktop", "error", err)
 			d.failures.add(d.agent.now())
+			d.noteUnloaded(rec, err)
 		case d.agent.desktops[d.name] != d:
 			m.Kill()
 		default:
-			d.blank, d.blankFor = m, epoch
+			d.blank, d.blankFor = m, rec.Epoch
 		}
 		d.reconcile()
 	})

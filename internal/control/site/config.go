@@ -10,6 +10,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/saves"
 	"github.com/driftdesk/driftdesk/internal/control/sitelease"
 	"github.com/driftdesk/driftdesk/internal/control/snapshots"
 	"github.com/driftdesk/driftdesk/internal/guest"
@@ -63,7 +64,9 @@ type Config struct {
 	// Send carries one of Messages to another node, or loses it.
 	Send func(to cluster.Node, msg any)
 
-	// Boot creates a guest, paused, to boot the desktop in.
+	Saves saves.Store
+
+	// Boot creates a guest, paused, to boot the desktop in. If that has a Save, the guest has its memory, or the error may be saves.ErrGone.
 	Boot func(d *ledger.Desktop, done func(guest.Control, error))
 
 	// Erase durably removes what the node holds of a deleted desktop besides its replica. It alone is called off the loop, and again after an error.

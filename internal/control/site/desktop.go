@@ -35,6 +35,7 @@ type desktop struct {
 	sounding
 	room
 	disk      diskQueue
+	doze      doze
 	departure *Departure
 	arrival   *arrival
 	asked     request
@@ -74,6 +75,7 @@ func (d *desktop) reconcile() {
 		d.syncAge()
 		d.held.SyncCheckpoint()
 		d.syncWriter()
+		d.syncDoze()
 		d.syncBoot()
 		d.syncDisk()
 	}

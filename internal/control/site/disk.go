@@ -28,7 +28,7 @@ type diskRequest struct {
 func (a *Agent) Write(name string, epoch cluster.Epoch, blocks []store.Block, more bool, done func(error)) {
 	start := a.now()
 	a.request(name, epoch, func(w *replica.Writer) {
-		if w == nil {
+		if w == nil || a.desktops[name].diskIsSaved() {
 			done(replica.ErrFenced)
 			return
 		}

@@ -182,7 +182,7 @@ func (d *desktop) syncMachine() {
 		m.Lease(0)
 		m.Kill()
 		d.machine = nil
-	case m.Paused() && !d.frozen():
+	case m.Paused() && !d.frozen() && !d.resting():
 		m.Lease(d.leaseOf(m))
 		d.resumed = d.agent.now() // first, since the guest may take this thread's core
 		m.Resume()

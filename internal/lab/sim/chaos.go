@@ -41,7 +41,9 @@ func chaos(w *world) {
 		w.create(name, w.anySite())
 	}
 	for range 2 {
-		w.rest()
+		if w.rest(); w.sleepy {
+			w.fallAsleep()
+		}
 		pick(w, w.impairedRound, w.aimedRound, w.aimedRound, w.storm, w.storm, w.storm)()
 		w.net.weather = fair
 	}
@@ -147,7 +149,9 @@ func (w *world) storm() {
 	}
 	gap := pick(w, 500*time.Millisecond, 1500*time.Millisecond, 3*time.Second)
 	for end := w.now + w.between(3*time.Second, 15*time.Second); w.now < end; w.run(w.between(0, gap)) {
-		if w.chance(0.7) {
+		if w.sleepy && w.chance(0.5) {
+			w.anySleep()
+		} else if w.chance(0.7) {
 			w.anyOrder()
 		}
 		switch d := w.named(pick(w, names...)); {
@@ -274,7 +278,7 @@ func (n *node) repaired() bool {
 	agent := n.daemon.agent
 	for _, name := range agent.State().Names() {
 		rec := agent.State().Desktop(name)
-		if rec.Attempt != nil || rec.Presence == ledger.Resident && n.w.unreplicated(rec) != nil {
+		if rec.Attempt != nil || rec.Presence == ledger.Resident && (n.w.unreplicated(rec) != nil || n.w.unbedded(rec) != nil) {
 			return false
 		}
 		r := agent.Replica(name)

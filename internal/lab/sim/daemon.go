@@ -53,6 +53,7 @@ type daemon struct {
 	ways        map[*node]*way
 	senders     map[string]*sender
 	receivers   map[string]*receiver
+	saving      map[string]int // copies that are being made, by desktop ID
 
 	covering map[aheadTo]func() // what the next try at copying ahead does, while a checkpoint waits for witnesses
 }
@@ -61,7 +62,7 @@ func openDaemon(n *node) (*daemon, error) {
 	w := n.w
 	d := &daemon{
 		node: n, self: cluster.Member{Node: n.name, Incarnation: n.incarnation}, known: cmp.Or(n.roster, w.roster),
-		connections: map[route]*connection{}, ways: map[*node]*way{}, senders: map[string]*sender{}, receivers: map[string]*receiver{},
+		connections: map[route]*connection{}, ways: map[*node]*way{}, senders: map[string]*sender{}, receivers: map[string]*receiver{}, saving: map[string]int{},
 	}
 	var adopted []guest.Control
 	for _, p := range n.guests {
@@ -80,7 +81,7 @@ func openDaemon(n *node) (*daemon, error) {
 		SpillFS: n.ram, SpillDir: "spills", MarkDir: "marks", LeaseFile: leaseFile, SpillLimit: w.spillLimit,
 		Remaining: d.remaining, Stays: d.stays, Schedule: w.scheduleFor, ScrubEvery: w.scrubEvery, Speaks: w.speaks, OffsiteLease: w.offsiteLease,
 		Intact: n.witness, Adopted: adopted, Stragglers: n.stragglers,
-		Send: d.send, Boot: d.boot, Changed: d.changed, Failed: d.failed, Erase: d.erase,
+		Send: d.send, Boot: d.boot, Saves: saveStore{d}, Changed: d.changed, Failed: d.failed, Erase: d.erase,
 		PutBack: func() bool { return n.loaded == n.incarnation },
 		Served:  n.hasServed, Admitted: func() { n.witness, n.hasServed = true, true },
 	})
@@ -236,7 +237,7 @@ func (d *daemon) boot(rec *ledger.Desktop, done func(guest.Control, error)) {
 		case d.bootless, d.w.stormy && d.w.chance(0.05):
 			done(nil, errors.New("out of memory"))
 		default:
-			done(d.spawn(rec.Name, rec.Spec), nil)
+			done(d.load(rec))
 		}
 	})
 }

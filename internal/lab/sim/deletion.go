@@ -11,6 +11,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/copies"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/saves"
 )
 
 func (d *desktop) remove()         { d.order(ledger.Delete{Name: d.name}) }
@@ -44,9 +45,16 @@ func (d *desktop) vanished() {
 }
 
 // erase stands for the removal of a desktop's memory and private layer.
-func (d *daemon) erase(ledger.Erasure) error {
-	if d.w.stormy && d.w.chance(0.2) {
+func (d *daemon) erase(e ledger.Erasure) error {
+	if d.w.stormy && d.w.chance(0.2) || d.saving[e.ID] > 0 {
 		return errors.New("it is in use")
+	}
+	for _, k := range d.saves() {
+		if k.ID == e.ID {
+			if err := d.removeSave(k); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }
@@ -67,7 +75,8 @@ func (w *world) noteErasures(d *daemon) {
 func (n *node) holds(d *desktop) bool {
 	folders, _ := n.fs.List(path.Join(dataDir, "desktops"))
 	albums, _ := n.fs.List(path.Join(dataDir, "snapshots"))
-	return slices.Contains(append(folders, albums...), copies.Folder(d.name, d.id)) || len(n.aside(d)) > 0
+	return slices.Contains(append(folders, albums...), copies.Folder(d.name, d.id)) || len(n.aside(d)) > 0 ||
+		slices.ContainsFunc(n.saves(), func(k saves.Key) bool { return k.ID == d.id })
 }
 
 // aside returns the folders of the desktop that the node has set aside.

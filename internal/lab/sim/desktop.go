@@ -42,6 +42,7 @@ type desktop struct {
 
 	disk   history
 	past   past
+	slumber
 	reader *process // the last to have read the disk
 	writes int      // acknowledged
 	idle   bool     // its user types, but nothing is written
@@ -107,10 +108,12 @@ func (d *desktop) started(p *process) {
 	if p.memory != 0 && p.memory != d.memory {
 		w.failf("C3: %v continues from a stale image", p)
 	}
-	if d.last != nil && !d.shutDown() {
-		if p.memory == 0 && !slices.ContainsFunc(d.processes, d.lostMemory) {
+	if d.checkWaking(p); d.last != nil && !d.shutDown() {
+		if p.memory == 0 && d.voided != d.memory && !slices.ContainsFunc(d.processes, d.lostMemory) {
 			w.failf("C5: %v boots, though no host of its memory crashed or was long silent", p)
 		}
+	}
+	if d.last != nil && !d.shutDown() && !d.dozed {
 		d.longest = max(d.longest, w.now-d.stoppedAt)
 		d.waited("was stopped", d.stoppedAt)
 		if w.now-d.stoppedAt > mustRecord && !w.stormy && !d.unseen {
@@ -120,7 +123,7 @@ func (d *desktop) started(p *process) {
 	if p.memory == 0 {
 		d.boots++
 	}
-	d.last, d.epoch, d.owner, d.inDoubt = p, p.epoch, p.node, false
+	d.last, d.epoch, d.owner, d.inDoubt, d.dozed = p, p.epoch, p.node, false, d.record != nil && d.record.Dozing()
 	d.touch(p)
 	d.processes = slices.DeleteFunc(d.processes, (*process).Exited)
 }
@@ -136,7 +139,8 @@ func (d *desktop) shutDown() bool {
 
 // lostMemory reports whether p held the desktop's memory, and met a fault that memory need not survive.
 func (d *desktop) lostMemory(p *process) bool {
-	return p.memory == d.memory && (p.doomed || p.node.trouble.marooned || p.node.revocableSince(p.created))
+	held := d.woken <= d.epoch || p.epoch >= d.woken // a save had taken the place of any earlier process
+	return p.memory == d.memory && held && (p.doomed || p.node.trouble.marooned || p.node.revocableSince(p.created))
 }
 
 func (d *desktop) stopped(p *process, at time.Duration) {
@@ -216,6 +220,7 @@ func (w *world) observe(by *daemon, rec *ledger.Desktop) {
 	case rec.Epoch > d.record.Epoch || rec.Site == d.record.Site && index > d.index:
 		d.record, d.index = rec, index
 		d.followRollback()
+		d.followSleep()
 	}
 }
 

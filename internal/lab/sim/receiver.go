@@ -21,6 +21,7 @@ type receiver struct {
 	name    string
 	heard   time.Duration
 	feeding bool
+	bedding bool
 	sealed  bool     // the agent has the image
 	spare   *process // which an attempt that stayed gave back
 }
@@ -68,10 +69,10 @@ func (m round) arrive(at *daemon, from cluster.Node) {
 	r := at.receiver(m.name)
 	r.heard = at.w.now
 	finish := func() {
-		if m.epoch == 0 {
-			at.send(from, converged{m.name})
-		} else {
+		if m.epoch != 0 {
 			r.verify(m, from.Site() == at.site)
+		} else if m.save == page.Absent || r.bed(m) {
+			at.send(from, converged{m.name})
 		}
 	}
 	switch {

@@ -170,7 +170,7 @@ func (d *desktop) unrest() error {
 	case p != nil && slices.ContainsFunc(p.requests, func(r *request) bool { return d.w.now-r.began > restPoll }):
 		return errors.New("waits for its disk")
 	}
-	return d.w.unreplicated(rec)
+	return errors.Join(d.w.unreplicated(rec), d.w.unbedded(rec))
 }
 
 // unreplicated says why a disk is not on as many listed replicas, all in step, as its site has room for.
@@ -202,6 +202,9 @@ func (w *world) litter() error {
 			if p != p.desktop.running() {
 				return fmt.Errorf("a process is left: %v", p)
 			}
+		}
+		if err := n.straySave(); err != nil {
+			return err
 		}
 		var want []string
 		for _, d := range w.desktops {

@@ -8,6 +8,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/saves"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
@@ -41,6 +42,7 @@ type (
 		epoch  cluster.Epoch
 		term   store.Term
 		memory uint64
+		save   page.Hash // of a sleeper that is leaving its site
 		root   page.Hash
 		disk   []store.Block
 	}
@@ -117,7 +119,11 @@ func (s *sender) round() (round, bool) {
 		return round{}, false
 	}
 	disk, err := read(r)
-	return round{name: s.name, term: s.keeper.term, disk: disk}, err == nil
+	m := round{name: s.name, term: s.keeper.term, disk: disk}
+	if rec := s.record(); rec.Asleep() && s.keeper.node.Site() != s.site && err == nil {
+		m.save, err = rec.Save.Memory, s.find(saves.KeyOf(rec), s.agent.State().SaveSources(rec))
+	}
+	return m, err == nil
 }
 
 func (k keeper) arrive(at *daemon, _ cluster.Node) {

@@ -69,6 +69,9 @@ func (w *world) traceRecord(by *daemon, d *ledger.Desktop) {
 	note(d.Revoked, "revoked")
 	note(d.Deletion != nil, "restorable")
 	note(d.Stopped, "stopped")
+	note(d.Dozing(), "dozing")
+	note(d.Save != nil, "saved")
+	note(len(d.Bed.Holders) > 0, "bed %v", d.Bed.Holders)
 	note(d.Presence == ledger.Resident && !d.Started, "not started")
 	if a := d.Attempt; a != nil {
 		note(true, "attempt %d from %s to %s %v", a.Epoch, a.From.Node, a.To, a.Replicas)

@@ -74,6 +74,10 @@ type world struct {
 	// doubtful means that a script has given nodes cause to keep copies aside.
 	doubtful bool
 
+	// sleepy means that chaos has desktops sleep. savesAtRisk means that both copies of a save may have been lost.
+	sleepy, savesAtRisk bool
+	saved               bool // some node has begun to write one
+
 	loss loss
 
 	// awaited is a node that an operator means to go on without. If it is back just then, a ledger that was forced meanwhile may have to give way.
