@@ -388,6 +388,13 @@ groups:
         annotations:
           summary: "{{ $labels.site }}: Desktops have fewer than three current replicas. Bring a node back, or add one."
           runbook: docs/sick-nodes.md#what-the-site-does-about-an-ailing-node
+      - alert: DriftdeskSaveScarce
+        expr: max by (site, code) (driftdesk_alarms{code="save-scarce"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }}: A sleeper's memory is on fewer than two nodes. Bring a node back, or free some disk."
+          runbook: docs/sleep.md#faults
       - alert: DriftdeskOffsiteCopiesOld
         expr: max by (site, code) (driftdesk_alarms{code="offsite-copies-old"}) > 0
         for: 10m

@@ -2526,6 +2526,42 @@ paths:
             application/json:
               schema:
                 $ref: '#/components/schemas/driftdesk.v1.SetSettingResponse'
+  /driftdesk.v1.DriftdeskService/SetSleepAfter:
+    post:
+      tags:
+        - driftdesk.v1.DriftdeskService
+      summary: SetSleepAfter
+      description: Says after how much idleness a desktop goes to sleep by itself.
+      operationId: driftdesk.v1.DriftdeskService.SetSleepAfter
+      parameters:
+        - name: Connect-Protocol-Version
+          in: header
+          required: true
+          schema:
+            $ref: '#/components/schemas/connect-protocol-version'
+        - name: Connect-Timeout-Ms
+          in: header
+          schema:
+            $ref: '#/components/schemas/connect-timeout-header'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/driftdesk.v1.SetSleepAfterRequest'
+        required: true
+      responses:
+        default:
+          description: Error
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/connect.error'
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/driftdesk.v1.SetSleepAfterResponse'
   /driftdesk.v1.DriftdeskService/SetUplink:
     post:
       tags:
@@ -2562,6 +2598,44 @@ paths:
             application/json:
               schema:
                 $ref: '#/components/schemas/driftdesk.v1.SetUplinkResponse'
+  /driftdesk.v1.DriftdeskService/SleepDesktop:
+    post:
+      tags:
+        - driftdesk.v1.DriftdeskService
+      summary: SleepDesktop
+      description: |-
+        Saves a desktop's memory on two nodes and ends its process, and returns once it is asleep. A connection wakes it, and so makes the call fail
+         with FAILED_PRECONDITION if it comes first. A user's token will do.
+      operationId: driftdesk.v1.DriftdeskService.SleepDesktop
+      parameters:
+        - name: Connect-Protocol-Version
+          in: header
+          required: true
+          schema:
+            $ref: '#/components/schemas/connect-protocol-version'
+        - name: Connect-Timeout-Ms
+          in: header
+          schema:
+            $ref: '#/components/schemas/connect-timeout-header'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/driftdesk.v1.SleepDesktopRequest'
+        required: true
+      responses:
+        default:
+          description: Error
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/connect.error'
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/driftdesk.v1.SleepDesktopResponse'
   /driftdesk.v1.DriftdeskService/StackImage:
     post:
       tags:
@@ -2603,7 +2677,7 @@ paths:
       tags:
         - driftdesk.v1.DriftdeskService
       summary: StartDesktop
-      description: Boots a stopped desktop. Its user may too, if it is powered_off.
+      description: Boots a stopped desktop, or wakes one that is asleep. Its user may too, if it is powered_off or asleep.
       operationId: driftdesk.v1.DriftdeskService.StartDesktop
       parameters:
         - name: Connect-Protocol-Version
@@ -2706,6 +2780,42 @@ paths:
             application/json:
               schema:
                 $ref: '#/components/schemas/driftdesk.v1.StatusResponse'
+  /driftdesk.v1.DriftdeskService/StayAwake:
+    post:
+      tags:
+        - driftdesk.v1.DriftdeskService
+      summary: StayAwake
+      description: Keeps a desktop from going to sleep by itself for a time, and wakes it. A user's token will do.
+      operationId: driftdesk.v1.DriftdeskService.StayAwake
+      parameters:
+        - name: Connect-Protocol-Version
+          in: header
+          required: true
+          schema:
+            $ref: '#/components/schemas/connect-protocol-version'
+        - name: Connect-Timeout-Ms
+          in: header
+          schema:
+            $ref: '#/components/schemas/connect-timeout-header'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/driftdesk.v1.StayAwakeRequest'
+        required: true
+      responses:
+        default:
+          description: Error
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/connect.error'
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/driftdesk.v1.StayAwakeResponse'
   /driftdesk.v1.DriftdeskService/StopDesktop:
     post:
       tags:
@@ -3401,6 +3511,10 @@ components:
           type: boolean
           title: names_checked
           description: The caller has seen that no desktop's or user's name differs from these only in letter case, so no other site is asked.
+        sleepAfter:
+          title: sleep_after
+          description: As in SetSleepAfterRequest. Unset means the setting sleep_after.
+          $ref: '#/components/schemas/google.protobuf.Duration'
         seen:
           type: string
           title: seen
@@ -3805,6 +3919,23 @@ components:
           type: boolean
           title: held_for_twin
           description: Restores have left it at two sites, and only the other copy can be used. A list that has both shows that one.
+        sleepAfter:
+          title: sleep_after
+          description: As in SetSleepAfterRequest. Unset if it never goes to sleep by itself.
+          $ref: '#/components/schemas/google.protobuf.Duration'
+        awakeUntil:
+          title: awake_until
+          description: Set while StayAwake keeps it from that.
+          $ref: '#/components/schemas/google.protobuf.Timestamp'
+        asleepSince:
+          title: asleep_since
+          description: 'Set while its memory is saved: since when, and which nodes have a verified copy.'
+          $ref: '#/components/schemas/google.protobuf.Timestamp'
+        savedOn:
+          type: array
+          items:
+            type: string
+          title: saved_on
       title: Desktop
       additionalProperties: false
     driftdesk.v1.DesktopFilter:
@@ -3819,6 +3950,7 @@ components:
         - DESKTOP_FILTER_REBOOTED
         - DESKTOP_FILTER_UNREACHABLE
         - DESKTOP_FILTER_EXPOSED
+        - DESKTOP_FILTER_ASLEEP
     driftdesk.v1.DesktopMeasures:
       type: object
       properties:
@@ -3918,6 +4050,9 @@ components:
         - DESKTOP_STATE_RECOVERING
         - DESKTOP_STATE_HELD
         - DESKTOP_STATE_DELETED
+        - DESKTOP_STATE_DOZING
+        - DESKTOP_STATE_ASLEEP
+        - DESKTOP_STATE_WAKING
         - DESKTOP_STATE_UNKNOWN
     driftdesk.v1.DesktopSummary:
       type: object
@@ -7828,6 +7963,29 @@ components:
           title: unreachable_sites
       title: SetSettingResponse
       additionalProperties: false
+    driftdesk.v1.SetSleepAfterRequest:
+      type: object
+      properties:
+        name:
+          type: string
+          title: name
+        after:
+          title: after
+          description: For how long it must have had no connection, no open outward flow and no busy processor. From 1s to 30 days, or zero for never.
+          $ref: '#/components/schemas/google.protobuf.Duration'
+        seen:
+          type: string
+          title: seen
+      title: SetSleepAfterRequest
+      additionalProperties: false
+    driftdesk.v1.SetSleepAfterResponse:
+      type: object
+      properties:
+        desktop:
+          title: desktop
+          $ref: '#/components/schemas/driftdesk.v1.Desktop'
+      title: SetSleepAfterResponse
+      additionalProperties: false
     driftdesk.v1.SetUplinkRequest:
       type: object
       properties:
@@ -8049,6 +8207,9 @@ components:
           type: integer
           title: unreachable_desktops
           description: Desktops that should run, and have no host that is up.
+        sleepingDesktops:
+          type: integer
+          title: sleeping_desktops
         protocol:
           type: integer
           title: protocol
@@ -8204,6 +8365,25 @@ components:
           title: lacks
           description: Bottom first. Empty if every node that answered has every layer.
       title: SiteSkew
+      additionalProperties: false
+    driftdesk.v1.SleepDesktopRequest:
+      type: object
+      properties:
+        name:
+          type: string
+          title: name
+        seen:
+          type: string
+          title: seen
+      title: SleepDesktopRequest
+      additionalProperties: false
+    driftdesk.v1.SleepDesktopResponse:
+      type: object
+      properties:
+        desktop:
+          title: desktop
+          $ref: '#/components/schemas/driftdesk.v1.Desktop'
+      title: SleepDesktopResponse
       additionalProperties: false
     driftdesk.v1.SlowRoute:
       type: object
@@ -8486,6 +8666,29 @@ components:
             $ref: '#/components/schemas/driftdesk.v1.Site'
           title: sites
       title: StatusResponse
+      additionalProperties: false
+    driftdesk.v1.StayAwakeRequest:
+      type: object
+      properties:
+        name:
+          type: string
+          title: name
+        length:
+          title: length
+          description: From now, and a week at most. It replaces the last, and zero ends that.
+          $ref: '#/components/schemas/google.protobuf.Duration'
+        seen:
+          type: string
+          title: seen
+      title: StayAwakeRequest
+      additionalProperties: false
+    driftdesk.v1.StayAwakeResponse:
+      type: object
+      properties:
+        desktop:
+          title: desktop
+          $ref: '#/components/schemas/driftdesk.v1.Desktop'
+      title: StayAwakeResponse
       additionalProperties: false
     driftdesk.v1.StopDesktopRequest:
       type: object

@@ -38,7 +38,7 @@ func outlasting(ctx context.Context, by time.Duration) (context.Context, context
 
 // CreateDesktop goes to the site asked for, which claims the name, and then to the host, which knows how the boot goes.
 func (s *server) CreateDesktop(ctx context.Context, q *apiv1.CreateDesktopRequest) (*apiv1.CreateDesktopResponse, error) {
-	if err := cmp.Or(checkName("desktop", q.GetName()), checkName("image", q.GetImage()), checkUser(q.GetUser()), settleID(&q.RequestId)); err != nil {
+	if err := cmp.Or(checkName("desktop", q.GetName()), checkName("image", q.GetImage()), checkUser(q.GetUser()), checkSleepAfter(q.GetSleepAfter()), settleID(&q.RequestId)); err != nil {
 		return nil, err
 	}
 	site, err := s.chooseSite(q.GetSite())
@@ -133,7 +133,14 @@ func (s *server) create(ctx context.Context, givenUp func() error, spec ledger.S
 	if err := s.errIfRecoverable(ctx, name); err != nil {
 		return err
 	}
-	order := ledger.Create{Name: name, Spec: spec, User: q.GetUser(), Assign: assign}
+	order := ledger.Create{Name: name, Spec: spec, User: q.GetUser(), Assign: assign, SleepAfter: time.Duration(s.Site.Agent.Settings().SleepAfter)}
+	if q.GetSleepAfter() != nil {
+		if order.SleepAfter = q.GetSleepAfter().AsDuration(); order.SleepAfter > 0 {
+			if err := s.errIfNoSleep(); err != nil {
+				return err
+			}
+		}
+	}
 	if key, seen, err := seenDesktop(q); err != nil {
 		return err
 	} else if seen != nil && key != name {

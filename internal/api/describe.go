@@ -44,10 +44,16 @@ func (v view) state() apiv1.DesktopState {
 	switch {
 	case v.Deletion != nil:
 		return apiv1.DesktopState_DESKTOP_STATE_DELETED
+	case v.Asleep():
+		return apiv1.DesktopState_DESKTOP_STATE_ASLEEP
 	case v.Stopped:
 		return apiv1.DesktopState_DESKTOP_STATE_STOPPED
 	case v.inDoubt:
 		return apiv1.DesktopState_DESKTOP_STATE_UNKNOWN
+	case v.Waking():
+		return apiv1.DesktopState_DESKTOP_STATE_WAKING
+	case v.Dozing() && v.hostLive:
+		return apiv1.DesktopState_DESKTOP_STATE_DOZING
 	case v.Recovering() || v.Revoked:
 		return apiv1.DesktopState_DESKTOP_STATE_RECOVERING
 	case !v.Started:
@@ -79,7 +85,7 @@ func (v view) describe(p send.Progress) *apiv1.Desktop {
 		Revision: describedRevision(v.Desktop), UserGeneration: v.Generation, EarlierUserGeneration: v.Earlier, UserLapsed: v.Lapsed, IntendedUser: v.Intended,
 		UsualDays: describeWeekdays(v.Commute.Days), Bookings: describeBookings(v.Bookings, time.Now()), ExpectedReboot: v.describeReboot(),
 	}
-	if v.Awaits {
+	if v.describeSleep(d); v.Awaits {
 		d.CameAhead = timestamppb.New(v.Came)
 	}
 	d.GuestAtFault = d.GetTrouble() != "" && d.GetTrouble() == v.GuestTrouble()

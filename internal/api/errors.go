@@ -51,6 +51,8 @@ var codes = []struct {
 	{ledger.ErrHalted, connect.CodePermissionDenied},
 	{ledger.ErrStoppedByOperator, connect.CodePermissionDenied},
 	{ledger.ErrNotStopped, connect.CodeFailedPrecondition},
+	{ledger.ErrAsleep, connect.CodeFailedPrecondition},
+	{ledger.ErrCannotSleep, connect.CodeFailedPrecondition},
 	{ledger.ErrShrinks, connect.CodeInvalidArgument},
 	{ledger.ErrPinned, connect.CodeFailedPrecondition},
 	{ledger.ErrOperatorMove, connect.CodeFailedPrecondition},

@@ -87,6 +87,8 @@ var rights = map[string]right{
 	apiv1.DriftdeskServiceGetFullHashProcedure:      {role: pki.Viewer, users: true, anytime: true},
 	apiv1.DriftdeskServiceStartDesktopProcedure:     {role: pki.Helpdesk, users: true},
 	apiv1.DriftdeskServiceRestartDesktopProcedure:   {role: pki.Helpdesk, users: true},
+	apiv1.DriftdeskServiceSleepDesktopProcedure:     {role: pki.Helpdesk, users: true},
+	apiv1.DriftdeskServiceStayAwakeProcedure:        {role: pki.Helpdesk, users: true},
 	apiv1.DriftdeskServiceStopDesktopProcedure:      {role: pki.Helpdesk},
 	apiv1.DriftdeskServiceRequestMoveProcedure:      {role: pki.Helpdesk, users: true},
 	apiv1.DriftdeskServiceCancelMoveProcedure:       {role: pki.Helpdesk},

@@ -43,6 +43,14 @@ func describeOrder(c ledger.Command) ledger.Event {
 		return event("desktop.start", "after it had powered off")
 	case ledger.PowerCycle:
 		return event("desktop.restart", "")
+	case ledger.Rouse:
+		return event("desktop.start", "to wake it")
+	case ledger.Sleep:
+		return event("desktop.sleep", "")
+	case ledger.StayAwake:
+		return event("desktop.stay-awake", prose.Either(c.For == 0, "no longer", fmt.Sprint("for ", c.For)))
+	case ledger.SetSleepAfter:
+		return event("desktop.set", prose.Either(c.After == 0, "never to sleep by itself", fmt.Sprint("to sleep after ", c.After)))
 	case ledger.RollBack:
 		return event("desktop.rollback", "to "+c.ToName)
 	case ledger.Trash:

@@ -226,7 +226,9 @@ func (r record) passes(filter apiv1.DesktopFilter) bool {
 	case apiv1.DesktopFilter_DESKTOP_FILTER_MOVING:
 		return resident && r.Pending() != nil
 	case apiv1.DesktopFilter_DESKTOP_FILTER_STOPPED:
-		return resident && r.Stopped
+		return resident && r.Off()
+	case apiv1.DesktopFilter_DESKTOP_FILTER_ASLEEP:
+		return resident && r.Asleep()
 	case apiv1.DesktopFilter_DESKTOP_FILTER_REBOOTED:
 		return rebootedLately(r.Desktop)
 	case apiv1.DesktopFilter_DESKTOP_FILTER_TROUBLED:

@@ -50,8 +50,11 @@ func (s *server) shutDown(ctx context.Context, q *apiv1.StopDesktopRequest, bega
 		}
 		m, _ := v.hosting.Machine.(*machine.Machine)
 		switch {
-		case v.Spec.Guest != qemu.Command || v.Stopped || !v.Started || v.Recovering():
+		case v.Spec.Guest != qemu.Command || v.Save == nil && (v.Stopped || !v.Started || v.Recovering()):
 			return true, nil
+		case (v.Asleep() || v.Dozing()) && v.Attempt == nil:
+			asked = 0
+			return false, s.Site.Apply(ctx, ledger.Rouse{Name: v.Name, Why: "to shut down"})
 		case m != nil && m.PoweredOff() || asked != 0 && asked != v.Epoch:
 			return true, nil
 		case time.Since(began) > timeout && asked == 0:
@@ -72,7 +75,7 @@ func (s *server) shutDown(ctx context.Context, q *apiv1.StopDesktopRequest, bega
 	return err
 }
 
-// powerOn gives the order that starts a desktop. A user's undoes only the guest's own shutdown.
+// powerOn gives the order that starts a desktop. A user's wakes it, or undoes the guest's own shutdown.
 func (s *server) powerOn(ctx context.Context, q *apiv1.StartDesktopRequest) error {
 	if !callerOf(ctx).isUser() {
 		return s.change(ctx, q, ledger.SetPower{Name: q.GetName(), On: true})
@@ -80,6 +83,9 @@ func (s *server) powerOn(ctx context.Context, q *apiv1.StartDesktopRequest) erro
 	v, err := s.view(q.GetName())
 	if err != nil {
 		return err
+	}
+	if v.Asleep() || v.Dozing() {
+		return s.change(ctx, q, ledger.Rouse{Name: v.Name, Why: "by its user"})
 	}
 	if !v.PoweredOff { // which spares the log
 		return v.ErrIfStoppedByOperator()

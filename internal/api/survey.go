@@ -156,6 +156,12 @@ func (s *server) surveyDesktops(status *apiv1.Site, silent silence, found *alarm
 		if d.Pending() != nil {
 			status.Moves++
 		}
+		if d.Asleep() {
+			status.SleepingDesktops++
+		}
+		if d.Asleep() && !state.Bedded(d, d.Save.Memory) {
+			found.Note(alarm.SaveScarce, "the saved memory of these sleeping desktops is not on two nodes that are up", d.Name)
+		}
 		if rebootedLately(d) {
 			status.RebootedDesktops++
 		}
@@ -187,7 +193,7 @@ func (s *server) surveyDesktops(status *apiv1.Site, silent silence, found *alarm
 			}
 			found.Note(alarm.FailoverStuck, "a failover waits for a node that has "+lacked, d.Name)
 		}
-		if !d.Stopped && !state.CanRun(d.Heir, d.Spec) && len(slices.DeleteFunc(state.Able(d.Spec), func(n cluster.Node) bool { return n == d.Host.Node })) == 0 {
+		if !d.Off() && !state.CanRun(d.Heir, d.Spec) && len(slices.DeleteFunc(state.Able(d.Spec), func(n cluster.Node) bool { return n == d.Host.Node })) == 0 {
 			found.Note(alarm.NoSpareHost, fmt.Sprintf("no other node could run these if their host failed (at %s, %s)", d.Heir, state.Inability(d.Heir, d.Spec)), d.Name)
 		}
 		if state.LacksCurrentCopy(d) {
@@ -212,7 +218,7 @@ func rebootedLately(d *ledger.Desktop) bool {
 }
 
 func outOfReach(state *ledger.State, d *ledger.Desktop) bool {
-	return d.InUse() && !d.Stopped && (d.Revoked || !state.Live(d.Host))
+	return d.InUse() && !d.Off() && (d.Revoked || !state.Live(d.Host))
 }
 
 func mismatchTrouble(d *ledger.Desktop) string {
@@ -220,7 +226,7 @@ func mismatchTrouble(d *ledger.Desktop) string {
 	if m == nil || !d.InUse() {
 		return ""
 	}
-	gone := d.RebootedSince(m.Ended) || d.Stopped || d.StartedSince(m)
+	gone := d.RebootedSince(m.Ended) || d.Off() || d.StartedSince(m)
 	return "a move of the last day brought memory that was not the source's, so " +
 		prose.Either(gone, "these were rebooted, and what they wrote in between may be wrong", "stop and start these if they have run since")
 }

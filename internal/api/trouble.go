@@ -39,6 +39,8 @@ func (v view) trouble() string {
 		return "its host has failed or given it up, and it boots again from its disk"
 	case state == apiv1.DesktopState_DESKTOP_STATE_STOPPED:
 		return v.Halted
+	case state == apiv1.DesktopState_DESKTOP_STATE_WAKING && v.hosting.Trouble != nil:
+		return v.hosting.Trouble.Error()
 	case state == apiv1.DesktopState_DESKTOP_STATE_UNKNOWN && v.inDoubt:
 		return "its site has not heard how its cutover to " + string(v.Attempt.To) + " has ended"
 	case state == apiv1.DesktopState_DESKTOP_STATE_UNKNOWN:

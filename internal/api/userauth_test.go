@@ -34,7 +34,7 @@ func TestAUserMayCallOnlyTheseProcedures(t *testing.T) {
 		require.NotNil(t, method.Input().Fields().ByName("name"), "%s names no desktop", method.Name())
 		require.False(t, method.IsStreamingClient(), "the handler of %s would run before the token is checked", method.Name())
 	}
-	require.ElementsMatch(t, []string{"Book", "GetDesktop", "GetFullHash", "ListGateways", "PrepareMove", "RequestMove", "RestartDesktop", "ListSnapshots", "TakeSnapshot", "DeleteSnapshot", "RollBackDesktop", "StartDesktop", "WatchMove"}, open)
+	require.ElementsMatch(t, []string{"Book", "GetDesktop", "GetFullHash", "ListGateways", "PrepareMove", "RequestMove", "RestartDesktop", "ListSnapshots", "TakeSnapshot", "DeleteSnapshot", "RollBackDesktop", "SleepDesktop", "StartDesktop", "StayAwake", "WatchMove"}, open)
 }
 
 func TestOneAddressCannotKeepManyTokensUnderCheck(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/show"
+	"github.com/driftdesk/driftdesk/internal/cli/portable"
 	"github.com/driftdesk/driftdesk/internal/cli/progress"
 )
 
@@ -27,11 +28,14 @@ func newDesktopCommand() *cobra.Command {
 			func(ctx context.Context, api *client.Client, name string) (desktopAnswer, error) {
 				return api.GetDesktop(ctx, &apiv1.GetDesktopRequest{Name: name})
 			}),
-		desktopCommand("start", "Boot a stopped desktop from its disk", printState,
+		desktopCommand("start", "Boot a stopped desktop from its disk, or wake one that is asleep", printState,
 			func(ctx context.Context, api *client.Client, name string) (desktopAnswer, error) {
 				return api.StartDesktop(ctx, &apiv1.StartDesktopRequest{Name: name})
 			}),
 		newDesktopStopCommand(),
+		newDesktopSleepCommand(),
+		newDesktopWakeCommand(),
+		portable.NewStayAwakeCommand(),
 		newDesktopSetCommand(),
 		newDesktopAssignCommand(),
 		newDesktopPinCommand(),

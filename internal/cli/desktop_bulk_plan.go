@@ -290,13 +290,24 @@ func (s step) commute() *apiv1.SetCommuteRequest {
 	return q
 }
 
+func (s step) sleepAfter() *durationpb.Duration {
+	if s.SleepAfter == nil {
+		return nil
+	}
+	return durationpb.New(*s.SleepAfter)
+}
+
+func (s step) changesSleep() bool {
+	return s.existing != nil && s.SleepAfter != nil && *s.SleepAfter != s.existing.GetSleepAfter().AsDuration()
+}
+
 func (s step) effect() string {
 	switch d, c := s.existing, s.commute(); {
 	case s.waits != nil:
 		return leftForLater
 	case d == nil:
 		return created
-	case s.halfMade(), d.GetHomeSite() != s.Home || d.GetWorkSite() != s.Work || !proto.Equal(d.GetLeavesHome(), c.GetLeavesHome()) || !proto.Equal(d.GetLeavesWork(), c.GetLeavesWork()),
+	case s.halfMade(), s.changesSleep(), d.GetHomeSite() != s.Home || d.GetWorkSite() != s.Work || !proto.Equal(d.GetLeavesHome(), c.GetLeavesHome()) || !proto.Equal(d.GetLeavesWork(), c.GetLeavesWork()),
 		!proto.Equal(d.GetUsualDays(), c.GetUsualDays()):
 		return updated
 	}
@@ -316,11 +327,15 @@ func (s step) apply(ctx context.Context, api *client.Client, same bool, notify f
 		var made *apiv1.CreateDesktopResponse
 		made, err = api.CreateDesktop(ctx, &apiv1.CreateDesktopRequest{
 			RequestId: client.NewID(), Name: s.Name, Site: s.Home, User: s.User, SameUser: same, Image: s.Image, MemoryBytes: g.memory, Guest: g.kind, GuestArgs: g.args,
+			SleepAfter: s.sleepAfter(),
 		})
 		last = made
 		notify(made.GetNotice())
 	case s.halfMade():
 		last, err = api.AssignDesktop(ctx, &apiv1.AssignDesktopRequest{Name: s.Name, User: s.User, SameUser: same, Seen: s.existing.GetRevision()})
+	}
+	if err == nil && s.changesSleep() {
+		last, err = api.SetSleepAfter(ctx, &apiv1.SetSleepAfterRequest{Name: s.Name, After: s.sleepAfter(), Seen: last.GetDesktop().GetRevision()})
 	}
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"io"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
@@ -28,6 +29,8 @@ a partition table or a file system only with --guest standin.`,
 		Args: takes("NAME"),
 	}
 	image, site, output := requiredFlag(cmd, "image", "the `IMAGE` that its disk starts as"), siteChoice(cmd), jsonFlag(cmd)
+	var sleepAfter *durationpb.Duration
+	sleepAfterFlag(cmd, &sleepAfter, " (default the setting sleep_after)")
 	user, who, readGuest := ownerFlag(cmd), namesakeFlags(cmd), oneGuestFlags(cmd)
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
 		wish, err := readGuest()
@@ -43,7 +46,8 @@ a partition table or a file system only with --guest standin.`,
 			return err
 		}
 		answer, err := api.CreateDesktop(cmd.Context(), &apiv1.CreateDesktopRequest{
-			RequestId: client.NewID(), Name: args[0], Site: site, Image: *image, User: *user, SameUser: who.same,
+			SleepAfter: sleepAfter,
+			RequestId:  client.NewID(), Name: args[0], Site: site, Image: *image, User: *user, SameUser: who.same,
 			Guest: guest.kind, MemoryBytes: guest.memory, GuestArgs: guest.args,
 		})
 		if err != nil {

@@ -3,10 +3,12 @@ package cli
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/show"
+	"github.com/driftdesk/driftdesk/internal/cli/portable"
 )
 
 // outlookFacts has only the rows that say something.
@@ -20,6 +22,8 @@ func outlookFacts(d *apiv1.Desktop) [][]string {
 	return slices.DeleteFunc([][]string{
 		{"days", describeDays(localDays(d, time.Now()))},
 		{"reboots", describeSpan(d.GetExpectedReboot())},
+		{"sleeps", portable.DescribeSleepAfter(d)},
+		{"saved", either(d.GetAsleepSince() == nil, "", fmt.Sprintf("at %s, on %s", show.Time(d.GetAsleepSince()), strings.Join(d.GetSavedOn(), " and ")))},
 		{"awaits", either(d.GetCameAhead() == nil, "", "its user, since it came ahead of them at "+show.Time(d.GetCameAhead()))},
 		{"ahead", goes},
 	}, func(row []string) bool { return row[1] == "" })

@@ -6,10 +6,12 @@ import (
 	"io"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/show"
+	"github.com/driftdesk/driftdesk/internal/cli/portable"
 	"github.com/driftdesk/driftdesk/internal/net/config"
 )
 
@@ -29,8 +31,19 @@ func newDesktopSetCommand() *cobra.Command {
 		}
 		return uint64(size), nil
 	}
-	cmd = desktopCommand("set", "Change a stopped desktop's memory, CPUs or outward network, or grow its disk", printHardware,
+	var sleepAfter *durationpb.Duration
+	plain := func(w io.Writer, d *apiv1.Desktop) {
+		if sleepAfter != nil {
+			portable.PrintSleepAfter(w, d)
+		} else {
+			printHardware(w, d)
+		}
+	}
+	cmd = desktopCommand("set", "Change a stopped desktop's memory, CPUs or outward network, grow its disk, or say when it sleeps", plain,
 		func(ctx context.Context, api *client.Client, name string) (_ desktopAnswer, err error) {
+			if sleepAfter != nil {
+				return api.SetSleepAfter(ctx, &apiv1.SetSleepAfterRequest{Name: name, After: sleepAfter})
+			}
 			request := &apiv1.SetHardwareRequest{Name: name, Cpus: cpus, Processor: processor}
 			if cpus == 0 && cmd.Flags().Changed("cpus") {
 				return nil, exitf(exitUsage, "--cpus must be 1 or more")
@@ -48,14 +61,21 @@ func newDesktopSetCommand() *cobra.Command {
 		})
 	cmd.Long = `Change a stopped desktop's memory, CPUs or outward network, or grow its disk. It keeps its data, its user, its tokens and its commute.
 
-A disk never shrinks. The new space reads as zeros, and cloud-init grows the root file system into it at the next boot.`
-	cmd.Example = "  driftdesk desktop set alice --memory 4GiB --cpus 4 --disk 60GiB"
+A disk never shrinks. The new space reads as zeros, and cloud-init grows the root file system into it at the next boot.
+
+--sleep-after is given alone, and needs no stop.`
+	cmd.Example = "  driftdesk desktop set alice --memory 4GiB --cpus 4 --disk 60GiB\n  driftdesk desktop set alice --sleep-after 30m"
 	cmd.Flags().StringVar(&memory, "memory", "", "the new `SIZE` of its memory")
 	cmd.Flags().StringVar(&disk, "disk", "", "the new `SIZE` of its disk")
 	cmd.Flags().Uint32Var(&cpus, "cpus", 0, "a qemu guest's new `NUMBER` of processors")
 	cmd.Flags().StringVar(&processor, "processor", "", "a qemu guest's new `LEVEL` of processor: x86-64-v2 or x86-64-v3")
 	cmd.Flags().BoolVar(&outward, "outward", false, "let a qemu guest connect outwards, or with --outward=false stop that")
-	cmd.MarkFlagsOneRequired("memory", "disk", "cpus", "processor", "outward")
+	sleepAfterFlag(cmd, &sleepAfter, "")
+	hardware := []string{"memory", "disk", "cpus", "processor", "outward"}
+	for _, flag := range hardware {
+		cmd.MarkFlagsMutuallyExclusive(flag, "sleep-after")
+	}
+	cmd.MarkFlagsOneRequired(append(hardware, "sleep-after")...)
 	return cmd
 }
 

@@ -66,6 +66,12 @@ func printSites(w io.Writer, sites []*apiv1.Site) {
 			siteRows[i+1] = append(siteRows[i+1], offsiteSummary(s.GetOffsite()))
 		}
 	}
+	if slices.ContainsFunc(sites, func(s *apiv1.Site) bool { return s.GetSleepingDesktops() > 0 }) {
+		siteRows[0] = append(siteRows[0], "ASLEEP")
+		for i, s := range sites {
+			siteRows[i+1] = append(siteRows[i+1], either(s.GetError() == "", fmt.Sprint(s.GetSleepingDesktops()), ""))
+		}
+	}
 	show.Table(w, siteRows)
 	show.Section(w, nodeRows)
 	if slices.ContainsFunc(sites, func(s *apiv1.Site) bool { return s.GetOffsite().GetNoOtherSite() }) {

@@ -19,6 +19,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/host/depot"
 	"github.com/driftdesk/driftdesk/internal/host/machine"
 	"github.com/driftdesk/driftdesk/internal/host/presence"
+	"github.com/driftdesk/driftdesk/internal/host/sleep"
 	"github.com/driftdesk/driftdesk/internal/move/catalog"
 	"github.com/driftdesk/driftdesk/internal/move/standby"
 	"github.com/driftdesk/driftdesk/internal/net/uplink"
@@ -38,6 +39,7 @@ type Config struct {
 	Shelf     *standby.Shelf
 	Machines  *machine.Pool
 	Presence  *presence.Tracker
+	Sleepers  *sleep.Sleepers
 	Log       *slog.Logger
 
 	// Scale speeds up the user's day, in the lab.

@@ -18,6 +18,7 @@ import (
 const (
 	reserveFile = "reserve"
 	memoriesDir = "standbys"
+	savesDir    = "saves"
 )
 
 // Backup writes a node's data folder to w as a tar file, whether or not its daemon runs. It leaves out the keys, and standbys' memory.
@@ -32,7 +33,7 @@ func Backup(ctx context.Context, cfg config.Node, w backup.Tape) error {
 // omitted reports whether a path in the data folder is no part of a backup.
 func omitted(cfg config.Node, path string) bool {
 	root := filepath.Clean(cfg.DataDir)
-	dirs := []string{filepath.Join(root, memoriesDir), filepath.Join(root, unpackingDir), filepath.Join(root, "lost+found"), cfg.RunDir}
+	dirs := []string{filepath.Join(root, memoriesDir), filepath.Join(root, savesDir), filepath.Join(root, unpackingDir), filepath.Join(root, "lost+found"), cfg.RunDir}
 	for _, keys := range []string{cfg.Identity, cfg.Authority} {
 		dirs = append(dirs, keys, filepath.Dir(filepath.Clean(keys))) // the node's file and a client file lie beside them
 	}

@@ -23,6 +23,9 @@ func (n *node) makeProcess(ctx context.Context, d *ledger.Desktop) (*machine.Mac
 	if err := n.depot.AwaitSecond(ctx, n.site, d); err != nil {
 		return nil, err
 	}
+	if d.Save != nil { // its user may be waiting, and it has no burst of a boot to make
+		return n.sleepers.Wake(d)
+	}
 	admit := n.boots.Admit
 	if d.Outage.Rebooted {
 		admit = n.boots.Readmit

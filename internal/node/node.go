@@ -40,6 +40,8 @@ import (
 	"github.com/driftdesk/driftdesk/internal/host/gateway"
 	"github.com/driftdesk/driftdesk/internal/host/machine"
 	"github.com/driftdesk/driftdesk/internal/host/presence"
+	"github.com/driftdesk/driftdesk/internal/host/save"
+	"github.com/driftdesk/driftdesk/internal/host/sleep"
 	"github.com/driftdesk/driftdesk/internal/move"
 	"github.com/driftdesk/driftdesk/internal/move/dryrun"
 	"github.com/driftdesk/driftdesk/internal/move/ferry"
@@ -80,6 +82,8 @@ type node struct {
 	stock      *depot.Stock
 	maintainer *depot.Maintainer
 	shelf      *standby.Shelf
+	sleepers   *sleep.Sleepers
+	disks      *machine.Disks
 	machines   *machine.Pool
 	site       *site.Handle
 	mover      *send.Mover
@@ -204,7 +208,7 @@ func (n *node) run(ctx context.Context) error {
 	}
 
 	transfers := move.Config{
-		Self: n.cfg.Name, Roster: n.roster, Site: n.site, Transport: n.mail.transport, Depot: n.depot, Machines: n.machines, Presence: n.presence, Log: n.log,
+		Self: n.cfg.Name, Roster: n.roster, Site: n.site, Transport: n.mail.transport, Depot: n.depot, Machines: n.machines, Presence: n.presence, Sleepers: n.sleepers, Log: n.log,
 		Link: n.mail.link, Shelf: n.shelf, Express: n.mail.express, Checking: n.hook.checking, Scale: policy.Scale(n.cfg.TimeScale), Catalog: n.newCatalog(),
 		Verifying: n.hook.verifying, MayMoveUnverified: n.cfg.MoveUnverified,
 	}
@@ -215,7 +219,7 @@ func (n *node) run(ctx context.Context) error {
 	n.mover = send.NewMover(transfers, streams)
 	n.mail.receiver = receive.Listen(transfers, n.mover.Arrived)
 	defer n.shelf.Close()
-	disks := machine.NewDisks(n.machines, n.site, n.depot)
+	n.disks = machine.NewDisks(n.machines, n.site, n.depot)
 	n.mover.ResumeAudits()
 	n.site.Do(n.site.Agent.Start)
 	n.serving.Store(n.site)
@@ -242,6 +246,7 @@ func (n *node) run(ctx context.Context) error {
 	g.Go(func() error { return transfers.Catalog.Run(ctx) })
 	g.Go(func() error { return n.noteAbsences(ctx) })
 	g.Go(func() error { return n.shelf.Run(ctx) })
+	g.Go(func() error { return n.sleepers.Run(ctx) })
 	g.Go(func() error { return pace.Narrow(ctx) })
 	g.Go(func() error {
 		return trimMemory(ctx, func() bool { return n.mover.Moving() || n.mail.receiver.Receiving() })
@@ -257,14 +262,14 @@ func (n *node) run(ctx context.Context) error {
 		}
 		return handler
 	}
-	g.Go(func() error { return disks.Serve(ctx, guests) })
+	g.Go(func() error { return n.disks.Serve(ctx, guests) })
 	g.Go(func() error { return n.mail.exchange.Run(ctx) })
 	g.Go(func() error { return n.serveOutward(ctx, outward) })
 	g.Go(func() error {
 		return api.Serve(ctx, clients, api.Config{
 			Notes: n.notes(), RunDir: n.cfg.RunDir, KeysDoubted: n.keys.doubted, BesideOlder: n.besideOlder, Speaks: n.mail.transport.Speaks,
 			Site: n.site.At(loop.Low), Roster: n.roster, Members: n.mail.members, Identity: n.identity, Depot: n.depot, Guests: n.drivers, Log: n.log,
-			Progress: n.mover.Progress, FullHash: n.mover.FullHash, DryRun: dryrun.Forecaster{Config: transfers, Streams: streams, Read: n.mover.Read, FlowTo: n.mover.FlowTo}.Run, AttachDisk: disks.Attach, Uplink: n.mail.link.Settings,
+			Progress: n.mover.Progress, FullHash: n.mover.FullHash, DryRun: dryrun.Forecaster{Config: transfers, Streams: streams, Read: n.mover.Read, FlowTo: n.mover.FlowTo}.Run, AttachDisk: n.disks.Attach, Uplink: n.mail.link.Settings,
 			Maintainer: n.maintainer, Monitor: monitor, DueWithin: n.dueWithin, Scale: transfers.Scale,
 			Immobile: n.immobile, Exchange: n.mail.exchange, Lags: n.mover.Lags, Usage: n.mover.Usage, Advance: n.mover.Advance, Holding: n.mail.receiver.Holding, UnsafeCopies: n.shelf.Unsafe, Load: n.mail.link.Load, Dial: n.mail.transport.DialAPI,
 		})
@@ -301,13 +306,17 @@ func (n *node) open(ctx context.Context) error {
 	library.Limit(n.hasLayerRoom)
 	self := cluster.Member{Node: n.cfg.Name, Incarnation: n.witness.incarnation}
 	n.mail = &mail{self: self, log: n.log, hook: n.hook}
+	saves, err := n.openSleepers(ctx)
+	if err != nil {
+		return err
+	}
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // never fails
 	handle, err := site.OpenHandle(site.Config{
 		Self: self, Roster: n.roster, Cluster: n.identity.Trust().Fingerprint().String(), Release: release.Name(), Memory: process.Capacity(int64(n.cfg.Memory), n.cfg.Tracker),
 		Settings: n.cfg.Agreed, Stated: settings.Stated(n.cfg), LeaseMemento: n.leaseMemento(), Rand: rand.New(rand.NewChaCha8(seed)), Log: n.log, FS: n.disk, LedgerFS: n.reserve.FS(n.disk), Dir: n.cfg.DataDir,
 		SpillFS: vfs.Unsynced, SpillDir: filepath.Join(n.cfg.RunDir, "spills"), MarkDir: filepath.Join(n.cfg.RunDir, "marks"), LeaseFile: filepath.Join(n.cfg.RunDir, "leases"),
-		Intact: n.witness.intact, Adopted: adopted, Stragglers: n.machines.Stragglers(), Send: n.mail.send, Changed: n.changed, Failed: n.fail,
+		Intact: n.witness.intact, Adopted: adopted, Stragglers: n.machines.Stragglers(), Send: n.mail.send, Changed: n.changed, Failed: n.fail, Saves: n.sleepers,
 		Boot:    func(d *ledger.Desktop, done func(guest.Control, error)) { n.boot(ctx, d, done) },
 		PutBack: n.witness.putBack, Served: n.hasServed(), Admitted: n.admitted, Rest: pace.RestAfter, Remaining: n.remaining, Stuck: n.stuck, Lull: n.cfg.Lull(), Schedule: n.schedule, Ship: n.ship, ScrubEvery: time.Duration(n.cfg.ScrubEvery),
 		Erase:     func(e ledger.Erasure) error { return n.erase(ctx, e) },
@@ -320,6 +329,7 @@ func (n *node) open(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	n.sleepers.Join(handle)
 	n.mail.site, n.mail.link = handle, uplink.New(uplink.Config{Self: n.cfg.Name, Send: n.mail.schedule, Afar: n.afar, Site: n.uplink})
 	if n.shelf, err = standby.OpenShelf(standby.Config{
 		Self: n.cfg.Name, Dir: filepath.Join(n.cfg.DataDir, memoriesDir), Quota: int64(n.cfg.StandbyQuota), Site: handle, Log: n.log,
@@ -338,6 +348,7 @@ func (n *node) open(ctx context.Context) error {
 		return errors.Join(err, handle.Close())
 	}
 	n.mail.transport.Handle(standby.Service, func(ctx context.Context, from cluster.Node, conn *wan.Conn) { n.shelf.Serve(ctx, from, conn) })
+	n.mail.transport.Handle(save.Service, func(ctx context.Context, from cluster.Node, conn *wan.Conn) { saves.Serve(ctx, from, conn) })
 	n.mail.members = roster.NewKeeper(roster.Config{
 		Book: n.book, Identity: n.identity, Authority: n.cfg.Authority, Transport: n.mail.transport, Send: n.mail.gossip, Log: n.log,
 	})
@@ -367,6 +378,7 @@ func (n *node) changed(d *ledger.Desktop) {
 	n.mail.gateway.Leaving(d.Name, heir(d, n.cfg.Name))
 	n.mail.gateway.Arriving(d.Name, predecessor(d, n.cfg.Name))
 	n.mail.link.SetSlowPort(n.site.Agent.State().SlowPort(n.cfg.Name))
+	n.mail.gateway.Sleeping(d.Name, n.sleepers.Changed(d))
 	n.mover.Changed(d)
 	n.shelf.Changed(n.site.Agent.State(), d)
 }
@@ -382,7 +394,7 @@ func (n *node) stuck(name string) bool {
 }
 
 func (n *node) erase(ctx context.Context, e ledger.Erasure) error {
-	if err := n.shelf.Erase(e.Name, e.ID); err != nil || e.Layer == page.Absent {
+	if err := errors.Join(n.shelf.Erase(e.Name, e.ID), n.sleepers.Erase(e.Name, e.ID)); err != nil || e.Layer == page.Absent {
 		return err
 	}
 	return n.maintainer.Erase(ctx, e.Layer)

@@ -120,6 +120,15 @@ const (
 	// DriftdeskServiceRestartDesktopProcedure is the fully-qualified name of the DriftdeskService's
 	// RestartDesktop RPC.
 	DriftdeskServiceRestartDesktopProcedure = "/driftdesk.v1.DriftdeskService/RestartDesktop"
+	// DriftdeskServiceSleepDesktopProcedure is the fully-qualified name of the DriftdeskService's
+	// SleepDesktop RPC.
+	DriftdeskServiceSleepDesktopProcedure = "/driftdesk.v1.DriftdeskService/SleepDesktop"
+	// DriftdeskServiceStayAwakeProcedure is the fully-qualified name of the DriftdeskService's
+	// StayAwake RPC.
+	DriftdeskServiceStayAwakeProcedure = "/driftdesk.v1.DriftdeskService/StayAwake"
+	// DriftdeskServiceSetSleepAfterProcedure is the fully-qualified name of the DriftdeskService's
+	// SetSleepAfter RPC.
+	DriftdeskServiceSetSleepAfterProcedure = "/driftdesk.v1.DriftdeskService/SetSleepAfter"
 	// DriftdeskServiceSetHardwareProcedure is the fully-qualified name of the DriftdeskService's
 	// SetHardware RPC.
 	DriftdeskServiceSetHardwareProcedure = "/driftdesk.v1.DriftdeskService/SetHardware"
@@ -342,13 +351,20 @@ type DriftdeskServiceClient interface {
 	HoldName(context.Context, *HoldNameRequest) (*connect.ServerStreamForClient[HoldNameResponse], error)
 	ListDesktops(context.Context, *ListDesktopsRequest) (*ListDesktopsResponse, error)
 	GetDesktop(context.Context, *GetDesktopRequest) (*GetDesktopResponse, error)
-	// Boots a stopped desktop. Its user may too, if it is powered_off.
+	// Boots a stopped desktop, or wakes one that is asleep. Its user may too, if it is powered_off or asleep.
 	StartDesktop(context.Context, *StartDesktopRequest) (*StartDesktopResponse, error)
 	// Ends a desktop's process. Its disk stays, and its memory is lost. A virtual machine is first asked to shut down,
 	// and if it does not in time, the call fails with FAILED_PRECONDITION and leaves it running.
 	StopDesktop(context.Context, *StopDesktopRequest) (*StopDesktopResponse, error)
 	// Cuts a desktop's power and boots it again, and so loses its memory. It is refused for one that an operator has stopped. A user's token will do.
 	RestartDesktop(context.Context, *RestartDesktopRequest) (*RestartDesktopResponse, error)
+	// Saves a desktop's memory on two nodes and ends its process, and returns once it is asleep. A connection wakes it, and so makes the call fail
+	// with FAILED_PRECONDITION if it comes first. A user's token will do.
+	SleepDesktop(context.Context, *SleepDesktopRequest) (*SleepDesktopResponse, error)
+	// Keeps a desktop from going to sleep by itself for a time, and wakes it. A user's token will do.
+	StayAwake(context.Context, *StayAwakeRequest) (*StayAwakeResponse, error)
+	// Says after how much idleness a desktop goes to sleep by itself.
+	SetSleepAfter(context.Context, *SetSleepAfterRequest) (*SetSleepAfterResponse, error)
 	// Changes a stopped desktop's memory or CPUs, or grows its disk.
 	SetHardware(context.Context, *SetHardwareRequest) (*SetHardwareResponse, error)
 	// Stops a desktop, ends its tokens and erases its standbys. Its disk and its name are kept for a time, and other calls answer NOT_FOUND.
@@ -649,6 +665,24 @@ func NewDriftdeskServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			httpClient,
 			baseURL+DriftdeskServiceRestartDesktopProcedure,
 			connect.WithSchema(driftdeskServiceMethods.ByName("RestartDesktop")),
+			connect.WithClientOptions(opts...),
+		),
+		sleepDesktop: connect.NewClient[SleepDesktopRequest, SleepDesktopResponse](
+			httpClient,
+			baseURL+DriftdeskServiceSleepDesktopProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("SleepDesktop")),
+			connect.WithClientOptions(opts...),
+		),
+		stayAwake: connect.NewClient[StayAwakeRequest, StayAwakeResponse](
+			httpClient,
+			baseURL+DriftdeskServiceStayAwakeProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("StayAwake")),
+			connect.WithClientOptions(opts...),
+		),
+		setSleepAfter: connect.NewClient[SetSleepAfterRequest, SetSleepAfterResponse](
+			httpClient,
+			baseURL+DriftdeskServiceSetSleepAfterProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("SetSleepAfter")),
 			connect.WithClientOptions(opts...),
 		),
 		setHardware: connect.NewClient[SetHardwareRequest, SetHardwareResponse](
@@ -1021,6 +1055,9 @@ type driftdeskServiceClient struct {
 	startDesktop      *connect.Client[StartDesktopRequest, StartDesktopResponse]
 	stopDesktop       *connect.Client[StopDesktopRequest, StopDesktopResponse]
 	restartDesktop    *connect.Client[RestartDesktopRequest, RestartDesktopResponse]
+	sleepDesktop      *connect.Client[SleepDesktopRequest, SleepDesktopResponse]
+	stayAwake         *connect.Client[StayAwakeRequest, StayAwakeResponse]
+	setSleepAfter     *connect.Client[SetSleepAfterRequest, SetSleepAfterResponse]
 	setHardware       *connect.Client[SetHardwareRequest, SetHardwareResponse]
 	deleteDesktop     *connect.Client[DeleteDesktopRequest, DeleteDesktopResponse]
 	restoreDesktop    *connect.Client[RestoreDesktopRequest, RestoreDesktopResponse]
@@ -1322,6 +1359,33 @@ func (c *driftdeskServiceClient) StopDesktop(ctx context.Context, req *StopDeskt
 // RestartDesktop calls driftdesk.v1.DriftdeskService.RestartDesktop.
 func (c *driftdeskServiceClient) RestartDesktop(ctx context.Context, req *RestartDesktopRequest) (*RestartDesktopResponse, error) {
 	response, err := c.restartDesktop.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SleepDesktop calls driftdesk.v1.DriftdeskService.SleepDesktop.
+func (c *driftdeskServiceClient) SleepDesktop(ctx context.Context, req *SleepDesktopRequest) (*SleepDesktopResponse, error) {
+	response, err := c.sleepDesktop.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// StayAwake calls driftdesk.v1.DriftdeskService.StayAwake.
+func (c *driftdeskServiceClient) StayAwake(ctx context.Context, req *StayAwakeRequest) (*StayAwakeResponse, error) {
+	response, err := c.stayAwake.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetSleepAfter calls driftdesk.v1.DriftdeskService.SetSleepAfter.
+func (c *driftdeskServiceClient) SetSleepAfter(ctx context.Context, req *SetSleepAfterRequest) (*SetSleepAfterResponse, error) {
+	response, err := c.setSleepAfter.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1870,13 +1934,20 @@ type DriftdeskServiceHandler interface {
 	HoldName(context.Context, *HoldNameRequest, *connect.ServerStream[HoldNameResponse]) error
 	ListDesktops(context.Context, *ListDesktopsRequest) (*ListDesktopsResponse, error)
 	GetDesktop(context.Context, *GetDesktopRequest) (*GetDesktopResponse, error)
-	// Boots a stopped desktop. Its user may too, if it is powered_off.
+	// Boots a stopped desktop, or wakes one that is asleep. Its user may too, if it is powered_off or asleep.
 	StartDesktop(context.Context, *StartDesktopRequest) (*StartDesktopResponse, error)
 	// Ends a desktop's process. Its disk stays, and its memory is lost. A virtual machine is first asked to shut down,
 	// and if it does not in time, the call fails with FAILED_PRECONDITION and leaves it running.
 	StopDesktop(context.Context, *StopDesktopRequest) (*StopDesktopResponse, error)
 	// Cuts a desktop's power and boots it again, and so loses its memory. It is refused for one that an operator has stopped. A user's token will do.
 	RestartDesktop(context.Context, *RestartDesktopRequest) (*RestartDesktopResponse, error)
+	// Saves a desktop's memory on two nodes and ends its process, and returns once it is asleep. A connection wakes it, and so makes the call fail
+	// with FAILED_PRECONDITION if it comes first. A user's token will do.
+	SleepDesktop(context.Context, *SleepDesktopRequest) (*SleepDesktopResponse, error)
+	// Keeps a desktop from going to sleep by itself for a time, and wakes it. A user's token will do.
+	StayAwake(context.Context, *StayAwakeRequest) (*StayAwakeResponse, error)
+	// Says after how much idleness a desktop goes to sleep by itself.
+	SetSleepAfter(context.Context, *SetSleepAfterRequest) (*SetSleepAfterResponse, error)
 	// Changes a stopped desktop's memory or CPUs, or grows its disk.
 	SetHardware(context.Context, *SetHardwareRequest) (*SetHardwareResponse, error)
 	// Stops a desktop, ends its tokens and erases its standbys. Its disk and its name are kept for a time, and other calls answer NOT_FOUND.
@@ -2173,6 +2244,24 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 		DriftdeskServiceRestartDesktopProcedure,
 		svc.RestartDesktop,
 		connect.WithSchema(driftdeskServiceMethods.ByName("RestartDesktop")),
+		connect.WithHandlerOptions(opts...),
+	)
+	driftdeskServiceSleepDesktopHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServiceSleepDesktopProcedure,
+		svc.SleepDesktop,
+		connect.WithSchema(driftdeskServiceMethods.ByName("SleepDesktop")),
+		connect.WithHandlerOptions(opts...),
+	)
+	driftdeskServiceStayAwakeHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServiceStayAwakeProcedure,
+		svc.StayAwake,
+		connect.WithSchema(driftdeskServiceMethods.ByName("StayAwake")),
+		connect.WithHandlerOptions(opts...),
+	)
+	driftdeskServiceSetSleepAfterHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServiceSetSleepAfterProcedure,
+		svc.SetSleepAfter,
+		connect.WithSchema(driftdeskServiceMethods.ByName("SetSleepAfter")),
 		connect.WithHandlerOptions(opts...),
 	)
 	driftdeskServiceSetHardwareHandler := connect.NewUnaryHandlerSimple(
@@ -2571,6 +2660,12 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 			driftdeskServiceStopDesktopHandler.ServeHTTP(w, r)
 		case DriftdeskServiceRestartDesktopProcedure:
 			driftdeskServiceRestartDesktopHandler.ServeHTTP(w, r)
+		case DriftdeskServiceSleepDesktopProcedure:
+			driftdeskServiceSleepDesktopHandler.ServeHTTP(w, r)
+		case DriftdeskServiceStayAwakeProcedure:
+			driftdeskServiceStayAwakeHandler.ServeHTTP(w, r)
+		case DriftdeskServiceSetSleepAfterProcedure:
+			driftdeskServiceSetSleepAfterHandler.ServeHTTP(w, r)
 		case DriftdeskServiceSetHardwareProcedure:
 			driftdeskServiceSetHardwareHandler.ServeHTTP(w, r)
 		case DriftdeskServiceDeleteDesktopProcedure:
@@ -2806,6 +2901,18 @@ func (UnimplementedDriftdeskServiceHandler) StopDesktop(context.Context, *StopDe
 
 func (UnimplementedDriftdeskServiceHandler) RestartDesktop(context.Context, *RestartDesktopRequest) (*RestartDesktopResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.RestartDesktop is not implemented"))
+}
+
+func (UnimplementedDriftdeskServiceHandler) SleepDesktop(context.Context, *SleepDesktopRequest) (*SleepDesktopResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.SleepDesktop is not implemented"))
+}
+
+func (UnimplementedDriftdeskServiceHandler) StayAwake(context.Context, *StayAwakeRequest) (*StayAwakeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.StayAwake is not implemented"))
+}
+
+func (UnimplementedDriftdeskServiceHandler) SetSleepAfter(context.Context, *SetSleepAfterRequest) (*SetSleepAfterResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.SetSleepAfter is not implemented"))
 }
 
 func (UnimplementedDriftdeskServiceHandler) SetHardware(context.Context, *SetHardwareRequest) (*SetHardwareResponse, error) {

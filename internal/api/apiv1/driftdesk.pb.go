@@ -89,6 +89,12 @@ const (
 	DesktopState_DESKTOP_STATE_HELD DesktopState = 5
 	// It can still be restored.
 	DesktopState_DESKTOP_STATE_DELETED DesktopState = 6
+	// Paused while its memory is being saved.
+	DesktopState_DESKTOP_STATE_DOZING DesktopState = 7
+	// It has no process, and its memory is saved. A connection or StartDesktop wakes it.
+	DesktopState_DESKTOP_STATE_ASLEEP DesktopState = 8
+	// Its saved memory is being loaded.
+	DesktopState_DESKTOP_STATE_WAKING DesktopState = 9
 	// In a list: it ran when its site's ledger last recorded anything. Its host knows more.
 	DesktopState_DESKTOP_STATE_UNKNOWN DesktopState = 20
 )
@@ -103,6 +109,9 @@ var (
 		4:  "DESKTOP_STATE_RECOVERING",
 		5:  "DESKTOP_STATE_HELD",
 		6:  "DESKTOP_STATE_DELETED",
+		7:  "DESKTOP_STATE_DOZING",
+		8:  "DESKTOP_STATE_ASLEEP",
+		9:  "DESKTOP_STATE_WAKING",
 		20: "DESKTOP_STATE_UNKNOWN",
 	}
 	DesktopState_value = map[string]int32{
@@ -113,6 +122,9 @@ var (
 		"DESKTOP_STATE_RECOVERING":  4,
 		"DESKTOP_STATE_HELD":        5,
 		"DESKTOP_STATE_DELETED":     6,
+		"DESKTOP_STATE_DOZING":      7,
+		"DESKTOP_STATE_ASLEEP":      8,
+		"DESKTOP_STATE_WAKING":      9,
 		"DESKTOP_STATE_UNKNOWN":     20,
 	}
 )
@@ -335,6 +347,7 @@ const (
 	DesktopFilter_DESKTOP_FILTER_UNREACHABLE DesktopFilter = 11
 	// Those whose off-site copies miss the goal, deleted or not.
 	DesktopFilter_DESKTOP_FILTER_EXPOSED DesktopFilter = 12
+	DesktopFilter_DESKTOP_FILTER_ASLEEP  DesktopFilter = 13
 )
 
 // Enum value maps for DesktopFilter.
@@ -348,6 +361,7 @@ var (
 		10: "DESKTOP_FILTER_REBOOTED",
 		11: "DESKTOP_FILTER_UNREACHABLE",
 		12: "DESKTOP_FILTER_EXPOSED",
+		13: "DESKTOP_FILTER_ASLEEP",
 	}
 	DesktopFilter_value = map[string]int32{
 		"DESKTOP_FILTER_UNSPECIFIED": 0,
@@ -358,6 +372,7 @@ var (
 		"DESKTOP_FILTER_REBOOTED":    10,
 		"DESKTOP_FILTER_UNREACHABLE": 11,
 		"DESKTOP_FILTER_EXPOSED":     12,
+		"DESKTOP_FILTER_ASLEEP":      13,
 	}
 )
 
@@ -539,6 +554,7 @@ type Site struct {
 	RebootedDesktops uint32 `protobuf:"varint,43,opt,name=rebooted_desktops,json=rebootedDesktops,proto3" json:"rebooted_desktops,omitempty"`
 	// Desktops that should run, and have no host that is up.
 	UnreachableDesktops uint32 `protobuf:"varint,44,opt,name=unreachable_desktops,json=unreachableDesktops,proto3" json:"unreachable_desktops,omitempty"`
+	SleepingDesktops    uint32 `protobuf:"varint,440,opt,name=sleeping_desktops,json=sleepingDesktops,proto3" json:"sleeping_desktops,omitempty"`
 	// The protocol version of its ledger, or 0 from a release that speaks at most 2.
 	Protocol uint32 `protobuf:"varint,60,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	// Those that its ledger has as lost. Only Status sets them.
@@ -708,6 +724,13 @@ func (x *Site) GetRebootedDesktops() uint32 {
 func (x *Site) GetUnreachableDesktops() uint32 {
 	if x != nil {
 		return x.UnreachableDesktops
+	}
+	return 0
+}
+
+func (x *Site) GetSleepingDesktops() uint32 {
+	if x != nil {
+		return x.SleepingDesktops
 	}
 	return 0
 }
@@ -2462,7 +2485,14 @@ type Desktop struct {
 	// Unset until its first boot.
 	Offsite *OffsiteCopy `protobuf:"bytes,210,opt,name=offsite,proto3" json:"offsite,omitempty"`
 	// Restores have left it at two sites, and only the other copy can be used. A list that has both shows that one.
-	HeldForTwin   bool `protobuf:"varint,310,opt,name=held_for_twin,json=heldForTwin,proto3" json:"held_for_twin,omitempty"`
+	HeldForTwin bool `protobuf:"varint,310,opt,name=held_for_twin,json=heldForTwin,proto3" json:"held_for_twin,omitempty"`
+	// As in SetSleepAfterRequest. Unset if it never goes to sleep by itself.
+	SleepAfter *durationpb.Duration `protobuf:"bytes,440,opt,name=sleep_after,json=sleepAfter,proto3" json:"sleep_after,omitempty"`
+	// Set while StayAwake keeps it from that.
+	AwakeUntil *timestamppb.Timestamp `protobuf:"bytes,441,opt,name=awake_until,json=awakeUntil,proto3" json:"awake_until,omitempty"`
+	// Set while its memory is saved: since when, and which nodes have a verified copy.
+	AsleepSince   *timestamppb.Timestamp `protobuf:"bytes,442,opt,name=asleep_since,json=asleepSince,proto3" json:"asleep_since,omitempty"`
+	SavedOn       []string               `protobuf:"bytes,443,rep,name=saved_on,json=savedOn,proto3" json:"saved_on,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2817,6 +2847,34 @@ func (x *Desktop) GetHeldForTwin() bool {
 		return x.HeldForTwin
 	}
 	return false
+}
+
+func (x *Desktop) GetSleepAfter() *durationpb.Duration {
+	if x != nil {
+		return x.SleepAfter
+	}
+	return nil
+}
+
+func (x *Desktop) GetAwakeUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.AwakeUntil
+	}
+	return nil
+}
+
+func (x *Desktop) GetAsleepSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.AsleepSince
+	}
+	return nil
+}
+
+func (x *Desktop) GetSavedOn() []string {
+	if x != nil {
+		return x.SavedOn
+	}
+	return nil
 }
 
 // A HeldFlow still leaves from the node at which a guest opened it.
@@ -8808,8 +8866,10 @@ type CreateDesktopRequest struct {
 	// As in AssignDesktop.
 	SameUser bool `protobuf:"varint,10,opt,name=same_user,json=sameUser,proto3" json:"same_user,omitempty"`
 	// The caller has seen that no desktop's or user's name differs from these only in letter case, so no other site is asked.
-	NamesChecked  bool   `protobuf:"varint,50,opt,name=names_checked,json=namesChecked,proto3" json:"names_checked,omitempty"`
-	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	NamesChecked bool `protobuf:"varint,50,opt,name=names_checked,json=namesChecked,proto3" json:"names_checked,omitempty"`
+	// As in SetSleepAfterRequest. Unset means the setting sleep_after.
+	SleepAfter    *durationpb.Duration `protobuf:"bytes,440,opt,name=sleep_after,json=sleepAfter,proto3" json:"sleep_after,omitempty"`
+	Seen          string               `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8919,6 +8979,13 @@ func (x *CreateDesktopRequest) GetNamesChecked() bool {
 		return x.NamesChecked
 	}
 	return false
+}
+
+func (x *CreateDesktopRequest) GetSleepAfter() *durationpb.Duration {
+	if x != nil {
+		return x.SleepAfter
+	}
+	return nil
 }
 
 func (x *CreateDesktopRequest) GetSeen() string {
@@ -9564,6 +9631,312 @@ func (x *RestartDesktopResponse) GetDesktop() *Desktop {
 	return nil
 }
 
+type SleepDesktopRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Seen          string                 `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SleepDesktopRequest) Reset() {
+	*x = SleepDesktopRequest{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[112]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SleepDesktopRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SleepDesktopRequest) ProtoMessage() {}
+
+func (x *SleepDesktopRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[112]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SleepDesktopRequest.ProtoReflect.Descriptor instead.
+func (*SleepDesktopRequest) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{112}
+}
+
+func (x *SleepDesktopRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SleepDesktopRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
+	}
+	return ""
+}
+
+type SleepDesktopResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Desktop       *Desktop               `protobuf:"bytes,1,opt,name=desktop,proto3" json:"desktop,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SleepDesktopResponse) Reset() {
+	*x = SleepDesktopResponse{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[113]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SleepDesktopResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SleepDesktopResponse) ProtoMessage() {}
+
+func (x *SleepDesktopResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[113]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SleepDesktopResponse.ProtoReflect.Descriptor instead.
+func (*SleepDesktopResponse) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{113}
+}
+
+func (x *SleepDesktopResponse) GetDesktop() *Desktop {
+	if x != nil {
+		return x.Desktop
+	}
+	return nil
+}
+
+type StayAwakeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// From now, and a week at most. It replaces the last, and zero ends that.
+	Length        *durationpb.Duration `protobuf:"bytes,2,opt,name=length,proto3" json:"length,omitempty"`
+	Seen          string               `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StayAwakeRequest) Reset() {
+	*x = StayAwakeRequest{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[114]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StayAwakeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StayAwakeRequest) ProtoMessage() {}
+
+func (x *StayAwakeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[114]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StayAwakeRequest.ProtoReflect.Descriptor instead.
+func (*StayAwakeRequest) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{114}
+}
+
+func (x *StayAwakeRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *StayAwakeRequest) GetLength() *durationpb.Duration {
+	if x != nil {
+		return x.Length
+	}
+	return nil
+}
+
+func (x *StayAwakeRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
+	}
+	return ""
+}
+
+type StayAwakeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Desktop       *Desktop               `protobuf:"bytes,1,opt,name=desktop,proto3" json:"desktop,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StayAwakeResponse) Reset() {
+	*x = StayAwakeResponse{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[115]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StayAwakeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StayAwakeResponse) ProtoMessage() {}
+
+func (x *StayAwakeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[115]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StayAwakeResponse.ProtoReflect.Descriptor instead.
+func (*StayAwakeResponse) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{115}
+}
+
+func (x *StayAwakeResponse) GetDesktop() *Desktop {
+	if x != nil {
+		return x.Desktop
+	}
+	return nil
+}
+
+type SetSleepAfterRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// For how long it must have had no connection, no open outward flow and no busy processor. From 1s to 30 days, or zero for never.
+	After         *durationpb.Duration `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	Seen          string               `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetSleepAfterRequest) Reset() {
+	*x = SetSleepAfterRequest{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[116]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetSleepAfterRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetSleepAfterRequest) ProtoMessage() {}
+
+func (x *SetSleepAfterRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[116]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetSleepAfterRequest.ProtoReflect.Descriptor instead.
+func (*SetSleepAfterRequest) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{116}
+}
+
+func (x *SetSleepAfterRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SetSleepAfterRequest) GetAfter() *durationpb.Duration {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *SetSleepAfterRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
+	}
+	return ""
+}
+
+type SetSleepAfterResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Desktop       *Desktop               `protobuf:"bytes,1,opt,name=desktop,proto3" json:"desktop,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetSleepAfterResponse) Reset() {
+	*x = SetSleepAfterResponse{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[117]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetSleepAfterResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetSleepAfterResponse) ProtoMessage() {}
+
+func (x *SetSleepAfterResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[117]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetSleepAfterResponse.ProtoReflect.Descriptor instead.
+func (*SetSleepAfterResponse) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{117}
+}
+
+func (x *SetSleepAfterResponse) GetDesktop() *Desktop {
+	if x != nil {
+		return x.Desktop
+	}
+	return nil
+}
+
 type StopDesktopRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -9578,7 +9951,7 @@ type StopDesktopRequest struct {
 
 func (x *StopDesktopRequest) Reset() {
 	*x = StopDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[112]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[118]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9590,7 +9963,7 @@ func (x *StopDesktopRequest) String() string {
 func (*StopDesktopRequest) ProtoMessage() {}
 
 func (x *StopDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[112]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[118]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9603,7 +9976,7 @@ func (x *StopDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopDesktopRequest.ProtoReflect.Descriptor instead.
 func (*StopDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{112}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{118}
 }
 
 func (x *StopDesktopRequest) GetName() string {
@@ -9643,7 +10016,7 @@ type StopDesktopResponse struct {
 
 func (x *StopDesktopResponse) Reset() {
 	*x = StopDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[113]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9655,7 +10028,7 @@ func (x *StopDesktopResponse) String() string {
 func (*StopDesktopResponse) ProtoMessage() {}
 
 func (x *StopDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[113]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9668,7 +10041,7 @@ func (x *StopDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopDesktopResponse.ProtoReflect.Descriptor instead.
 func (*StopDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{113}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{119}
 }
 
 func (x *StopDesktopResponse) GetDesktop() *Desktop {
@@ -9698,7 +10071,7 @@ type SetHardwareRequest struct {
 
 func (x *SetHardwareRequest) Reset() {
 	*x = SetHardwareRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[114]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9710,7 +10083,7 @@ func (x *SetHardwareRequest) String() string {
 func (*SetHardwareRequest) ProtoMessage() {}
 
 func (x *SetHardwareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[114]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9723,7 +10096,7 @@ func (x *SetHardwareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHardwareRequest.ProtoReflect.Descriptor instead.
 func (*SetHardwareRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{114}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{120}
 }
 
 func (x *SetHardwareRequest) GetName() string {
@@ -9786,7 +10159,7 @@ type SetHardwareResponse struct {
 
 func (x *SetHardwareResponse) Reset() {
 	*x = SetHardwareResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[115]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9798,7 +10171,7 @@ func (x *SetHardwareResponse) String() string {
 func (*SetHardwareResponse) ProtoMessage() {}
 
 func (x *SetHardwareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[115]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9811,7 +10184,7 @@ func (x *SetHardwareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHardwareResponse.ProtoReflect.Descriptor instead.
 func (*SetHardwareResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{115}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{121}
 }
 
 func (x *SetHardwareResponse) GetDesktop() *Desktop {
@@ -9843,7 +10216,7 @@ type DeleteDesktopRequest struct {
 
 func (x *DeleteDesktopRequest) Reset() {
 	*x = DeleteDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[116]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9855,7 +10228,7 @@ func (x *DeleteDesktopRequest) String() string {
 func (*DeleteDesktopRequest) ProtoMessage() {}
 
 func (x *DeleteDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[116]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9868,7 +10241,7 @@ func (x *DeleteDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDesktopRequest.ProtoReflect.Descriptor instead.
 func (*DeleteDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{116}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{122}
 }
 
 func (x *DeleteDesktopRequest) GetName() string {
@@ -9913,7 +10286,7 @@ type DeleteDesktopResponse struct {
 
 func (x *DeleteDesktopResponse) Reset() {
 	*x = DeleteDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[117]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9925,7 +10298,7 @@ func (x *DeleteDesktopResponse) String() string {
 func (*DeleteDesktopResponse) ProtoMessage() {}
 
 func (x *DeleteDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[117]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9938,7 +10311,7 @@ func (x *DeleteDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDesktopResponse.ProtoReflect.Descriptor instead.
 func (*DeleteDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{117}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{123}
 }
 
 func (x *DeleteDesktopResponse) GetDeletion() *Deletion {
@@ -9972,7 +10345,7 @@ type RestoreDesktopRequest struct {
 
 func (x *RestoreDesktopRequest) Reset() {
 	*x = RestoreDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[118]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9984,7 +10357,7 @@ func (x *RestoreDesktopRequest) String() string {
 func (*RestoreDesktopRequest) ProtoMessage() {}
 
 func (x *RestoreDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[118]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9997,7 +10370,7 @@ func (x *RestoreDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreDesktopRequest.ProtoReflect.Descriptor instead.
 func (*RestoreDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{118}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{124}
 }
 
 func (x *RestoreDesktopRequest) GetName() string {
@@ -10025,7 +10398,7 @@ type RestoreDesktopResponse struct {
 
 func (x *RestoreDesktopResponse) Reset() {
 	*x = RestoreDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10037,7 +10410,7 @@ func (x *RestoreDesktopResponse) String() string {
 func (*RestoreDesktopResponse) ProtoMessage() {}
 
 func (x *RestoreDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10050,7 +10423,7 @@ func (x *RestoreDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreDesktopResponse.ProtoReflect.Descriptor instead.
 func (*RestoreDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{119}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{125}
 }
 
 func (x *RestoreDesktopResponse) GetDesktop() *Desktop {
@@ -10079,7 +10452,7 @@ type ConfirmRestoreRequest struct {
 
 func (x *ConfirmRestoreRequest) Reset() {
 	*x = ConfirmRestoreRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10091,7 +10464,7 @@ func (x *ConfirmRestoreRequest) String() string {
 func (*ConfirmRestoreRequest) ProtoMessage() {}
 
 func (x *ConfirmRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10104,7 +10477,7 @@ func (x *ConfirmRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRestoreRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{120}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{126}
 }
 
 func (x *ConfirmRestoreRequest) GetSite() string {
@@ -10131,7 +10504,7 @@ type ConfirmRestoreResponse struct {
 
 func (x *ConfirmRestoreResponse) Reset() {
 	*x = ConfirmRestoreResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10143,7 +10516,7 @@ func (x *ConfirmRestoreResponse) String() string {
 func (*ConfirmRestoreResponse) ProtoMessage() {}
 
 func (x *ConfirmRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10156,7 +10529,7 @@ func (x *ConfirmRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRestoreResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{121}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{127}
 }
 
 func (x *ConfirmRestoreResponse) GetTokens() int64 {
@@ -10177,7 +10550,7 @@ type ChooseCopyRequest struct {
 
 func (x *ChooseCopyRequest) Reset() {
 	*x = ChooseCopyRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10189,7 +10562,7 @@ func (x *ChooseCopyRequest) String() string {
 func (*ChooseCopyRequest) ProtoMessage() {}
 
 func (x *ChooseCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10202,7 +10575,7 @@ func (x *ChooseCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChooseCopyRequest.ProtoReflect.Descriptor instead.
 func (*ChooseCopyRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{122}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{128}
 }
 
 func (x *ChooseCopyRequest) GetName() string {
@@ -10233,7 +10606,7 @@ type ChooseCopyResponse struct {
 
 func (x *ChooseCopyResponse) Reset() {
 	*x = ChooseCopyResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10245,7 +10618,7 @@ func (x *ChooseCopyResponse) String() string {
 func (*ChooseCopyResponse) ProtoMessage() {}
 
 func (x *ChooseCopyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10258,7 +10631,7 @@ func (x *ChooseCopyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChooseCopyResponse.ProtoReflect.Descriptor instead.
 func (*ChooseCopyResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{123}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{129}
 }
 
 func (x *ChooseCopyResponse) GetWaiting() string {
@@ -10294,7 +10667,7 @@ type EraseDesktopRequest struct {
 
 func (x *EraseDesktopRequest) Reset() {
 	*x = EraseDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10306,7 +10679,7 @@ func (x *EraseDesktopRequest) String() string {
 func (*EraseDesktopRequest) ProtoMessage() {}
 
 func (x *EraseDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10319,7 +10692,7 @@ func (x *EraseDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseDesktopRequest.ProtoReflect.Descriptor instead.
 func (*EraseDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{124}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{130}
 }
 
 func (x *EraseDesktopRequest) GetName() string {
@@ -10355,7 +10728,7 @@ type EraseDesktopResponse struct {
 
 func (x *EraseDesktopResponse) Reset() {
 	*x = EraseDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10367,7 +10740,7 @@ func (x *EraseDesktopResponse) String() string {
 func (*EraseDesktopResponse) ProtoMessage() {}
 
 func (x *EraseDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10380,7 +10753,7 @@ func (x *EraseDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseDesktopResponse.ProtoReflect.Descriptor instead.
 func (*EraseDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{125}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{131}
 }
 
 func (x *EraseDesktopResponse) GetWaiting() *Erasure {
@@ -10407,7 +10780,7 @@ type ListDeletedRequest struct {
 
 func (x *ListDeletedRequest) Reset() {
 	*x = ListDeletedRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10419,7 +10792,7 @@ func (x *ListDeletedRequest) String() string {
 func (*ListDeletedRequest) ProtoMessage() {}
 
 func (x *ListDeletedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10432,7 +10805,7 @@ func (x *ListDeletedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeletedRequest.ProtoReflect.Descriptor instead.
 func (*ListDeletedRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{126}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{132}
 }
 
 func (x *ListDeletedRequest) GetSite() string {
@@ -10455,7 +10828,7 @@ type ListDeletedResponse struct {
 
 func (x *ListDeletedResponse) Reset() {
 	*x = ListDeletedResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10467,7 +10840,7 @@ func (x *ListDeletedResponse) String() string {
 func (*ListDeletedResponse) ProtoMessage() {}
 
 func (x *ListDeletedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10480,7 +10853,7 @@ func (x *ListDeletedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeletedResponse.ProtoReflect.Descriptor instead.
 func (*ListDeletedResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{127}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{133}
 }
 
 func (x *ListDeletedResponse) GetDesktops() []*Desktop {
@@ -10526,7 +10899,7 @@ type AsideCopy struct {
 
 func (x *AsideCopy) Reset() {
 	*x = AsideCopy{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10538,7 +10911,7 @@ func (x *AsideCopy) String() string {
 func (*AsideCopy) ProtoMessage() {}
 
 func (x *AsideCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10551,7 +10924,7 @@ func (x *AsideCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AsideCopy.ProtoReflect.Descriptor instead.
 func (*AsideCopy) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{128}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{134}
 }
 
 func (x *AsideCopy) GetDesktop() string {
@@ -10599,7 +10972,7 @@ type SetCommuteRequest struct {
 
 func (x *SetCommuteRequest) Reset() {
 	*x = SetCommuteRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10611,7 +10984,7 @@ func (x *SetCommuteRequest) String() string {
 func (*SetCommuteRequest) ProtoMessage() {}
 
 func (x *SetCommuteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10624,7 +10997,7 @@ func (x *SetCommuteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCommuteRequest.ProtoReflect.Descriptor instead.
 func (*SetCommuteRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{129}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{135}
 }
 
 func (x *SetCommuteRequest) GetName() string {
@@ -10686,7 +11059,7 @@ type Weekdays struct {
 
 func (x *Weekdays) Reset() {
 	*x = Weekdays{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10698,7 +11071,7 @@ func (x *Weekdays) String() string {
 func (*Weekdays) ProtoMessage() {}
 
 func (x *Weekdays) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10711,7 +11084,7 @@ func (x *Weekdays) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Weekdays.ProtoReflect.Descriptor instead.
 func (*Weekdays) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{130}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{136}
 }
 
 func (x *Weekdays) GetDays() []uint32 {
@@ -10737,7 +11110,7 @@ type Outlook struct {
 
 func (x *Outlook) Reset() {
 	*x = Outlook{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10749,7 +11122,7 @@ func (x *Outlook) String() string {
 func (*Outlook) ProtoMessage() {}
 
 func (x *Outlook) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10762,7 +11135,7 @@ func (x *Outlook) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outlook.ProtoReflect.Descriptor instead.
 func (*Outlook) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{131}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{137}
 }
 
 func (x *Outlook) GetTrips() []*ExpectedTrip {
@@ -10805,7 +11178,7 @@ type ExpectedTrip struct {
 
 func (x *ExpectedTrip) Reset() {
 	*x = ExpectedTrip{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10817,7 +11190,7 @@ func (x *ExpectedTrip) String() string {
 func (*ExpectedTrip) ProtoMessage() {}
 
 func (x *ExpectedTrip) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10830,7 +11203,7 @@ func (x *ExpectedTrip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpectedTrip.ProtoReflect.Descriptor instead.
 func (*ExpectedTrip) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{132}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{138}
 }
 
 func (x *ExpectedTrip) GetTo() string {
@@ -10872,7 +11245,7 @@ type Booking struct {
 
 func (x *Booking) Reset() {
 	*x = Booking{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10884,7 +11257,7 @@ func (x *Booking) String() string {
 func (*Booking) ProtoMessage() {}
 
 func (x *Booking) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10897,7 +11270,7 @@ func (x *Booking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Booking.ProtoReflect.Descriptor instead.
 func (*Booking) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{133}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{139}
 }
 
 func (x *Booking) GetDate() string {
@@ -10956,7 +11329,7 @@ type BookRequest struct {
 
 func (x *BookRequest) Reset() {
 	*x = BookRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10968,7 +11341,7 @@ func (x *BookRequest) String() string {
 func (*BookRequest) ProtoMessage() {}
 
 func (x *BookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10981,7 +11354,7 @@ func (x *BookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookRequest.ProtoReflect.Descriptor instead.
 func (*BookRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{134}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{140}
 }
 
 func (x *BookRequest) GetName() string {
@@ -11022,7 +11395,7 @@ type BookResponse struct {
 
 func (x *BookResponse) Reset() {
 	*x = BookResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11034,7 +11407,7 @@ func (x *BookResponse) String() string {
 func (*BookResponse) ProtoMessage() {}
 
 func (x *BookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11047,7 +11420,7 @@ func (x *BookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookResponse.ProtoReflect.Descriptor instead.
 func (*BookResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{135}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{141}
 }
 
 func (x *BookResponse) GetBookings() []*Booking {
@@ -11067,7 +11440,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11079,7 +11452,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11092,7 +11465,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{136}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{142}
 }
 
 func (x *Span) GetFrom() *timestamppb.Timestamp {
@@ -11121,7 +11494,7 @@ type ExpectRebootRequest struct {
 
 func (x *ExpectRebootRequest) Reset() {
 	*x = ExpectRebootRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11133,7 +11506,7 @@ func (x *ExpectRebootRequest) String() string {
 func (*ExpectRebootRequest) ProtoMessage() {}
 
 func (x *ExpectRebootRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11146,7 +11519,7 @@ func (x *ExpectRebootRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpectRebootRequest.ProtoReflect.Descriptor instead.
 func (*ExpectRebootRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{137}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{143}
 }
 
 func (x *ExpectRebootRequest) GetName() string {
@@ -11178,7 +11551,7 @@ type ExpectRebootResponse struct {
 
 func (x *ExpectRebootResponse) Reset() {
 	*x = ExpectRebootResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11190,7 +11563,7 @@ func (x *ExpectRebootResponse) String() string {
 func (*ExpectRebootResponse) ProtoMessage() {}
 
 func (x *ExpectRebootResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11203,7 +11576,7 @@ func (x *ExpectRebootResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpectRebootResponse.ProtoReflect.Descriptor instead.
 func (*ExpectRebootResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{138}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{144}
 }
 
 type SetCommuteResponse struct {
@@ -11216,7 +11589,7 @@ type SetCommuteResponse struct {
 
 func (x *SetCommuteResponse) Reset() {
 	*x = SetCommuteResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11228,7 +11601,7 @@ func (x *SetCommuteResponse) String() string {
 func (*SetCommuteResponse) ProtoMessage() {}
 
 func (x *SetCommuteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11241,7 +11614,7 @@ func (x *SetCommuteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCommuteResponse.ProtoReflect.Descriptor instead.
 func (*SetCommuteResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{139}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{145}
 }
 
 func (x *SetCommuteResponse) GetUsualDays() *Weekdays {
@@ -11264,7 +11637,7 @@ type Readiness struct {
 
 func (x *Readiness) Reset() {
 	*x = Readiness{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11276,7 +11649,7 @@ func (x *Readiness) String() string {
 func (*Readiness) ProtoMessage() {}
 
 func (x *Readiness) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11289,7 +11662,7 @@ func (x *Readiness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness.ProtoReflect.Descriptor instead.
 func (*Readiness) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{140}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{146}
 }
 
 func (x *Readiness) GetTrips() []*Readiness_Trip {
@@ -11322,7 +11695,7 @@ type SiteSilent struct {
 
 func (x *SiteSilent) Reset() {
 	*x = SiteSilent{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11334,7 +11707,7 @@ func (x *SiteSilent) String() string {
 func (*SiteSilent) ProtoMessage() {}
 
 func (x *SiteSilent) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11347,7 +11720,7 @@ func (x *SiteSilent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteSilent.ProtoReflect.Descriptor instead.
 func (*SiteSilent) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{141}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{147}
 }
 
 // A detail of an UNAVAILABLE error: the desktop's site answers, and lets no user in for now. The message says why.
@@ -11359,7 +11732,7 @@ type KeptOut struct {
 
 func (x *KeptOut) Reset() {
 	*x = KeptOut{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11371,7 +11744,7 @@ func (x *KeptOut) String() string {
 func (*KeptOut) ProtoMessage() {}
 
 func (x *KeptOut) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11384,7 +11757,7 @@ func (x *KeptOut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptOut.ProtoReflect.Descriptor instead.
 func (*KeptOut) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{142}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{148}
 }
 
 // A detail of the error with which a late order is refused.
@@ -11398,7 +11771,7 @@ type Overtaken struct {
 
 func (x *Overtaken) Reset() {
 	*x = Overtaken{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11410,7 +11783,7 @@ func (x *Overtaken) String() string {
 func (*Overtaken) ProtoMessage() {}
 
 func (x *Overtaken) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11423,7 +11796,7 @@ func (x *Overtaken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overtaken.ProtoReflect.Descriptor instead.
 func (*Overtaken) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{143}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{149}
 }
 
 func (x *Overtaken) GetRisks() []string {
@@ -11443,7 +11816,7 @@ type Challenge struct {
 
 func (x *Challenge) Reset() {
 	*x = Challenge{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11455,7 +11828,7 @@ func (x *Challenge) String() string {
 func (*Challenge) ProtoMessage() {}
 
 func (x *Challenge) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11468,7 +11841,7 @@ func (x *Challenge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Challenge.ProtoReflect.Descriptor instead.
 func (*Challenge) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{144}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{150}
 }
 
 func (x *Challenge) GetNonce() uint64 {
@@ -11496,7 +11869,7 @@ type GetRevisionRequest struct {
 
 func (x *GetRevisionRequest) Reset() {
 	*x = GetRevisionRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11508,7 +11881,7 @@ func (x *GetRevisionRequest) String() string {
 func (*GetRevisionRequest) ProtoMessage() {}
 
 func (x *GetRevisionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11521,7 +11894,7 @@ func (x *GetRevisionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRevisionRequest.ProtoReflect.Descriptor instead.
 func (*GetRevisionRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{145}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{151}
 }
 
 func (x *GetRevisionRequest) GetSubject() isGetRevisionRequest_Subject {
@@ -11656,7 +12029,7 @@ type GetRevisionResponse struct {
 
 func (x *GetRevisionResponse) Reset() {
 	*x = GetRevisionResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11668,7 +12041,7 @@ func (x *GetRevisionResponse) String() string {
 func (*GetRevisionResponse) ProtoMessage() {}
 
 func (x *GetRevisionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11681,7 +12054,7 @@ func (x *GetRevisionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRevisionResponse.ProtoReflect.Descriptor instead.
 func (*GetRevisionResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{146}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{152}
 }
 
 func (x *GetRevisionResponse) GetRevision() string {
@@ -11717,7 +12090,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11729,7 +12102,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11742,7 +12115,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{147}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{153}
 }
 
 func (x *Snapshot) GetId() string {
@@ -11838,7 +12211,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11850,7 +12223,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11863,7 +12236,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{148}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{154}
 }
 
 func (x *ListSnapshotsRequest) GetName() string {
@@ -11891,7 +12264,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11903,7 +12276,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11916,7 +12289,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{149}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{155}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -11974,7 +12347,7 @@ type TakeSnapshotRequest struct {
 
 func (x *TakeSnapshotRequest) Reset() {
 	*x = TakeSnapshotRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11986,7 +12359,7 @@ func (x *TakeSnapshotRequest) String() string {
 func (*TakeSnapshotRequest) ProtoMessage() {}
 
 func (x *TakeSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11999,7 +12372,7 @@ func (x *TakeSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*TakeSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{150}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{156}
 }
 
 func (x *TakeSnapshotRequest) GetRequestId() string {
@@ -12039,7 +12412,7 @@ type TakeSnapshotResponse struct {
 
 func (x *TakeSnapshotResponse) Reset() {
 	*x = TakeSnapshotResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12051,7 +12424,7 @@ func (x *TakeSnapshotResponse) String() string {
 func (*TakeSnapshotResponse) ProtoMessage() {}
 
 func (x *TakeSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12064,7 +12437,7 @@ func (x *TakeSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*TakeSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{151}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{157}
 }
 
 func (x *TakeSnapshotResponse) GetSnapshot() *Snapshot {
@@ -12085,7 +12458,7 @@ type DeleteSnapshotRequest struct {
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12097,7 +12470,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12110,7 +12483,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{152}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{158}
 }
 
 func (x *DeleteSnapshotRequest) GetName() string {
@@ -12144,7 +12517,7 @@ type DeleteSnapshotResponse struct {
 
 func (x *DeleteSnapshotResponse) Reset() {
 	*x = DeleteSnapshotResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12156,7 +12529,7 @@ func (x *DeleteSnapshotResponse) String() string {
 func (*DeleteSnapshotResponse) ProtoMessage() {}
 
 func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12169,7 +12542,7 @@ func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{153}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{159}
 }
 
 func (x *DeleteSnapshotResponse) GetUnreachableSites() []string {
@@ -12192,7 +12565,7 @@ type RollBackDesktopRequest struct {
 
 func (x *RollBackDesktopRequest) Reset() {
 	*x = RollBackDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12204,7 +12577,7 @@ func (x *RollBackDesktopRequest) String() string {
 func (*RollBackDesktopRequest) ProtoMessage() {}
 
 func (x *RollBackDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12217,7 +12590,7 @@ func (x *RollBackDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollBackDesktopRequest.ProtoReflect.Descriptor instead.
 func (*RollBackDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{154}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{160}
 }
 
 func (x *RollBackDesktopRequest) GetName() string {
@@ -12260,7 +12633,7 @@ type RollBackDesktopResponse struct {
 
 func (x *RollBackDesktopResponse) Reset() {
 	*x = RollBackDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12272,7 +12645,7 @@ func (x *RollBackDesktopResponse) String() string {
 func (*RollBackDesktopResponse) ProtoMessage() {}
 
 func (x *RollBackDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12285,7 +12658,7 @@ func (x *RollBackDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollBackDesktopResponse.ProtoReflect.Descriptor instead.
 func (*RollBackDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{155}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{161}
 }
 
 func (x *RollBackDesktopResponse) GetDesktop() *Desktop {
@@ -12327,7 +12700,7 @@ type CloneSnapshotRequest struct {
 
 func (x *CloneSnapshotRequest) Reset() {
 	*x = CloneSnapshotRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12339,7 +12712,7 @@ func (x *CloneSnapshotRequest) String() string {
 func (*CloneSnapshotRequest) ProtoMessage() {}
 
 func (x *CloneSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12352,7 +12725,7 @@ func (x *CloneSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloneSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CloneSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{156}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{162}
 }
 
 func (x *CloneSnapshotRequest) GetRequestId() string {
@@ -12415,7 +12788,7 @@ type CloneSnapshotResponse struct {
 
 func (x *CloneSnapshotResponse) Reset() {
 	*x = CloneSnapshotResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12427,7 +12800,7 @@ func (x *CloneSnapshotResponse) String() string {
 func (*CloneSnapshotResponse) ProtoMessage() {}
 
 func (x *CloneSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12440,7 +12813,7 @@ func (x *CloneSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloneSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*CloneSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{157}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{163}
 }
 
 func (x *CloneSnapshotResponse) GetDesktop() *Desktop {
@@ -12469,7 +12842,7 @@ type ExportDiskRequest struct {
 
 func (x *ExportDiskRequest) Reset() {
 	*x = ExportDiskRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12481,7 +12854,7 @@ func (x *ExportDiskRequest) String() string {
 func (*ExportDiskRequest) ProtoMessage() {}
 
 func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12494,7 +12867,7 @@ func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskRequest.ProtoReflect.Descriptor instead.
 func (*ExportDiskRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{158}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{164}
 }
 
 func (x *ExportDiskRequest) GetName() string {
@@ -12526,7 +12899,7 @@ type ExportDiskResponse struct {
 
 func (x *ExportDiskResponse) Reset() {
 	*x = ExportDiskResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12538,7 +12911,7 @@ func (x *ExportDiskResponse) String() string {
 func (*ExportDiskResponse) ProtoMessage() {}
 
 func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12551,7 +12924,7 @@ func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskResponse.ProtoReflect.Descriptor instead.
 func (*ExportDiskResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{159}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{165}
 }
 
 func (x *ExportDiskResponse) GetSizeBytes() uint64 {
@@ -12604,7 +12977,7 @@ type OpenDiskRequest struct {
 
 func (x *OpenDiskRequest) Reset() {
 	*x = OpenDiskRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12616,7 +12989,7 @@ func (x *OpenDiskRequest) String() string {
 func (*OpenDiskRequest) ProtoMessage() {}
 
 func (x *OpenDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12629,7 +13002,7 @@ func (x *OpenDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenDiskRequest.ProtoReflect.Descriptor instead.
 func (*OpenDiskRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{160}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{166}
 }
 
 func (x *OpenDiskRequest) GetName() string {
@@ -12671,7 +13044,7 @@ type OpenDiskResponse struct {
 
 func (x *OpenDiskResponse) Reset() {
 	*x = OpenDiskResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12683,7 +13056,7 @@ func (x *OpenDiskResponse) String() string {
 func (*OpenDiskResponse) ProtoMessage() {}
 
 func (x *OpenDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12696,7 +13069,7 @@ func (x *OpenDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenDiskResponse.ProtoReflect.Descriptor instead.
 func (*OpenDiskResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{161}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{167}
 }
 
 func (x *OpenDiskResponse) GetData() []byte {
@@ -12731,7 +13104,7 @@ type RequestMoveRequest struct {
 
 func (x *RequestMoveRequest) Reset() {
 	*x = RequestMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12743,7 +13116,7 @@ func (x *RequestMoveRequest) String() string {
 func (*RequestMoveRequest) ProtoMessage() {}
 
 func (x *RequestMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12756,7 +13129,7 @@ func (x *RequestMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestMoveRequest.ProtoReflect.Descriptor instead.
 func (*RequestMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{162}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{168}
 }
 
 func (x *RequestMoveRequest) GetId() string {
@@ -12810,7 +13183,7 @@ type RequestMoveResponse struct {
 
 func (x *RequestMoveResponse) Reset() {
 	*x = RequestMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12822,7 +13195,7 @@ func (x *RequestMoveResponse) String() string {
 func (*RequestMoveResponse) ProtoMessage() {}
 
 func (x *RequestMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12835,7 +13208,7 @@ func (x *RequestMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestMoveResponse.ProtoReflect.Descriptor instead.
 func (*RequestMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{163}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{169}
 }
 
 func (x *RequestMoveResponse) GetMove() *Move {
@@ -12856,7 +13229,7 @@ type WatchMoveRequest struct {
 
 func (x *WatchMoveRequest) Reset() {
 	*x = WatchMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12868,7 +13241,7 @@ func (x *WatchMoveRequest) String() string {
 func (*WatchMoveRequest) ProtoMessage() {}
 
 func (x *WatchMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12881,7 +13254,7 @@ func (x *WatchMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMoveRequest.ProtoReflect.Descriptor instead.
 func (*WatchMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{164}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{170}
 }
 
 func (x *WatchMoveRequest) GetName() string {
@@ -12907,7 +13280,7 @@ type WatchMoveResponse struct {
 
 func (x *WatchMoveResponse) Reset() {
 	*x = WatchMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12919,7 +13292,7 @@ func (x *WatchMoveResponse) String() string {
 func (*WatchMoveResponse) ProtoMessage() {}
 
 func (x *WatchMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12932,7 +13305,7 @@ func (x *WatchMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMoveResponse.ProtoReflect.Descriptor instead.
 func (*WatchMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{165}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{171}
 }
 
 func (x *WatchMoveResponse) GetMove() *Move {
@@ -12955,7 +13328,7 @@ type GetFullHashRequest struct {
 
 func (x *GetFullHashRequest) Reset() {
 	*x = GetFullHashRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12967,7 +13340,7 @@ func (x *GetFullHashRequest) String() string {
 func (*GetFullHashRequest) ProtoMessage() {}
 
 func (x *GetFullHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12980,7 +13353,7 @@ func (x *GetFullHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFullHashRequest.ProtoReflect.Descriptor instead.
 func (*GetFullHashRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{166}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{172}
 }
 
 func (x *GetFullHashRequest) GetName() string {
@@ -13016,7 +13389,7 @@ type GetFullHashResponse struct {
 
 func (x *GetFullHashResponse) Reset() {
 	*x = GetFullHashResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13028,7 +13401,7 @@ func (x *GetFullHashResponse) String() string {
 func (*GetFullHashResponse) ProtoMessage() {}
 
 func (x *GetFullHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13041,7 +13414,7 @@ func (x *GetFullHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFullHashResponse.ProtoReflect.Descriptor instead.
 func (*GetFullHashResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{167}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{173}
 }
 
 func (x *GetFullHashResponse) GetPending() bool {
@@ -13070,7 +13443,7 @@ type CancelMoveRequest struct {
 
 func (x *CancelMoveRequest) Reset() {
 	*x = CancelMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13082,7 +13455,7 @@ func (x *CancelMoveRequest) String() string {
 func (*CancelMoveRequest) ProtoMessage() {}
 
 func (x *CancelMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13095,7 +13468,7 @@ func (x *CancelMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMoveRequest.ProtoReflect.Descriptor instead.
 func (*CancelMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{168}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{174}
 }
 
 func (x *CancelMoveRequest) GetName() string {
@@ -13128,7 +13501,7 @@ type CancelMoveResponse struct {
 
 func (x *CancelMoveResponse) Reset() {
 	*x = CancelMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[175]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13140,7 +13513,7 @@ func (x *CancelMoveResponse) String() string {
 func (*CancelMoveResponse) ProtoMessage() {}
 
 func (x *CancelMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[175]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13153,7 +13526,7 @@ func (x *CancelMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMoveResponse.ProtoReflect.Descriptor instead.
 func (*CancelMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{169}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{175}
 }
 
 func (x *CancelMoveResponse) GetMove() *Move {
@@ -13177,7 +13550,7 @@ type PrepareMoveRequest struct {
 
 func (x *PrepareMoveRequest) Reset() {
 	*x = PrepareMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[176]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13189,7 +13562,7 @@ func (x *PrepareMoveRequest) String() string {
 func (*PrepareMoveRequest) ProtoMessage() {}
 
 func (x *PrepareMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[176]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13202,7 +13575,7 @@ func (x *PrepareMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareMoveRequest.ProtoReflect.Descriptor instead.
 func (*PrepareMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{170}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{176}
 }
 
 func (x *PrepareMoveRequest) GetName() string {
@@ -13241,7 +13614,7 @@ type PrepareMoveResponse struct {
 
 func (x *PrepareMoveResponse) Reset() {
 	*x = PrepareMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[177]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13253,7 +13626,7 @@ func (x *PrepareMoveResponse) String() string {
 func (*PrepareMoveResponse) ProtoMessage() {}
 
 func (x *PrepareMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[177]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13266,7 +13639,7 @@ func (x *PrepareMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareMoveResponse.ProtoReflect.Descriptor instead.
 func (*PrepareMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{171}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{177}
 }
 
 // A field that is not set stays as it is.
@@ -13288,7 +13661,7 @@ type SetUplinkRequest struct {
 
 func (x *SetUplinkRequest) Reset() {
 	*x = SetUplinkRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[178]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13300,7 +13673,7 @@ func (x *SetUplinkRequest) String() string {
 func (*SetUplinkRequest) ProtoMessage() {}
 
 func (x *SetUplinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[178]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13313,7 +13686,7 @@ func (x *SetUplinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUplinkRequest.ProtoReflect.Descriptor instead.
 func (*SetUplinkRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{172}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{178}
 }
 
 func (x *SetUplinkRequest) GetSite() string {
@@ -13372,7 +13745,7 @@ type SetUplinkResponse struct {
 
 func (x *SetUplinkResponse) Reset() {
 	*x = SetUplinkResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[179]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13384,7 +13757,7 @@ func (x *SetUplinkResponse) String() string {
 func (*SetUplinkResponse) ProtoMessage() {}
 
 func (x *SetUplinkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[179]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13397,7 +13770,7 @@ func (x *SetUplinkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUplinkResponse.ProtoReflect.Descriptor instead.
 func (*SetUplinkResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{173}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{179}
 }
 
 func (x *SetUplinkResponse) GetMoveAhead() bool {
@@ -13439,7 +13812,7 @@ type ForecastMoveRequest struct {
 
 func (x *ForecastMoveRequest) Reset() {
 	*x = ForecastMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[180]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13451,7 +13824,7 @@ func (x *ForecastMoveRequest) String() string {
 func (*ForecastMoveRequest) ProtoMessage() {}
 
 func (x *ForecastMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[180]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13464,7 +13837,7 @@ func (x *ForecastMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForecastMoveRequest.ProtoReflect.Descriptor instead.
 func (*ForecastMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{174}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{180}
 }
 
 func (x *ForecastMoveRequest) GetName() string {
@@ -13514,7 +13887,7 @@ type ForecastMoveResponse struct {
 
 func (x *ForecastMoveResponse) Reset() {
 	*x = ForecastMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[175]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[181]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13526,7 +13899,7 @@ func (x *ForecastMoveResponse) String() string {
 func (*ForecastMoveResponse) ProtoMessage() {}
 
 func (x *ForecastMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[175]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[181]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13539,7 +13912,7 @@ func (x *ForecastMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForecastMoveResponse.ProtoReflect.Descriptor instead.
 func (*ForecastMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{175}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{181}
 }
 
 func (x *ForecastMoveResponse) GetRefusal() string {
@@ -13677,7 +14050,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[176]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[182]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13689,7 +14062,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[176]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[182]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13702,7 +14075,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{176}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{182}
 }
 
 func (x *Drain) GetTarget() string {
@@ -13846,7 +14219,7 @@ type StartDrainRequest struct {
 
 func (x *StartDrainRequest) Reset() {
 	*x = StartDrainRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[177]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13858,7 +14231,7 @@ func (x *StartDrainRequest) String() string {
 func (*StartDrainRequest) ProtoMessage() {}
 
 func (x *StartDrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[177]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13871,7 +14244,7 @@ func (x *StartDrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDrainRequest.ProtoReflect.Descriptor instead.
 func (*StartDrainRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{177}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{183}
 }
 
 func (x *StartDrainRequest) GetTarget() string {
@@ -13911,7 +14284,7 @@ type StartDrainResponse struct {
 
 func (x *StartDrainResponse) Reset() {
 	*x = StartDrainResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[178]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13923,7 +14296,7 @@ func (x *StartDrainResponse) String() string {
 func (*StartDrainResponse) ProtoMessage() {}
 
 func (x *StartDrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[178]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13936,7 +14309,7 @@ func (x *StartDrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDrainResponse.ProtoReflect.Descriptor instead.
 func (*StartDrainResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{178}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{184}
 }
 
 func (x *StartDrainResponse) GetDrain() *Drain {
@@ -13957,7 +14330,7 @@ type EndDrainRequest struct {
 
 func (x *EndDrainRequest) Reset() {
 	*x = EndDrainRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[179]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13969,7 +14342,7 @@ func (x *EndDrainRequest) String() string {
 func (*EndDrainRequest) ProtoMessage() {}
 
 func (x *EndDrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[179]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13982,7 +14355,7 @@ func (x *EndDrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndDrainRequest.ProtoReflect.Descriptor instead.
 func (*EndDrainRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{179}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{185}
 }
 
 func (x *EndDrainRequest) GetTarget() string {
@@ -14007,7 +14380,7 @@ type EndDrainResponse struct {
 
 func (x *EndDrainResponse) Reset() {
 	*x = EndDrainResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[180]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14019,7 +14392,7 @@ func (x *EndDrainResponse) String() string {
 func (*EndDrainResponse) ProtoMessage() {}
 
 func (x *EndDrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[180]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14032,7 +14405,7 @@ func (x *EndDrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndDrainResponse.ProtoReflect.Descriptor instead.
 func (*EndDrainResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{180}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{186}
 }
 
 type ListDrainsRequest struct {
@@ -14047,7 +14420,7 @@ type ListDrainsRequest struct {
 
 func (x *ListDrainsRequest) Reset() {
 	*x = ListDrainsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[181]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[187]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14059,7 +14432,7 @@ func (x *ListDrainsRequest) String() string {
 func (*ListDrainsRequest) ProtoMessage() {}
 
 func (x *ListDrainsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[181]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[187]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14072,7 +14445,7 @@ func (x *ListDrainsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDrainsRequest.ProtoReflect.Descriptor instead.
 func (*ListDrainsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{181}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{187}
 }
 
 func (x *ListDrainsRequest) GetSite() string {
@@ -14107,7 +14480,7 @@ type ListDrainsResponse struct {
 
 func (x *ListDrainsResponse) Reset() {
 	*x = ListDrainsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[182]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[188]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14119,7 +14492,7 @@ func (x *ListDrainsResponse) String() string {
 func (*ListDrainsResponse) ProtoMessage() {}
 
 func (x *ListDrainsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[182]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[188]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14132,7 +14505,7 @@ func (x *ListDrainsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDrainsResponse.ProtoReflect.Descriptor instead.
 func (*ListDrainsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{182}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{188}
 }
 
 func (x *ListDrainsResponse) GetDrains() []*Drain {
@@ -14187,7 +14560,7 @@ type ListSettingsRequest struct {
 
 func (x *ListSettingsRequest) Reset() {
 	*x = ListSettingsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[189]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14199,7 +14572,7 @@ func (x *ListSettingsRequest) String() string {
 func (*ListSettingsRequest) ProtoMessage() {}
 
 func (x *ListSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[189]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14212,7 +14585,7 @@ func (x *ListSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSettingsRequest.ProtoReflect.Descriptor instead.
 func (*ListSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{183}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{189}
 }
 
 func (x *ListSettingsRequest) GetSite() string {
@@ -14233,7 +14606,7 @@ type ListSettingsResponse struct {
 
 func (x *ListSettingsResponse) Reset() {
 	*x = ListSettingsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[190]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14245,7 +14618,7 @@ func (x *ListSettingsResponse) String() string {
 func (*ListSettingsResponse) ProtoMessage() {}
 
 func (x *ListSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[190]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14258,7 +14631,7 @@ func (x *ListSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSettingsResponse.ProtoReflect.Descriptor instead.
 func (*ListSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{184}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{190}
 }
 
 func (x *ListSettingsResponse) GetSites() []*SiteSettings {
@@ -14291,7 +14664,7 @@ type SiteSettings struct {
 
 func (x *SiteSettings) Reset() {
 	*x = SiteSettings{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[191]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14303,7 +14676,7 @@ func (x *SiteSettings) String() string {
 func (*SiteSettings) ProtoMessage() {}
 
 func (x *SiteSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[191]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14316,7 +14689,7 @@ func (x *SiteSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteSettings.ProtoReflect.Descriptor instead.
 func (*SiteSettings) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{185}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{191}
 }
 
 func (x *SiteSettings) GetSite() string {
@@ -14370,7 +14743,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14382,7 +14755,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14395,7 +14768,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{186}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{192}
 }
 
 func (x *Setting) GetKey() string {
@@ -14447,7 +14820,7 @@ type SettingOrder struct {
 
 func (x *SettingOrder) Reset() {
 	*x = SettingOrder{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[187]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14459,7 +14832,7 @@ func (x *SettingOrder) String() string {
 func (*SettingOrder) ProtoMessage() {}
 
 func (x *SettingOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[187]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14472,7 +14845,7 @@ func (x *SettingOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingOrder.ProtoReflect.Descriptor instead.
 func (*SettingOrder) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{187}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{193}
 }
 
 func (x *SettingOrder) GetKey() string {
@@ -14520,7 +14893,7 @@ type SetSettingRequest struct {
 
 func (x *SetSettingRequest) Reset() {
 	*x = SetSettingRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[188]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[194]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14532,7 +14905,7 @@ func (x *SetSettingRequest) String() string {
 func (*SetSettingRequest) ProtoMessage() {}
 
 func (x *SetSettingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[188]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[194]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14545,7 +14918,7 @@ func (x *SetSettingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSettingRequest.ProtoReflect.Descriptor instead.
 func (*SetSettingRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{188}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{194}
 }
 
 func (x *SetSettingRequest) GetKey() string {
@@ -14601,7 +14974,7 @@ type SetSettingResponse struct {
 
 func (x *SetSettingResponse) Reset() {
 	*x = SetSettingResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[189]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[195]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14613,7 +14986,7 @@ func (x *SetSettingResponse) String() string {
 func (*SetSettingResponse) ProtoMessage() {}
 
 func (x *SetSettingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[189]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[195]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14626,7 +14999,7 @@ func (x *SetSettingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSettingResponse.ProtoReflect.Descriptor instead.
 func (*SetSettingResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{189}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{195}
 }
 
 func (x *SetSettingResponse) GetSites() []*SiteSettings {
@@ -14660,7 +15033,7 @@ type PauseMovesRequest struct {
 
 func (x *PauseMovesRequest) Reset() {
 	*x = PauseMovesRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[190]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[196]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14672,7 +15045,7 @@ func (x *PauseMovesRequest) String() string {
 func (*PauseMovesRequest) ProtoMessage() {}
 
 func (x *PauseMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[190]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[196]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14685,7 +15058,7 @@ func (x *PauseMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseMovesRequest.ProtoReflect.Descriptor instead.
 func (*PauseMovesRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{190}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{196}
 }
 
 func (x *PauseMovesRequest) GetSite() string {
@@ -14734,7 +15107,7 @@ type PauseMovesResponse struct {
 
 func (x *PauseMovesResponse) Reset() {
 	*x = PauseMovesResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[191]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[197]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14746,7 +15119,7 @@ func (x *PauseMovesResponse) String() string {
 func (*PauseMovesResponse) ProtoMessage() {}
 
 func (x *PauseMovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[191]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[197]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14759,7 +15132,7 @@ func (x *PauseMovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseMovesResponse.ProtoReflect.Descriptor instead.
 func (*PauseMovesResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{191}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{197}
 }
 
 func (x *PauseMovesResponse) GetSites() []string {
@@ -14792,7 +15165,7 @@ type RecordPauseRequest struct {
 
 func (x *RecordPauseRequest) Reset() {
 	*x = RecordPauseRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[198]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14804,7 +15177,7 @@ func (x *RecordPauseRequest) String() string {
 func (*RecordPauseRequest) ProtoMessage() {}
 
 func (x *RecordPauseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[198]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14817,7 +15190,7 @@ func (x *RecordPauseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordPauseRequest.ProtoReflect.Descriptor instead.
 func (*RecordPauseRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{192}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{198}
 }
 
 func (x *RecordPauseRequest) GetSite() string {
@@ -14870,7 +15243,7 @@ type RecordPauseResponse struct {
 
 func (x *RecordPauseResponse) Reset() {
 	*x = RecordPauseResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[199]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14882,7 +15255,7 @@ func (x *RecordPauseResponse) String() string {
 func (*RecordPauseResponse) ProtoMessage() {}
 
 func (x *RecordPauseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[199]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14895,7 +15268,7 @@ func (x *RecordPauseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordPauseResponse.ProtoReflect.Descriptor instead.
 func (*RecordPauseResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{193}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{199}
 }
 
 type RebalanceSiteRequest struct {
@@ -14908,7 +15281,7 @@ type RebalanceSiteRequest struct {
 
 func (x *RebalanceSiteRequest) Reset() {
 	*x = RebalanceSiteRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[194]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[200]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14920,7 +15293,7 @@ func (x *RebalanceSiteRequest) String() string {
 func (*RebalanceSiteRequest) ProtoMessage() {}
 
 func (x *RebalanceSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[194]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[200]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14933,7 +15306,7 @@ func (x *RebalanceSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceSiteRequest.ProtoReflect.Descriptor instead.
 func (*RebalanceSiteRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{194}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{200}
 }
 
 func (x *RebalanceSiteRequest) GetSite() string {
@@ -14951,7 +15324,7 @@ type RebalanceSiteResponse struct {
 
 func (x *RebalanceSiteResponse) Reset() {
 	*x = RebalanceSiteResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[195]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[201]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14963,7 +15336,7 @@ func (x *RebalanceSiteResponse) String() string {
 func (*RebalanceSiteResponse) ProtoMessage() {}
 
 func (x *RebalanceSiteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[195]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[201]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14976,7 +15349,7 @@ func (x *RebalanceSiteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceSiteResponse.ProtoReflect.Descriptor instead.
 func (*RebalanceSiteResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{195}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{201}
 }
 
 type AssignDesktopRequest struct {
@@ -14997,7 +15370,7 @@ type AssignDesktopRequest struct {
 
 func (x *AssignDesktopRequest) Reset() {
 	*x = AssignDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[196]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[202]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15009,7 +15382,7 @@ func (x *AssignDesktopRequest) String() string {
 func (*AssignDesktopRequest) ProtoMessage() {}
 
 func (x *AssignDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[196]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[202]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15022,7 +15395,7 @@ func (x *AssignDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignDesktopRequest.ProtoReflect.Descriptor instead.
 func (*AssignDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{196}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{202}
 }
 
 func (x *AssignDesktopRequest) GetName() string {
@@ -15076,7 +15449,7 @@ type AssignDesktopResponse struct {
 
 func (x *AssignDesktopResponse) Reset() {
 	*x = AssignDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[197]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[203]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15088,7 +15461,7 @@ func (x *AssignDesktopResponse) String() string {
 func (*AssignDesktopResponse) ProtoMessage() {}
 
 func (x *AssignDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[197]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[203]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15101,7 +15474,7 @@ func (x *AssignDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignDesktopResponse.ProtoReflect.Descriptor instead.
 func (*AssignDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{197}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{203}
 }
 
 func (x *AssignDesktopResponse) GetDesktop() *Desktop {
@@ -15124,7 +15497,7 @@ type PinDesktopRequest struct {
 
 func (x *PinDesktopRequest) Reset() {
 	*x = PinDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[198]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[204]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15136,7 +15509,7 @@ func (x *PinDesktopRequest) String() string {
 func (*PinDesktopRequest) ProtoMessage() {}
 
 func (x *PinDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[198]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[204]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15149,7 +15522,7 @@ func (x *PinDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinDesktopRequest.ProtoReflect.Descriptor instead.
 func (*PinDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{198}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{204}
 }
 
 func (x *PinDesktopRequest) GetName() string {
@@ -15189,7 +15562,7 @@ type PinDesktopResponse struct {
 
 func (x *PinDesktopResponse) Reset() {
 	*x = PinDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[199]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[205]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15201,7 +15574,7 @@ func (x *PinDesktopResponse) String() string {
 func (*PinDesktopResponse) ProtoMessage() {}
 
 func (x *PinDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[199]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[205]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15214,7 +15587,7 @@ func (x *PinDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinDesktopResponse.ProtoReflect.Descriptor instead.
 func (*PinDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{199}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{205}
 }
 
 func (x *PinDesktopResponse) GetDesktop() *Desktop {
@@ -15248,7 +15621,7 @@ type IssueTokenRequest struct {
 
 func (x *IssueTokenRequest) Reset() {
 	*x = IssueTokenRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[200]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[206]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15260,7 +15633,7 @@ func (x *IssueTokenRequest) String() string {
 func (*IssueTokenRequest) ProtoMessage() {}
 
 func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[200]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[206]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15273,7 +15646,7 @@ func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{200}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{206}
 }
 
 func (x *IssueTokenRequest) GetUser() string {
@@ -15356,7 +15729,7 @@ type IssueTokenResponse struct {
 
 func (x *IssueTokenResponse) Reset() {
 	*x = IssueTokenResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[201]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[207]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15368,7 +15741,7 @@ func (x *IssueTokenResponse) String() string {
 func (*IssueTokenResponse) ProtoMessage() {}
 
 func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[201]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[207]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15381,7 +15754,7 @@ func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenResponse.ProtoReflect.Descriptor instead.
 func (*IssueTokenResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{201}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{207}
 }
 
 func (x *IssueTokenResponse) GetToken() *Token {
@@ -15429,7 +15802,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[202]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[208]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15441,7 +15814,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[202]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[208]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15454,7 +15827,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{202}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{208}
 }
 
 func (x *ListTokensRequest) GetUser() string {
@@ -15474,7 +15847,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[203]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[209]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15486,7 +15859,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[203]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[209]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15499,7 +15872,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{203}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{209}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -15532,7 +15905,7 @@ type RevokeTokensRequest struct {
 
 func (x *RevokeTokensRequest) Reset() {
 	*x = RevokeTokensRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[204]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[210]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15544,7 +15917,7 @@ func (x *RevokeTokensRequest) String() string {
 func (*RevokeTokensRequest) ProtoMessage() {}
 
 func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[204]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[210]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15557,7 +15930,7 @@ func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokensRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{204}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{210}
 }
 
 func (x *RevokeTokensRequest) GetUser() string {
@@ -15608,7 +15981,7 @@ type RevokeTokensResponse struct {
 
 func (x *RevokeTokensResponse) Reset() {
 	*x = RevokeTokensResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[205]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[211]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15620,7 +15993,7 @@ func (x *RevokeTokensResponse) String() string {
 func (*RevokeTokensResponse) ProtoMessage() {}
 
 func (x *RevokeTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[205]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[211]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15633,7 +16006,7 @@ func (x *RevokeTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokensResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{205}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{211}
 }
 
 func (x *RevokeTokensResponse) GetTokens() []*Token {
@@ -15679,7 +16052,7 @@ type RecordRevocationRequest struct {
 
 func (x *RecordRevocationRequest) Reset() {
 	*x = RecordRevocationRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[206]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[212]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15691,7 +16064,7 @@ func (x *RecordRevocationRequest) String() string {
 func (*RecordRevocationRequest) ProtoMessage() {}
 
 func (x *RecordRevocationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[206]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[212]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15704,7 +16077,7 @@ func (x *RecordRevocationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRevocationRequest.ProtoReflect.Descriptor instead.
 func (*RecordRevocationRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{206}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{212}
 }
 
 func (x *RecordRevocationRequest) GetSite() string {
@@ -15786,7 +16159,7 @@ type RecordRevocationResponse struct {
 
 func (x *RecordRevocationResponse) Reset() {
 	*x = RecordRevocationResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[207]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[213]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15798,7 +16171,7 @@ func (x *RecordRevocationResponse) String() string {
 func (*RecordRevocationResponse) ProtoMessage() {}
 
 func (x *RecordRevocationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[207]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[213]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15811,7 +16184,7 @@ func (x *RecordRevocationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRevocationResponse.ProtoReflect.Descriptor instead.
 func (*RecordRevocationResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{207}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{213}
 }
 
 func (x *RecordRevocationResponse) GetDesktops() []*Desktop {
@@ -15851,7 +16224,7 @@ type ListGatewaysRequest struct {
 
 func (x *ListGatewaysRequest) Reset() {
 	*x = ListGatewaysRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[208]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[214]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15863,7 +16236,7 @@ func (x *ListGatewaysRequest) String() string {
 func (*ListGatewaysRequest) ProtoMessage() {}
 
 func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[208]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[214]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15876,7 +16249,7 @@ func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysRequest.ProtoReflect.Descriptor instead.
 func (*ListGatewaysRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{208}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{214}
 }
 
 func (x *ListGatewaysRequest) GetName() string {
@@ -15895,7 +16268,7 @@ type ListGatewaysResponse struct {
 
 func (x *ListGatewaysResponse) Reset() {
 	*x = ListGatewaysResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[209]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[215]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15907,7 +16280,7 @@ func (x *ListGatewaysResponse) String() string {
 func (*ListGatewaysResponse) ProtoMessage() {}
 
 func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[209]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[215]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15920,7 +16293,7 @@ func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysResponse.ProtoReflect.Descriptor instead.
 func (*ListGatewaysResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{209}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{215}
 }
 
 func (x *ListGatewaysResponse) GetGateways() []*Gateway {
@@ -15944,7 +16317,7 @@ type Gateway struct {
 
 func (x *Gateway) Reset() {
 	*x = Gateway{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[210]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[216]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15956,7 +16329,7 @@ func (x *Gateway) String() string {
 func (*Gateway) ProtoMessage() {}
 
 func (x *Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[210]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[216]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15969,7 +16342,7 @@ func (x *Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gateway.ProtoReflect.Descriptor instead.
 func (*Gateway) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{210}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{216}
 }
 
 func (x *Gateway) GetNode() string {
@@ -16015,7 +16388,7 @@ type DeclareLostRequest struct {
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[211]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[217]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16027,7 +16400,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[211]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[217]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16040,7 +16413,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{211}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{217}
 }
 
 func (x *DeclareLostRequest) GetTarget() string {
@@ -16108,7 +16481,7 @@ type DeclareLostResponse struct {
 
 func (x *DeclareLostResponse) Reset() {
 	*x = DeclareLostResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[212]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[218]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16120,7 +16493,7 @@ func (x *DeclareLostResponse) String() string {
 func (*DeclareLostResponse) ProtoMessage() {}
 
 func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[212]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[218]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16133,7 +16506,7 @@ func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostResponse.ProtoReflect.Descriptor instead.
 func (*DeclareLostResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{212}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{218}
 }
 
 func (x *DeclareLostResponse) GetConsequences() []string {
@@ -16199,7 +16572,7 @@ type LostDesktop struct {
 
 func (x *LostDesktop) Reset() {
 	*x = LostDesktop{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[213]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[219]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16211,7 +16584,7 @@ func (x *LostDesktop) String() string {
 func (*LostDesktop) ProtoMessage() {}
 
 func (x *LostDesktop) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[213]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[219]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16224,7 +16597,7 @@ func (x *LostDesktop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostDesktop.ProtoReflect.Descriptor instead.
 func (*LostDesktop) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{213}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{219}
 }
 
 func (x *LostDesktop) GetName() string {
@@ -16331,7 +16704,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[214]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[220]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16343,7 +16716,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[214]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[220]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16356,7 +16729,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{214}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{220}
 }
 
 func (x *Checkpoint) GetDesktop() string {
@@ -16445,7 +16818,7 @@ type ListCheckpointsRequest struct {
 
 func (x *ListCheckpointsRequest) Reset() {
 	*x = ListCheckpointsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[215]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[221]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16457,7 +16830,7 @@ func (x *ListCheckpointsRequest) String() string {
 func (*ListCheckpointsRequest) ProtoMessage() {}
 
 func (x *ListCheckpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[215]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[221]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16470,7 +16843,7 @@ func (x *ListCheckpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCheckpointsRequest.ProtoReflect.Descriptor instead.
 func (*ListCheckpointsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{215}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{221}
 }
 
 func (x *ListCheckpointsRequest) GetNames() []string {
@@ -16490,7 +16863,7 @@ type ListCheckpointsResponse struct {
 
 func (x *ListCheckpointsResponse) Reset() {
 	*x = ListCheckpointsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[216]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[222]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16502,7 +16875,7 @@ func (x *ListCheckpointsResponse) String() string {
 func (*ListCheckpointsResponse) ProtoMessage() {}
 
 func (x *ListCheckpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[216]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[222]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16515,7 +16888,7 @@ func (x *ListCheckpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCheckpointsResponse.ProtoReflect.Descriptor instead.
 func (*ListCheckpointsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{216}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{222}
 }
 
 func (x *ListCheckpointsResponse) GetCheckpoints() []*Checkpoint {
@@ -16549,7 +16922,7 @@ type LatestSnapshot struct {
 
 func (x *LatestSnapshot) Reset() {
 	*x = LatestSnapshot{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[217]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[223]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16561,7 +16934,7 @@ func (x *LatestSnapshot) String() string {
 func (*LatestSnapshot) ProtoMessage() {}
 
 func (x *LatestSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[217]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[223]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16574,7 +16947,7 @@ func (x *LatestSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatestSnapshot.ProtoReflect.Descriptor instead.
 func (*LatestSnapshot) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{217}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{223}
 }
 
 func (x *LatestSnapshot) GetDesktopId() string {
@@ -16624,7 +16997,7 @@ type ListLostDesktopsRequest struct {
 
 func (x *ListLostDesktopsRequest) Reset() {
 	*x = ListLostDesktopsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[218]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[224]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16636,7 +17009,7 @@ func (x *ListLostDesktopsRequest) String() string {
 func (*ListLostDesktopsRequest) ProtoMessage() {}
 
 func (x *ListLostDesktopsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[218]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[224]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16649,7 +17022,7 @@ func (x *ListLostDesktopsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLostDesktopsRequest.ProtoReflect.Descriptor instead.
 func (*ListLostDesktopsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{218}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{224}
 }
 
 func (x *ListLostDesktopsRequest) GetSite() string {
@@ -16681,7 +17054,7 @@ type ListLostDesktopsResponse struct {
 
 func (x *ListLostDesktopsResponse) Reset() {
 	*x = ListLostDesktopsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[219]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[225]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16693,7 +17066,7 @@ func (x *ListLostDesktopsResponse) String() string {
 func (*ListLostDesktopsResponse) ProtoMessage() {}
 
 func (x *ListLostDesktopsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[219]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[225]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16706,7 +17079,7 @@ func (x *ListLostDesktopsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLostDesktopsResponse.ProtoReflect.Descriptor instead.
 func (*ListLostDesktopsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{219}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{225}
 }
 
 func (x *ListLostDesktopsResponse) GetDesktops() []*LostDesktop {
@@ -16753,7 +17126,7 @@ type RecoverDesktopRequest struct {
 
 func (x *RecoverDesktopRequest) Reset() {
 	*x = RecoverDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[220]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[226]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16765,7 +17138,7 @@ func (x *RecoverDesktopRequest) String() string {
 func (*RecoverDesktopRequest) ProtoMessage() {}
 
 func (x *RecoverDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[220]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[226]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16778,7 +17151,7 @@ func (x *RecoverDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverDesktopRequest.ProtoReflect.Descriptor instead.
 func (*RecoverDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{220}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{226}
 }
 
 func (x *RecoverDesktopRequest) GetDesktop() *LostDesktop {
@@ -16819,7 +17192,7 @@ type RecoverDesktopResponse struct {
 
 func (x *RecoverDesktopResponse) Reset() {
 	*x = RecoverDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[221]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[227]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16831,7 +17204,7 @@ func (x *RecoverDesktopResponse) String() string {
 func (*RecoverDesktopResponse) ProtoMessage() {}
 
 func (x *RecoverDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[221]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[227]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16844,7 +17217,7 @@ func (x *RecoverDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverDesktopResponse.ProtoReflect.Descriptor instead.
 func (*RecoverDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{221}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{227}
 }
 
 func (x *RecoverDesktopResponse) GetDesktop() *Desktop {
@@ -16865,7 +17238,7 @@ type PlanCopyRequest struct {
 
 func (x *PlanCopyRequest) Reset() {
 	*x = PlanCopyRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[222]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[228]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16877,7 +17250,7 @@ func (x *PlanCopyRequest) String() string {
 func (*PlanCopyRequest) ProtoMessage() {}
 
 func (x *PlanCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[222]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[228]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16890,7 +17263,7 @@ func (x *PlanCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanCopyRequest.ProtoReflect.Descriptor instead.
 func (*PlanCopyRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{222}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{228}
 }
 
 func (x *PlanCopyRequest) GetName() string {
@@ -16916,7 +17289,7 @@ type PlanCopyResponse struct {
 
 func (x *PlanCopyResponse) Reset() {
 	*x = PlanCopyResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[223]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[229]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16928,7 +17301,7 @@ func (x *PlanCopyResponse) String() string {
 func (*PlanCopyResponse) ProtoMessage() {}
 
 func (x *PlanCopyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[223]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[229]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16941,7 +17314,7 @@ func (x *PlanCopyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanCopyResponse.ProtoReflect.Descriptor instead.
 func (*PlanCopyResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{223}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{229}
 }
 
 func (x *PlanCopyResponse) GetDesktop() *LostDesktop {
@@ -16965,7 +17338,7 @@ type CopyCheckpointRequest struct {
 
 func (x *CopyCheckpointRequest) Reset() {
 	*x = CopyCheckpointRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[224]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[230]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16977,7 +17350,7 @@ func (x *CopyCheckpointRequest) String() string {
 func (*CopyCheckpointRequest) ProtoMessage() {}
 
 func (x *CopyCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[224]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[230]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16990,7 +17363,7 @@ func (x *CopyCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CopyCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{224}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{230}
 }
 
 func (x *CopyCheckpointRequest) GetCheckpoint() *Checkpoint {
@@ -17024,7 +17397,7 @@ type CopyCheckpointResponse struct {
 
 func (x *CopyCheckpointResponse) Reset() {
 	*x = CopyCheckpointResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[225]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[231]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17036,7 +17409,7 @@ func (x *CopyCheckpointResponse) String() string {
 func (*CopyCheckpointResponse) ProtoMessage() {}
 
 func (x *CopyCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[225]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[231]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17049,7 +17422,7 @@ func (x *CopyCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*CopyCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{225}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{231}
 }
 
 func (x *CopyCheckpointResponse) GetCreate() *CreateDesktopRequest {
@@ -17072,7 +17445,7 @@ type Recoveries struct {
 
 func (x *Recoveries) Reset() {
 	*x = Recoveries{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[226]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[232]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17084,7 +17457,7 @@ func (x *Recoveries) String() string {
 func (*Recoveries) ProtoMessage() {}
 
 func (x *Recoveries) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[226]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[232]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17097,7 +17470,7 @@ func (x *Recoveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recoveries.ProtoReflect.Descriptor instead.
 func (*Recoveries) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{226}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{232}
 }
 
 func (x *Recoveries) GetRecoveries() []*Recoveries_Recovery {
@@ -17131,7 +17504,7 @@ type RecordSightingsRequest struct {
 
 func (x *RecordSightingsRequest) Reset() {
 	*x = RecordSightingsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[227]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[233]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17143,7 +17516,7 @@ func (x *RecordSightingsRequest) String() string {
 func (*RecordSightingsRequest) ProtoMessage() {}
 
 func (x *RecordSightingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[227]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[233]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17156,7 +17529,7 @@ func (x *RecordSightingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordSightingsRequest.ProtoReflect.Descriptor instead.
 func (*RecordSightingsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{227}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{233}
 }
 
 func (x *RecordSightingsRequest) GetSite() string {
@@ -17181,7 +17554,7 @@ type RecordSightingsResponse struct {
 
 func (x *RecordSightingsResponse) Reset() {
 	*x = RecordSightingsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[228]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[234]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17193,7 +17566,7 @@ func (x *RecordSightingsResponse) String() string {
 func (*RecordSightingsResponse) ProtoMessage() {}
 
 func (x *RecordSightingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[228]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[234]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17206,7 +17579,7 @@ func (x *RecordSightingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordSightingsResponse.ProtoReflect.Descriptor instead.
 func (*RecordSightingsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{228}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{234}
 }
 
 // What one site knows of a name.
@@ -17226,7 +17599,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[229]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[235]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17238,7 +17611,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[229]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[235]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17251,7 +17624,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{229}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{235}
 }
 
 func (x *Sighting) GetDesktop() *LostDesktop {
@@ -17302,7 +17675,7 @@ type ListSightingsRequest struct {
 
 func (x *ListSightingsRequest) Reset() {
 	*x = ListSightingsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[230]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[236]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17314,7 +17687,7 @@ func (x *ListSightingsRequest) String() string {
 func (*ListSightingsRequest) ProtoMessage() {}
 
 func (x *ListSightingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[230]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[236]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17327,7 +17700,7 @@ func (x *ListSightingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSightingsRequest.ProtoReflect.Descriptor instead.
 func (*ListSightingsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{230}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{236}
 }
 
 func (x *ListSightingsRequest) GetSite() string {
@@ -17360,7 +17733,7 @@ type ListSightingsResponse struct {
 
 func (x *ListSightingsResponse) Reset() {
 	*x = ListSightingsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[231]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[237]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17372,7 +17745,7 @@ func (x *ListSightingsResponse) String() string {
 func (*ListSightingsResponse) ProtoMessage() {}
 
 func (x *ListSightingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[231]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[237]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17385,7 +17758,7 @@ func (x *ListSightingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSightingsResponse.ProtoReflect.Descriptor instead.
 func (*ListSightingsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{231}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{237}
 }
 
 func (x *ListSightingsResponse) GetSightings() []*Sighting {
@@ -17415,7 +17788,7 @@ type RecoverSiteRequest struct {
 
 func (x *RecoverSiteRequest) Reset() {
 	*x = RecoverSiteRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[232]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[238]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17427,7 +17800,7 @@ func (x *RecoverSiteRequest) String() string {
 func (*RecoverSiteRequest) ProtoMessage() {}
 
 func (x *RecoverSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[232]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[238]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17440,7 +17813,7 @@ func (x *RecoverSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverSiteRequest.ProtoReflect.Descriptor instead.
 func (*RecoverSiteRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{232}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{238}
 }
 
 func (x *RecoverSiteRequest) GetConfirm() bool {
@@ -17496,7 +17869,7 @@ type RecoverSiteResponse struct {
 
 func (x *RecoverSiteResponse) Reset() {
 	*x = RecoverSiteResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[233]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[239]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17508,7 +17881,7 @@ func (x *RecoverSiteResponse) String() string {
 func (*RecoverSiteResponse) ProtoMessage() {}
 
 func (x *RecoverSiteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[233]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[239]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17521,7 +17894,7 @@ func (x *RecoverSiteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverSiteResponse.ProtoReflect.Descriptor instead.
 func (*RecoverSiteResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{233}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{239}
 }
 
 func (x *RecoverSiteResponse) GetConsequences() []string {
@@ -17553,7 +17926,7 @@ type OffsiteReport_Entry struct {
 
 func (x *OffsiteReport_Entry) Reset() {
 	*x = OffsiteReport_Entry{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[234]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[240]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17565,7 +17938,7 @@ func (x *OffsiteReport_Entry) String() string {
 func (*OffsiteReport_Entry) ProtoMessage() {}
 
 func (x *OffsiteReport_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[234]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[240]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17634,7 +18007,7 @@ type ListLayersResponse_Holding struct {
 
 func (x *ListLayersResponse_Holding) Reset() {
 	*x = ListLayersResponse_Holding{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[238]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[244]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17646,7 +18019,7 @@ func (x *ListLayersResponse_Holding) String() string {
 func (*ListLayersResponse_Holding) ProtoMessage() {}
 
 func (x *ListLayersResponse_Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[238]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[244]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17691,7 +18064,7 @@ type ListLayersResponse_Use struct {
 
 func (x *ListLayersResponse_Use) Reset() {
 	*x = ListLayersResponse_Use{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[239]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[245]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17703,7 +18076,7 @@ func (x *ListLayersResponse_Use) String() string {
 func (*ListLayersResponse_Use) ProtoMessage() {}
 
 func (x *ListLayersResponse_Use) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[239]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[245]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17770,7 +18143,7 @@ type ImportImageRequest_Header struct {
 
 func (x *ImportImageRequest_Header) Reset() {
 	*x = ImportImageRequest_Header{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[240]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[246]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17782,7 +18155,7 @@ func (x *ImportImageRequest_Header) String() string {
 func (*ImportImageRequest_Header) ProtoMessage() {}
 
 func (x *ImportImageRequest_Header) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[240]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[246]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17845,7 +18218,7 @@ type ImportImageRequest_Extent struct {
 
 func (x *ImportImageRequest_Extent) Reset() {
 	*x = ImportImageRequest_Extent{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[241]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[247]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17857,7 +18230,7 @@ func (x *ImportImageRequest_Extent) String() string {
 func (*ImportImageRequest_Extent) ProtoMessage() {}
 
 func (x *ImportImageRequest_Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[241]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[247]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17906,7 +18279,7 @@ type Readiness_Trip struct {
 
 func (x *Readiness_Trip) Reset() {
 	*x = Readiness_Trip{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[244]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[250]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17918,7 +18291,7 @@ func (x *Readiness_Trip) String() string {
 func (*Readiness_Trip) ProtoMessage() {}
 
 func (x *Readiness_Trip) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[244]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[250]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17931,7 +18304,7 @@ func (x *Readiness_Trip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness_Trip.ProtoReflect.Descriptor instead.
 func (*Readiness_Trip) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{140, 0}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{146, 0}
 }
 
 func (x *Readiness_Trip) GetDesktop() string {
@@ -18002,7 +18375,7 @@ type Readiness_Site struct {
 
 func (x *Readiness_Site) Reset() {
 	*x = Readiness_Site{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[245]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[251]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -18014,7 +18387,7 @@ func (x *Readiness_Site) String() string {
 func (*Readiness_Site) ProtoMessage() {}
 
 func (x *Readiness_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[245]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[251]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -18027,7 +18400,7 @@ func (x *Readiness_Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness_Site.ProtoReflect.Descriptor instead.
 func (*Readiness_Site) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{140, 1}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{146, 1}
 }
 
 func (x *Readiness_Site) GetName() string {
@@ -18089,7 +18462,7 @@ type Readiness_Reason struct {
 
 func (x *Readiness_Reason) Reset() {
 	*x = Readiness_Reason{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[246]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[252]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -18101,7 +18474,7 @@ func (x *Readiness_Reason) String() string {
 func (*Readiness_Reason) ProtoMessage() {}
 
 func (x *Readiness_Reason) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[246]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[252]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -18114,7 +18487,7 @@ func (x *Readiness_Reason) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness_Reason.ProtoReflect.Descriptor instead.
 func (*Readiness_Reason) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{140, 2}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{146, 2}
 }
 
 func (x *Readiness_Reason) GetReason() string {
@@ -18144,7 +18517,7 @@ type Recoveries_Recovery struct {
 
 func (x *Recoveries_Recovery) Reset() {
 	*x = Recoveries_Recovery{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[250]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[256]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -18156,7 +18529,7 @@ func (x *Recoveries_Recovery) String() string {
 func (*Recoveries_Recovery) ProtoMessage() {}
 
 func (x *Recoveries_Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[250]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[256]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -18169,7 +18542,7 @@ func (x *Recoveries_Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recoveries_Recovery.ProtoReflect.Descriptor instead.
 func (*Recoveries_Recovery) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{226, 0}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{232, 0}
 }
 
 func (x *Recoveries_Recovery) GetLost() *LostDesktop {
@@ -18204,7 +18577,7 @@ var File_driftdesk_v1_driftdesk_proto protoreflect.FileDescriptor
 
 const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\n" +
-	"\x1cdriftdesk/v1/driftdesk.proto\x12\fdriftdesk.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x99\x06\n" +
+	"\x1cdriftdesk/v1/driftdesk.proto\x12\fdriftdesk.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc7\x06\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x16\n" +
@@ -18225,7 +18598,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\rdownlink_mbit\x18\xfb\x01 \x01(\x01R\fdownlinkMbit\x12!\n" +
 	"\vrebalancing\x18\xfc\x01 \x01(\bR\vrebalancing\x12+\n" +
 	"\x11rebooted_desktops\x18+ \x01(\rR\x10rebootedDesktops\x121\n" +
-	"\x14unreachable_desktops\x18, \x01(\rR\x13unreachableDesktops\x12\x1a\n" +
+	"\x14unreachable_desktops\x18, \x01(\rR\x13unreachableDesktops\x12,\n" +
+	"\x11sleeping_desktops\x18\xb8\x03 \x01(\rR\x10sleepingDesktops\x12\x1a\n" +
 	"\bprotocol\x18< \x01(\rR\bprotocol\x12\x1d\n" +
 	"\n" +
 	"lost_sites\x18E \x03(\tR\tlostSites\x126\n" +
@@ -18362,7 +18736,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x16\n" +
 	"\x06pushed\x18\x05 \x01(\bR\x06pushed\x12\x18\n" +
-	"\aprivate\x18\x06 \x01(\bR\aprivate\"\xee\r\n" +
+	"\aprivate\x18\x06 \x01(\bR\aprivate\"\xc5\x0f\n" +
 	"\aDesktop\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.driftdesk.v1.DesktopStateR\x05state\x12\x12\n" +
@@ -18420,7 +18794,13 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\n" +
 	"held_flows\x18\x98\x02 \x03(\v2\x16.driftdesk.v1.HeldFlowR\theldFlows\x124\n" +
 	"\aoffsite\x18\xd2\x01 \x01(\v2\x19.driftdesk.v1.OffsiteCopyR\aoffsite\x12#\n" +
-	"\rheld_for_twin\x18\xb6\x02 \x01(\bR\vheldForTwin\"i\n" +
+	"\rheld_for_twin\x18\xb6\x02 \x01(\bR\vheldForTwin\x12;\n" +
+	"\vsleep_after\x18\xb8\x03 \x01(\v2\x19.google.protobuf.DurationR\n" +
+	"sleepAfter\x12<\n" +
+	"\vawake_until\x18\xb9\x03 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"awakeUntil\x12>\n" +
+	"\fasleep_since\x18\xba\x03 \x01(\v2\x1a.google.protobuf.TimestampR\vasleepSince\x12\x1a\n" +
+	"\bsaved_on\x18\xbb\x03 \x03(\tR\asavedOn\"i\n" +
 	"\bHeldFlow\x12\x1a\n" +
 	"\bprotocol\x18\x01 \x01(\tR\bprotocol\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x1d\n" +
@@ -18959,7 +19339,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\"n\n" +
 	"\x12ListImagesResponse\x12+\n" +
 	"\x06images\x18\x01 \x03(\v2\x13.driftdesk.v1.ImageR\x06images\x12+\n" +
-	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"\xda\x02\n" +
+	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"\x97\x03\n" +
 	"\x14CreateDesktopRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
@@ -18974,7 +19354,9 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\rprivate_image\x18\t \x01(\bR\fprivateImage\x12\x1b\n" +
 	"\tsame_user\x18\n" +
 	" \x01(\bR\bsameUser\x12#\n" +
-	"\rnames_checked\x182 \x01(\bR\fnamesChecked\x12\x12\n" +
+	"\rnames_checked\x182 \x01(\bR\fnamesChecked\x12;\n" +
+	"\vsleep_after\x18\xb8\x03 \x01(\v2\x19.google.protobuf.DurationR\n" +
+	"sleepAfter\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"9\n" +
 	"\x0fHoldNameRequest\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
@@ -19025,6 +19407,23 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"I\n" +
 	"\x16RestartDesktopResponse\x12/\n" +
+	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"=\n" +
+	"\x13SleepDesktopRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"G\n" +
+	"\x14SleepDesktopResponse\x12/\n" +
+	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"m\n" +
+	"\x10StayAwakeRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x121\n" +
+	"\x06length\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06length\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"D\n" +
+	"\x11StayAwakeResponse\x12/\n" +
+	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"o\n" +
+	"\x14SetSleepAfterRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
+	"\x05after\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x05after\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"H\n" +
+	"\x15SetSleepAfterResponse\x12/\n" +
 	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"\x87\x01\n" +
 	"\x12StopDesktopRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
@@ -19646,7 +20045,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x18MEMBER_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14MEMBER_STATE_FORMING\x10\x01\x12\x17\n" +
 	"\x13MEMBER_STATE_MEMBER\x10\x02\x12\x18\n" +
-	"\x14MEMBER_STATE_REMOVED\x10\x03*\xeb\x01\n" +
+	"\x14MEMBER_STATE_REMOVED\x10\x03*\xb9\x02\n" +
 	"\fDesktopState\x12\x1d\n" +
 	"\x19DESKTOP_STATE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16DESKTOP_STATE_STARTING\x10\x01\x12\x19\n" +
@@ -19654,7 +20053,10 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x15DESKTOP_STATE_STOPPED\x10\x03\x12\x1c\n" +
 	"\x18DESKTOP_STATE_RECOVERING\x10\x04\x12\x16\n" +
 	"\x12DESKTOP_STATE_HELD\x10\x05\x12\x19\n" +
-	"\x15DESKTOP_STATE_DELETED\x10\x06\x12\x19\n" +
+	"\x15DESKTOP_STATE_DELETED\x10\x06\x12\x18\n" +
+	"\x14DESKTOP_STATE_DOZING\x10\a\x12\x18\n" +
+	"\x14DESKTOP_STATE_ASLEEP\x10\b\x12\x18\n" +
+	"\x14DESKTOP_STATE_WAKING\x10\t\x12\x19\n" +
 	"\x15DESKTOP_STATE_UNKNOWN\x10\x14*q\n" +
 	"\n" +
 	"TokenState\x12\x1b\n" +
@@ -19676,7 +20078,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\vPunctuality\x12\x1b\n" +
 	"\x17PUNCTUALITY_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13PUNCTUALITY_ON_TIME\x10\x01\x12\x14\n" +
-	"\x10PUNCTUALITY_LATE\x10\x02*\xf8\x01\n" +
+	"\x10PUNCTUALITY_LATE\x10\x02*\x93\x02\n" +
 	"\rDesktopFilter\x12\x1e\n" +
 	"\x1aDESKTOP_FILTER_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15DESKTOP_FILTER_MOVING\x10\x01\x12\x1a\n" +
@@ -19686,7 +20088,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x17DESKTOP_FILTER_REBOOTED\x10\n" +
 	"\x12\x1e\n" +
 	"\x1aDESKTOP_FILTER_UNREACHABLE\x10\v\x12\x1a\n" +
-	"\x16DESKTOP_FILTER_EXPOSED\x10\f*\x86\x01\n" +
+	"\x16DESKTOP_FILTER_EXPOSED\x10\f\x12\x19\n" +
+	"\x15DESKTOP_FILTER_ASLEEP\x10\r*\x86\x01\n" +
 	"\n" +
 	"LayerState\x12\x1b\n" +
 	"\x17LAYER_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
@@ -19699,7 +20102,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x0fMOVE_KIND_AHEAD\x10\x01\x12\x13\n" +
 	"\x0fMOVE_KIND_FOUND\x10\x02\x12\x18\n" +
 	"\x14MOVE_KIND_CORRECTION\x10\x03\x12\x15\n" +
-	"\x11MOVE_KIND_RETREAT\x10\x042\xe18\n" +
+	"\x11MOVE_KIND_RETREAT\x10\x042\xe0:\n" +
 	"\x10DriftdeskService\x12C\n" +
 	"\x06Status\x12\x1b.driftdesk.v1.StatusRequest\x1a\x1c.driftdesk.v1.StatusResponse\x12R\n" +
 	"\vGetRevision\x12 .driftdesk.v1.GetRevisionRequest\x1a!.driftdesk.v1.GetRevisionResponse\x12O\n" +
@@ -19736,7 +20139,10 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"GetDesktop\x12\x1f.driftdesk.v1.GetDesktopRequest\x1a .driftdesk.v1.GetDesktopResponse\x12U\n" +
 	"\fStartDesktop\x12!.driftdesk.v1.StartDesktopRequest\x1a\".driftdesk.v1.StartDesktopResponse\x12R\n" +
 	"\vStopDesktop\x12 .driftdesk.v1.StopDesktopRequest\x1a!.driftdesk.v1.StopDesktopResponse\x12[\n" +
-	"\x0eRestartDesktop\x12#.driftdesk.v1.RestartDesktopRequest\x1a$.driftdesk.v1.RestartDesktopResponse\x12R\n" +
+	"\x0eRestartDesktop\x12#.driftdesk.v1.RestartDesktopRequest\x1a$.driftdesk.v1.RestartDesktopResponse\x12U\n" +
+	"\fSleepDesktop\x12!.driftdesk.v1.SleepDesktopRequest\x1a\".driftdesk.v1.SleepDesktopResponse\x12L\n" +
+	"\tStayAwake\x12\x1e.driftdesk.v1.StayAwakeRequest\x1a\x1f.driftdesk.v1.StayAwakeResponse\x12X\n" +
+	"\rSetSleepAfter\x12\".driftdesk.v1.SetSleepAfterRequest\x1a#.driftdesk.v1.SetSleepAfterResponse\x12R\n" +
 	"\vSetHardware\x12 .driftdesk.v1.SetHardwareRequest\x1a!.driftdesk.v1.SetHardwareResponse\x12X\n" +
 	"\rDeleteDesktop\x12\".driftdesk.v1.DeleteDesktopRequest\x1a#.driftdesk.v1.DeleteDesktopResponse\x12[\n" +
 	"\x0eRestoreDesktop\x12#.driftdesk.v1.RestoreDesktopRequest\x1a$.driftdesk.v1.RestoreDesktopResponse\x12O\n" +
@@ -19821,7 +20227,7 @@ func file_driftdesk_v1_driftdesk_proto_rawDescGZIP() []byte {
 }
 
 var file_driftdesk_v1_driftdesk_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_driftdesk_v1_driftdesk_proto_msgTypes = make([]protoimpl.MessageInfo, 251)
+var file_driftdesk_v1_driftdesk_proto_msgTypes = make([]protoimpl.MessageInfo, 257)
 var file_driftdesk_v1_driftdesk_proto_goTypes = []any{
 	(MemberState)(0),                   // 0: driftdesk.v1.MemberState
 	(DesktopState)(0),                  // 1: driftdesk.v1.DesktopState
@@ -19943,147 +20349,153 @@ var file_driftdesk_v1_driftdesk_proto_goTypes = []any{
 	(*StartDesktopResponse)(nil),       // 117: driftdesk.v1.StartDesktopResponse
 	(*RestartDesktopRequest)(nil),      // 118: driftdesk.v1.RestartDesktopRequest
 	(*RestartDesktopResponse)(nil),     // 119: driftdesk.v1.RestartDesktopResponse
-	(*StopDesktopRequest)(nil),         // 120: driftdesk.v1.StopDesktopRequest
-	(*StopDesktopResponse)(nil),        // 121: driftdesk.v1.StopDesktopResponse
-	(*SetHardwareRequest)(nil),         // 122: driftdesk.v1.SetHardwareRequest
-	(*SetHardwareResponse)(nil),        // 123: driftdesk.v1.SetHardwareResponse
-	(*DeleteDesktopRequest)(nil),       // 124: driftdesk.v1.DeleteDesktopRequest
-	(*DeleteDesktopResponse)(nil),      // 125: driftdesk.v1.DeleteDesktopResponse
-	(*RestoreDesktopRequest)(nil),      // 126: driftdesk.v1.RestoreDesktopRequest
-	(*RestoreDesktopResponse)(nil),     // 127: driftdesk.v1.RestoreDesktopResponse
-	(*ConfirmRestoreRequest)(nil),      // 128: driftdesk.v1.ConfirmRestoreRequest
-	(*ConfirmRestoreResponse)(nil),     // 129: driftdesk.v1.ConfirmRestoreResponse
-	(*ChooseCopyRequest)(nil),          // 130: driftdesk.v1.ChooseCopyRequest
-	(*ChooseCopyResponse)(nil),         // 131: driftdesk.v1.ChooseCopyResponse
-	(*EraseDesktopRequest)(nil),        // 132: driftdesk.v1.EraseDesktopRequest
-	(*EraseDesktopResponse)(nil),       // 133: driftdesk.v1.EraseDesktopResponse
-	(*ListDeletedRequest)(nil),         // 134: driftdesk.v1.ListDeletedRequest
-	(*ListDeletedResponse)(nil),        // 135: driftdesk.v1.ListDeletedResponse
-	(*AsideCopy)(nil),                  // 136: driftdesk.v1.AsideCopy
-	(*SetCommuteRequest)(nil),          // 137: driftdesk.v1.SetCommuteRequest
-	(*Weekdays)(nil),                   // 138: driftdesk.v1.Weekdays
-	(*Outlook)(nil),                    // 139: driftdesk.v1.Outlook
-	(*ExpectedTrip)(nil),               // 140: driftdesk.v1.ExpectedTrip
-	(*Booking)(nil),                    // 141: driftdesk.v1.Booking
-	(*BookRequest)(nil),                // 142: driftdesk.v1.BookRequest
-	(*BookResponse)(nil),               // 143: driftdesk.v1.BookResponse
-	(*Span)(nil),                       // 144: driftdesk.v1.Span
-	(*ExpectRebootRequest)(nil),        // 145: driftdesk.v1.ExpectRebootRequest
-	(*ExpectRebootResponse)(nil),       // 146: driftdesk.v1.ExpectRebootResponse
-	(*SetCommuteResponse)(nil),         // 147: driftdesk.v1.SetCommuteResponse
-	(*Readiness)(nil),                  // 148: driftdesk.v1.Readiness
-	(*SiteSilent)(nil),                 // 149: driftdesk.v1.SiteSilent
-	(*KeptOut)(nil),                    // 150: driftdesk.v1.KeptOut
-	(*Overtaken)(nil),                  // 151: driftdesk.v1.Overtaken
-	(*Challenge)(nil),                  // 152: driftdesk.v1.Challenge
-	(*GetRevisionRequest)(nil),         // 153: driftdesk.v1.GetRevisionRequest
-	(*GetRevisionResponse)(nil),        // 154: driftdesk.v1.GetRevisionResponse
-	(*Snapshot)(nil),                   // 155: driftdesk.v1.Snapshot
-	(*ListSnapshotsRequest)(nil),       // 156: driftdesk.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),      // 157: driftdesk.v1.ListSnapshotsResponse
-	(*TakeSnapshotRequest)(nil),        // 158: driftdesk.v1.TakeSnapshotRequest
-	(*TakeSnapshotResponse)(nil),       // 159: driftdesk.v1.TakeSnapshotResponse
-	(*DeleteSnapshotRequest)(nil),      // 160: driftdesk.v1.DeleteSnapshotRequest
-	(*DeleteSnapshotResponse)(nil),     // 161: driftdesk.v1.DeleteSnapshotResponse
-	(*RollBackDesktopRequest)(nil),     // 162: driftdesk.v1.RollBackDesktopRequest
-	(*RollBackDesktopResponse)(nil),    // 163: driftdesk.v1.RollBackDesktopResponse
-	(*CloneSnapshotRequest)(nil),       // 164: driftdesk.v1.CloneSnapshotRequest
-	(*CloneSnapshotResponse)(nil),      // 165: driftdesk.v1.CloneSnapshotResponse
-	(*ExportDiskRequest)(nil),          // 166: driftdesk.v1.ExportDiskRequest
-	(*ExportDiskResponse)(nil),         // 167: driftdesk.v1.ExportDiskResponse
-	(*OpenDiskRequest)(nil),            // 168: driftdesk.v1.OpenDiskRequest
-	(*OpenDiskResponse)(nil),           // 169: driftdesk.v1.OpenDiskResponse
-	(*RequestMoveRequest)(nil),         // 170: driftdesk.v1.RequestMoveRequest
-	(*RequestMoveResponse)(nil),        // 171: driftdesk.v1.RequestMoveResponse
-	(*WatchMoveRequest)(nil),           // 172: driftdesk.v1.WatchMoveRequest
-	(*WatchMoveResponse)(nil),          // 173: driftdesk.v1.WatchMoveResponse
-	(*GetFullHashRequest)(nil),         // 174: driftdesk.v1.GetFullHashRequest
-	(*GetFullHashResponse)(nil),        // 175: driftdesk.v1.GetFullHashResponse
-	(*CancelMoveRequest)(nil),          // 176: driftdesk.v1.CancelMoveRequest
-	(*CancelMoveResponse)(nil),         // 177: driftdesk.v1.CancelMoveResponse
-	(*PrepareMoveRequest)(nil),         // 178: driftdesk.v1.PrepareMoveRequest
-	(*PrepareMoveResponse)(nil),        // 179: driftdesk.v1.PrepareMoveResponse
-	(*SetUplinkRequest)(nil),           // 180: driftdesk.v1.SetUplinkRequest
-	(*SetUplinkResponse)(nil),          // 181: driftdesk.v1.SetUplinkResponse
-	(*ForecastMoveRequest)(nil),        // 182: driftdesk.v1.ForecastMoveRequest
-	(*ForecastMoveResponse)(nil),       // 183: driftdesk.v1.ForecastMoveResponse
-	(*Drain)(nil),                      // 184: driftdesk.v1.Drain
-	(*StartDrainRequest)(nil),          // 185: driftdesk.v1.StartDrainRequest
-	(*StartDrainResponse)(nil),         // 186: driftdesk.v1.StartDrainResponse
-	(*EndDrainRequest)(nil),            // 187: driftdesk.v1.EndDrainRequest
-	(*EndDrainResponse)(nil),           // 188: driftdesk.v1.EndDrainResponse
-	(*ListDrainsRequest)(nil),          // 189: driftdesk.v1.ListDrainsRequest
-	(*ListDrainsResponse)(nil),         // 190: driftdesk.v1.ListDrainsResponse
-	(*ListSettingsRequest)(nil),        // 191: driftdesk.v1.ListSettingsRequest
-	(*ListSettingsResponse)(nil),       // 192: driftdesk.v1.ListSettingsResponse
-	(*SiteSettings)(nil),               // 193: driftdesk.v1.SiteSettings
-	(*Setting)(nil),                    // 194: driftdesk.v1.Setting
-	(*SettingOrder)(nil),               // 195: driftdesk.v1.SettingOrder
-	(*SetSettingRequest)(nil),          // 196: driftdesk.v1.SetSettingRequest
-	(*SetSettingResponse)(nil),         // 197: driftdesk.v1.SetSettingResponse
-	(*PauseMovesRequest)(nil),          // 198: driftdesk.v1.PauseMovesRequest
-	(*PauseMovesResponse)(nil),         // 199: driftdesk.v1.PauseMovesResponse
-	(*RecordPauseRequest)(nil),         // 200: driftdesk.v1.RecordPauseRequest
-	(*RecordPauseResponse)(nil),        // 201: driftdesk.v1.RecordPauseResponse
-	(*RebalanceSiteRequest)(nil),       // 202: driftdesk.v1.RebalanceSiteRequest
-	(*RebalanceSiteResponse)(nil),      // 203: driftdesk.v1.RebalanceSiteResponse
-	(*AssignDesktopRequest)(nil),       // 204: driftdesk.v1.AssignDesktopRequest
-	(*AssignDesktopResponse)(nil),      // 205: driftdesk.v1.AssignDesktopResponse
-	(*PinDesktopRequest)(nil),          // 206: driftdesk.v1.PinDesktopRequest
-	(*PinDesktopResponse)(nil),         // 207: driftdesk.v1.PinDesktopResponse
-	(*IssueTokenRequest)(nil),          // 208: driftdesk.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),         // 209: driftdesk.v1.IssueTokenResponse
-	(*ListTokensRequest)(nil),          // 210: driftdesk.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),         // 211: driftdesk.v1.ListTokensResponse
-	(*RevokeTokensRequest)(nil),        // 212: driftdesk.v1.RevokeTokensRequest
-	(*RevokeTokensResponse)(nil),       // 213: driftdesk.v1.RevokeTokensResponse
-	(*RecordRevocationRequest)(nil),    // 214: driftdesk.v1.RecordRevocationRequest
-	(*RecordRevocationResponse)(nil),   // 215: driftdesk.v1.RecordRevocationResponse
-	(*ListGatewaysRequest)(nil),        // 216: driftdesk.v1.ListGatewaysRequest
-	(*ListGatewaysResponse)(nil),       // 217: driftdesk.v1.ListGatewaysResponse
-	(*Gateway)(nil),                    // 218: driftdesk.v1.Gateway
-	(*DeclareLostRequest)(nil),         // 219: driftdesk.v1.DeclareLostRequest
-	(*DeclareLostResponse)(nil),        // 220: driftdesk.v1.DeclareLostResponse
-	(*LostDesktop)(nil),                // 221: driftdesk.v1.LostDesktop
-	(*Checkpoint)(nil),                 // 222: driftdesk.v1.Checkpoint
-	(*ListCheckpointsRequest)(nil),     // 223: driftdesk.v1.ListCheckpointsRequest
-	(*ListCheckpointsResponse)(nil),    // 224: driftdesk.v1.ListCheckpointsResponse
-	(*LatestSnapshot)(nil),             // 225: driftdesk.v1.LatestSnapshot
-	(*ListLostDesktopsRequest)(nil),    // 226: driftdesk.v1.ListLostDesktopsRequest
-	(*ListLostDesktopsResponse)(nil),   // 227: driftdesk.v1.ListLostDesktopsResponse
-	(*RecoverDesktopRequest)(nil),      // 228: driftdesk.v1.RecoverDesktopRequest
-	(*RecoverDesktopResponse)(nil),     // 229: driftdesk.v1.RecoverDesktopResponse
-	(*PlanCopyRequest)(nil),            // 230: driftdesk.v1.PlanCopyRequest
-	(*PlanCopyResponse)(nil),           // 231: driftdesk.v1.PlanCopyResponse
-	(*CopyCheckpointRequest)(nil),      // 232: driftdesk.v1.CopyCheckpointRequest
-	(*CopyCheckpointResponse)(nil),     // 233: driftdesk.v1.CopyCheckpointResponse
-	(*Recoveries)(nil),                 // 234: driftdesk.v1.Recoveries
-	(*RecordSightingsRequest)(nil),     // 235: driftdesk.v1.RecordSightingsRequest
-	(*RecordSightingsResponse)(nil),    // 236: driftdesk.v1.RecordSightingsResponse
-	(*Sighting)(nil),                   // 237: driftdesk.v1.Sighting
-	(*ListSightingsRequest)(nil),       // 238: driftdesk.v1.ListSightingsRequest
-	(*ListSightingsResponse)(nil),      // 239: driftdesk.v1.ListSightingsResponse
-	(*RecoverSiteRequest)(nil),         // 240: driftdesk.v1.RecoverSiteRequest
-	(*RecoverSiteResponse)(nil),        // 241: driftdesk.v1.RecoverSiteResponse
-	(*OffsiteReport_Entry)(nil),        // 242: driftdesk.v1.OffsiteReport.Entry
-	nil,                                // 243: driftdesk.v1.LinkLoad.FromSitesEntry
-	nil,                                // 244: driftdesk.v1.DesktopMeasures.LackingBytesEntry
-	nil,                                // 245: driftdesk.v1.ForecastRushRequest.LinkMbitEntry
-	(*ListLayersResponse_Holding)(nil), // 246: driftdesk.v1.ListLayersResponse.Holding
-	(*ListLayersResponse_Use)(nil),     // 247: driftdesk.v1.ListLayersResponse.Use
-	(*ImportImageRequest_Header)(nil),  // 248: driftdesk.v1.ImportImageRequest.Header
-	(*ImportImageRequest_Extent)(nil),  // 249: driftdesk.v1.ImportImageRequest.Extent
-	nil,                                // 250: driftdesk.v1.ListDesktopsResponse.UserSitesEntry
-	nil,                                // 251: driftdesk.v1.ListDesktopsResponse.UserSequelsEntry
-	(*Readiness_Trip)(nil),             // 252: driftdesk.v1.Readiness.Trip
-	(*Readiness_Site)(nil),             // 253: driftdesk.v1.Readiness.Site
-	(*Readiness_Reason)(nil),           // 254: driftdesk.v1.Readiness.Reason
-	nil,                                // 255: driftdesk.v1.Setting.DifferingFilesEntry
-	nil,                                // 256: driftdesk.v1.IssueTokenResponse.RevisionsEntry
-	nil,                                // 257: driftdesk.v1.RecordRevocationRequest.EndorsementsEntry
-	(*Recoveries_Recovery)(nil),        // 258: driftdesk.v1.Recoveries.Recovery
-	(*durationpb.Duration)(nil),        // 259: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),      // 260: google.protobuf.Timestamp
+	(*SleepDesktopRequest)(nil),        // 120: driftdesk.v1.SleepDesktopRequest
+	(*SleepDesktopResponse)(nil),       // 121: driftdesk.v1.SleepDesktopResponse
+	(*StayAwakeRequest)(nil),           // 122: driftdesk.v1.StayAwakeRequest
+	(*StayAwakeResponse)(nil),          // 123: driftdesk.v1.StayAwakeResponse
+	(*SetSleepAfterRequest)(nil),       // 124: driftdesk.v1.SetSleepAfterRequest
+	(*SetSleepAfterResponse)(nil),      // 125: driftdesk.v1.SetSleepAfterResponse
+	(*StopDesktopRequest)(nil),         // 126: driftdesk.v1.StopDesktopRequest
+	(*StopDesktopResponse)(nil),        // 127: driftdesk.v1.StopDesktopResponse
+	(*SetHardwareRequest)(nil),         // 128: driftdesk.v1.SetHardwareRequest
+	(*SetHardwareResponse)(nil),        // 129: driftdesk.v1.SetHardwareResponse
+	(*DeleteDesktopRequest)(nil),       // 130: driftdesk.v1.DeleteDesktopRequest
+	(*DeleteDesktopResponse)(nil),      // 131: driftdesk.v1.DeleteDesktopResponse
+	(*RestoreDesktopRequest)(nil),      // 132: driftdesk.v1.RestoreDesktopRequest
+	(*RestoreDesktopResponse)(nil),     // 133: driftdesk.v1.RestoreDesktopResponse
+	(*ConfirmRestoreRequest)(nil),      // 134: driftdesk.v1.ConfirmRestoreRequest
+	(*ConfirmRestoreResponse)(nil),     // 135: driftdesk.v1.ConfirmRestoreResponse
+	(*ChooseCopyRequest)(nil),          // 136: driftdesk.v1.ChooseCopyRequest
+	(*ChooseCopyResponse)(nil),         // 137: driftdesk.v1.ChooseCopyResponse
+	(*EraseDesktopRequest)(nil),        // 138: driftdesk.v1.EraseDesktopRequest
+	(*EraseDesktopResponse)(nil),       // 139: driftdesk.v1.EraseDesktopResponse
+	(*ListDeletedRequest)(nil),         // 140: driftdesk.v1.ListDeletedRequest
+	(*ListDeletedResponse)(nil),        // 141: driftdesk.v1.ListDeletedResponse
+	(*AsideCopy)(nil),                  // 142: driftdesk.v1.AsideCopy
+	(*SetCommuteRequest)(nil),          // 143: driftdesk.v1.SetCommuteRequest
+	(*Weekdays)(nil),                   // 144: driftdesk.v1.Weekdays
+	(*Outlook)(nil),                    // 145: driftdesk.v1.Outlook
+	(*ExpectedTrip)(nil),               // 146: driftdesk.v1.ExpectedTrip
+	(*Booking)(nil),                    // 147: driftdesk.v1.Booking
+	(*BookRequest)(nil),                // 148: driftdesk.v1.BookRequest
+	(*BookResponse)(nil),               // 149: driftdesk.v1.BookResponse
+	(*Span)(nil),                       // 150: driftdesk.v1.Span
+	(*ExpectRebootRequest)(nil),        // 151: driftdesk.v1.ExpectRebootRequest
+	(*ExpectRebootResponse)(nil),       // 152: driftdesk.v1.ExpectRebootResponse
+	(*SetCommuteResponse)(nil),         // 153: driftdesk.v1.SetCommuteResponse
+	(*Readiness)(nil),                  // 154: driftdesk.v1.Readiness
+	(*SiteSilent)(nil),                 // 155: driftdesk.v1.SiteSilent
+	(*KeptOut)(nil),                    // 156: driftdesk.v1.KeptOut
+	(*Overtaken)(nil),                  // 157: driftdesk.v1.Overtaken
+	(*Challenge)(nil),                  // 158: driftdesk.v1.Challenge
+	(*GetRevisionRequest)(nil),         // 159: driftdesk.v1.GetRevisionRequest
+	(*GetRevisionResponse)(nil),        // 160: driftdesk.v1.GetRevisionResponse
+	(*Snapshot)(nil),                   // 161: driftdesk.v1.Snapshot
+	(*ListSnapshotsRequest)(nil),       // 162: driftdesk.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),      // 163: driftdesk.v1.ListSnapshotsResponse
+	(*TakeSnapshotRequest)(nil),        // 164: driftdesk.v1.TakeSnapshotRequest
+	(*TakeSnapshotResponse)(nil),       // 165: driftdesk.v1.TakeSnapshotResponse
+	(*DeleteSnapshotRequest)(nil),      // 166: driftdesk.v1.DeleteSnapshotRequest
+	(*DeleteSnapshotResponse)(nil),     // 167: driftdesk.v1.DeleteSnapshotResponse
+	(*RollBackDesktopRequest)(nil),     // 168: driftdesk.v1.RollBackDesktopRequest
+	(*RollBackDesktopResponse)(nil),    // 169: driftdesk.v1.RollBackDesktopResponse
+	(*CloneSnapshotRequest)(nil),       // 170: driftdesk.v1.CloneSnapshotRequest
+	(*CloneSnapshotResponse)(nil),      // 171: driftdesk.v1.CloneSnapshotResponse
+	(*ExportDiskRequest)(nil),          // 172: driftdesk.v1.ExportDiskRequest
+	(*ExportDiskResponse)(nil),         // 173: driftdesk.v1.ExportDiskResponse
+	(*OpenDiskRequest)(nil),            // 174: driftdesk.v1.OpenDiskRequest
+	(*OpenDiskResponse)(nil),           // 175: driftdesk.v1.OpenDiskResponse
+	(*RequestMoveRequest)(nil),         // 176: driftdesk.v1.RequestMoveRequest
+	(*RequestMoveResponse)(nil),        // 177: driftdesk.v1.RequestMoveResponse
+	(*WatchMoveRequest)(nil),           // 178: driftdesk.v1.WatchMoveRequest
+	(*WatchMoveResponse)(nil),          // 179: driftdesk.v1.WatchMoveResponse
+	(*GetFullHashRequest)(nil),         // 180: driftdesk.v1.GetFullHashRequest
+	(*GetFullHashResponse)(nil),        // 181: driftdesk.v1.GetFullHashResponse
+	(*CancelMoveRequest)(nil),          // 182: driftdesk.v1.CancelMoveRequest
+	(*CancelMoveResponse)(nil),         // 183: driftdesk.v1.CancelMoveResponse
+	(*PrepareMoveRequest)(nil),         // 184: driftdesk.v1.PrepareMoveRequest
+	(*PrepareMoveResponse)(nil),        // 185: driftdesk.v1.PrepareMoveResponse
+	(*SetUplinkRequest)(nil),           // 186: driftdesk.v1.SetUplinkRequest
+	(*SetUplinkResponse)(nil),          // 187: driftdesk.v1.SetUplinkResponse
+	(*ForecastMoveRequest)(nil),        // 188: driftdesk.v1.ForecastMoveRequest
+	(*ForecastMoveResponse)(nil),       // 189: driftdesk.v1.ForecastMoveResponse
+	(*Drain)(nil),                      // 190: driftdesk.v1.Drain
+	(*StartDrainRequest)(nil),          // 191: driftdesk.v1.StartDrainRequest
+	(*StartDrainResponse)(nil),         // 192: driftdesk.v1.StartDrainResponse
+	(*EndDrainRequest)(nil),            // 193: driftdesk.v1.EndDrainRequest
+	(*EndDrainResponse)(nil),           // 194: driftdesk.v1.EndDrainResponse
+	(*ListDrainsRequest)(nil),          // 195: driftdesk.v1.ListDrainsRequest
+	(*ListDrainsResponse)(nil),         // 196: driftdesk.v1.ListDrainsResponse
+	(*ListSettingsRequest)(nil),        // 197: driftdesk.v1.ListSettingsRequest
+	(*ListSettingsResponse)(nil),       // 198: driftdesk.v1.ListSettingsResponse
+	(*SiteSettings)(nil),               // 199: driftdesk.v1.SiteSettings
+	(*Setting)(nil),                    // 200: driftdesk.v1.Setting
+	(*SettingOrder)(nil),               // 201: driftdesk.v1.SettingOrder
+	(*SetSettingRequest)(nil),          // 202: driftdesk.v1.SetSettingRequest
+	(*SetSettingResponse)(nil),         // 203: driftdesk.v1.SetSettingResponse
+	(*PauseMovesRequest)(nil),          // 204: driftdesk.v1.PauseMovesRequest
+	(*PauseMovesResponse)(nil),         // 205: driftdesk.v1.PauseMovesResponse
+	(*RecordPauseRequest)(nil),         // 206: driftdesk.v1.RecordPauseRequest
+	(*RecordPauseResponse)(nil),        // 207: driftdesk.v1.RecordPauseResponse
+	(*RebalanceSiteRequest)(nil),       // 208: driftdesk.v1.RebalanceSiteRequest
+	(*RebalanceSiteResponse)(nil),      // 209: driftdesk.v1.RebalanceSiteResponse
+	(*AssignDesktopRequest)(nil),       // 210: driftdesk.v1.AssignDesktopRequest
+	(*AssignDesktopResponse)(nil),      // 211: driftdesk.v1.AssignDesktopResponse
+	(*PinDesktopRequest)(nil),          // 212: driftdesk.v1.PinDesktopRequest
+	(*PinDesktopResponse)(nil),         // 213: driftdesk.v1.PinDesktopResponse
+	(*IssueTokenRequest)(nil),          // 214: driftdesk.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),         // 215: driftdesk.v1.IssueTokenResponse
+	(*ListTokensRequest)(nil),          // 216: driftdesk.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),         // 217: driftdesk.v1.ListTokensResponse
+	(*RevokeTokensRequest)(nil),        // 218: driftdesk.v1.RevokeTokensRequest
+	(*RevokeTokensResponse)(nil),       // 219: driftdesk.v1.RevokeTokensResponse
+	(*RecordRevocationRequest)(nil),    // 220: driftdesk.v1.RecordRevocationRequest
+	(*RecordRevocationResponse)(nil),   // 221: driftdesk.v1.RecordRevocationResponse
+	(*ListGatewaysRequest)(nil),        // 222: driftdesk.v1.ListGatewaysRequest
+	(*ListGatewaysResponse)(nil),       // 223: driftdesk.v1.ListGatewaysResponse
+	(*Gateway)(nil),                    // 224: driftdesk.v1.Gateway
+	(*DeclareLostRequest)(nil),         // 225: driftdesk.v1.DeclareLostRequest
+	(*DeclareLostResponse)(nil),        // 226: driftdesk.v1.DeclareLostResponse
+	(*LostDesktop)(nil),                // 227: driftdesk.v1.LostDesktop
+	(*Checkpoint)(nil),                 // 228: driftdesk.v1.Checkpoint
+	(*ListCheckpointsRequest)(nil),     // 229: driftdesk.v1.ListCheckpointsRequest
+	(*ListCheckpointsResponse)(nil),    // 230: driftdesk.v1.ListCheckpointsResponse
+	(*LatestSnapshot)(nil),             // 231: driftdesk.v1.LatestSnapshot
+	(*ListLostDesktopsRequest)(nil),    // 232: driftdesk.v1.ListLostDesktopsRequest
+	(*ListLostDesktopsResponse)(nil),   // 233: driftdesk.v1.ListLostDesktopsResponse
+	(*RecoverDesktopRequest)(nil),      // 234: driftdesk.v1.RecoverDesktopRequest
+	(*RecoverDesktopResponse)(nil),     // 235: driftdesk.v1.RecoverDesktopResponse
+	(*PlanCopyRequest)(nil),            // 236: driftdesk.v1.PlanCopyRequest
+	(*PlanCopyResponse)(nil),           // 237: driftdesk.v1.PlanCopyResponse
+	(*CopyCheckpointRequest)(nil),      // 238: driftdesk.v1.CopyCheckpointRequest
+	(*CopyCheckpointResponse)(nil),     // 239: driftdesk.v1.CopyCheckpointResponse
+	(*Recoveries)(nil),                 // 240: driftdesk.v1.Recoveries
+	(*RecordSightingsRequest)(nil),     // 241: driftdesk.v1.RecordSightingsRequest
+	(*RecordSightingsResponse)(nil),    // 242: driftdesk.v1.RecordSightingsResponse
+	(*Sighting)(nil),                   // 243: driftdesk.v1.Sighting
+	(*ListSightingsRequest)(nil),       // 244: driftdesk.v1.ListSightingsRequest
+	(*ListSightingsResponse)(nil),      // 245: driftdesk.v1.ListSightingsResponse
+	(*RecoverSiteRequest)(nil),         // 246: driftdesk.v1.RecoverSiteRequest
+	(*RecoverSiteResponse)(nil),        // 247: driftdesk.v1.RecoverSiteResponse
+	(*OffsiteReport_Entry)(nil),        // 248: driftdesk.v1.OffsiteReport.Entry
+	nil,                                // 249: driftdesk.v1.LinkLoad.FromSitesEntry
+	nil,                                // 250: driftdesk.v1.DesktopMeasures.LackingBytesEntry
+	nil,                                // 251: driftdesk.v1.ForecastRushRequest.LinkMbitEntry
+	(*ListLayersResponse_Holding)(nil), // 252: driftdesk.v1.ListLayersResponse.Holding
+	(*ListLayersResponse_Use)(nil),     // 253: driftdesk.v1.ListLayersResponse.Use
+	(*ImportImageRequest_Header)(nil),  // 254: driftdesk.v1.ImportImageRequest.Header
+	(*ImportImageRequest_Extent)(nil),  // 255: driftdesk.v1.ImportImageRequest.Extent
+	nil,                                // 256: driftdesk.v1.ListDesktopsResponse.UserSitesEntry
+	nil,                                // 257: driftdesk.v1.ListDesktopsResponse.UserSequelsEntry
+	(*Readiness_Trip)(nil),             // 258: driftdesk.v1.Readiness.Trip
+	(*Readiness_Site)(nil),             // 259: driftdesk.v1.Readiness.Site
+	(*Readiness_Reason)(nil),           // 260: driftdesk.v1.Readiness.Reason
+	nil,                                // 261: driftdesk.v1.Setting.DifferingFilesEntry
+	nil,                                // 262: driftdesk.v1.IssueTokenResponse.RevisionsEntry
+	nil,                                // 263: driftdesk.v1.RecordRevocationRequest.EndorsementsEntry
+	(*Recoveries_Recovery)(nil),        // 264: driftdesk.v1.Recoveries.Recovery
+	(*durationpb.Duration)(nil),        // 265: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),      // 266: google.protobuf.Timestamp
 }
 var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	13,  // 0: driftdesk.v1.Site.nodes:type_name -> driftdesk.v1.Node
@@ -20091,20 +20503,20 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	45,  // 2: driftdesk.v1.Site.out:type_name -> driftdesk.v1.LinkLoad
 	45,  // 3: driftdesk.v1.Site.in:type_name -> driftdesk.v1.LinkLoad
 	10,  // 4: driftdesk.v1.Site.offsite:type_name -> driftdesk.v1.OffsiteCopies
-	259, // 5: driftdesk.v1.OffsiteCopies.goal:type_name -> google.protobuf.Duration
-	259, // 6: driftdesk.v1.OffsiteCopies.oldest:type_name -> google.protobuf.Duration
-	260, // 7: driftdesk.v1.OffsiteCopy.as_of:type_name -> google.protobuf.Timestamp
-	260, // 8: driftdesk.v1.OffsiteCopy.none_since:type_name -> google.protobuf.Timestamp
-	242, // 9: driftdesk.v1.OffsiteReport.desktops:type_name -> driftdesk.v1.OffsiteReport.Entry
+	265, // 5: driftdesk.v1.OffsiteCopies.goal:type_name -> google.protobuf.Duration
+	265, // 6: driftdesk.v1.OffsiteCopies.oldest:type_name -> google.protobuf.Duration
+	266, // 7: driftdesk.v1.OffsiteCopy.as_of:type_name -> google.protobuf.Timestamp
+	266, // 8: driftdesk.v1.OffsiteCopy.none_since:type_name -> google.protobuf.Timestamp
+	248, // 9: driftdesk.v1.OffsiteReport.desktops:type_name -> driftdesk.v1.OffsiteReport.Entry
 	0,   // 10: driftdesk.v1.Member.state:type_name -> driftdesk.v1.MemberState
-	260, // 11: driftdesk.v1.Member.joined:type_name -> google.protobuf.Timestamp
+	266, // 11: driftdesk.v1.Member.joined:type_name -> google.protobuf.Timestamp
 	14,  // 12: driftdesk.v1.ListMembersResponse.members:type_name -> driftdesk.v1.Member
-	259, // 13: driftdesk.v1.InviteNodeRequest.life:type_name -> google.protobuf.Duration
-	260, // 14: driftdesk.v1.InviteNodeResponse.expires:type_name -> google.protobuf.Timestamp
+	265, // 13: driftdesk.v1.InviteNodeRequest.life:type_name -> google.protobuf.Duration
+	266, // 14: driftdesk.v1.InviteNodeResponse.expires:type_name -> google.protobuf.Timestamp
 	2,   // 15: driftdesk.v1.Credential.state:type_name -> driftdesk.v1.TokenState
-	260, // 16: driftdesk.v1.Credential.issued:type_name -> google.protobuf.Timestamp
-	260, // 17: driftdesk.v1.Credential.expires:type_name -> google.protobuf.Timestamp
-	260, // 18: driftdesk.v1.IssueCredentialRequest.expires:type_name -> google.protobuf.Timestamp
+	266, // 16: driftdesk.v1.Credential.issued:type_name -> google.protobuf.Timestamp
+	266, // 17: driftdesk.v1.Credential.expires:type_name -> google.protobuf.Timestamp
+	266, // 18: driftdesk.v1.IssueCredentialRequest.expires:type_name -> google.protobuf.Timestamp
 	25,  // 19: driftdesk.v1.IssueCredentialResponse.credential:type_name -> driftdesk.v1.Credential
 	25,  // 20: driftdesk.v1.ListCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
 	25,  // 21: driftdesk.v1.RevokeCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
@@ -20113,409 +20525,424 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	39,  // 24: driftdesk.v1.Desktop.stalls:type_name -> driftdesk.v1.Stall
 	38,  // 25: driftdesk.v1.Desktop.tokens:type_name -> driftdesk.v1.Token
 	37,  // 26: driftdesk.v1.Desktop.pin:type_name -> driftdesk.v1.Pin
-	259, // 27: driftdesk.v1.Desktop.leaves_home:type_name -> google.protobuf.Duration
-	259, // 28: driftdesk.v1.Desktop.leaves_work:type_name -> google.protobuf.Duration
-	138, // 29: driftdesk.v1.Desktop.usual_days:type_name -> driftdesk.v1.Weekdays
-	141, // 30: driftdesk.v1.Desktop.bookings:type_name -> driftdesk.v1.Booking
-	144, // 31: driftdesk.v1.Desktop.expected_reboot:type_name -> driftdesk.v1.Span
-	260, // 32: driftdesk.v1.Desktop.came_ahead:type_name -> google.protobuf.Timestamp
-	139, // 33: driftdesk.v1.Desktop.outlook:type_name -> driftdesk.v1.Outlook
+	265, // 27: driftdesk.v1.Desktop.leaves_home:type_name -> google.protobuf.Duration
+	265, // 28: driftdesk.v1.Desktop.leaves_work:type_name -> google.protobuf.Duration
+	144, // 29: driftdesk.v1.Desktop.usual_days:type_name -> driftdesk.v1.Weekdays
+	147, // 30: driftdesk.v1.Desktop.bookings:type_name -> driftdesk.v1.Booking
+	150, // 31: driftdesk.v1.Desktop.expected_reboot:type_name -> driftdesk.v1.Span
+	266, // 32: driftdesk.v1.Desktop.came_ahead:type_name -> google.protobuf.Timestamp
+	145, // 33: driftdesk.v1.Desktop.outlook:type_name -> driftdesk.v1.Outlook
 	35,  // 34: driftdesk.v1.Desktop.deletion:type_name -> driftdesk.v1.Deletion
-	260, // 35: driftdesk.v1.Desktop.fails_over:type_name -> google.protobuf.Timestamp
+	266, // 35: driftdesk.v1.Desktop.fails_over:type_name -> google.protobuf.Timestamp
 	34,  // 36: driftdesk.v1.Desktop.held_flows:type_name -> driftdesk.v1.HeldFlow
 	11,  // 37: driftdesk.v1.Desktop.offsite:type_name -> driftdesk.v1.OffsiteCopy
-	260, // 38: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
-	260, // 39: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
-	260, // 40: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
-	260, // 41: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
-	2,   // 42: driftdesk.v1.Token.state:type_name -> driftdesk.v1.TokenState
-	260, // 43: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
-	260, // 44: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
-	260, // 45: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
-	259, // 46: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
-	259, // 47: driftdesk.v1.Stall.length_at_most:type_name -> google.protobuf.Duration
-	3,   // 48: driftdesk.v1.Move.state:type_name -> driftdesk.v1.MoveState
-	260, // 49: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
-	260, // 50: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
-	259, // 51: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
-	259, // 52: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
-	81,  // 53: driftdesk.v1.Move.source:type_name -> driftdesk.v1.Checksums
-	81,  // 54: driftdesk.v1.Move.destination:type_name -> driftdesk.v1.Checksums
-	259, // 55: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
-	42,  // 56: driftdesk.v1.Move.rounds:type_name -> driftdesk.v1.Round
-	39,  // 57: driftdesk.v1.Move.reboot:type_name -> driftdesk.v1.Stall
-	259, // 58: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
-	41,  // 59: driftdesk.v1.Move.time_spent:type_name -> driftdesk.v1.TimeSpent
-	4,   // 60: driftdesk.v1.Move.punctuality:type_name -> driftdesk.v1.Punctuality
-	7,   // 61: driftdesk.v1.Move.kind:type_name -> driftdesk.v1.MoveKind
-	259, // 62: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
-	259, // 63: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
-	259, // 64: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
-	259, // 65: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
-	8,   // 66: driftdesk.v1.ObserveSiteResponse.site:type_name -> driftdesk.v1.Site
-	45,  // 67: driftdesk.v1.ObserveSiteResponse.out:type_name -> driftdesk.v1.LinkLoad
-	45,  // 68: driftdesk.v1.ObserveSiteResponse.in:type_name -> driftdesk.v1.LinkLoad
-	40,  // 69: driftdesk.v1.ObserveSiteResponse.moves:type_name -> driftdesk.v1.Move
-	243, // 70: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
-	44,  // 71: driftdesk.v1.WatchSitesResponse.observations:type_name -> driftdesk.v1.ObserveSiteResponse
-	5,   // 72: driftdesk.v1.SearchDesktopsRequest.filter:type_name -> driftdesk.v1.DesktopFilter
-	50,  // 73: driftdesk.v1.SearchDesktopsResponse.desktops:type_name -> driftdesk.v1.DesktopSummary
-	1,   // 74: driftdesk.v1.DesktopSummary.state:type_name -> driftdesk.v1.DesktopState
-	40,  // 75: driftdesk.v1.DesktopSummary.move:type_name -> driftdesk.v1.Move
-	35,  // 76: driftdesk.v1.DesktopSummary.deletion:type_name -> driftdesk.v1.Deletion
-	11,  // 77: driftdesk.v1.DesktopSummary.offsite:type_name -> driftdesk.v1.OffsiteCopy
-	260, // 78: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
-	260, // 79: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
-	40,  // 80: driftdesk.v1.ListMovesResponse.moves:type_name -> driftdesk.v1.Move
-	53,  // 81: driftdesk.v1.ListMovesResponse.traffic:type_name -> driftdesk.v1.Traffic
-	260, // 82: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
-	259, // 83: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
-	54,  // 84: driftdesk.v1.Traffic.in:type_name -> driftdesk.v1.LinkUse
-	54,  // 85: driftdesk.v1.Traffic.out:type_name -> driftdesk.v1.LinkUse
-	259, // 86: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
-	260, // 87: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
-	260, // 88: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
-	260, // 89: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
-	260, // 90: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
-	259, // 91: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
-	57,  // 92: driftdesk.v1.ReportRushResponse.total:type_name -> driftdesk.v1.MoveFigures
-	59,  // 93: driftdesk.v1.ReportRushResponse.links:type_name -> driftdesk.v1.LinkReport
-	40,  // 94: driftdesk.v1.ReportRushResponse.slowest:type_name -> driftdesk.v1.Move
-	260, // 95: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
-	259, // 96: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
-	58,  // 97: driftdesk.v1.MoveFigures.wait:type_name -> driftdesk.v1.Spread
-	58,  // 98: driftdesk.v1.MoveFigures.freeze:type_name -> driftdesk.v1.Spread
-	41,  // 99: driftdesk.v1.MoveFigures.time_spent:type_name -> driftdesk.v1.TimeSpent
-	259, // 100: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
-	259, // 101: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
-	259, // 102: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
-	57,  // 103: driftdesk.v1.LinkReport.moves:type_name -> driftdesk.v1.MoveFigures
-	54,  // 104: driftdesk.v1.LinkReport.use:type_name -> driftdesk.v1.LinkUse
-	260, // 105: driftdesk.v1.MeasureRushResponse.time:type_name -> google.protobuf.Timestamp
-	259, // 106: driftdesk.v1.MeasureRushResponse.due_within:type_name -> google.protobuf.Duration
-	63,  // 107: driftdesk.v1.MeasureRushResponse.sites:type_name -> driftdesk.v1.SiteMeasures
-	65,  // 108: driftdesk.v1.MeasureRushResponse.desktops:type_name -> driftdesk.v1.DesktopMeasures
-	62,  // 109: driftdesk.v1.MeasureRushResponse.slow_routes:type_name -> driftdesk.v1.SlowRoute
-	259, // 110: driftdesk.v1.SlowRoute.wait:type_name -> google.protobuf.Duration
-	64,  // 111: driftdesk.v1.SiteMeasures.core_use:type_name -> driftdesk.v1.CoreUse
-	259, // 112: driftdesk.v1.SiteMeasures.move_cost:type_name -> google.protobuf.Duration
-	260, // 113: driftdesk.v1.CoreUse.start:type_name -> google.protobuf.Timestamp
-	259, // 114: driftdesk.v1.CoreUse.length:type_name -> google.protobuf.Duration
-	244, // 115: driftdesk.v1.DesktopMeasures.lacking_bytes:type_name -> driftdesk.v1.DesktopMeasures.LackingBytesEntry
-	259, // 116: driftdesk.v1.ForecastRushRequest.ahead:type_name -> google.protobuf.Duration
-	245, // 117: driftdesk.v1.ForecastRushRequest.link_mbit:type_name -> driftdesk.v1.ForecastRushRequest.LinkMbitEntry
-	56,  // 118: driftdesk.v1.ForecastRushResponse.expected:type_name -> driftdesk.v1.ReportRushResponse
-	68,  // 119: driftdesk.v1.ForecastRushResponse.sites:type_name -> driftdesk.v1.SiteForecast
-	40,  // 120: driftdesk.v1.ForecastRushResponse.late:type_name -> driftdesk.v1.Move
-	69,  // 121: driftdesk.v1.SiteForecast.in:type_name -> driftdesk.v1.LinkDemand
-	69,  // 122: driftdesk.v1.SiteForecast.out:type_name -> driftdesk.v1.LinkDemand
-	260, // 123: driftdesk.v1.LinkDemand.by:type_name -> google.protobuf.Timestamp
-	73,  // 124: driftdesk.v1.ListStandbysResponse.standbys:type_name -> driftdesk.v1.Standby
-	72,  // 125: driftdesk.v1.ListStandbysResponse.content:type_name -> driftdesk.v1.StandbyContent
-	260, // 126: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
-	260, // 127: driftdesk.v1.Standby.disk_as_of:type_name -> google.protobuf.Timestamp
-	76,  // 128: driftdesk.v1.GetImageSkewResponse.images:type_name -> driftdesk.v1.ImageSkew
-	77,  // 129: driftdesk.v1.ImageSkew.sites:type_name -> driftdesk.v1.SiteSkew
-	78,  // 130: driftdesk.v1.SiteSkew.lacks:type_name -> driftdesk.v1.Lack
-	246, // 131: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
-	247, // 132: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
-	260, // 133: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
-	259, // 134: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
-	259, // 135: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
-	260, // 136: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
-	260, // 137: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
-	82,  // 138: driftdesk.v1.ListEventsResponse.events:type_name -> driftdesk.v1.Event
-	8,   // 139: driftdesk.v1.StatusResponse.sites:type_name -> driftdesk.v1.Site
-	248, // 140: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
-	249, // 141: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
-	32,  // 142: driftdesk.v1.ImportImageResponse.image:type_name -> driftdesk.v1.Image
-	32,  // 143: driftdesk.v1.StackImageResponse.image:type_name -> driftdesk.v1.Image
-	32,  // 144: driftdesk.v1.PushImageResponse.images:type_name -> driftdesk.v1.Image
-	32,  // 145: driftdesk.v1.RemoveImageResponse.images:type_name -> driftdesk.v1.Image
-	32,  // 146: driftdesk.v1.FindImageResponse.image:type_name -> driftdesk.v1.Image
-	32,  // 147: driftdesk.v1.FindImageResponse.removed:type_name -> driftdesk.v1.Image
-	32,  // 148: driftdesk.v1.RecordImageRequest.image:type_name -> driftdesk.v1.Image
-	6,   // 149: driftdesk.v1.LayerCheck.state:type_name -> driftdesk.v1.LayerState
-	101, // 150: driftdesk.v1.VerifyImageResponse.checks:type_name -> driftdesk.v1.LayerCheck
-	32,  // 151: driftdesk.v1.VerifyImageResponse.missing:type_name -> driftdesk.v1.Image
-	101, // 152: driftdesk.v1.VerifyLayersResponse.checks:type_name -> driftdesk.v1.LayerCheck
-	32,  // 153: driftdesk.v1.ListImagesResponse.images:type_name -> driftdesk.v1.Image
-	33,  // 154: driftdesk.v1.CreateDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	33,  // 155: driftdesk.v1.ListDesktopsResponse.desktops:type_name -> driftdesk.v1.Desktop
-	38,  // 156: driftdesk.v1.ListDesktopsResponse.tokens:type_name -> driftdesk.v1.Token
-	250, // 157: driftdesk.v1.ListDesktopsResponse.user_sites:type_name -> driftdesk.v1.ListDesktopsResponse.UserSitesEntry
-	33,  // 158: driftdesk.v1.ListDesktopsResponse.departed:type_name -> driftdesk.v1.Desktop
-	251, // 159: driftdesk.v1.ListDesktopsResponse.user_sequels:type_name -> driftdesk.v1.ListDesktopsResponse.UserSequelsEntry
-	33,  // 160: driftdesk.v1.GetDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	33,  // 161: driftdesk.v1.StartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	33,  // 162: driftdesk.v1.RestartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	259, // 163: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
-	33,  // 164: driftdesk.v1.StopDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	33,  // 165: driftdesk.v1.SetHardwareResponse.desktop:type_name -> driftdesk.v1.Desktop
-	259, // 166: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
-	35,  // 167: driftdesk.v1.DeleteDesktopResponse.deletion:type_name -> driftdesk.v1.Deletion
-	36,  // 168: driftdesk.v1.DeleteDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
-	33,  // 169: driftdesk.v1.RestoreDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	36,  // 170: driftdesk.v1.EraseDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
-	33,  // 171: driftdesk.v1.ListDeletedResponse.desktops:type_name -> driftdesk.v1.Desktop
-	36,  // 172: driftdesk.v1.ListDeletedResponse.waiting:type_name -> driftdesk.v1.Erasure
-	136, // 173: driftdesk.v1.ListDeletedResponse.set_aside:type_name -> driftdesk.v1.AsideCopy
-	259, // 174: driftdesk.v1.SetCommuteRequest.leaves_home:type_name -> google.protobuf.Duration
-	259, // 175: driftdesk.v1.SetCommuteRequest.leaves_work:type_name -> google.protobuf.Duration
-	138, // 176: driftdesk.v1.SetCommuteRequest.usual_days:type_name -> driftdesk.v1.Weekdays
-	140, // 177: driftdesk.v1.Outlook.trips:type_name -> driftdesk.v1.ExpectedTrip
-	260, // 178: driftdesk.v1.Outlook.goes_ahead:type_name -> google.protobuf.Timestamp
-	260, // 179: driftdesk.v1.ExpectedTrip.time:type_name -> google.protobuf.Timestamp
-	260, // 180: driftdesk.v1.Booking.begins:type_name -> google.protobuf.Timestamp
-	260, // 181: driftdesk.v1.Booking.ends:type_name -> google.protobuf.Timestamp
-	141, // 182: driftdesk.v1.BookRequest.bookings:type_name -> driftdesk.v1.Booking
-	141, // 183: driftdesk.v1.BookResponse.bookings:type_name -> driftdesk.v1.Booking
-	260, // 184: driftdesk.v1.Span.from:type_name -> google.protobuf.Timestamp
-	260, // 185: driftdesk.v1.Span.until:type_name -> google.protobuf.Timestamp
-	144, // 186: driftdesk.v1.ExpectRebootRequest.reboot:type_name -> driftdesk.v1.Span
-	138, // 187: driftdesk.v1.SetCommuteResponse.usual_days:type_name -> driftdesk.v1.Weekdays
-	252, // 188: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
-	253, // 189: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
-	260, // 190: driftdesk.v1.Snapshot.taken:type_name -> google.protobuf.Timestamp
-	155, // 191: driftdesk.v1.ListSnapshotsResponse.snapshots:type_name -> driftdesk.v1.Snapshot
-	155, // 192: driftdesk.v1.TakeSnapshotResponse.snapshot:type_name -> driftdesk.v1.Snapshot
-	33,  // 193: driftdesk.v1.RollBackDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	155, // 194: driftdesk.v1.RollBackDesktopResponse.to:type_name -> driftdesk.v1.Snapshot
-	155, // 195: driftdesk.v1.RollBackDesktopResponse.undo:type_name -> driftdesk.v1.Snapshot
-	33,  // 196: driftdesk.v1.CloneSnapshotResponse.desktop:type_name -> driftdesk.v1.Desktop
-	259, // 197: driftdesk.v1.RequestMoveRequest.waited:type_name -> google.protobuf.Duration
-	40,  // 198: driftdesk.v1.RequestMoveResponse.move:type_name -> driftdesk.v1.Move
-	40,  // 199: driftdesk.v1.WatchMoveResponse.move:type_name -> driftdesk.v1.Move
-	40,  // 200: driftdesk.v1.CancelMoveResponse.move:type_name -> driftdesk.v1.Move
-	259, // 201: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
-	259, // 202: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
-	259, // 203: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
-	260, // 204: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
-	184, // 205: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
-	184, // 206: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
-	193, // 207: driftdesk.v1.ListSettingsResponse.sites:type_name -> driftdesk.v1.SiteSettings
-	194, // 208: driftdesk.v1.SiteSettings.settings:type_name -> driftdesk.v1.Setting
-	195, // 209: driftdesk.v1.SiteSettings.orders:type_name -> driftdesk.v1.SettingOrder
-	260, // 210: driftdesk.v1.SiteSettings.latest:type_name -> google.protobuf.Timestamp
-	259, // 211: driftdesk.v1.SiteSettings.longest_lease:type_name -> google.protobuf.Duration
-	255, // 212: driftdesk.v1.Setting.differing_files:type_name -> driftdesk.v1.Setting.DifferingFilesEntry
-	260, // 213: driftdesk.v1.SettingOrder.issued:type_name -> google.protobuf.Timestamp
-	193, // 214: driftdesk.v1.SetSettingResponse.sites:type_name -> driftdesk.v1.SiteSettings
-	260, // 215: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
-	33,  // 216: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	33,  // 217: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	38,  // 218: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
-	256, // 219: driftdesk.v1.IssueTokenResponse.revisions:type_name -> driftdesk.v1.IssueTokenResponse.RevisionsEntry
-	38,  // 220: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	38,  // 221: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	260, // 222: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
-	259, // 223: driftdesk.v1.RecordRevocationRequest.sweep_age:type_name -> google.protobuf.Duration
-	257, // 224: driftdesk.v1.RecordRevocationRequest.endorsements:type_name -> driftdesk.v1.RecordRevocationRequest.EndorsementsEntry
-	33,  // 225: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
-	259, // 226: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
-	38,  // 227: driftdesk.v1.RecordRevocationResponse.tokens:type_name -> driftdesk.v1.Token
-	218, // 228: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
-	221, // 229: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	222, // 230: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	155, // 231: driftdesk.v1.LostDesktop.snapshot:type_name -> driftdesk.v1.Snapshot
-	260, // 232: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
-	222, // 233: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	225, // 234: driftdesk.v1.ListCheckpointsResponse.snapshots:type_name -> driftdesk.v1.LatestSnapshot
-	155, // 235: driftdesk.v1.LatestSnapshot.snapshot:type_name -> driftdesk.v1.Snapshot
-	221, // 236: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	221, // 237: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
-	33,  // 238: driftdesk.v1.RecoverDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	221, // 239: driftdesk.v1.PlanCopyResponse.desktop:type_name -> driftdesk.v1.LostDesktop
-	222, // 240: driftdesk.v1.CopyCheckpointRequest.checkpoint:type_name -> driftdesk.v1.Checkpoint
-	108, // 241: driftdesk.v1.CopyCheckpointResponse.create:type_name -> driftdesk.v1.CreateDesktopRequest
-	258, // 242: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
-	237, // 243: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
-	221, // 244: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
-	237, // 245: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
-	11,  // 246: driftdesk.v1.OffsiteReport.Entry.offsite:type_name -> driftdesk.v1.OffsiteCopy
-	32,  // 247: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
-	73,  // 248: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
-	140, // 249: driftdesk.v1.Readiness.Trip.expected:type_name -> driftdesk.v1.ExpectedTrip
-	254, // 250: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
-	221, // 251: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
-	33,  // 252: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
-	85,  // 253: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
-	153, // 254: driftdesk.v1.DriftdeskService.GetRevision:input_type -> driftdesk.v1.GetRevisionRequest
-	83,  // 255: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
-	43,  // 256: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
-	46,  // 257: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
-	48,  // 258: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
-	51,  // 259: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
-	55,  // 260: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
-	60,  // 261: driftdesk.v1.DriftdeskService.MeasureRush:input_type -> driftdesk.v1.MeasureRushRequest
-	70,  // 262: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
-	74,  // 263: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
-	79,  // 264: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
-	87,  // 265: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
-	89,  // 266: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
-	91,  // 267: driftdesk.v1.DriftdeskService.InspectImage:input_type -> driftdesk.v1.InspectImageRequest
-	106, // 268: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
-	93,  // 269: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
-	95,  // 270: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
-	102, // 271: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
-	97,  // 272: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
-	99,  // 273: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
-	104, // 274: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
-	108, // 275: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
-	109, // 276: driftdesk.v1.DriftdeskService.HoldName:input_type -> driftdesk.v1.HoldNameRequest
-	112, // 277: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
-	114, // 278: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
-	116, // 279: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
-	120, // 280: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
-	118, // 281: driftdesk.v1.DriftdeskService.RestartDesktop:input_type -> driftdesk.v1.RestartDesktopRequest
-	122, // 282: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
-	124, // 283: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
-	126, // 284: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
-	130, // 285: driftdesk.v1.DriftdeskService.ChooseCopy:input_type -> driftdesk.v1.ChooseCopyRequest
-	132, // 286: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
-	134, // 287: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
-	137, // 288: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
-	142, // 289: driftdesk.v1.DriftdeskService.Book:input_type -> driftdesk.v1.BookRequest
-	145, // 290: driftdesk.v1.DriftdeskService.ExpectReboot:input_type -> driftdesk.v1.ExpectRebootRequest
-	166, // 291: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
-	168, // 292: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
-	156, // 293: driftdesk.v1.DriftdeskService.ListSnapshots:input_type -> driftdesk.v1.ListSnapshotsRequest
-	158, // 294: driftdesk.v1.DriftdeskService.TakeSnapshot:input_type -> driftdesk.v1.TakeSnapshotRequest
-	160, // 295: driftdesk.v1.DriftdeskService.DeleteSnapshot:input_type -> driftdesk.v1.DeleteSnapshotRequest
-	162, // 296: driftdesk.v1.DriftdeskService.RollBackDesktop:input_type -> driftdesk.v1.RollBackDesktopRequest
-	164, // 297: driftdesk.v1.DriftdeskService.CloneSnapshot:input_type -> driftdesk.v1.CloneSnapshotRequest
-	170, // 298: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
-	172, // 299: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
-	174, // 300: driftdesk.v1.DriftdeskService.GetFullHash:input_type -> driftdesk.v1.GetFullHashRequest
-	176, // 301: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
-	178, // 302: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
-	180, // 303: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
-	191, // 304: driftdesk.v1.DriftdeskService.ListSettings:input_type -> driftdesk.v1.ListSettingsRequest
-	196, // 305: driftdesk.v1.DriftdeskService.SetSetting:input_type -> driftdesk.v1.SetSettingRequest
-	182, // 306: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
-	185, // 307: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
-	187, // 308: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
-	189, // 309: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
-	198, // 310: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
-	200, // 311: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
-	202, // 312: driftdesk.v1.DriftdeskService.RebalanceSite:input_type -> driftdesk.v1.RebalanceSiteRequest
-	204, // 313: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
-	206, // 314: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
-	208, // 315: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
-	210, // 316: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
-	212, // 317: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
-	214, // 318: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
-	216, // 319: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
-	15,  // 320: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
-	17,  // 321: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
-	19,  // 322: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
-	21,  // 323: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
-	23,  // 324: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
-	26,  // 325: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
-	28,  // 326: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
-	30,  // 327: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
-	219, // 328: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
-	238, // 329: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
-	223, // 330: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
-	235, // 331: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
-	226, // 332: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
-	228, // 333: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
-	230, // 334: driftdesk.v1.DriftdeskService.PlanCopy:input_type -> driftdesk.v1.PlanCopyRequest
-	232, // 335: driftdesk.v1.DriftdeskService.CopyCheckpoint:input_type -> driftdesk.v1.CopyCheckpointRequest
-	240, // 336: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
-	128, // 337: driftdesk.v1.DriftdeskService.ConfirmRestore:input_type -> driftdesk.v1.ConfirmRestoreRequest
-	66,  // 338: driftdesk.v1.ForecastService.ForecastRush:input_type -> driftdesk.v1.ForecastRushRequest
-	86,  // 339: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
-	154, // 340: driftdesk.v1.DriftdeskService.GetRevision:output_type -> driftdesk.v1.GetRevisionResponse
-	84,  // 341: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
-	44,  // 342: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
-	47,  // 343: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
-	49,  // 344: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
-	52,  // 345: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
-	56,  // 346: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
-	61,  // 347: driftdesk.v1.DriftdeskService.MeasureRush:output_type -> driftdesk.v1.MeasureRushResponse
-	71,  // 348: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
-	75,  // 349: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
-	80,  // 350: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
-	88,  // 351: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
-	90,  // 352: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
-	92,  // 353: driftdesk.v1.DriftdeskService.InspectImage:output_type -> driftdesk.v1.InspectImageResponse
-	107, // 354: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
-	94,  // 355: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
-	96,  // 356: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
-	103, // 357: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
-	98,  // 358: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
-	100, // 359: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
-	105, // 360: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
-	111, // 361: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
-	110, // 362: driftdesk.v1.DriftdeskService.HoldName:output_type -> driftdesk.v1.HoldNameResponse
-	113, // 363: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
-	115, // 364: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
-	117, // 365: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
-	121, // 366: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
-	119, // 367: driftdesk.v1.DriftdeskService.RestartDesktop:output_type -> driftdesk.v1.RestartDesktopResponse
-	123, // 368: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
-	125, // 369: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
-	127, // 370: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
-	131, // 371: driftdesk.v1.DriftdeskService.ChooseCopy:output_type -> driftdesk.v1.ChooseCopyResponse
-	133, // 372: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
-	135, // 373: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
-	147, // 374: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
-	143, // 375: driftdesk.v1.DriftdeskService.Book:output_type -> driftdesk.v1.BookResponse
-	146, // 376: driftdesk.v1.DriftdeskService.ExpectReboot:output_type -> driftdesk.v1.ExpectRebootResponse
-	167, // 377: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
-	169, // 378: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
-	157, // 379: driftdesk.v1.DriftdeskService.ListSnapshots:output_type -> driftdesk.v1.ListSnapshotsResponse
-	159, // 380: driftdesk.v1.DriftdeskService.TakeSnapshot:output_type -> driftdesk.v1.TakeSnapshotResponse
-	161, // 381: driftdesk.v1.DriftdeskService.DeleteSnapshot:output_type -> driftdesk.v1.DeleteSnapshotResponse
-	163, // 382: driftdesk.v1.DriftdeskService.RollBackDesktop:output_type -> driftdesk.v1.RollBackDesktopResponse
-	165, // 383: driftdesk.v1.DriftdeskService.CloneSnapshot:output_type -> driftdesk.v1.CloneSnapshotResponse
-	171, // 384: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
-	173, // 385: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
-	175, // 386: driftdesk.v1.DriftdeskService.GetFullHash:output_type -> driftdesk.v1.GetFullHashResponse
-	177, // 387: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
-	179, // 388: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
-	181, // 389: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
-	192, // 390: driftdesk.v1.DriftdeskService.ListSettings:output_type -> driftdesk.v1.ListSettingsResponse
-	197, // 391: driftdesk.v1.DriftdeskService.SetSetting:output_type -> driftdesk.v1.SetSettingResponse
-	183, // 392: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
-	186, // 393: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
-	188, // 394: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
-	190, // 395: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
-	199, // 396: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
-	201, // 397: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
-	203, // 398: driftdesk.v1.DriftdeskService.RebalanceSite:output_type -> driftdesk.v1.RebalanceSiteResponse
-	205, // 399: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
-	207, // 400: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
-	209, // 401: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
-	211, // 402: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
-	213, // 403: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
-	215, // 404: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
-	217, // 405: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
-	16,  // 406: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
-	18,  // 407: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
-	20,  // 408: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
-	22,  // 409: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
-	24,  // 410: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
-	27,  // 411: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
-	29,  // 412: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
-	31,  // 413: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
-	220, // 414: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
-	239, // 415: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
-	224, // 416: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
-	236, // 417: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
-	227, // 418: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
-	229, // 419: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
-	231, // 420: driftdesk.v1.DriftdeskService.PlanCopy:output_type -> driftdesk.v1.PlanCopyResponse
-	233, // 421: driftdesk.v1.DriftdeskService.CopyCheckpoint:output_type -> driftdesk.v1.CopyCheckpointResponse
-	241, // 422: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
-	129, // 423: driftdesk.v1.DriftdeskService.ConfirmRestore:output_type -> driftdesk.v1.ConfirmRestoreResponse
-	67,  // 424: driftdesk.v1.ForecastService.ForecastRush:output_type -> driftdesk.v1.ForecastRushResponse
-	339, // [339:425] is the sub-list for method output_type
-	253, // [253:339] is the sub-list for method input_type
-	253, // [253:253] is the sub-list for extension type_name
-	253, // [253:253] is the sub-list for extension extendee
-	0,   // [0:253] is the sub-list for field type_name
+	265, // 38: driftdesk.v1.Desktop.sleep_after:type_name -> google.protobuf.Duration
+	266, // 39: driftdesk.v1.Desktop.awake_until:type_name -> google.protobuf.Timestamp
+	266, // 40: driftdesk.v1.Desktop.asleep_since:type_name -> google.protobuf.Timestamp
+	266, // 41: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
+	266, // 42: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
+	266, // 43: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
+	266, // 44: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
+	2,   // 45: driftdesk.v1.Token.state:type_name -> driftdesk.v1.TokenState
+	266, // 46: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
+	266, // 47: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
+	266, // 48: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
+	265, // 49: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
+	265, // 50: driftdesk.v1.Stall.length_at_most:type_name -> google.protobuf.Duration
+	3,   // 51: driftdesk.v1.Move.state:type_name -> driftdesk.v1.MoveState
+	266, // 52: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
+	266, // 53: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
+	265, // 54: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
+	265, // 55: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
+	81,  // 56: driftdesk.v1.Move.source:type_name -> driftdesk.v1.Checksums
+	81,  // 57: driftdesk.v1.Move.destination:type_name -> driftdesk.v1.Checksums
+	265, // 58: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
+	42,  // 59: driftdesk.v1.Move.rounds:type_name -> driftdesk.v1.Round
+	39,  // 60: driftdesk.v1.Move.reboot:type_name -> driftdesk.v1.Stall
+	265, // 61: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
+	41,  // 62: driftdesk.v1.Move.time_spent:type_name -> driftdesk.v1.TimeSpent
+	4,   // 63: driftdesk.v1.Move.punctuality:type_name -> driftdesk.v1.Punctuality
+	7,   // 64: driftdesk.v1.Move.kind:type_name -> driftdesk.v1.MoveKind
+	265, // 65: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
+	265, // 66: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
+	265, // 67: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
+	265, // 68: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
+	8,   // 69: driftdesk.v1.ObserveSiteResponse.site:type_name -> driftdesk.v1.Site
+	45,  // 70: driftdesk.v1.ObserveSiteResponse.out:type_name -> driftdesk.v1.LinkLoad
+	45,  // 71: driftdesk.v1.ObserveSiteResponse.in:type_name -> driftdesk.v1.LinkLoad
+	40,  // 72: driftdesk.v1.ObserveSiteResponse.moves:type_name -> driftdesk.v1.Move
+	249, // 73: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
+	44,  // 74: driftdesk.v1.WatchSitesResponse.observations:type_name -> driftdesk.v1.ObserveSiteResponse
+	5,   // 75: driftdesk.v1.SearchDesktopsRequest.filter:type_name -> driftdesk.v1.DesktopFilter
+	50,  // 76: driftdesk.v1.SearchDesktopsResponse.desktops:type_name -> driftdesk.v1.DesktopSummary
+	1,   // 77: driftdesk.v1.DesktopSummary.state:type_name -> driftdesk.v1.DesktopState
+	40,  // 78: driftdesk.v1.DesktopSummary.move:type_name -> driftdesk.v1.Move
+	35,  // 79: driftdesk.v1.DesktopSummary.deletion:type_name -> driftdesk.v1.Deletion
+	11,  // 80: driftdesk.v1.DesktopSummary.offsite:type_name -> driftdesk.v1.OffsiteCopy
+	266, // 81: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
+	266, // 82: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
+	40,  // 83: driftdesk.v1.ListMovesResponse.moves:type_name -> driftdesk.v1.Move
+	53,  // 84: driftdesk.v1.ListMovesResponse.traffic:type_name -> driftdesk.v1.Traffic
+	266, // 85: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
+	265, // 86: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
+	54,  // 87: driftdesk.v1.Traffic.in:type_name -> driftdesk.v1.LinkUse
+	54,  // 88: driftdesk.v1.Traffic.out:type_name -> driftdesk.v1.LinkUse
+	265, // 89: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
+	266, // 90: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
+	266, // 91: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
+	266, // 92: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
+	266, // 93: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
+	265, // 94: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
+	57,  // 95: driftdesk.v1.ReportRushResponse.total:type_name -> driftdesk.v1.MoveFigures
+	59,  // 96: driftdesk.v1.ReportRushResponse.links:type_name -> driftdesk.v1.LinkReport
+	40,  // 97: driftdesk.v1.ReportRushResponse.slowest:type_name -> driftdesk.v1.Move
+	266, // 98: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
+	265, // 99: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
+	58,  // 100: driftdesk.v1.MoveFigures.wait:type_name -> driftdesk.v1.Spread
+	58,  // 101: driftdesk.v1.MoveFigures.freeze:type_name -> driftdesk.v1.Spread
+	41,  // 102: driftdesk.v1.MoveFigures.time_spent:type_name -> driftdesk.v1.TimeSpent
+	265, // 103: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
+	265, // 104: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
+	265, // 105: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
+	57,  // 106: driftdesk.v1.LinkReport.moves:type_name -> driftdesk.v1.MoveFigures
+	54,  // 107: driftdesk.v1.LinkReport.use:type_name -> driftdesk.v1.LinkUse
+	266, // 108: driftdesk.v1.MeasureRushResponse.time:type_name -> google.protobuf.Timestamp
+	265, // 109: driftdesk.v1.MeasureRushResponse.due_within:type_name -> google.protobuf.Duration
+	63,  // 110: driftdesk.v1.MeasureRushResponse.sites:type_name -> driftdesk.v1.SiteMeasures
+	65,  // 111: driftdesk.v1.MeasureRushResponse.desktops:type_name -> driftdesk.v1.DesktopMeasures
+	62,  // 112: driftdesk.v1.MeasureRushResponse.slow_routes:type_name -> driftdesk.v1.SlowRoute
+	265, // 113: driftdesk.v1.SlowRoute.wait:type_name -> google.protobuf.Duration
+	64,  // 114: driftdesk.v1.SiteMeasures.core_use:type_name -> driftdesk.v1.CoreUse
+	265, // 115: driftdesk.v1.SiteMeasures.move_cost:type_name -> google.protobuf.Duration
+	266, // 116: driftdesk.v1.CoreUse.start:type_name -> google.protobuf.Timestamp
+	265, // 117: driftdesk.v1.CoreUse.length:type_name -> google.protobuf.Duration
+	250, // 118: driftdesk.v1.DesktopMeasures.lacking_bytes:type_name -> driftdesk.v1.DesktopMeasures.LackingBytesEntry
+	265, // 119: driftdesk.v1.ForecastRushRequest.ahead:type_name -> google.protobuf.Duration
+	251, // 120: driftdesk.v1.ForecastRushRequest.link_mbit:type_name -> driftdesk.v1.ForecastRushRequest.LinkMbitEntry
+	56,  // 121: driftdesk.v1.ForecastRushResponse.expected:type_name -> driftdesk.v1.ReportRushResponse
+	68,  // 122: driftdesk.v1.ForecastRushResponse.sites:type_name -> driftdesk.v1.SiteForecast
+	40,  // 123: driftdesk.v1.ForecastRushResponse.late:type_name -> driftdesk.v1.Move
+	69,  // 124: driftdesk.v1.SiteForecast.in:type_name -> driftdesk.v1.LinkDemand
+	69,  // 125: driftdesk.v1.SiteForecast.out:type_name -> driftdesk.v1.LinkDemand
+	266, // 126: driftdesk.v1.LinkDemand.by:type_name -> google.protobuf.Timestamp
+	73,  // 127: driftdesk.v1.ListStandbysResponse.standbys:type_name -> driftdesk.v1.Standby
+	72,  // 128: driftdesk.v1.ListStandbysResponse.content:type_name -> driftdesk.v1.StandbyContent
+	266, // 129: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
+	266, // 130: driftdesk.v1.Standby.disk_as_of:type_name -> google.protobuf.Timestamp
+	76,  // 131: driftdesk.v1.GetImageSkewResponse.images:type_name -> driftdesk.v1.ImageSkew
+	77,  // 132: driftdesk.v1.ImageSkew.sites:type_name -> driftdesk.v1.SiteSkew
+	78,  // 133: driftdesk.v1.SiteSkew.lacks:type_name -> driftdesk.v1.Lack
+	252, // 134: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
+	253, // 135: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
+	266, // 136: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
+	265, // 137: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
+	265, // 138: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
+	266, // 139: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
+	266, // 140: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
+	82,  // 141: driftdesk.v1.ListEventsResponse.events:type_name -> driftdesk.v1.Event
+	8,   // 142: driftdesk.v1.StatusResponse.sites:type_name -> driftdesk.v1.Site
+	254, // 143: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
+	255, // 144: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
+	32,  // 145: driftdesk.v1.ImportImageResponse.image:type_name -> driftdesk.v1.Image
+	32,  // 146: driftdesk.v1.StackImageResponse.image:type_name -> driftdesk.v1.Image
+	32,  // 147: driftdesk.v1.PushImageResponse.images:type_name -> driftdesk.v1.Image
+	32,  // 148: driftdesk.v1.RemoveImageResponse.images:type_name -> driftdesk.v1.Image
+	32,  // 149: driftdesk.v1.FindImageResponse.image:type_name -> driftdesk.v1.Image
+	32,  // 150: driftdesk.v1.FindImageResponse.removed:type_name -> driftdesk.v1.Image
+	32,  // 151: driftdesk.v1.RecordImageRequest.image:type_name -> driftdesk.v1.Image
+	6,   // 152: driftdesk.v1.LayerCheck.state:type_name -> driftdesk.v1.LayerState
+	101, // 153: driftdesk.v1.VerifyImageResponse.checks:type_name -> driftdesk.v1.LayerCheck
+	32,  // 154: driftdesk.v1.VerifyImageResponse.missing:type_name -> driftdesk.v1.Image
+	101, // 155: driftdesk.v1.VerifyLayersResponse.checks:type_name -> driftdesk.v1.LayerCheck
+	32,  // 156: driftdesk.v1.ListImagesResponse.images:type_name -> driftdesk.v1.Image
+	265, // 157: driftdesk.v1.CreateDesktopRequest.sleep_after:type_name -> google.protobuf.Duration
+	33,  // 158: driftdesk.v1.CreateDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	33,  // 159: driftdesk.v1.ListDesktopsResponse.desktops:type_name -> driftdesk.v1.Desktop
+	38,  // 160: driftdesk.v1.ListDesktopsResponse.tokens:type_name -> driftdesk.v1.Token
+	256, // 161: driftdesk.v1.ListDesktopsResponse.user_sites:type_name -> driftdesk.v1.ListDesktopsResponse.UserSitesEntry
+	33,  // 162: driftdesk.v1.ListDesktopsResponse.departed:type_name -> driftdesk.v1.Desktop
+	257, // 163: driftdesk.v1.ListDesktopsResponse.user_sequels:type_name -> driftdesk.v1.ListDesktopsResponse.UserSequelsEntry
+	33,  // 164: driftdesk.v1.GetDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	33,  // 165: driftdesk.v1.StartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	33,  // 166: driftdesk.v1.RestartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	33,  // 167: driftdesk.v1.SleepDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	265, // 168: driftdesk.v1.StayAwakeRequest.length:type_name -> google.protobuf.Duration
+	33,  // 169: driftdesk.v1.StayAwakeResponse.desktop:type_name -> driftdesk.v1.Desktop
+	265, // 170: driftdesk.v1.SetSleepAfterRequest.after:type_name -> google.protobuf.Duration
+	33,  // 171: driftdesk.v1.SetSleepAfterResponse.desktop:type_name -> driftdesk.v1.Desktop
+	265, // 172: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
+	33,  // 173: driftdesk.v1.StopDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	33,  // 174: driftdesk.v1.SetHardwareResponse.desktop:type_name -> driftdesk.v1.Desktop
+	265, // 175: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
+	35,  // 176: driftdesk.v1.DeleteDesktopResponse.deletion:type_name -> driftdesk.v1.Deletion
+	36,  // 177: driftdesk.v1.DeleteDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
+	33,  // 178: driftdesk.v1.RestoreDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	36,  // 179: driftdesk.v1.EraseDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
+	33,  // 180: driftdesk.v1.ListDeletedResponse.desktops:type_name -> driftdesk.v1.Desktop
+	36,  // 181: driftdesk.v1.ListDeletedResponse.waiting:type_name -> driftdesk.v1.Erasure
+	142, // 182: driftdesk.v1.ListDeletedResponse.set_aside:type_name -> driftdesk.v1.AsideCopy
+	265, // 183: driftdesk.v1.SetCommuteRequest.leaves_home:type_name -> google.protobuf.Duration
+	265, // 184: driftdesk.v1.SetCommuteRequest.leaves_work:type_name -> google.protobuf.Duration
+	144, // 185: driftdesk.v1.SetCommuteRequest.usual_days:type_name -> driftdesk.v1.Weekdays
+	146, // 186: driftdesk.v1.Outlook.trips:type_name -> driftdesk.v1.ExpectedTrip
+	266, // 187: driftdesk.v1.Outlook.goes_ahead:type_name -> google.protobuf.Timestamp
+	266, // 188: driftdesk.v1.ExpectedTrip.time:type_name -> google.protobuf.Timestamp
+	266, // 189: driftdesk.v1.Booking.begins:type_name -> google.protobuf.Timestamp
+	266, // 190: driftdesk.v1.Booking.ends:type_name -> google.protobuf.Timestamp
+	147, // 191: driftdesk.v1.BookRequest.bookings:type_name -> driftdesk.v1.Booking
+	147, // 192: driftdesk.v1.BookResponse.bookings:type_name -> driftdesk.v1.Booking
+	266, // 193: driftdesk.v1.Span.from:type_name -> google.protobuf.Timestamp
+	266, // 194: driftdesk.v1.Span.until:type_name -> google.protobuf.Timestamp
+	150, // 195: driftdesk.v1.ExpectRebootRequest.reboot:type_name -> driftdesk.v1.Span
+	144, // 196: driftdesk.v1.SetCommuteResponse.usual_days:type_name -> driftdesk.v1.Weekdays
+	258, // 197: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
+	259, // 198: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
+	266, // 199: driftdesk.v1.Snapshot.taken:type_name -> google.protobuf.Timestamp
+	161, // 200: driftdesk.v1.ListSnapshotsResponse.snapshots:type_name -> driftdesk.v1.Snapshot
+	161, // 201: driftdesk.v1.TakeSnapshotResponse.snapshot:type_name -> driftdesk.v1.Snapshot
+	33,  // 202: driftdesk.v1.RollBackDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	161, // 203: driftdesk.v1.RollBackDesktopResponse.to:type_name -> driftdesk.v1.Snapshot
+	161, // 204: driftdesk.v1.RollBackDesktopResponse.undo:type_name -> driftdesk.v1.Snapshot
+	33,  // 205: driftdesk.v1.CloneSnapshotResponse.desktop:type_name -> driftdesk.v1.Desktop
+	265, // 206: driftdesk.v1.RequestMoveRequest.waited:type_name -> google.protobuf.Duration
+	40,  // 207: driftdesk.v1.RequestMoveResponse.move:type_name -> driftdesk.v1.Move
+	40,  // 208: driftdesk.v1.WatchMoveResponse.move:type_name -> driftdesk.v1.Move
+	40,  // 209: driftdesk.v1.CancelMoveResponse.move:type_name -> driftdesk.v1.Move
+	265, // 210: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
+	265, // 211: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
+	265, // 212: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
+	266, // 213: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
+	190, // 214: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
+	190, // 215: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
+	199, // 216: driftdesk.v1.ListSettingsResponse.sites:type_name -> driftdesk.v1.SiteSettings
+	200, // 217: driftdesk.v1.SiteSettings.settings:type_name -> driftdesk.v1.Setting
+	201, // 218: driftdesk.v1.SiteSettings.orders:type_name -> driftdesk.v1.SettingOrder
+	266, // 219: driftdesk.v1.SiteSettings.latest:type_name -> google.protobuf.Timestamp
+	265, // 220: driftdesk.v1.SiteSettings.longest_lease:type_name -> google.protobuf.Duration
+	261, // 221: driftdesk.v1.Setting.differing_files:type_name -> driftdesk.v1.Setting.DifferingFilesEntry
+	266, // 222: driftdesk.v1.SettingOrder.issued:type_name -> google.protobuf.Timestamp
+	199, // 223: driftdesk.v1.SetSettingResponse.sites:type_name -> driftdesk.v1.SiteSettings
+	266, // 224: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
+	33,  // 225: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	33,  // 226: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	38,  // 227: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
+	262, // 228: driftdesk.v1.IssueTokenResponse.revisions:type_name -> driftdesk.v1.IssueTokenResponse.RevisionsEntry
+	38,  // 229: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
+	38,  // 230: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
+	266, // 231: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
+	265, // 232: driftdesk.v1.RecordRevocationRequest.sweep_age:type_name -> google.protobuf.Duration
+	263, // 233: driftdesk.v1.RecordRevocationRequest.endorsements:type_name -> driftdesk.v1.RecordRevocationRequest.EndorsementsEntry
+	33,  // 234: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
+	265, // 235: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
+	38,  // 236: driftdesk.v1.RecordRevocationResponse.tokens:type_name -> driftdesk.v1.Token
+	224, // 237: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
+	227, // 238: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	228, // 239: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	161, // 240: driftdesk.v1.LostDesktop.snapshot:type_name -> driftdesk.v1.Snapshot
+	266, // 241: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
+	228, // 242: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	231, // 243: driftdesk.v1.ListCheckpointsResponse.snapshots:type_name -> driftdesk.v1.LatestSnapshot
+	161, // 244: driftdesk.v1.LatestSnapshot.snapshot:type_name -> driftdesk.v1.Snapshot
+	227, // 245: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	227, // 246: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
+	33,  // 247: driftdesk.v1.RecoverDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	227, // 248: driftdesk.v1.PlanCopyResponse.desktop:type_name -> driftdesk.v1.LostDesktop
+	228, // 249: driftdesk.v1.CopyCheckpointRequest.checkpoint:type_name -> driftdesk.v1.Checkpoint
+	108, // 250: driftdesk.v1.CopyCheckpointResponse.create:type_name -> driftdesk.v1.CreateDesktopRequest
+	264, // 251: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
+	243, // 252: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
+	227, // 253: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
+	243, // 254: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
+	11,  // 255: driftdesk.v1.OffsiteReport.Entry.offsite:type_name -> driftdesk.v1.OffsiteCopy
+	32,  // 256: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
+	73,  // 257: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
+	146, // 258: driftdesk.v1.Readiness.Trip.expected:type_name -> driftdesk.v1.ExpectedTrip
+	260, // 259: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
+	227, // 260: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
+	33,  // 261: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
+	85,  // 262: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
+	159, // 263: driftdesk.v1.DriftdeskService.GetRevision:input_type -> driftdesk.v1.GetRevisionRequest
+	83,  // 264: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
+	43,  // 265: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
+	46,  // 266: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
+	48,  // 267: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
+	51,  // 268: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
+	55,  // 269: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
+	60,  // 270: driftdesk.v1.DriftdeskService.MeasureRush:input_type -> driftdesk.v1.MeasureRushRequest
+	70,  // 271: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
+	74,  // 272: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
+	79,  // 273: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
+	87,  // 274: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
+	89,  // 275: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
+	91,  // 276: driftdesk.v1.DriftdeskService.InspectImage:input_type -> driftdesk.v1.InspectImageRequest
+	106, // 277: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
+	93,  // 278: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
+	95,  // 279: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
+	102, // 280: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
+	97,  // 281: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
+	99,  // 282: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
+	104, // 283: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
+	108, // 284: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
+	109, // 285: driftdesk.v1.DriftdeskService.HoldName:input_type -> driftdesk.v1.HoldNameRequest
+	112, // 286: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
+	114, // 287: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
+	116, // 288: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
+	126, // 289: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
+	118, // 290: driftdesk.v1.DriftdeskService.RestartDesktop:input_type -> driftdesk.v1.RestartDesktopRequest
+	120, // 291: driftdesk.v1.DriftdeskService.SleepDesktop:input_type -> driftdesk.v1.SleepDesktopRequest
+	122, // 292: driftdesk.v1.DriftdeskService.StayAwake:input_type -> driftdesk.v1.StayAwakeRequest
+	124, // 293: driftdesk.v1.DriftdeskService.SetSleepAfter:input_type -> driftdesk.v1.SetSleepAfterRequest
+	128, // 294: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
+	130, // 295: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
+	132, // 296: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
+	136, // 297: driftdesk.v1.DriftdeskService.ChooseCopy:input_type -> driftdesk.v1.ChooseCopyRequest
+	138, // 298: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
+	140, // 299: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
+	143, // 300: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
+	148, // 301: driftdesk.v1.DriftdeskService.Book:input_type -> driftdesk.v1.BookRequest
+	151, // 302: driftdesk.v1.DriftdeskService.ExpectReboot:input_type -> driftdesk.v1.ExpectRebootRequest
+	172, // 303: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
+	174, // 304: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
+	162, // 305: driftdesk.v1.DriftdeskService.ListSnapshots:input_type -> driftdesk.v1.ListSnapshotsRequest
+	164, // 306: driftdesk.v1.DriftdeskService.TakeSnapshot:input_type -> driftdesk.v1.TakeSnapshotRequest
+	166, // 307: driftdesk.v1.DriftdeskService.DeleteSnapshot:input_type -> driftdesk.v1.DeleteSnapshotRequest
+	168, // 308: driftdesk.v1.DriftdeskService.RollBackDesktop:input_type -> driftdesk.v1.RollBackDesktopRequest
+	170, // 309: driftdesk.v1.DriftdeskService.CloneSnapshot:input_type -> driftdesk.v1.CloneSnapshotRequest
+	176, // 310: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
+	178, // 311: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
+	180, // 312: driftdesk.v1.DriftdeskService.GetFullHash:input_type -> driftdesk.v1.GetFullHashRequest
+	182, // 313: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
+	184, // 314: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
+	186, // 315: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
+	197, // 316: driftdesk.v1.DriftdeskService.ListSettings:input_type -> driftdesk.v1.ListSettingsRequest
+	202, // 317: driftdesk.v1.DriftdeskService.SetSetting:input_type -> driftdesk.v1.SetSettingRequest
+	188, // 318: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
+	191, // 319: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
+	193, // 320: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
+	195, // 321: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
+	204, // 322: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
+	206, // 323: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
+	208, // 324: driftdesk.v1.DriftdeskService.RebalanceSite:input_type -> driftdesk.v1.RebalanceSiteRequest
+	210, // 325: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
+	212, // 326: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
+	214, // 327: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
+	216, // 328: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
+	218, // 329: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
+	220, // 330: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
+	222, // 331: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
+	15,  // 332: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
+	17,  // 333: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
+	19,  // 334: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
+	21,  // 335: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
+	23,  // 336: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
+	26,  // 337: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
+	28,  // 338: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
+	30,  // 339: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
+	225, // 340: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
+	244, // 341: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
+	229, // 342: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
+	241, // 343: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
+	232, // 344: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
+	234, // 345: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
+	236, // 346: driftdesk.v1.DriftdeskService.PlanCopy:input_type -> driftdesk.v1.PlanCopyRequest
+	238, // 347: driftdesk.v1.DriftdeskService.CopyCheckpoint:input_type -> driftdesk.v1.CopyCheckpointRequest
+	246, // 348: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
+	134, // 349: driftdesk.v1.DriftdeskService.ConfirmRestore:input_type -> driftdesk.v1.ConfirmRestoreRequest
+	66,  // 350: driftdesk.v1.ForecastService.ForecastRush:input_type -> driftdesk.v1.ForecastRushRequest
+	86,  // 351: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
+	160, // 352: driftdesk.v1.DriftdeskService.GetRevision:output_type -> driftdesk.v1.GetRevisionResponse
+	84,  // 353: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
+	44,  // 354: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
+	47,  // 355: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
+	49,  // 356: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
+	52,  // 357: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
+	56,  // 358: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
+	61,  // 359: driftdesk.v1.DriftdeskService.MeasureRush:output_type -> driftdesk.v1.MeasureRushResponse
+	71,  // 360: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
+	75,  // 361: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
+	80,  // 362: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
+	88,  // 363: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
+	90,  // 364: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
+	92,  // 365: driftdesk.v1.DriftdeskService.InspectImage:output_type -> driftdesk.v1.InspectImageResponse
+	107, // 366: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
+	94,  // 367: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
+	96,  // 368: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
+	103, // 369: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
+	98,  // 370: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
+	100, // 371: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
+	105, // 372: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
+	111, // 373: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
+	110, // 374: driftdesk.v1.DriftdeskService.HoldName:output_type -> driftdesk.v1.HoldNameResponse
+	113, // 375: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
+	115, // 376: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
+	117, // 377: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
+	127, // 378: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
+	119, // 379: driftdesk.v1.DriftdeskService.RestartDesktop:output_type -> driftdesk.v1.RestartDesktopResponse
+	121, // 380: driftdesk.v1.DriftdeskService.SleepDesktop:output_type -> driftdesk.v1.SleepDesktopResponse
+	123, // 381: driftdesk.v1.DriftdeskService.StayAwake:output_type -> driftdesk.v1.StayAwakeResponse
+	125, // 382: driftdesk.v1.DriftdeskService.SetSleepAfter:output_type -> driftdesk.v1.SetSleepAfterResponse
+	129, // 383: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
+	131, // 384: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
+	133, // 385: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
+	137, // 386: driftdesk.v1.DriftdeskService.ChooseCopy:output_type -> driftdesk.v1.ChooseCopyResponse
+	139, // 387: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
+	141, // 388: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
+	153, // 389: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
+	149, // 390: driftdesk.v1.DriftdeskService.Book:output_type -> driftdesk.v1.BookResponse
+	152, // 391: driftdesk.v1.DriftdeskService.ExpectReboot:output_type -> driftdesk.v1.ExpectRebootResponse
+	173, // 392: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
+	175, // 393: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
+	163, // 394: driftdesk.v1.DriftdeskService.ListSnapshots:output_type -> driftdesk.v1.ListSnapshotsResponse
+	165, // 395: driftdesk.v1.DriftdeskService.TakeSnapshot:output_type -> driftdesk.v1.TakeSnapshotResponse
+	167, // 396: driftdesk.v1.DriftdeskService.DeleteSnapshot:output_type -> driftdesk.v1.DeleteSnapshotResponse
+	169, // 397: driftdesk.v1.DriftdeskService.RollBackDesktop:output_type -> driftdesk.v1.RollBackDesktopResponse
+	171, // 398: driftdesk.v1.DriftdeskService.CloneSnapshot:output_type -> driftdesk.v1.CloneSnapshotResponse
+	177, // 399: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
+	179, // 400: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
+	181, // 401: driftdesk.v1.DriftdeskService.GetFullHash:output_type -> driftdesk.v1.GetFullHashResponse
+	183, // 402: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
+	185, // 403: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
+	187, // 404: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
+	198, // 405: driftdesk.v1.DriftdeskService.ListSettings:output_type -> driftdesk.v1.ListSettingsResponse
+	203, // 406: driftdesk.v1.DriftdeskService.SetSetting:output_type -> driftdesk.v1.SetSettingResponse
+	189, // 407: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
+	192, // 408: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
+	194, // 409: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
+	196, // 410: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
+	205, // 411: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
+	207, // 412: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
+	209, // 413: driftdesk.v1.DriftdeskService.RebalanceSite:output_type -> driftdesk.v1.RebalanceSiteResponse
+	211, // 414: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
+	213, // 415: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
+	215, // 416: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
+	217, // 417: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
+	219, // 418: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
+	221, // 419: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
+	223, // 420: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
+	16,  // 421: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
+	18,  // 422: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
+	20,  // 423: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
+	22,  // 424: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
+	24,  // 425: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
+	27,  // 426: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
+	29,  // 427: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
+	31,  // 428: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
+	226, // 429: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
+	245, // 430: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
+	230, // 431: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
+	242, // 432: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
+	233, // 433: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
+	235, // 434: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
+	237, // 435: driftdesk.v1.DriftdeskService.PlanCopy:output_type -> driftdesk.v1.PlanCopyResponse
+	239, // 436: driftdesk.v1.DriftdeskService.CopyCheckpoint:output_type -> driftdesk.v1.CopyCheckpointResponse
+	247, // 437: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
+	135, // 438: driftdesk.v1.DriftdeskService.ConfirmRestore:output_type -> driftdesk.v1.ConfirmRestoreResponse
+	67,  // 439: driftdesk.v1.ForecastService.ForecastRush:output_type -> driftdesk.v1.ForecastRushResponse
+	351, // [351:440] is the sub-list for method output_type
+	262, // [262:351] is the sub-list for method input_type
+	262, // [262:262] is the sub-list for extension type_name
+	262, // [262:262] is the sub-list for extension extendee
+	0,   // [0:262] is the sub-list for field type_name
 }
 
 func init() { file_driftdesk_v1_driftdesk_proto_init() }
@@ -20530,9 +20957,9 @@ func file_driftdesk_v1_driftdesk_proto_init() {
 		(*ImportImageRequest_Extent_)(nil),
 		(*ImportImageRequest_End)(nil),
 	}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[114].OneofWrappers = []any{}
 	file_driftdesk_v1_driftdesk_proto_msgTypes[120].OneofWrappers = []any{}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[145].OneofWrappers = []any{
+	file_driftdesk_v1_driftdesk_proto_msgTypes[126].OneofWrappers = []any{}
+	file_driftdesk_v1_driftdesk_proto_msgTypes[151].OneofWrappers = []any{
 		(*GetRevisionRequest_Site)(nil),
 		(*GetRevisionRequest_EverySite)(nil),
 		(*GetRevisionRequest_DesktopName)(nil),
@@ -20541,16 +20968,16 @@ func file_driftdesk_v1_driftdesk_proto_init() {
 		(*GetRevisionRequest_Recovery)(nil),
 		(*GetRevisionRequest_Settings)(nil),
 	}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[170].OneofWrappers = []any{}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[172].OneofWrappers = []any{}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[173].OneofWrappers = []any{}
+	file_driftdesk_v1_driftdesk_proto_msgTypes[176].OneofWrappers = []any{}
+	file_driftdesk_v1_driftdesk_proto_msgTypes[178].OneofWrappers = []any{}
+	file_driftdesk_v1_driftdesk_proto_msgTypes[179].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftdesk_v1_driftdesk_proto_rawDesc), len(file_driftdesk_v1_driftdesk_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   251,
+			NumMessages:   257,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

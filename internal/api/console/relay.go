@@ -41,6 +41,7 @@ var procedures = []string{
 	apiv1.DriftdeskServiceStartDesktopProcedure,
 	apiv1.DriftdeskServiceStopDesktopProcedure,
 	apiv1.DriftdeskServiceRestartDesktopProcedure,
+	apiv1.DriftdeskServiceSleepDesktopProcedure,
 	apiv1.DriftdeskServiceListDrainsProcedure,
 	apiv1.DriftdeskServiceGetRevisionProcedure,
 	apiv1.DriftdeskServiceStartDrainProcedure,

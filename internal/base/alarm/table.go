@@ -115,6 +115,8 @@ var (
 		"Only its host can run a desktop.", "Give the other nodes what the alarm says that they lack.")
 	DesktopsDegraded = row("desktops-degraded", Desktops, Warning, 15*minute, "sick-nodes.md#what-the-site-does-about-an-ailing-node",
 		"Desktops have fewer than three current replicas.", "Bring a node back, or add one.")
+	SaveScarce = row("save-scarce", Desktops, Warning, 15*minute, "sleep.md#faults",
+		"A sleeper's memory is on fewer than two nodes.", "Bring a node back, or free some disk.")
 	OffsiteCopiesOld = row("offsite-copies-old", Desktops, Warning, 10*minute, "lost-site.md#off-site-copies",
 		"Desktops have no recent copy at another site.", "See why with 'driftdesk offsite list --missing'.")
 	LayerScarce = row("layer-scarce", Desktops, Warning, 15*minute, "images.md#copies",

@@ -28,13 +28,14 @@ func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	snapshot := NewSnapshotCommand()
+	snapshot, desktop := NewSnapshotCommand(), &cobra.Command{Use: "desktop", Short: "Keep your desktop awake"}
+	desktop.AddCommand(NewStayAwakeCommand())
 	root.AddCommand(Commands()...)
-	for _, cmd := range slices.Concat(root.Commands(), snapshot.Commands()) {
+	for _, cmd := range slices.Concat(root.Commands(), snapshot.Commands(), desktop.Commands()) {
 		run := cmd.RunE
 		cmd.RunE = func(cmd *cobra.Command, args []string) error { return Ran(run(cmd, args)) }
 	}
-	root.AddCommand(snapshot)
+	root.AddCommand(snapshot, desktop)
 	return Execute(ctx, root, args, stdout, stderr)
 }
 

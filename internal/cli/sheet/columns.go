@@ -28,6 +28,7 @@ const (
 	LeavesHome Column = "leaves home"
 	LeavesWork Column = "leaves work"
 	Days       Column = "days"
+	SleepAfter Column = "sleep after"
 )
 
 // A meaning says how a column is headed. Headings are compared in lower case, by their letters and digits alone.
@@ -51,6 +52,7 @@ var meanings = []meaning{
 	{SSHKey, strings.Fields("sshkey sshkeys publickey publickeys sshpublickey pubkey authorizedkeys"), strings.Fields("ssh"), regexp.MustCompile(`^(ssh|ecdsa|sk)-\S+ AAAA`)},
 	{LeavesHome, strings.Fields("leaveshome leavehome leaveshomeat homedeparture departshome"), strings.Fields("leaves leave departs departure"), nil},
 	{LeavesWork, strings.Fields("leaveswork leavework leavesworkat workdeparture departswork"), strings.Fields("leaves leave departs departure"), nil},
+	{SleepAfter, strings.Fields("sleepafter sleepsafter idletimeout"), strings.Fields("sleep sleeps hibernate"), nil},
 	{Days, strings.Fields("days officedays usualdays daysinoffice inofficedays daysatwork onsitedays"), nil, regexp.MustCompile(`(?i)^(mon|tue|wed|thu|fri)([a-z]*day)?\W+(tue|wed|thu|fri|sat|sun)`)},
 }
 

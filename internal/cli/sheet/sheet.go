@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/travel"
@@ -27,6 +28,7 @@ type Row struct {
 	SSHKeys                              string // a line each
 	LeavesHome, LeavesWork               TimeOfDay
 	Days                                 travel.Weekdays // by the date in the sheet's own zone
+	SleepAfter                           *time.Duration  // zero for never
 }
 
 // Errorf returns an error that names the row's line.
@@ -148,6 +150,10 @@ func (r *Row) set(column Column, cell, unit string) (err error) {
 		return err
 	case Days:
 		r.Days, err = parseWeekdays(cell)
+		return err
+	case SleepAfter:
+		after, err := config.ParseSleepAfter(strings.ReplaceAll(cell, " ", ""))
+		r.SleepAfter = &after
 		return err
 	case Guest:
 		if r.Guest = plain(cell); r.Guest != qemu.Command && r.Guest != standin.Command {

@@ -18,6 +18,7 @@ type Claim struct {
 	Order      *Event        `cbor:",omitempty"` // which is recorded once the name is granted
 	User       string        `cbor:",omitempty"` // as in Create
 	Assign     *SetUser      `cbor:",omitempty"` // likewise
+	SleepAfter time.Duration `cbor:",omitempty"` // likewise
 }
 
 // Create asks for a desktop at this site. It exists once its name's registrar has granted the name.
@@ -33,6 +34,8 @@ type Create struct {
 
 	// Assign gives it to them as it comes to exist, in case the sender does not get that far.
 	Assign *SetUser `cbor:",omitempty"`
+
+	SleepAfter time.Duration `cbor:",omitempty"`
 }
 
 func (c Create) apply(t *txn) error {
@@ -63,7 +66,10 @@ func (c Create) apply(t *txn) error {
 	if t.Version < Version5 {
 		c.User, c.Assign = "", nil
 	}
-	t.Claims[c.Name] = Claim{Spec: c.Spec, Host: trial.Host.Node, Heir: trial.Heir, Overhead: trial.Overhead, Expected: c.Expected, User: c.User, Assign: c.Assign}
+	if t.Version < Version6 {
+		c.SleepAfter = 0
+	}
+	t.Claims[c.Name] = Claim{Spec: c.Spec, Host: trial.Host.Node, Heir: trial.Heir, Overhead: trial.Overhead, Expected: c.Expected, User: c.User, Assign: c.Assign, SleepAfter: c.SleepAfter}
 	t.countClaim(t.Claims[c.Name], 1)
 	t.changed = append(t.changed, c.Name)
 	return nil
@@ -120,7 +126,7 @@ func (c Grant) apply(t *txn) error {
 			return nil
 		}
 		d.become(claim.Spec)
-		d.Overhead, d.Intended = claim.Overhead, claim.User
+		d.Overhead, d.Intended, d.SleepAfter = claim.Overhead, claim.User, claim.SleepAfter
 		d.Presence, d.Site, d.Highest = Resident, t.Site, max(d.Highest, c.Epoch-1)
 		d.renew(t.Index)
 		t.announce(d)

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -74,7 +73,10 @@ func (d *Desktop) ErrIfAsleep() error {
 	return nil
 }
 
-// Sleep begins a doze. It does nothing to a desktop that is in one, or asleep.
+// ErrIfNoSleep returns an error that wraps ErrTooNew while some node of the site knows nothing of sleep.
+func (s *State) ErrIfNoSleep() error { return s.admits(Version6) }
+
+// Sleep begins a doze, or takes a waking back. It does nothing to a desktop that is in a doze, or asleep.
 type Sleep struct {
 	Name  string
 	Token pki.TokenID `cbor:",omitzero"` // of who asks
@@ -85,6 +87,10 @@ type Sleep struct {
 
 func (Sleep) needs() int { return Version6 }
 
+func (c Sleep) charge(d *Desktop, now time.Time) error {
+	return PowerCycle{Token: c.Token}.charge(d, now)
+}
+
 func (c Sleep) apply(t *txn) error {
 	return t.editInUse(c.Name, func(d *Desktop) error {
 		if c.Idle != 0 && (!d.HostedBy(t.by) || d.Epoch != c.Idle || d.SleepAfter == 0 || t.now.Before(d.AwakeUntil)) {
@@ -93,7 +99,15 @@ func (c Sleep) apply(t *txn) error {
 		if d.Dozing() || d.Asleep() {
 			return nil
 		}
-		if err := cmp.Or(t.ErrIfSleepless(d), PowerCycle{Token: c.Token}.charge(d, t.now)); err != nil {
+		if err := c.charge(d, t.now); err != nil {
+			return err
+		}
+		if d.Waking() && c.Idle == 0 { // so that one which cannot wake here can be moved
+			d.Stopped, d.Crowded, d.Unbootable = true, false, nil
+			d.renew(t.Index)
+			return nil
+		}
+		if err := t.ErrIfSleepless(d); err != nil {
 			return err
 		}
 		d.Doze = Doze{Index: t.Index, Epoch: d.Epoch}
@@ -251,9 +265,13 @@ type StayAwake struct {
 
 func (StayAwake) needs() int { return Version6 }
 
+func (c StayAwake) charge(d *Desktop, now time.Time) error {
+	return Book{Token: c.Token}.charge(d, now)
+}
+
 func (c StayAwake) apply(t *txn) error {
 	return t.editInUse(c.Name, func(d *Desktop) error {
-		if err := (Book{Token: c.Token}).charge(d, t.now); err != nil {
+		if err := c.charge(d, t.now); err != nil {
 			return err
 		}
 		if d.AwakeUntil = (time.Time{}); c.For > 0 {

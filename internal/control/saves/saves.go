@@ -60,7 +60,8 @@ type Keeper struct {
 type holding struct {
 	*Keeper
 	name     string
-	copies   []Key
+	copies   []Key // that it may have
+	sound    []Key // of those, all but the ones whose last check has failed
 	writes   []func()
 	busy     bool
 	alarm    *loop.Alarm
@@ -77,7 +78,7 @@ func Open(node *port.Node, store Store, scrubEvery time.Duration) *Keeper {
 		return k
 	}
 	for _, key := range store.List() {
-		k.holding(key.Name).add(key)
+		k.holding(key.Name).note(key, nil)
 	}
 	return k
 }
@@ -102,7 +103,7 @@ func (k *Keeper) Add(name string, write func(written func(Key, ledger.Command, e
 	h.writes = append(h.writes, func() {
 		write(func(key Key, word ledger.Command, err error) {
 			if key.Root != page.Absent {
-				h.add(key)
+				h.note(key, err)
 			}
 			h.tell(word, err, done)
 		})
@@ -119,14 +120,19 @@ func (k *Keeper) holding(name string) *holding {
 	return h
 }
 
-// add notes a copy. Its next scrub is at a random time, so that those of a node which has restarted do not come together.
-func (h *holding) add(key Key) {
-	if !slices.Contains(h.copies, key) {
-		h.copies = append(h.copies, key)
+// note follows a try at a copy, which may leave a file even if it fails. The next scrub is at a random time, so that those of a node which has restarted do not come together.
+func (h *holding) note(key Key, err error) {
+	h.copies, h.sound = append(without(h.copies, key), key), without(h.sound, key)
+	if err == nil {
+		h.sound = append(h.sound, key)
 	}
 	if h.scrubEvery > 0 {
 		h.scrubAt = h.node.Now().Add(h.scrubEvery/2 + time.Duration(h.node.Rand.Int64N(int64(h.scrubEvery))))
 	}
+}
+
+func without(keys []Key, key Key) []Key {
+	return slices.DeleteFunc(keys, func(k Key) bool { return k == key })
 }
 
 func (h *holding) reconcile() {
@@ -141,7 +147,7 @@ func (h *holding) reconcile() {
 	}
 	wanted := len(d.Bed.Holders) > 0 && slices.Contains(state.Bedsides(d), self.Node)
 	stale := slices.IndexFunc(h.copies, func(k Key) bool { return k != key || !wanted && !d.Bed.Has(self.Node) })
-	held := slices.Contains(h.copies, key) && slices.Contains(d.Bed.Holders, self) && h.retry == 0
+	held := slices.Contains(h.sound, key) && slices.Contains(d.Bed.Holders, self)
 	switch {
 	case stale >= 0 && now >= h.retryAt: // first, for its room
 		h.remove(h.copies[stale])
@@ -165,8 +171,8 @@ func (h *holding) reconcile() {
 func (h *holding) remove(key Key) {
 	h.busy = true
 	h.store.Remove(key, func(err error) {
-		if err == nil {
-			h.copies = slices.DeleteFunc(h.copies, func(k Key) bool { return k == key })
+		if h.sound = without(h.sound, key); err == nil {
+			h.copies = without(h.copies, key)
 		} else {
 			h.node.Log.Error("cannot remove a desktop's saved memory", "desktop", h.name, "error", err)
 		}
@@ -178,9 +184,9 @@ func (h *holding) secure(d *ledger.Desktop, key Key) {
 	h.busy = true
 	h.store.Secure(key, h.node.State().SaveSources(d), func(err error) {
 		var word ledger.Command = ledger.HoldSave{Name: h.name, Root: key.Root}
-		switch {
+		switch h.note(key, err); {
 		case err == nil:
-			if h.add(key); slices.Contains(h.node.State().Desktop(h.name).Bed.Holders, h.node.Self) {
+			if slices.Contains(h.node.State().Desktop(h.name).Bed.Holders, h.node.Self) {
 				h.end(nil)
 				return
 			}

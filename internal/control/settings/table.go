@@ -76,6 +76,10 @@ var All = []Setting{
 		field: func(a *config.Agreed) value { return (*flag)(&a.NoRebalance) },
 	},
 	{
+		Key: "sleep_after", About: "after how much idleness a new desktop goes to sleep",
+		field: func(a *config.Agreed) value { return duration{&a.SleepAfter} },
+	},
+	{
 		Key: "snapshots.every", About: "the time between scheduled snapshots", Everywhere: snapshotsTravel,
 		field: func(a *config.Agreed) value { return duration{&a.Snapshots.Every} },
 	},

@@ -147,7 +147,7 @@ func (d *desktop) bind(m guest.Control, epoch cluster.Epoch) {
 	m.Lease(max(d.leaseOf(m), min(d.agent.lease, d.agent.now()))) // a wait for other sites counts from now
 }
 
-// retire lets the process of a desktop that has moved away end by itself.
+// retire lets the process of a desktop that has moved away, or is asleep, end by itself.
 func (d *desktop) retire() {
 	if d.machine == nil {
 		return
@@ -178,6 +178,8 @@ func (d *desktop) syncMachine() {
 			d.stood = a.cfg.Loop.Wall().Add(a.lease.Sub(a.now()))
 		}
 		d.machine = nil
+	case d.record.Asleep() && d.record.Save.Epoch == m.Epoch():
+		d.retire()
 	case !d.mayKeep(m):
 		m.Lease(0)
 		m.Kill()

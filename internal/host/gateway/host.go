@@ -30,6 +30,7 @@ type host struct {
 
 	bearers map[string][]bearer // the latest of each desktop, likewise
 
+	knocks   map[string]func() // of those that sleep
 	heirs    map[string]cluster.Node
 	sources  map[string]predecessor
 	passed   map[pass]bool   // since the last sweep
@@ -43,7 +44,7 @@ type pass struct {
 
 func newHost() host {
 	return host{
-		guests: map[string][]guest.Guest{}, bearers: map[string][]bearer{}, heirs: map[string]cluster.Node{},
+		guests: map[string][]guest.Guest{}, bearers: map[string][]bearer{}, heirs: map[string]cluster.Node{}, knocks: map[string]func(){},
 		sources: map[string]predecessor{}, passed: map[pass]bool{}, labelled: map[bearer]bool{},
 	}
 }
@@ -103,13 +104,24 @@ func (g *Gateway) Leaving(desktop string, heir cluster.Node) {
 	})
 }
 
+// Sleeping has knock called for each packet whose token opens a desktop of this node's, even if that has no process. Nil ends that. Knock does not wait.
+func (g *Gateway) Sleeping(desktop string, knock func()) {
+	g.host.edit(func() {
+		if knock == nil {
+			delete(g.host.knocks, desktop)
+		} else {
+			g.host.knocks[desktop] = knock
+		}
+	})
+}
+
 // deliver passes a client's packet to its desktop's processes here.
 func (g *Gateway) deliver(m relay) {
 	h, key := &g.host, pass{m.desktop, m.token}
 	h.mu.Lock()
-	guests, heir, passed := h.guests[m.desktop], h.heirs[m.desktop], h.passed[key]
+	guests, heir, passed, knock := h.guests[m.desktop], h.heirs[m.desktop], h.passed[key], h.knocks[m.desktop]
 	h.mu.Unlock()
-	if len(guests) == 0 {
+	if len(guests) == 0 && knock == nil {
 		return
 	}
 	// The gateway checks too, but only the host knows everything, and a partition may hide a revocation from either.
@@ -131,7 +143,9 @@ func (g *Gateway) deliver(m relay) {
 			g.send(m.gateway, relay{kind: unvouched, channel: m.channel, desktop: m.desktop, body: access.Challenging(g.grants.freshness.Challenge(time.Now()))})
 			return
 		}
-		g.noteVisit(m)
+		if g.noteVisit(m); knock != nil {
+			knock()
+		}
 		if b, due := h.note(m); due {
 			label = b.Packet()
 		}

@@ -107,6 +107,13 @@ func (d *Disks) Attach(ctx context.Context, name string, seen *ledger.Seen, conn
 	return cmp.Or(refusal, err)
 }
 
+// Attached reports whether an outside client has a desktop's disk.
+func (d *Disks) Attached(name string) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.users["/"+name] != nil
+}
+
 // errIfUnsettled refuses a record that is not of the epoch in which this node owns the desktop.
 // Between OPEN and the verdict it is still the standby's, and says nothing true of the guest.
 func errIfUnsettled(r *ledger.Desktop, owned cluster.Epoch) error {
@@ -126,6 +133,8 @@ func (d *Disks) errIfUsed(r *ledger.Desktop, seen *ledger.Seen) error {
 	}
 	uses := d.pool.usesDisk(r.Name, r.Spec)
 	switch powered, refitted := r.Handled(seen); {
+	case r.Save != nil || r.Dozing() && !uses:
+		return r.ErrIfAsleep()
 	case uses && !r.Stopped:
 		return fmt.Errorf("desktop %s %w", r.Name, ErrDiskInUse)
 	case powered && (uses || refitted):

@@ -40,8 +40,8 @@ type desktop struct {
 	boots     int
 	lapses    int // of its lease
 
-	disk   history
-	past   past
+	disk history
+	past past
 	slumber
 	reader *process // the last to have read the disk
 	writes int      // acknowledged

@@ -41,6 +41,9 @@ type (
 		// Accelerator is that of a virtual machine that is running. A receiver of protocol version 5 goes by its own setting.
 		Accelerator guest.Accelerator `cbor:",omitempty"`
 
+		// Save is the root of the memory of a desktop that is Stopped only since it is asleep. Its Accelerator is then given too.
+		Save page.Hash `cbor:",omitzero"`
+
 		// Sample comes with a move inside a site, whose receiver may then start from its own copy of the memory.
 		Sample Sample `cbor:",omitempty"`
 
@@ -129,6 +132,9 @@ type (
 		// Ahead repeats the hello's. A receiver of protocol version 5 does not, and is sent no such move.
 		Ahead bool `cbor:",omitempty"`
 
+		// Saves says that the receiver has understood the hello's Save, which one of protocol version 5 would lose.
+		Saves bool `cbor:",omitempty"`
+
 		// Bare says that the standby has neither blocks nor a checkpoint.
 		Bare bool `cbor:",omitempty"`
 	}
@@ -171,7 +177,7 @@ type (
 	// Applied says that all steps up to Seq have taken effect.
 	Applied struct{ Seq uint64 }
 
-	// Loaded says that the memory is in a held process.
+	// Loaded says that the memory is in a held process, or that a sleeper's is saved on two nodes.
 	Loaded struct{}
 
 	// Missed says that a later step has come in datagrams, and this one has not.
@@ -192,6 +198,8 @@ func (h Hello) Check(known ledger.Spec, local bool) error {
 		return fmt.Errorf("no standby is worth %v", h.Worth)
 	case h.DiskOnly && (local || !h.Stopped):
 		return errors.New("an off-site copy is at another site, and has no memory")
+	case h.Save != page.Absent && (h.DiskOnly || !h.Stopped):
+		return errors.New("only a desktop that is asleep has saved memory")
 	case local && (!same || !known.Equal(spec)):
 		return errors.New("the desktop is not the one that this site knows by its name")
 	}

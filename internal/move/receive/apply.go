@@ -270,6 +270,9 @@ func (in *intake) seal(ctx context.Context, s protocol.Seal) (settled <-chan boo
 	if guest := in.loader.Guest(); guest != nil {
 		left[protocol.Memory] = guest.Tree()
 		image.Machine, sums.Memory = guest, left[protocol.Memory].Root()
+	} else if in.bringsSave() { // the ledger has opened the attempt only if two nodes have that
+		left[protocol.Memory] = in.standby.Tree()
+		sums.Memory = in.Site.Record(in.name).Bed.Root
 	}
 	if image.Report.Destination = sums; sums == s.Report.Source {
 		if err := in.restore(ctx, image); err != nil {

@@ -56,6 +56,7 @@ type intake struct {
 	release func()          // the standby
 	endHush func()
 	loader  *preload.Loader
+	bedtime chan struct{} // is signalled when a sleeper's load is asked for
 	steps   sequence
 	effort  effort
 	stepped atomic.Bool // a step has come, so the sender knows what the copy holds
@@ -94,11 +95,11 @@ func (in *intake) run(ctx context.Context) (any, error) {
 	if err := in.open(ctx); err != nil {
 		return nil, err
 	}
-	if in.hello.Load {
+	if in.bedtime = make(chan struct{}, 1); in.hello.Load {
 		in.load()
 	}
 	defer in.offerLayers(ctx)()
-	w := protocol.Welcome{Replicas: protocol.HostFirst(in.Self, in.Site.Record(in.name)), Ahead: in.hello.Ahead, Dense: parallel.Idle()}
+	w := protocol.Welcome{Replicas: protocol.HostFirst(in.Self, in.Site.Record(in.name)), Ahead: in.hello.Ahead, Dense: parallel.Idle(), Saves: in.hello.Save != page.Absent}
 	w.Bare = in.hello.Worth < ledger.Coming && in.bare()
 	for v := range protocol.Volumes {
 		w.Roots[v] = in.tree(v).Root()
@@ -228,7 +229,9 @@ func (in *intake) follow(ctx context.Context) error {
 	stream := make(chan result, 2)
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	in.pipeline = newPipeline(stop)
+	if in.pipeline = newPipeline(stop); in.bringsSave() {
+		in.workers.Go(func() { in.pipeline.fail(in.bed(ctx)) })
+	}
 	in.workers.Go(func() {
 		for more := true; more; {
 			var r result
@@ -344,6 +347,8 @@ func (in *intake) allowed(placed bool) (err error) {
 			err = protocol.Refuse("%v", in.Site.Agent.ErrIfNoneAhead(in.hello.Spec))
 		case in.hello.DiskOnly && state.Version < ledger.Version6:
 			err = protocol.Refuse("an off-site copy %v %s", ledger.ErrTooNew, state.Site)
+		case in.bringsSave() && state.ErrIfNoSleep() != nil:
+			err = protocol.Refuse("a desktop that is asleep %v: wake it first", state.ErrIfNoSleep())
 		case paused != nil:
 			err = protocol.Refusal{Reason: paused.Error(), Held: true}
 		case !placed:

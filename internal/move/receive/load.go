@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/driftdesk/driftdesk/internal/base/chans"
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/guest"
@@ -17,7 +18,7 @@ import (
 
 // runnable refuses a desktop whose process would not start here, or that this node is too slow to take.
 func (in *intake) runnable(ctx context.Context) error {
-	if err := in.wellEnough(math.MaxInt64); err != nil || in.hello.Stopped {
+	if err := in.wellEnough(math.MaxInt64); err != nil || in.hello.Stopped && in.hello.Save == page.Absent {
 		return err
 	}
 	if err := in.Machines.Match(in.hello.Spec, in.hello.Accelerator); err != nil {
@@ -72,7 +73,7 @@ func (blank) Read(numbers []page.Number, dst func(i int) []byte) []page.Hash {
 }
 
 func (in *intake) load() {
-	if in.loader != nil || in.hello.Stopped {
+	if chans.Signal(in.bedtime); in.loader != nil || in.hello.Stopped {
 		return
 	}
 	in.standby.Hurry(!in.local)

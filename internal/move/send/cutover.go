@@ -164,6 +164,8 @@ func (m *migration) seal(pages int) *protocol.Seal {
 		record := s.source.Record
 		m.sealed = machine.Seal{Name: record.Name, ID: record.Spec.ID, MoveID: m.transfer.goal.move, Epoch: seal.Epoch, Memory: seal.Report.Source.Memory}
 		s.source.Guest().Seal(m.sealed)
+	} else if s.mirror.Covers(protocol.Memory) {
+		seal.Report.Source.Memory = trees[protocol.Memory].Root()
 	}
 	return seal
 }

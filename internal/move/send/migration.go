@@ -67,7 +67,7 @@ func (m *migration) run(ctx, turn context.Context) error {
 	t.flow.Want(policy.Need{Class: policy.CutoverClass}, t.goal.since) // for the numbers of the last steps
 	t.session.Part()
 	if s.source.Guest() == nil {
-		full.settle(new(page.Hash)) // as its checksum of no memory is
+		full.settle(new(s.mirror.Roots()[protocol.Memory])) // of a save, or as its checksum of no memory is
 		return nil
 	}
 	actual, err := s.mover.audit(s.source.Guest(), m.sealed, full)

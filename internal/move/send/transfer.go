@@ -181,6 +181,9 @@ func (t *transfer) connect(ctx, turn context.Context, load bool) (exact bool, er
 	if t.ahead = welcome.Ahead; hello.Ahead && !t.ahead {
 		return false, protocol.Refuse("moving ahead %v %s", ledger.ErrTooNew, s.to.site)
 	}
+	if hello.Save != page.Absent && !welcome.Saves {
+		return false, protocol.Refuse("moving a desktop that is asleep %v %s: wake it first", ledger.ErrTooNew, s.to.site)
+	}
 	if exact, err = s.mirror.Correct(turn, welcome.Roots, opened.Learn); errors.Is(err, errReplan) {
 		err = context.Canceled // a session cannot go on with a mirror that may be wrong
 	}

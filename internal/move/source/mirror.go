@@ -50,6 +50,9 @@ func (m *Mirror) Covers(v protocol.Volume) bool {
 	if v == protocol.Disk {
 		return !m.local
 	}
+	if m.source.Asleep() { // inside a site, its copies follow it by themselves
+		return !m.local
+	}
 	return !m.source.Record.Stopped && !m.source.diskOnly
 }
 

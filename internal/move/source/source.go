@@ -16,6 +16,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/parallel"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
+	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/host/machine"
 	"github.com/driftdesk/driftdesk/internal/move"
 	"github.com/driftdesk/driftdesk/internal/move/protocol"
@@ -41,6 +42,7 @@ type Source struct {
 	overlay *replica.Replica
 	guest   *machine.Machine // nil for a stopped desktop
 	letGo   func()           // of the guest
+	saved   saved
 	shadow  shadow
 
 	indexes [protocol.Volumes]atomic.Pointer[index] // from the first round that is worth one
@@ -71,7 +73,12 @@ func (s *Source) Open(ctx context.Context) error {
 			return err
 		}
 	}
-	if s.guest != nil {
+	if s.Asleep() {
+		if err := s.openSaved(); err != nil {
+			return err
+		}
+	}
+	if s.guest != nil || s.Asleep() {
 		s.shadow.open(func() (*standby.Memory, func()) {
 			m, release, err := s.cfg.Shelf.Take(ctx, s.Record.Name, s.Record.Spec, s.image)
 			if err != nil && ctx.Err() == nil {
@@ -121,6 +128,7 @@ func (s *Source) Close() {
 		s.overlay.Store().KeepFormer(nil)
 	}
 	s.letGo()
+	s.saved.close()
 	s.shadow.close()
 }
 
@@ -158,6 +166,8 @@ func (s *Source) Hello(on cluster.Node, worth float64) protocol.Hello {
 	h := protocol.Hello{Pairs: true, Standbys: standbys, Sighting: r.Sighting(), Spec: r.Spec, Stopped: r.Stopped, On: on, Worth: worth, Size: s.overlay.Store().Bytes() + r.Spec.MemoryBytes/4}
 	if s.guest != nil {
 		h.Accelerator = s.guest.Config().Accelerator
+	} else if s.Asleep() {
+		h.Save, h.Accelerator = s.Record.Save.Memory, guest.Accelerator(s.Record.Save.Accelerator)
 	}
 	return h
 }
@@ -188,6 +198,8 @@ func (s *Source) Scan(hurry bool) (now protocol.Trees, err error) {
 		if now[protocol.Memory], err = s.guest.Scan(); err != nil {
 			return now, err
 		}
+	} else if s.Asleep() {
+		now[protocol.Memory] = s.saved.tree.Clone()
 	}
 	if hurry {
 		return now, nil
@@ -233,7 +245,7 @@ func (s *Source) read(ctx context.Context, v protocol.Volume, numbers []page.Num
 	return hashes, content, parallel.Chunks(len(numbers), readChunk, func(from, to int) error {
 		buf := content[from*page.Size : to*page.Size]
 		if v == protocol.Memory {
-			return s.guest.ReadHashed(numbers[from:to], hashes[from:to], buf)
+			return s.readMemory(numbers[from:to], hashes[from:to], buf)
 		}
 		return s.cfg.Site.ReadReplica(ctx, s.overlay, func(st *store.Store) error {
 			blocks, err := st.Get(numbers[from:to])

@@ -29,7 +29,7 @@ func (s *Source) ReadStored(ctx context.Context, v protocol.Volume, numbers []pa
 	room, content, packed := (*[store.PackRoom]byte)(scratch), scratch[store.PackRoom:], p.packed
 	for from := 0; from < len(numbers); from += readChunk {
 		to := min(from+readChunk, len(numbers))
-		if err := s.guest.ReadHashed(numbers[from:to], p.hashes[from:to], content); err != nil {
+		if err := s.readMemory(numbers[from:to], p.hashes[from:to], content); err != nil {
 			return nil, err
 		}
 		for i := from; i < to; i++ {

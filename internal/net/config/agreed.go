@@ -1,7 +1,9 @@
 package config
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -21,6 +23,10 @@ type Agreed struct {
 	// NoRebalance leaves desktops on the nodes that a failover or a drain has put them on. That spares each a freeze, and is off since the site
 	// may then lack the room for another failure. Turn it on to choose the time yourself, with 'site rebalance'. See journal/rebalancing.md.
 	NoRebalance bool `toml:"no_rebalance,omitempty"`
+
+	// SleepAfter is given to new desktops. It frees an idle one's RAM and stops its changes, and is off since a desktop that sleeps runs nothing.
+	// Turn it on where users leave no work running. See journal/sleep.md.
+	SleepAfter Duration `toml:"sleep_after,omitempty"`
 
 	Snapshots Snapshots `toml:"snapshots,omitempty"`
 }
@@ -54,7 +60,24 @@ func (a Agreed) Check() error {
 	case a.OffsiteGoal < Duration(10*time.Second) || a.OffsiteGoal > Duration(30*24*time.Hour):
 		return errors.New("offsite_goal must be from 10s to 30d")
 	}
-	return a.Snapshots.check()
+	return cmp.Or(CheckSleepAfter(time.Duration(a.SleepAfter)), a.Snapshots.check())
+}
+
+// CheckSleepAfter says why a desktop cannot sleep after so long, if it cannot. Zero means never.
+func CheckSleepAfter(after time.Duration) error {
+	if after != 0 && (after < time.Second || after > 30*24*time.Hour) {
+		return errors.New("sleep_after must be from 1s to 30d, or 0s for never")
+	}
+	return nil
+}
+
+// ParseSleepAfter reads a time with its unit, or "never".
+func ParseSleepAfter(text string) (time.Duration, error) {
+	var after Duration
+	if !strings.EqualFold(text, "never") && after.UnmarshalText([]byte(text)) != nil {
+		return 0, fmt.Errorf(`%.40q is neither a time such as "30m" or "2h", nor "never"`, text)
+	}
+	return time.Duration(after), CheckSleepAfter(time.Duration(after))
 }
 
 // keysOf returns the keys of a TOML table, sorted. They are in lower case, since the decoder takes any, and a key of an inner table follows its name and a dot.

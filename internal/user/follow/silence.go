@@ -26,6 +26,9 @@ var errUnexplained = errors.New("the cluster has yet to say why")
 // excuses say why a desktop in each state might not answer.
 var excuses = map[apiv1.DesktopState]string{
 	apiv1.DesktopState_DESKTOP_STATE_STOPPED:    "it is stopped, until an operator starts it",
+	apiv1.DesktopState_DESKTOP_STATE_DOZING:     "it was going to sleep, and is waking",
+	apiv1.DesktopState_DESKTOP_STATE_ASLEEP:     "it is asleep, and wakes once its node is reached",
+	apiv1.DesktopState_DESKTOP_STATE_WAKING:     "it is waking",
 	apiv1.DesktopState_DESKTOP_STATE_STARTING:   "it is starting",
 	apiv1.DesktopState_DESKTOP_STATE_RECOVERING: "its machine has failed, and it will reboot on another",
 	apiv1.DesktopState_DESKTOP_STATE_HELD:       "it is paused, or its machine has just failed",

@@ -108,6 +108,7 @@ function replaces(d) {
 
 /** @param {Desktop | undefined} d */
 const manner = d => d && (word(d.state) === 'stopped' ? 'The desktop is stopped, so only its disk moves, and it stays stopped.'
+  : word(d.state) === 'asleep' ? 'The desktop is asleep, so its disk and its saved memory move, and it sleeps on.'
   : d.trouble ? troubleOf(d) : 'The desktop keeps running, but for a freeze at the end.')
 
 /** @param {{name: string, site: string, host?: string}} desktop */

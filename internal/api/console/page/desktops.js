@@ -11,7 +11,7 @@ import { href, isSilentSite, may, narrow, poll, silentDesktops, silentSites } fr
 const refreshEvery = 3000
 const shownStandbys = 3
 
-const filters = { '': 'All', moving: 'Moving', stopped: 'Stopped', troubled: 'Need attention', rebooted: 'Rebooted', unreachable: 'Out of reach', exposed: 'Exposed', deleted: 'Deleted' }
+const filters = { '': 'All', moving: 'Moving', asleep: 'Asleep', stopped: 'Stopped', troubled: 'Need attention', rebooted: 'Rebooted', unreachable: 'Out of reach', exposed: 'Exposed', deleted: 'Deleted' }
 
 /**
  * Stays in view while the next is on its way.

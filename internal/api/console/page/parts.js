@@ -11,7 +11,7 @@ import { cluster, href, isOld, place } from './state.js'
 /** @type {Record<string, string>} */
 const tones = {
   running: 'good', arrived: 'good', up: 'good', healthy: 'good', drained: 'good',
-  copying: 'busy', cutover: 'busy', starting: 'busy', held: 'busy', draining: 'busy',
+  copying: 'busy', cutover: 'busy', starting: 'busy', dozing: 'busy', waking: 'busy', held: 'busy', draining: 'busy',
   late: 'bad', refused: 'bad', failed: 'bad', down: 'bad', recovering: 'bad', unreachable: 'bad', 'no quorum': 'bad',
   degraded: 'warn', stalled: 'warn', rebooted: 'warn', alarm: 'warn', 'moves paused': 'warn',
 }

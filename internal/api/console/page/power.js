@@ -1,5 +1,5 @@
 // @ts-check
-// Starting, stopping and restarting a desktop.
+// Starting, stopping and restarting a desktop, and its sleep.
 
 import { ask, revisionOf } from './actions.js'
 import { call } from './api.js'
@@ -22,6 +22,20 @@ const restart = (name, seen = revisionOf(name)) => ask({
 })
 
 /** @param {string} name */
+const wake = (name, seen = revisionOf(name)) => ask({
+  title: `Wake ${name}?`,
+  body: () => [h('p', {}, 'Its programs go on from where they were.')],
+  actions: [['Wake', async () => call('StartDesktop', { name, seen: await seen() }).then(() => `Woke ${name}.`)]],
+})
+
+/** @param {string} name */
+const sleep = (name, seen = revisionOf(name)) => ask({
+  title: `Put ${name} to sleep?`,
+  body: () => [h('p', {}, 'Its memory is saved on two nodes, and it runs nothing until a connection wakes it.')],
+  actions: [['Sleep', async () => call('SleepDesktop', { name, seen: await seen() }).then(() => `${name} is asleep.`)]],
+})
+
+/** @param {string} name */
 function stop(name, seen = revisionOf(name)) {
   const order = (/** @type {boolean} */ force) => async () => call('StopDesktop', { name, force, seen: await seen() }).then(() => `Stopped ${name}.`)
   ask({
@@ -34,4 +48,5 @@ function stop(name, seen = revisionOf(name)) {
 /** @param {Desktop} d */
 export const powerButtons = d => word(d.state) === 'stopped'
   ? [button('Start…', () => start(d.name), { id: 'start' })]
-  : [button('Stop…', () => stop(d.name), { id: 'stop' }), button('Restart…', () => restart(d.name), { id: 'restart' })]
+  : [button('Stop…', () => stop(d.name), { id: 'stop' }), button('Restart…', () => restart(d.name), { id: 'restart' }),
+    word(d.state) === 'asleep' ? button('Wake…', () => wake(d.name), { id: 'wake' }) : button('Sleep…', () => sleep(d.name), { id: 'sleep' })]

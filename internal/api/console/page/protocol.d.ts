@@ -121,6 +121,7 @@ interface Procedures {
   PrepareMove: [{ name: string, site: string, seen?: string }, {}]
   StartDesktop: [{ name: string, seen?: string }, {}]
   RestartDesktop: [{ name: string, seen?: string }, {}]
+  SleepDesktop: [{ name: string, seen?: string }, {}]
   StopDesktop: [{ name: string, force: boolean, seen?: string }, {}]
   CancelMove: [{ name: string, id: string }, { move: Move }]
   ListDrains: [{ site: string }, { drains?: Drain[] }]

@@ -1,0 +1,76 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/net/config"
+)
+
+func (s *server) SleepDesktop(ctx context.Context, q *apiv1.SleepDesktopRequest) (*apiv1.SleepDesktopResponse, error) {
+	return atDesktop(ctx, s, peer.SleepDesktop, q, func() (*apiv1.SleepDesktopResponse, error) {
+		if err := s.change(ctx, q, ledger.Sleep{Name: q.GetName(), Token: callerOf(ctx).id}); err != nil {
+			return nil, err
+		}
+		v, err := s.follow(ctx, q.GetName(), func(v view) (bool, error) { return !v.Dozing(), nil })
+		if err != nil {
+			return nil, err
+		}
+		if !v.Asleep() {
+			return nil, errorf(connect.CodeFailedPrecondition, "desktop %s is not asleep: %s", v.Name, cmp.Or(v.Doze.Failure, "it has been woken or stopped again"))
+		}
+		return &apiv1.SleepDesktopResponse{Desktop: forCaller(ctx, s.describe(v))}, nil
+	})
+}
+
+func (s *server) StayAwake(ctx context.Context, q *apiv1.StayAwakeRequest) (*apiv1.StayAwakeResponse, error) {
+	length := q.GetLength().AsDuration()
+	if q.GetLength() == nil || length < 0 || length > ledger.LongestVigil {
+		return nil, invalid("a desktop is kept awake for a length of time, of a week at most")
+	}
+	return atDesktop(ctx, s, peer.StayAwake, q, func() (*apiv1.StayAwakeResponse, error) {
+		d, err := s.describeAfter(q.GetName(), s.change(ctx, q, ledger.StayAwake{Name: q.GetName(), For: length, Token: callerOf(ctx).id}))
+		return &apiv1.StayAwakeResponse{Desktop: forCaller(ctx, d)}, err
+	})
+}
+
+func (s *server) SetSleepAfter(ctx context.Context, q *apiv1.SetSleepAfterRequest) (*apiv1.SetSleepAfterResponse, error) {
+	if err := checkSleepAfter(q.GetAfter()); err != nil {
+		return nil, err
+	}
+	return atDesktop(ctx, s, peer.SetSleepAfter, q, func() (*apiv1.SetSleepAfterResponse, error) {
+		d, err := s.describeAfter(q.GetName(), s.change(ctx, q, ledger.SetSleepAfter{Name: q.GetName(), After: q.GetAfter().AsDuration()}))
+		return &apiv1.SetSleepAfterResponse{Desktop: d}, err
+	})
+}
+
+func checkSleepAfter(after *durationpb.Duration) error {
+	if err := config.CheckSleepAfter(after.AsDuration()); err != nil {
+		return invalid("%v", err)
+	}
+	return nil
+}
+
+func (s *server) errIfNoSleep() (err error) {
+	unread := s.read(func(state *ledger.State) { err = state.ErrIfNoSleep() })
+	return cmp.Or(unread, err)
+}
+
+func (v view) describeSleep(d *apiv1.Desktop) {
+	if v.SleepAfter > 0 {
+		d.SleepAfter = durationpb.New(v.SleepAfter)
+	}
+	if v.AwakeUntil.After(time.Now()) {
+		d.AwakeUntil = timestamppb.New(v.AwakeUntil)
+	}
+	if v.Save != nil {
+		d.AsleepSince, d.SavedOn = timestamppb.New(v.Save.At), texts(ledger.NodesOf(v.Bed.Holders))
+	}
+}
