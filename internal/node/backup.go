@@ -14,14 +14,14 @@ import (
 	"github.com/driftdesk/driftdesk/internal/storage/backup"
 )
 
-// These are in data_dir, and a daemon makes them again.
+// These are in data_dir, and a daemon makes them again. A save that came back from a backup could wake a second time.
 const (
 	reserveFile = "reserve"
 	memoriesDir = "standbys"
 	savesDir    = "saves"
 )
 
-// Backup writes a node's data folder to w as a tar file, whether or not its daemon runs. It leaves out the keys, and standbys' memory.
+// Backup writes a node's data folder to w as a tar file, whether or not its daemon runs. It leaves out the keys, and standbys' and sleepers' memory.
 func Backup(ctx context.Context, cfg config.Node, w backup.Tape) error {
 	root := filepath.Clean(cfg.DataDir)
 	if _, err := os.Stat(site.LedgerPath(root)); err != nil {

@@ -87,7 +87,7 @@ func (s *Sleepers) ask(name string, c ledger.Command) {
 	if s.mu.Unlock(); busy {
 		return
 	}
-	s.site.Post(func() {
+	go s.site.Do(func() { // which returns at once if the loop has stopped
 		done := func(err error) {
 			if err != nil {
 				s.cfg.Log.Debug("the ledger did not take a host's word on sleep", "desktop", name, "error", err)
