@@ -1,0 +1,122 @@
+//go:build long || external
+
+package e2e
+
+import (
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/lab/testbed"
+)
+
+// savedAt waits until the desktop is asleep at the site, and only two of that site's nodes that are up have a file of its memory.
+func (d *desktop) savedAt(site cluster.Site, down ...cluster.Node) (shown *apiv1.Desktop) {
+	d.t.Helper()
+	d.eventually(func(c *assert.CollectT) {
+		shown = d.show()
+		require.Equal(c, apiv1.DesktopState_DESKTOP_STATE_ASLEEP, shown.GetState())
+		require.EqualValues(c, site, shown.GetSite())
+		require.Len(c, shown.GetSavedOn(), 2)
+		require.Contains(c, shown.GetSavedOn(), shown.GetHost())
+		require.ElementsMatch(c, shown.GetSavedOn(), d.haveSaves(down...))
+	})
+	return shown
+}
+
+func (d *desktop) haveSaves(but ...cluster.Node) (nodes []string) {
+	for _, node := range d.Nodes("") {
+		if files, _ := filepath.Glob(filepath.Join(d.nodes[node].DataDir, "saves", d.name+"*")); len(files) > 0 && !slices.Contains(but, node) {
+			nodes = append(nodes, string(node))
+		}
+	}
+	return nodes
+}
+
+func TestASleeperKeepsItsMemoryThroughMovesAndTheLossOfNodes(t *testing.T) {
+	w := newWorld(t, testbed.Options{Sites: threeSites(), Loopback: true, FailoverAfter: 3 * time.Second})
+	d := w.boot("ann", light())
+	require.Contains(t, w.must("desktop", "sleep", d.name), "ann is asleep at north/")
+	d.savedAt(north)
+	require.Regexp(t, `ASLEEP\nnorth .* 1\n`, w.must("status", "--site", "north"))
+	require.Contains(t, w.fails(refused, "desktop", "set", d.name, "--memory", "4MiB"), "is asleep")
+	_, err := w.api.Disk(w.soon(), d.name)
+	require.ErrorContains(t, err, "is asleep")
+
+	require.Regexp(t, "checksums +match", w.must("move", d.name, "south"))
+	first := d.show().GetMoves()[0].GetBytesSent()
+	d.savedAt(south)
+	w.must("move", d.name, "north")
+	w.must("move", d.name, "south")
+	require.Less(t, d.show().GetMoves()[2].GetBytesSent(), first/10, "the standby had it all")
+
+	w.must("node", "drain", d.savedAt(south).GetHost())
+	host := cluster.Node(d.savedAt(south).GetHost())
+	restart := w.hit(w.Kill, host)
+	d.savedAt(south, host)
+	restart()
+	w.hit(w.Kill, w.Nodes(south)...)()
+
+	require.Len(t, d.runs(), 1)
+	require.Contains(t, w.must("desktop", "wake", d.name), "ann is running at south/")
+	d.writes()
+	require.Zero(t, d.reboots())
+	require.Empty(t, d.show().GetStalls())
+
+	w.must("desktop", "sleep", d.name)
+	w.must("desktop", "stop", d.name)
+	require.Contains(t, w.fails(1, "desktop", "wake", d.name), "has no memory to wake")
+	w.must("desktop", "start", d.name)
+	d.await("boot", func() bool { return d.starts[len(d.starts)-1].Booted })
+
+	w.must("desktop", "sleep", d.name)
+	w.must("desktop", "delete", d.name)
+	w.must("desktop", "erase", d.name)
+	require.Empty(t, d.haveSaves())
+}
+
+func TestAnIdleDesktopSleepsAndItsUsersConnectionWakesIt(t *testing.T) {
+	w := onLoopback(t)
+	w.must("settings", "set", "sleep_after", "1s")
+	d := w.give("ann", "anns", north)
+	user, _ := w.issue("ann", desk)
+	d.savedAt(north)
+
+	c := user.connect(d.name, "--follow=false")
+	conn := c.dial()
+	epoch := d.show().GetEpoch()
+	other := w.give("bob", "bobs", north)
+	other.savedAt(north)
+	require.Equal(t, epoch, d.show().GetEpoch(), "it has had a user for longer than the other has been idle")
+
+	require.NoError(t, c.process.Signal(syscall.SIGSTOP)) // as when a laptop's lid is shut
+	w.eventually(func(c *assert.CollectT) { // a last packet may be on its way
+		w.on(desk).run("desktop", "sleep", d.name)
+		assert.Equal(c, apiv1.DesktopState_DESKTOP_STATE_ASLEEP, d.show().GetState())
+	})
+	require.NoError(t, c.process.Signal(syscall.SIGCONT))
+	w.works(conn)
+	require.NotContains(t, c.said(), "rebooted")
+
+	user.fails(refused, "desktop", "stay-awake", other.name)
+	bob, _ := w.issue("bob", desk)
+	require.Contains(t, bob.must("desktop", "stay-awake", other.name), "bobs sleeps once idle for 1s, but not before")
+	w.give("cy", "cys", north).savedAt(north)
+	require.Equal(t, apiv1.DesktopState_DESKTOP_STATE_RUNNING, other.show().GetState())
+	bob.must("desktop", "stay-awake", other.name, "--cancel")
+	other.savedAt(north)
+
+	w.must("desktop", "expect-reboot", other.name, "--at", "1s")
+	w.eventually(func(c *assert.CollectT) {
+		assert.Equal(c, apiv1.DesktopState_DESKTOP_STATE_RUNNING, other.show().GetState())
+	})
+	require.Equal(t, 1, strings.Count(w.must("events", "--site", "north"), "for its patch window"))
+}
