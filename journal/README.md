@@ -58,6 +58,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [regulars-tail](regulars-tail.md) | The regulars' slowest moves |
 | [month-misses](month-misses.md) | The month's last misses |
 | [lived-month](lived-month.md) | The month with journeys, breaks and sleep |
+| [sleep](sleep.md) | What a sleeper is to the ledger, where its memory is kept, and how that is voided |
 | [leaving](leaving.md) | Telling leaving from a break, and moving during the journey |
 | [two-ways](two-ways.md) | Why a move ahead heeds both ways of a link |
 | [first-visits](first-visits.md) | Guessing a new desktop's office, and what that does and does not show |
