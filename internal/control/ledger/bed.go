@@ -127,8 +127,8 @@ func (c HoldSave) apply(t *txn) error {
 }
 
 func (t *txn) addHolder(d *Desktop) {
-	others := slices.DeleteFunc(slices.Clone(d.Bed.Holders), func(m cluster.Member) bool { return m.Node == t.by.Node })
-	d.Bed.Holders, d.Bed.Changed = append(others, t.by), t.Index
+	d.Bed.Holders = slices.DeleteFunc(slices.Clone(d.Bed.Holders), func(m cluster.Member) bool { return m.Node == t.by.Node })
+	d.Bed.Holders, d.Bed.Changed = append(d.Bed.Holders, t.by), t.Index
 }
 
 // LoseSave is a node's word that a save can never be used. It is refused if the holders have changed since the node asked them.

@@ -98,7 +98,7 @@ func TestAnIdleDesktopSleepsAndItsUsersConnectionWakesIt(t *testing.T) {
 	require.Equal(t, epoch, d.show().GetEpoch(), "it has had a user for longer than the other has been idle")
 
 	require.NoError(t, c.process.Signal(syscall.SIGSTOP)) // as when a laptop's lid is shut
-	w.eventually(func(c *assert.CollectT) { // a last packet may be on its way
+	w.eventually(func(c *assert.CollectT) {               // a last packet may be on its way
 		w.on(desk).run("desktop", "sleep", d.name)
 		assert.Equal(c, apiv1.DesktopState_DESKTOP_STATE_ASLEEP, d.show().GetState())
 	})

@@ -211,7 +211,9 @@ func TestASaveNeverRunsOnAnotherDisk(t *testing.T) {
 		s.rest()
 		s.savesAtRisk = true
 		write, host := s.d.disk.begin(s.world, 0), s.node("a/1").daemon
-		host.post(func() { host.agent.Replica(s.d.name).Writer().Write([]store.Block{write.content}, false, func(error) {}) }) // past the agent, as no caller can
+		host.post(func() {
+			host.agent.Replica(s.d.name).Writer().Write([]store.Block{write.content}, false, func(error) {})
+		}) // past the agent, as no caller can
 		s.run(time.Second)
 		s.bootsInsteadOfWaking("its disk was not the one")
 	})

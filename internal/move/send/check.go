@@ -14,7 +14,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/parallel"
 	"github.com/driftdesk/driftdesk/internal/host/machine"
-	"github.com/driftdesk/driftdesk/internal/move/protocol"
 	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
@@ -102,7 +101,7 @@ func (c *checker) explainWait(p *Progress, short error) {
 // awaited returns a channel that must be closed before an attempt may be opened, or nil if none is left.
 func (m *migration) awaited() <-chan struct{} {
 	switch t := m.transfer; {
-	case !t.sender.mirror.Covers(protocol.Memory):
+	case t.sender.source.Guest() == nil && !t.bringsSave:
 	case !chans.Closed(t.session.Loaded()):
 		return t.session.Loaded()
 	case m.rehearses() && !chans.Closed(m.checker.first):

@@ -29,6 +29,7 @@ type transfer struct {
 	detach     func() bool // lets the session outlast the transfer's context
 	id         uint64
 	takesDense bool           // as the receiver's welcome said
+	bringsSave bool           // of a sleeper, which the receiver must store before an attempt
 	choosy     bool           // as the hello said
 	ahead      bool           // the receiver has agreed to a move ahead
 	replicas   []cluster.Node // at the receiver
@@ -182,7 +183,7 @@ func (t *transfer) connect(ctx, turn context.Context, load bool) (exact bool, er
 	if t.ahead = welcome.Ahead; hello.Ahead && !t.ahead {
 		return false, protocol.Refuse("moving ahead %v %s", ledger.ErrTooNew, s.to.site)
 	}
-	if hello.Save != page.Absent && !welcome.Saves {
+	if t.bringsSave = hello.Save != page.Absent && !s.mirror.Local(); t.bringsSave && !welcome.Saves {
 		return false, protocol.Refuse("moving a desktop that is asleep %v %s: wake it first", ledger.ErrTooNew, s.to.site)
 	}
 	if exact, err = s.mirror.Correct(turn, welcome.Roots, opened.Learn); errors.Is(err, errReplan) {
