@@ -128,10 +128,10 @@ func (d *desktop) started(p *process) {
 	d.processes = slices.DeleteFunc(d.processes, (*process).Exited)
 }
 
-// shutDown reports whether an order to stop the desktop was under way in the life of its last process, which has ended.
+// shutDown reports whether an order to stop the desktop was under way in the life of its last process, which has ended or been saved.
 // A node that lags may create that process after the answer, in an epoch that the order had already ended.
 func (d *desktop) shutDown() bool {
-	return (d.last.exited || d.last.retired && d.dozed) && slices.ContainsFunc(d.w.orders, func(o *order) bool {
+	return (d.last.exited || d.dozed) && slices.ContainsFunc(d.w.orders, func(o *order) bool {
 		stops := d.trashedBy(o) || d.rolledBackBy(o) || o.command == ledger.Command(ledger.SetPower{Name: d.name})
 		return stops && (!o.done || o.doneAt >= d.last.created || o.stopped == d && o.epoch > d.last.epoch)
 	})

@@ -210,5 +210,6 @@ func (d *desktop) goesBack(at *daemon) {
 	}
 	d.w.logf("world", "%s goes back", d.name)
 	d.noteDisk()
-	d.last, d.record, d.index = nil, rec, at.agent.State().Index
+	d.last, d.record, d.index, d.slumber = nil, rec, at.agent.State().Index, slumber{}
+	d.followSleep()
 }
