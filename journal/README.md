@@ -287,6 +287,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [quick-ci](quick-ci.md) | A quick CI |
 | [second-reading-of-version-6](second-reading-of-version-6.md) | A second reading of the changed tests, the new CI and the writes into QEMU |
 | [reproductions-under-version-6](reproductions-under-version-6.md) | What the reproductions of old bugs showed after protocol version 6 |
+| [rare-unit-failures](rare-unit-failures.md) | Finding the quick tests that fail once in hundreds of runs |
 | [one-queue-ci](one-queue-ci.md) | One queue for the tests that judge time |
 
 ## Older names
