@@ -6,9 +6,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/queue"
 )
 
 const (
@@ -36,12 +35,11 @@ const (
 // Boots admits a node's boots one at a time, and only as fast as it takes what those before them write.
 // Once they run, nothing can shorten their waits: each is the bytes that all have in flight, over the rate of the disk.
 type Boots struct {
-	gate            *Gate
-	window          *Window
-	syncs           *Signal
-	draw            func() float64 // from 0 to 1
-	turn            *semaphore.Weighted
-	young, restarts *Places
+	gate                  *Gate
+	window                *Window
+	syncs                 *Signal
+	draw                  func() float64 // from 0 to 1
+	turn, young, restarts *queue.Queue
 
 	// The turn guards these.
 	calmAt  time.Time // when a boot last found the node calm
@@ -51,26 +49,27 @@ type Boots struct {
 // NewBoots returns the boots of desktops that write through the window.
 func NewBoots(w *Window) *Boots {
 	return &Boots{
-		gate: NewGate(bootWork), window: w, syncs: Syncs, draw: rand.Float64, turn: semaphore.NewWeighted(1),
-		young: NewPlaces(1, StartWithin), restarts: NewPlaces(rebootsAtOnce, StartWithin),
+		gate: NewGate(bootWork), window: w, syncs: Syncs, draw: rand.Float64, turn: queue.New(1, 0),
+		young: queue.New(1, 0), restarts: queue.New(rebootsAtOnce, 0),
 	}
 }
 
 // Admit waits until a process may be made. The caller calls started once the desktop runs in it, or will not.
 func (b *Boots) Admit(ctx context.Context) (started func(), _ error) {
 	asked := time.Now()
-	if err := b.turn.Acquire(ctx, 1); err != nil {
+	next, err := b.turn.Enter(ctx, queue.Request{})
+	if err != nil {
 		return nil, err
 	}
-	defer b.turn.Release(1)
-	shown, err := b.young.Take(ctx, 1) // once the last boot has left it
+	defer next()
+	shown, err := b.young.Enter(ctx, queue.Request{Stay: StartWithin}) // once the last boot has left it
 	if err != nil {
 		return nil, err
 	}
 	shown()
 	b.gate.Wait(ctx)
 	b.awaitCalm(ctx, asked)
-	if shown, err = b.young.Take(ctx, 1); err != nil {
+	if shown, err = b.young.Enter(ctx, queue.Request{Stay: StartWithin}); err != nil {
 		return nil, err
 	}
 	return func() { time.AfterFunc(showsIn, shown) }, nil
@@ -78,7 +77,9 @@ func (b *Boots) Admit(ctx context.Context) (started func(), _ error) {
 
 // Readmit is Admit for a desktop that has lost its process. Its user is waiting already, so it waits only while
 // several others' processes are being made. The caller calls made once its own has been, or has failed.
-func (b *Boots) Readmit(ctx context.Context) (made func(), _ error) { return b.restarts.Take(ctx, 1) }
+func (b *Boots) Readmit(ctx context.Context) (made func(), _ error) {
+	return b.restarts.Enter(ctx, queue.Request{Stay: StartWithin})
+}
 
 // A lag is a wait that was too long.
 type lag struct {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/queue"
 )
 
 // All of a node's desktops' writes share its cores, and one connection to each peer. So those that come in bursts take turns
@@ -26,7 +28,7 @@ var Bursts = NewWindow()
 
 // A Window bounds the bytes of bursts that are under way.
 type Window struct {
-	room *Places
+	room *queue.Queue
 
 	mu      sync.Mutex
 	used    time.Time // when a write last began or ended
@@ -39,7 +41,7 @@ type Window struct {
 }
 
 // NewWindow returns an empty window.
-func NewWindow() *Window { return &Window{room: NewPlaces(burstWindow, burstWithin)} }
+func NewWindow() *Window { return &Window{room: queue.New(burstWindow, 0)} }
 
 // Enter waits for the turn of a write of a few megabytes at most. Callers go in the order that they came.
 func (w *Window) Enter(ctx context.Context, bytes int64) (leave func(), _ error) {
@@ -50,7 +52,7 @@ func (w *Window) Enter(ctx context.Context, bytes int64) (leave func(), _ error)
 			w.count(-1, began)
 		}
 	}
-	release, err := w.room.Take(ctx, bytes)
+	release, err := w.room.Enter(ctx, queue.Request{Size: bytes, Stay: burstWithin})
 	if err != nil {
 		end()
 		return nil, err

@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/queue"
 )
 
 const (
@@ -28,19 +28,14 @@ const (
 // and one at a time while the process is strained.
 type Intake struct {
 	pacer  *pacer
-	turn   *semaphore.Weighted
+	turn   *queue.Queue
 	starts *rate.Limiter
-	places *Places
+	places *queue.Queue
 }
 
 // NewIntake returns one with no job under way.
 func NewIntake() *Intake {
-	in := &Intake{
-		pacer: &process, turn: semaphore.NewWeighted(1),
-		starts: rate.NewLimiter(rate.Every(intakeEvery), 1), places: NewPlaces(intakePlaces, intakeWithin),
-	}
-	in.places.keeps = func(held time.Duration) bool { return held < LongestIntake && in.pacer.cutWithin(intakeWithin/2) }
-	return in
+	return &Intake{pacer: &process, turn: queue.New(1, 0), starts: rate.NewLimiter(rate.Every(intakeEvery), 1), places: queue.New(intakePlaces, 0)}
 }
 
 func (p *pacer) cutWithin(d time.Duration) bool {
@@ -51,16 +46,18 @@ func (p *pacer) cutWithin(d time.Duration) bool {
 
 // Admit waits for a job's turn, which lasts until it calls end. It fails only if ctx ends.
 func (in *Intake) Admit(ctx context.Context) (end func(), _ error) {
-	if err := in.turn.Acquire(ctx, 1); err != nil {
+	next, err := in.turn.Enter(ctx, queue.Request{})
+	if err != nil {
 		return nil, err
 	}
-	defer in.turn.Release(1)
+	defer next()
 	// Timers that are due at once, in several goroutines of a synctest bubble, can crash the race detector.
 	if delay := in.starts.Reserve().Delay(); delay > 0 && clock.Sleep(ctx, delay) != nil {
 		return nil, context.Cause(ctx)
 	}
+	job := queue.Request{Stay: intakeWithin, Longer: func(stayed time.Duration) bool { return stayed < LongestIntake && in.pacer.cutWithin(intakeWithin/2) }}
 	if in.pacer.allowed() < calmShare {
-		return in.places.Take(ctx, intakePlaces)
+		job.Size = intakePlaces
 	}
-	return in.places.Take(ctx, 1)
+	return in.places.Enter(ctx, job)
 }

@@ -85,3 +85,15 @@ func TestABoundForgetsKeysThatHaveNoCalls(t *testing.T) {
 	leave()
 	require.Empty(t, b.shares)
 }
+
+func TestAFolderThatIsAwaitedWaitsBehindNoOthersSyncs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs, _ := hang(t, func(fs FS, i int) error { return fs.SyncDir(fmt.Sprint(i)) })
+		dir := t.TempDir()
+		f, err := fs.Create(filepath.Join(dir, "log"))
+		require.NoError(t, err)
+		defer f.Close()
+		defer Await(fs, dir)()
+		require.NoError(t, f.Sync())
+	})
+}

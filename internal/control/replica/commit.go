@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
@@ -22,6 +23,9 @@ type commit struct {
 	// promised means that a desktop's write may be acknowledged after the sync.
 	promised bool
 
+	// awaited means that a running desktop or a cutover waits for it.
+	awaited bool
+
 	// What is durable, before it and then after.
 	stamp store.Stamp
 	tree  *hashtree.Tree
@@ -33,6 +37,9 @@ type commit struct {
 }
 
 func (c *commit) run(r *Replica) {
+	if c.awaited {
+		defer vfs.Await(r.cfg.FS, r.cfg.Dir)()
+	}
 	if c.reopen {
 		if c.err = c.open(r); c.err != nil {
 			return

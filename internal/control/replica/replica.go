@@ -58,6 +58,10 @@ type Config struct {
 	// Moving reports whether a move to this site or inside it waits for the disk. Its copies then go first.
 	Moving func() bool
 
+	// Running reports whether the desktop runs at this site, and Cutover whether it has an attempt open here.
+	// The commits that those wait for go ahead of reboots', repairs' and standbys'.
+	Running, Cutover func() bool
+
 	// Hosted means that this node runs the desktop, or is about to, so that the replica opens without a sync.
 	Hosted bool
 
@@ -274,6 +278,7 @@ func (r *Replica) commit() {
 	job.stamp, job.tree, job.lazy = r.stamp, r.tree, job.first && r.cfg.Hosted
 	job.sync = job.reopen || size >= maxCommit || slices.ContainsFunc(job.changes, func(c change) bool { return !c.more })
 	job.promised = slices.ContainsFunc(r.queue[:n], func(c change) bool { return c.position != nil && !r.cfg.Feeds(c.position.Term) })
+	job.awaited = job.promised && r.cfg.Running() || r.cfg.Cutover()
 	r.busy = true
 	r.cfg.Loop.Go(func() { job.run(r) }, func() { r.committed(&job) })
 }

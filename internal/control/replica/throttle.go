@@ -1,11 +1,11 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
+	"github.com/driftdesk/driftdesk/internal/base/queue"
 )
 
 // maxThrottled keeps work in the background from crowding out desktops' writes, on the LAN and on the disks.
@@ -29,9 +29,8 @@ type Throttle struct {
 	// Cutover, unless it is nil, reports whether one is open at the site.
 	Cutover func() bool
 
-	busy    int
-	waiting []piece
-	took    time.Duration // the last piece
+	line queue.Line[*piece]
+	took time.Duration // the last piece
 
 	held, wanted clock.Time // since when pieces have been held, or zero, and when a cutover last wanted that
 	rested       clock.Time // no hold begins before
@@ -44,22 +43,27 @@ type piece struct {
 	run    func(release func())
 }
 
+func (p *piece) class() queue.Class {
+	if p.urgent != nil && p.urgent() {
+		return queue.Awaited
+	}
+	return queue.Bulk
+}
+
 func (t *Throttle) acquire(urgent func() bool, f func(release func())) {
-	t.waiting = append(t.waiting, piece{urgent, f})
+	t.line.Places = maxThrottled
+	t.line.Join(&piece{urgent, f}, queue.Bulk, 1)
 	t.next()
 }
 
 func (t *Throttle) next() {
-	for t.busy < maxThrottled && len(t.waiting) > 0 {
-		i := slices.IndexFunc(t.waiting, func(p piece) bool { return p.urgent != nil && p.urgent() })
-		if i < 0 && t.holds() {
+	for t.line.Due() {
+		if t.line.Reclass((*piece).class) == queue.Bulk && t.holds() {
 			t.poll()
 			return
 		}
-		i = max(i, 0)
-		run, began := t.waiting[i].run, t.Loop.Now()
-		t.busy, t.waiting = t.busy+1, slices.Delete(t.waiting, i, i+1)
-		run(func() {
+		began := t.Loop.Now()
+		t.line.Next().run(func() {
 			if t.took = t.Loop.Now().Sub(began); t.Rest == nil {
 				t.release()
 			} else {
@@ -93,6 +97,6 @@ func (t *Throttle) poll() {
 }
 
 func (t *Throttle) release() {
-	t.busy--
+	t.line.Leave(1)
 	t.next()
 }
