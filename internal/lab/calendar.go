@@ -61,7 +61,7 @@ func (s *stage) setUp(ctx context.Context, people []*person) error {
 	}
 	s.start = s.now().Add(sheetTime + time.Duration(len(regulars))*sheetTimeEach)
 	if err := s.together(ctx, "giving the sheet", regulars, func(ctx context.Context, d *desktop) error {
-		return s.giveRow(ctx, people[slices.Index(s.desktops, d)])
+		return cmp.Or(s.giveRow(ctx, people[slices.Index(s.desktops, d)]), s.letSleep(ctx, d))
 	}); err != nil {
 		return err
 	}
@@ -127,7 +127,7 @@ func (r *run) score(result *report.Report) {
 			run.Asked = slices.ContainsFunc(d.moves, func(m *move) bool {
 				return m.entry.Phase != aheadPhase && m.to == run.Site && m.due <= ran.From && ran.From <= m.ended.Add(time.Second)
 			})
-			if n := len(runs[i]); n > 0 && !run.Asked && runs[i][n-1].Site != run.Site {
+			if n := len(runs[i]); n > 0 && !run.Asked && !ran.Woke && runs[i][n-1].Site != run.Site {
 				r.addMoveAhead(d, runs[i][n-1], run)
 				if at := d.user.enteredAt(start.Add(runs[i][n-1].Until)); at != "" && at != run.Site {
 					movedAway++
@@ -135,6 +135,10 @@ func (r *run) score(result *report.Report) {
 			}
 			runs[i] = append(runs[i], run)
 		}
+	}
+	result.Waking = report.Millis(r.usualWaking())
+	for i, d := range r.desktops {
+		runs[i] = d.withBeds(runs[i], start, time.Duration(result.Waking))
 	}
 	r.timeline.Score(result, runs)
 	result.MovedWhileConnected = &movedAway // by when clients were really in, and not by when the timeline sent them

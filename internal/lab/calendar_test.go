@@ -14,7 +14,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/probe"
 	"github.com/driftdesk/driftdesk/internal/lab/report"
-	"github.com/driftdesk/driftdesk/internal/lab/scenario"
 	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
@@ -142,13 +141,6 @@ func TestAUserTakesABreakAndTravelsHome(t *testing.T) {
 		require.Equal(t, report.Millis(175*time.Second), result.Trips[2].At)
 		require.Contains(t, f.ordered("spread")[2], "over 10s", "the break has the churn of an idle hour")
 	})
-}
-
-func TestRealNodesRefuseSleepers(t *testing.T) {
-	s, err := scenario.Parse([]byte(strings.Replace(commuter, `habit = "daily"`, `habit = "daily", sleep_after = "30m"`, 1) + "office = 'b'"))
-	require.NoError(t, err)
-	_, err = Run(t.Context(), s, Options{})
-	require.ErrorContains(t, err, "group user has sleep_after, but real nodes do not")
 }
 
 func TestAUserAsksAgainUntilTheyLeave(t *testing.T) {

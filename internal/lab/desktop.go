@@ -24,8 +24,9 @@ const (
 // A desktop is what the lab knows of one, all of it from the desktop's own reports and its user's.
 type desktop struct {
 	*scenario.Desktop
-	base base
-	user *user // nil if it has none
+	base   base
+	waking scenario.HourlyChurn // after a long sleep
+	user   *user                // nil if it has none
 
 	mu       sync.Mutex    // guards what follows, and the desktop's moves
 	changed  chan struct{} // closed and replaced by announce
@@ -34,6 +35,7 @@ type desktop struct {
 	later    bool       // it has yet to be made, some time after the world
 	removed  clock.Time // when its history ended, if that was before the run did
 	ready    bool
+	seated   bool         // its user is at a desk
 	fine     bool         // its heartbeat
 	site     cluster.Site // where it last ran
 	previous cluster.Site // where it came there from
@@ -41,6 +43,7 @@ type desktop struct {
 	latest   probe.Event  // that had Progress
 	moves    []*move
 	open     []*move // requested, and not yet concluded
+	beds     []bedside
 }
 
 // newDesktop returns one that is to be made at a site, and that has a user if connected is true and it can serve one.
@@ -123,6 +126,7 @@ func (r *run) hear(p probe.Process, e probe.Event) {
 		d.ready = true
 	case probe.Started, probe.Stopped, probe.Beat:
 		if e.At >= d.latest.At {
+			r.catchUp(d, e)
 			d.advance(p.Node.Site(), e)
 			r.tuneHeartbeat(d)
 		}
@@ -152,8 +156,8 @@ func (d *desktop) advance(site cluster.Site, e probe.Event) {
 			m.scheduled += e.Progress.Scheduled - was.Progress.Scheduled
 			m.done += e.Progress.Done - was.Progress.Done
 		}
-		if site != d.site && site == m.to && e.At >= m.due {
-			m.landed = e.At
+		if (site != d.site || d.asleepFor(was, e) > 0) && site == m.to && e.At >= m.due {
+			m.landed, m.asleep = e.At, d.history.JustWoke()
 		}
 		m.noteOutput(e.At)
 	}

@@ -49,8 +49,10 @@ type fake struct {
 	moves    map[string]*apiv1.Move
 	downTill time.Time // requests fail until then
 	repaired time.Time
-	orders   []string
 	commute  *apiv1.SetCommuteRequest
+
+	ordering sync.Mutex // the lab may give an order while it is told something
+	orders   []string
 }
 
 type fakeGuest struct {
@@ -59,6 +61,10 @@ type fakeGuest struct {
 	progress probe.Progress
 	move     *apiv1.Move
 	thaws    time.Time
+
+	sleepAfter time.Duration
+	dozing     *time.Timer
+	asleep     bool
 }
 
 // playFake must be called inside a synctest bubble.
@@ -84,7 +90,9 @@ func (f *fake) locked(do func()) {
 }
 
 func (f *fake) order(args ...any) error {
-	f.locked(func() { f.orders = append(f.orders, fmt.Sprint(args...)) })
+	f.ordering.Lock()
+	defer f.ordering.Unlock()
+	f.orders = append(f.orders, fmt.Sprint(args...))
 	return nil
 }
 
@@ -157,6 +165,9 @@ func (f *fake) StackImage(context.Context, *apiv1.StackImageRequest) (*apiv1.Sta
 }
 
 func (f *fake) tell(g *fakeGuest, e probe.Event) {
+	if g.asleep {
+		return
+	}
 	e.At, e.Epoch, e.Progress = f.run.now(), g.epoch, g.progress
 	f.run.hear(g.process, e)
 }
@@ -224,6 +235,9 @@ func (f *fake) carry(g *fakeGuest, m *apiv1.Move) {
 		if ended {
 			return
 		}
+	}
+	if f.carryAsleep(g, m) {
+		return
 	}
 	f.locked(func() {
 		g.thaws = time.Now().Add(fakeFreeze)

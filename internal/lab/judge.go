@@ -64,7 +64,7 @@ func (r *run) judge(result *report.Report, end clock.Time, failure error) {
 			result.Invalidate(doubt)
 		}
 	}
-	if all := uncompared + result.Checked.CutoversCompared; uncompared*100 > all*mostUncomparedPercent {
+	if all := uncompared + result.Checked.CutoversCompared + result.Checked.WakingsCompared; uncompared*100 > all*mostUncomparedPercent {
 		result.Invalidate(fmt.Sprintf("%d of %d cutovers were not compared, and no fault explains it", uncompared, all))
 	}
 }

@@ -40,11 +40,6 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (result *re
 			return nil, err
 		}
 	}
-	for _, g := range s.Groups {
-		if g.SleepAfter > 0 {
-			return nil, fmt.Errorf("group %s has sleep_after, but real nodes do not put desktops to sleep yet; take the key out, or use `driftdesk lab simulate`", g.Name)
-		}
-	}
 	plan, timeline := draw(s)
 	traces, err := openTraces(plan, options.Traces)
 	if err != nil {

@@ -42,6 +42,7 @@ type move struct {
 	state           *apiv1.Move // the latest that the cluster gave
 	mostLeft        uint64      // of its BytesLeft
 	landed, ended   clock.Time  // when the desktop first ran at the destination, and when the lab concluded
+	asleep          bool        // it did not run from before the cluster's word of its arrival until then, and was not frozen for that
 	scheduled, done uint64      // touches of memory
 	seenBefore      int64       // bytes, by the user, when it was due
 	served          served      // from then until it landed or ended
@@ -101,7 +102,7 @@ func (r *run) pursue(ctx context.Context, m *move) {
 	} else if state := m.state.GetState(); state == apiv1.MoveState_MOVE_STATE_ARRIVED || state == apiv1.MoveState_MOVE_STATE_SKIPPED {
 		confirming, cancel := context.WithTimeoutCause(ctx, confirmLimit, fmt.Errorf("the cluster said %v, but the desktop did not run there", state))
 		defer cancel()
-		err = d.await(confirming, func() bool { return m.landed != 0 || d.site == m.to })
+		err = d.await(confirming, func() bool { return m.landed != 0 || m.foundAsleep(heard) || d.site == m.to && !d.mayBeAsleep() })
 	}
 
 	d.mu.Lock()
@@ -176,6 +177,8 @@ func (m *move) conclude(heard clock.Time, err error) {
 		e.SpeedPercent = 100 * float64(m.done) / float64(m.scheduled)
 	}
 	switch code := connect.CodeOf(err); {
+	case state == apiv1.MoveState_MOVE_STATE_ARRIVED && m.asleep:
+		e.Outcome, e.Reason = report.Asleep, ""
 	case state == apiv1.MoveState_MOVE_STATE_ARRIVED && m.landed != 0:
 		e.Outcome, e.Reason, e.Took = report.Arrived, "", report.Millis(m.landed.Sub(m.due))
 		if m.landed > m.deadline {

@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -30,6 +31,9 @@ func (s *stage) patch(ctx context.Context, p *person, e *calendar.Event) error {
 	p.upkeep.Lock()
 	defer p.upkeep.Unlock()
 	d := p.desktop
+	if err := s.keepAwake(ctx, d, true); err != nil { // as the work of a real patch would
+		return fmt.Errorf("wake it for its patch: %w", err)
+	}
 	if err := s.observer.Patch(ctx, d.ID, s.patchOf(e)); err != nil {
 		return err
 	}
@@ -42,8 +46,9 @@ func (s *stage) patch(ctx context.Context, p *person, e *calendar.Event) error {
 	if _, err := ask(ctx, s.run, d.where, api.StartDesktop, &apiv1.StartDesktopRequest{Name: d.ID}); err != nil {
 		return fmt.Errorf("start it after its patch: %w", err)
 	}
-	defer d.locked(func() { ended(s.now()) })
-	return d.await(ctx, func() bool { return d.ready })
+	err := d.await(ctx, func() bool { return d.ready })
+	d.locked(func() { ended(s.now()) })
+	return cmp.Or(err, s.keepAwake(ctx, d, false))
 }
 
 // publish imports a patch's common part as an image at the first site, and pushes that to the others.

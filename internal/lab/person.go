@@ -86,7 +86,7 @@ func (s *stage) askFor(ctx, seated context.Context, d *desktop, step calendar.St
 	last := s.timeline.Length + max(s.plan.LabTime(overtime), leastOvertime)
 	open := func(at time.Duration) *move {
 		var there bool
-		d.locked(func() { there = d.site == step.Site && len(d.open) == 0 })
+		d.locked(func() { there = d.site == step.Site && len(d.open) == 0 && !d.mayBeAsleep() })
 		if phase.Deadline = last - at; there || at >= last {
 			return nil
 		}
@@ -126,7 +126,7 @@ func (s *stage) askFor(ctx, seated context.Context, d *desktop, step calendar.St
 // churn has the desktop rewrite its memory and overlay, at the rate of its use or of its rest.
 func (s *stage) churn(ctx context.Context, p *person) error {
 	var from time.Duration
-	rate, exists := p.Churn.Idle, !p.FirstVisit
+	rate, exists, sleeps := p.Churn.Idle, !p.FirstVisit, p.Group.SleepAfter > 0
 	for _, step := range slices.Concat(p.steps, []calendar.Step{{At: s.timeline.Length, Action: calendar.Delete}}) {
 		next := rate
 		switch step.Action {
@@ -140,13 +140,13 @@ func (s *stage) churn(ctx context.Context, p *person) error {
 		}
 		// One spread rewrites nothing twice, so none may have more than all.
 		longest := s.plan.LabTime(time.Duration(float64(time.Hour) * min(24, 100/max(rate.MemoryPercent, rate.OverlayPercent))))
-		for until := min(step.At, s.timeline.Length); exists && from < until && rate != (scenario.HourlyChurn{}); from += longest {
+		for until := min(step.At, s.timeline.Length); exists && from < until && (rate != scenario.HourlyChurn{} || sleeps); from += longest {
 			over := min(until-from, longest)
 			hours := s.trueTime(over).Hours()
 			if err := s.sleepUntil(ctx, s.start.Add(from)); err != nil {
 				return err
 			}
-			spread := workload.Spread{MemoryPercent: min(rate.MemoryPercent*hours, 100), OverlayPercent: min(rate.OverlayPercent*hours, 100), Over: over}
+			spread := workload.Spread{MemoryPercent: min(rate.MemoryPercent*hours, 100), OverlayPercent: min(rate.OverlayPercent*hours, 100), Over: over, Rate: sleeps}
 			if err := s.observer.Spread(p.desktop.ID, spread); err != nil {
 				return err
 			}
@@ -158,7 +158,7 @@ func (s *stage) churn(ctx context.Context, p *person) error {
 
 // visit makes a first visitor's desktop.
 func (s *stage) visit(ctx context.Context, d *desktop) error {
-	return cmp.Or(s.boot(ctx, d), s.signIn(ctx, d))
+	return cmp.Or(s.boot(ctx, d), s.signIn(ctx, d), s.letSleep(ctx, d))
 }
 
 // remove ends a first visitor's history with a reading of all that it wrote, and erases the desktop.

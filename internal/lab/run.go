@@ -77,7 +77,7 @@ func newRun(plan *scenario.Plan, timeline *calendar.Timeline, traces recordings,
 	}
 	add := func(planned *scenario.Desktop, site cluster.Site, connected, later bool) {
 		d := newDesktop(planned, traces.baseOf(plan, bySite[site], planned.Profile), site, connected)
-		d.later = later
+		d.later, d.history.SleepAfter = later, plan.LabTime(planned.Group.SleepAfter)
 		r.desktops, r.byID[d.ID] = append(r.desktops, d), d
 	}
 	if timeline == nil {
@@ -88,6 +88,7 @@ func newRun(plan *scenario.Plan, timeline *calendar.Timeline, traces recordings,
 	}
 	for _, p := range timeline.People {
 		add(p.Desktop, p.Start, true, p.FirstVisit)
+		r.byID[p.ID].waking = p.Churn.Waking
 	}
 	return r
 }
@@ -169,7 +170,11 @@ func (r *run) boot(ctx context.Context, d *desktop) error {
 
 // readBack does not fail the run for a desktop that never answers: the checker reports what it lacks.
 func (r *run) readBack(ctx context.Context, d *desktop) error {
-	err := r.observer.ReadBack(ctx, d.ID)
+	d.locked(func() { d.waking = scenario.HourlyChurn{} }) // which would be written after the reading
+	err := r.keepAwake(ctx, d, true)
+	if err == nil {
+		err = r.observer.ReadBack(ctx, d.ID)
+	}
 	if err == nil {
 		err = d.await(ctx, func() bool { return !d.history.Hashing() })
 	}

@@ -101,9 +101,12 @@ func (r *run) seatUsers(ctx context.Context) (leave func(), err error) {
 func (r *run) sitDown(ctx context.Context, d *desktop, site cluster.Site) (hangUp func()) {
 	var seat sync.WaitGroup
 	seated, stop := context.WithCancel(ctx)
+	d.locked(func() { d.seated = true })
 	if d.user != nil {
 		d.locked(func() { d.user.site = site })
 		seat.Go(func() { r.attend(seated, d) })
+	} else { // it is too small for a connection to wake it
+		seat.Go(func() { r.sitUp(ctx, seated, d) })
 	}
 	return func() {
 		stop()
@@ -113,6 +116,8 @@ func (r *run) sitDown(ctx context.Context, d *desktop, site cluster.Site) (hangU
 				d.history.User.Ended(r.now(), nil)
 				d.user.conn = nil
 			}
+			d.seated = false
+			d.announce()
 		})
 	}
 }

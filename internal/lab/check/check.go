@@ -25,6 +25,7 @@ const (
 	ReadBack     = "read-back"    // every acknowledged write is read back
 	Freeze       = "freeze"       // every pause is within the limit
 	KeepsRunning = "keeps-running"
+	KeepsMemory  = "keeps-memory" // a sleeper wakes with its memory, whatever has failed meanwhile
 
 	Stream      = "stream"       // a user's bytes arrive once and in order, both ways
 	StaleOutput = "stale-output" // none comes from an epoch that has been replaced
@@ -139,7 +140,9 @@ func (c *checker) checkCutovers() {
 			if before.node.Site() == after.node.Site() && c.written(after.start.At, before.hashed) && want.Disk != came.Disk {
 				want.Disk, want.Overlay.Sum, settled = came.Disk, came.Overlay.Sum, c.checkOverlay(after)
 			}
-			if settled {
+			if settled && c.woke(before, after) {
+				c.WakingsCompared++
+			} else if settled {
 				c.CutoversCompared++
 			}
 			if want != *came {

@@ -19,6 +19,9 @@ const never = clock.Time(math.MaxInt64)
 type History struct {
 	User User
 
+	// SleepAfter is how long the desktop must have had no connection before it sleeps, on the lab's clock. Zero means that it never may.
+	SleepAfter time.Duration
+
 	desktop   string
 	initial   func(page.Number) probe.Print
 	processes map[string]*process
@@ -144,12 +147,13 @@ type Run struct {
 	Node        cluster.Node
 	From, Until clock.Time
 	Ended       bool
+	Woke        bool // it began with a waking, so no freeze came before it
 }
 
 // Runs returns them all, in order.
 func (h *History) Runs() (runs []Run) {
 	for i, r := range h.runs {
-		runs = append(runs, Run{r.node, r.start.At, r.until, i < len(h.runs)-1 || !h.Running()})
+		runs = append(runs, Run{r.node, r.start.At, r.until, i < len(h.runs)-1 || !h.Running(), i > 0 && h.woke(h.runs[i-1], r)})
 	}
 	return runs
 }

@@ -30,11 +30,13 @@ type stop struct {
 	gone     clock.Time     // when its process was seen to have ended
 	paused   bool
 	rebooted bool
+	asleep   bool // it was paused when it was free to sleep, and not for a cutover
+	saved    bool // its process then gave its hash, as it does once the ledger has the save
 }
 
 func (s stop) length() time.Duration { return s.to.Sub(s.from) }
 
-// noFault stands for the fault of an ordered reboot.
+// noFault stands for the fault of an ordered reboot, or of a sleep.
 const noFault = -1
 
 type outage struct {
@@ -53,6 +55,14 @@ func (c *checker) checkStops() (outages []outage) {
 	for _, s := range stops {
 		if s.rebooted && c.rebooting(min(c.deadBy(s), s.to)) && c.rebooting(s.to) {
 			orders = append(orders, outage{stop: s, fault: noFault})
+			continue
+		}
+		if s.asleep {
+			if o, reported := c.checkSleep(s); reported {
+				outages = merge(outages, o)
+			} else {
+				orders = append(orders, o)
+			}
 			continue
 		}
 		if s.length() > Limit || s.rebooted {
@@ -120,6 +130,8 @@ func (c *checker) gaps() []stop {
 		if s.rebooted = after.start.Booted; s.rebooted {
 			s.what = "lost its memory and was down"
 		}
+		s.asleep = s.paused && !after.heldAt(s.from) && c.maySleep(s.from) && (s.length() > Limit || after.process != before.process)
+		s.saved = before.departed != nil
 		gaps = append(gaps, s)
 	}
 	return gaps

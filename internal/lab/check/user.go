@@ -20,8 +20,8 @@ type User struct {
 }
 
 type connection struct {
-	dialed, heard, ended clock.Time
-	err                  error // why it ended
+	dialed, accepted, heard, ended clock.Time
+	err                            error // why it ended
 
 	viewer  screen.Viewer
 	sent    screen.Input
@@ -77,7 +77,7 @@ func (u *User) Dialing(at clock.Time) {
 // Connected notes that the desktop has accepted it.
 func (u *User) Connected(at clock.Time) {
 	c := u.current()
-	c.pending[0].answered, c.pending, c.heard = at, nil, at
+	c.pending[0].answered, c.pending, c.accepted, c.heard = at, nil, at, at
 }
 
 // Typed notes input, before it is written. It must not be empty.

@@ -43,6 +43,9 @@ type Report struct {
 	Trips               []Trip `json:"trips,omitzero"`
 	MovedWhileConnected *int   `json:"moved_while_connected,omitempty"` // moves away from a connected user that nobody asked for
 
+	// Waking is the median time from a user's dialing a sleeper until it ran, on real nodes. A trip home that finds a sleeper there counts it.
+	Waking Millis `json:"waking_ms,omitempty"`
+
 	// CopyAges is of all desktops' off-site copies, through the measured part of a simulated calendar.
 	CopyAges *Ages `json:"copy_age_minutes,omitempty"`
 }
@@ -77,6 +80,9 @@ const (
 	Late       Outcome = "late"
 	Superseded Outcome = "superseded"
 	Skipped    Outcome = "skipped"
+
+	// Asleep is an arrival of a sleeper, which has neither a pause nor a cutover.
+	Asleep Outcome = "arrived-asleep"
 )
 
 // A Move is one request and what came of it.
@@ -176,6 +182,7 @@ type Outage struct {
 // Checked says how much evidence stands behind an empty list of violations.
 type Checked struct {
 	CutoversCompared int `json:"cutovers_compared"`
+	WakingsCompared  int `json:"wakings_compared,omitempty"`
 	WritesAcked      int `json:"writes_acked"`
 	WritesReadBack   int `json:"writes_read_back"`
 
@@ -187,6 +194,7 @@ type Checked struct {
 // Add counts more evidence.
 func (c *Checked) Add(more Checked) {
 	c.CutoversCompared += more.CutoversCompared
+	c.WakingsCompared += more.WakingsCompared
 	c.WritesAcked += more.WritesAcked
 	c.WritesReadBack += more.WritesReadBack
 	c.KeysAnswered += more.KeysAnswered

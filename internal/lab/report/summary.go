@@ -38,6 +38,9 @@ func (r *Report) Summary() string {
 	}
 	fmt.Fprintf(&out, "\n%d faults, %d outages that they explain; %d cutovers compared; %d of %d acknowledged writes read back\n",
 		len(r.Faults), len(r.Outages), r.Checked.CutoversCompared, r.Checked.WritesReadBack, r.Checked.WritesAcked)
+	if r.Checked.WakingsCompared > 0 {
+		fmt.Fprintf(&out, "%d wakings compared; the median of those that users waited for took %v\n", r.Checked.WakingsCompared, roundUp(time.Duration(r.Waking)))
+	}
 	fmt.Fprintf(&out, "Users had %d keys answered, and were told of %d reboots", r.Checked.KeysAnswered, r.Checked.RebootsTold)
 	if w := r.Waiting; w != nil {
 		fmt.Fprintf(&out, "; while waiting they got %g kbit/s each, with a round trip p50 / p99 of %v / %v", w.KbitS, roundUp(time.Duration(w.P50)), roundUp(time.Duration(w.P99)))
@@ -70,7 +73,7 @@ func (r *Report) OnTime() (onTime, measured int) {
 
 // IsOnTime reports whether a move arrived within 15 true minutes.
 func (r *Report) IsOnTime(m Move) bool {
-	return m.Outcome == Arrived && time.Duration(m.Took) <= policy.Scale(r.TimeScale).Clock(policy.OnTime)
+	return (m.Outcome == Arrived || m.Outcome == Asleep) && time.Duration(m.Took) <= policy.Scale(r.TimeScale).Clock(policy.OnTime)
 }
 
 type row struct {
@@ -106,7 +109,7 @@ func (r *row) add(m Move) {
 		r.felt = append(r.felt, time.Duration(slices.Max(m.UserWaits)))
 	}
 	switch {
-	case m.Outcome == Arrived:
+	case m.Outcome == Arrived, m.Outcome == Asleep:
 		r.waits = append(r.waits, time.Duration(m.Took))
 	case m.Outcome == Superseded, m.Outcome == Skipped, m.Outcome == Refused && m.Expect != "arrive":
 	default:
@@ -116,7 +119,7 @@ func (r *row) add(m Move) {
 
 func (r *row) tally() string {
 	var parts []string
-	for _, outcome := range []Outcome{Arrived, Refused, Failed, Late, Superseded, Skipped} {
+	for _, outcome := range []Outcome{Arrived, Asleep, Refused, Failed, Late, Superseded, Skipped} {
 		if n := r.outcomes[outcome]; n > 0 {
 			parts = append(parts, fmt.Sprintf("%d %s", n, outcome))
 		}

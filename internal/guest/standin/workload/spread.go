@@ -17,6 +17,9 @@ type Spread struct {
 	Over           time.Duration
 	Passed         time.Duration // of Over, before the desktop heard of it; the writes of that time are left out
 
+	// Rate says that it stands for a rate of churn, and ends any earlier one that does. So a desktop that has slept does not make up for that time.
+	Rate bool `cbor:",omitempty"`
+
 	// RecurringPercent of the pages and blocks written so far are written again
 	// until Over has passed, each at random and on average once in RecurEvery.
 	RecurringPercent float64
@@ -42,11 +45,23 @@ func (w *Workload) Spread(spreads []Spread) {
 		if s.ID <= w.s.SpreadID || len(w.s.Spreads) == MaxSpreads || !w.Ready() {
 			continue
 		}
+		if s.Rate {
+			w.endRates()
+		}
 		next := &spreading{Spread: s}
 		next.Pages.Pass, next.Slots.Pass = w.newPasses(s.MemoryPercent, s.OverlayPercent)
 		next.advance(0)
 		next.Pages.Pass.Done, next.Slots.Pass.Done = next.Pages.Due, next.Slots.Due
 		w.s.SpreadID, w.s.Spreads = s.ID, append(w.s.Spreads, next)
+	}
+}
+
+// endRates leaves those spreads only the writes that are due.
+func (w *Workload) endRates() {
+	for _, s := range w.s.Spreads {
+		if s.Rate {
+			s.Passed, s.Pages.Pass.Count, s.Slots.Pass.Count = s.Over, s.Pages.Due, s.Slots.Due
+		}
 	}
 }
 

@@ -76,3 +76,13 @@ func TestSpreadsMoveWithTheDesktopAndEndAtAReadBack(t *testing.T) {
 	moved.run(5 * time.Second)
 	require.Empty(t, moved.written)
 }
+
+func TestARateEndsTheLastOneAndNoOtherSpread(t *testing.T) {
+	m := idle(t)
+	m.Spread([]Spread{{ID: 1, MemoryPercent: 50, Over: 4 * time.Second, Rate: true}, {ID: 2, OverlayPercent: 25, Over: 4 * time.Second}})
+	m.run(time.Second)
+	m.Spread([]Spread{{ID: 3, MemoryPercent: 25, Over: time.Second, Rate: true}})
+	m.run(4 * time.Second)
+	require.Equal(t, []int{256 + 512, 512}, []int{sum(m.touched), sum(m.written)})
+	require.Empty(t, m.s.Spreads)
+}
