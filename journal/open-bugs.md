@@ -5,7 +5,6 @@ The [known issues](../docs/known-issues.md) are those with a test.
 | Bug | Why it has none |
 |---|---|
 | [kvm-unguarded](bugs/kvm-unguarded.md) | KVM is allowed, and has never been run. No test can show what fails under it, since no machine that runs the tests has it |
-| [A waiver can outlast the others' wait](waivers.md#what-is-left) | `--not-lost` holds for its own site's `site_lease`, and the others wait by theirs. If a change of that setting meets a cut, a desktop can run twice. The assumptions exclude it, but a waiver could be bound by the length that the others last granted. `spec/waiver.pml` has the counterexample, and no test of the code has been written |
 | [Placement ignores a missing `swtpm`](guests-and-snapshots-in-use.md) | A node says which kinds of guest it can run, and UEFI is no kind of its own. A creation that reaches such a node is refused, and a failover to it takes over 10 s longer. No test has been written |
 | [Snapshots during an upgrade](promise-check-of-the-core.md) | While a desktop is at a site of 7abad894, its snapshots cannot be listed or read, and `desktop export` blames the name. No test has been written |
 

@@ -37,6 +37,22 @@ I had thought that a waiver could end only by a clock that outlasts a power cut,
 
 The ledger's flag stays. It tells the nodes to ask each other for the waiver, leaves the event, and is cleared at contact. An admin's plain `site recover` no longer waives either: accepting a plan's warning is not a word, and `--any-plan` accepts everything.
 
+## How long it is
+
+At first a waiver lasted for its own site's `site_lease`, and the others waited by theirs. The two differed if the setting was lengthened just as the cut began, if the sites' files differed, or if the others shortened it in their files, which no order announces. The simulation ran a desktop twice in each.
+
+| Option | Why not |
+|---|---|
+| A fixed length, which every wait covers | A cluster with a lease of a minute would wait a day to recover |
+| The operator gives the others' length with the word | It would be one more thing to be true, and they may shorten it a minute later |
+| The length that the others last granted, alone | They may shorten theirs after that grant. `BREAK=2` of `spec/promise.pml` |
+| **That length as a promise, which binds until the holder has confirmed a shorter one** | Chosen. It replaces two guesses: that a site which has the order has the length, and that one which has granted a lease has heard |
+
+The holder's leader records each promise in its ledger, since a waiver is wanted most after a power cut. A grantor that would wait for less first lets its long leases run out, then puts a nonce in its grants, and lowers its figure once every site has returned that.
+Nodes keep the time of the word and not the waiver's end, so that no earlier waiver can come back longer than the ledger now allows.
+
+The model found a fault in my first design. After a restore, any node raises the ledger's figure to the one beside its keys, and the leader's own proposal could land after that and lower it again. A proposal now names the figure that it replaces.
+
 ## What it costs
 
 - The helpdesk's one step has a second flag, and needs a telephone call first. If nobody answers, users wait.
@@ -45,7 +61,7 @@ The ledger's flag stays. It tells the nodes to ask each other for the waiver, le
 
 ## What is left
 
-- A waiver is as long as its own site's setting, and the others wait by theirs. They differ if the setting is lowered during the cut, or while all the others still run 7abad894.
+- A site of 7abad894 waits from its last grant, and so for no waiver. A ledger that was restored or forced may hold a promise from which its grantor has since been released. Neither can be mended from a site that is cut off, so the plan asks for a stronger word there: that the others will recover nothing.
 - A ledger in protocol version 5 has nodes that know only the flag, so its waiver has no end. It ends at the upgrade, since the new daemons have none in memory.
 - In a cluster of two, declaring the other site lost also ends the need for its lease. That is a word too, and a false one if the other is on.
 

@@ -164,7 +164,7 @@ func search(t *testing.T, model, flags, optimise string) string {
 	for flag := range strings.FieldsSeq(flags) {
 		defines = append(defines, "-D"+flag)
 	}
-	goal, options := "-DSAFETY", []string{"-n", "-w24"}
+	goal, options := "-DSAFETY", []string{"-n", "-w24", "-m500000"}
 	if strings.Contains(flags, "CYCLES") {
 		goal, options = "-DNP", append(options, "-l")
 	}

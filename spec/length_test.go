@@ -21,3 +21,20 @@ func TestEachRuleForTheLeasesLengthIsNeeded(t *testing.T) {
 		t.Run(fmt.Sprint(i+1, " ", name), counterexample{name, fmt.Sprintf("BREAK=%d", i+1), "1"}.in(length))
 	}
 }
+
+const promise = "promise.pml"
+
+func TestNoChangeOfTheLeasesLengthLetsAWaiverOutlastAWait(t *testing.T) { holds(t, promise, "") }
+
+func TestEachRuleForAWaiversLengthIsNeeded(t *testing.T) {
+	for i, name := range []string{
+		"a waiver lasts for its own site's setting",
+		"the ledger's figure falls with no confirmation",
+		"a lease that has run out is taken for a promise",
+		"an earlier confirmation counts",
+		"a restored site forgets its figure once its leases have run out",
+		"a figure on its way replaces one that was recalled",
+	} {
+		t.Run(fmt.Sprint(i+1, " ", name), counterexample{name, fmt.Sprintf("BREAK=%d", i+1), "1"}.in(promise))
+	}
+}

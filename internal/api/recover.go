@@ -158,7 +158,7 @@ func (s *server) planRepairs(notLost bool) (p *recovery.Repairs, w word, err err
 		if s.Site.Agent.Directory().ErrIfUnwitnessed() != nil {
 			p.Dismiss(state)
 		}
-		p.Waive(state, notLost, s.Site.Agent.CutOff, s.Site.Agent.ShutsOut)
+		p.Waive(state, notLost, time.Duration(s.Site.Agent.Settings().SiteLease), s.Site.Agent.CutOff, s.Site.Agent.ShutsOut)
 	})
 	return p, w, err
 }

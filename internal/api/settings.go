@@ -128,7 +128,7 @@ func (s *server) settingOrderOf(ctx context.Context, q *apiv1.SetSettingRequest)
 	return o, nil
 }
 
-// errIfLengthensAlone refuses what may lengthen the lease unless most sites will hear of it. A waiver here would otherwise outlast their wait.
+// errIfLengthensAlone refuses what may lengthen the lease unless most sites will hear of it. It would have no effect before they do.
 func (s *server) errIfLengthensAlone(ctx context.Context, o ledger.SettingOrder) error {
 	var lease config.Duration
 	if o.Key != settings.SiteLease || lease.UnmarshalText([]byte(o.Value)) == nil && lease <= s.Site.Agent.Settings().SiteLease {

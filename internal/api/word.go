@@ -87,7 +87,7 @@ func (s *server) endWaits(ctx context.Context, accepted *acceptance, q *apiv1.Re
 	err = s.read(func(state *ledger.State) {
 		p, held, refusal = recovery.PlanVouch(state)
 		if stuck = p.Assure(state); held || callerOf(ctx).Role.Allows(pki.Admin) { // a lease that has run out is no matter of a restart
-			p.Waive(state, q.GetNotLost(), s.Site.Agent.CutOff, s.Site.Agent.ShutsOut)
+			p.Waive(state, q.GetNotLost(), time.Duration(s.Site.Agent.Settings().SiteLease), s.Site.Agent.CutOff, s.Site.Agent.ShutsOut)
 		}
 	})
 	if err = cmp.Or(err, refusal); err != nil || accepted == nil {

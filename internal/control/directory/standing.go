@@ -59,6 +59,11 @@ type (
 		For   cluster.Node  `cbor:",omitempty"`
 		Lease time.Duration `cbor:",omitempty"`
 
+		// Waits means that the grant promises a wait of that length after any loss, and so after any waiver (R14).
+		// Confirm, in a grant, asks to hear once the holder's ledger has that promise. In a later request it says so.
+		Waits   bool   `cbor:",omitempty"`
+		Confirm uint64 `cbor:",omitempty"`
+
 		// Owes means that the site that answers has revocations that the other has yet to record, so that its lease lets no user in (R13).
 		Owes bool `cbor:",omitempty"`
 

@@ -26,7 +26,7 @@ var commands = wire.NewUnion(map[byte]any{
 	170: Trace{}, 171: Outrank{}, 172: Pursue{}, 173: Seek{},
 	180: OweMismatch{}, 181: MismatchDelivered{}, 182: LearnUsers{}, 183: UsersDelivered{}, 184: RetellUsers{}, 185: BarCredentials{},
 	195: SetDetours{},
-	200: EndSiteLease{}, 201: BoundSiteLeases{}, 202: WaiveSiteLease{}, 203: GiveUpCutover{}, 204: NoteHeeding{}, 205: SwitchedOff{}, 206: NoteSilence{},
+	200: EndSiteLease{}, 201: BoundSiteLeases{}, 202: WaiveSiteLease{}, 203: GiveUpCutover{}, 204: NoteHeeding{}, 205: SwitchedOff{}, 206: NoteSilence{}, 207: NotePromises{},
 	210: NoteOffsite{}, 211: Uncover{}, 212: PurgeMemory{}, 213: SpreadDisk{},
 	215: RollBack{}, 216: AdvanceRollback{}, 217: NoteShortage{},
 	225: StartRebalance{}, 226: Rebalance{},

@@ -9,7 +9,7 @@ import (
 
 // SiteLeases is what a site must not forget of the leases between sites (R10, R11). The leases themselves are in its nodes' memory.
 type SiteLeases struct {
-	// Longest bounds every lease that the site has granted and that may still run.
+	// Longest bounds every lease that the site has granted and that may still run, and every wait that it has promised.
 	Longest time.Duration `cbor:",omitempty"`
 
 	// Running are the lost sites that may still hold one, from this site or any other. The slices are replaced, never changed.
@@ -27,6 +27,9 @@ type SiteLeases struct {
 
 	// Waived means that an operator has said, since the site last heard from the others, that it had not been declared lost. Its nodes know for how long that holds (R14).
 	Waived bool `cbor:",omitempty"`
+
+	// Promised is how long each other site will wait after it has declared this one lost, and so bounds a waiver. The map is replaced, never changed.
+	Promised map[cluster.Site]time.Duration `cbor:",omitempty"`
 
 	// Left bounds, for some of Running, how long this site's own leases could still run when that was recorded. So the wait outlasts its daemons.
 	Left map[cluster.Site]time.Duration `cbor:",omitempty"`
@@ -95,10 +98,13 @@ func (s *State) MayHaveLost(site cluster.Site) bool {
 	return silent > 0 && len(dir.Sites)-1-silent <= len(dir.Sites)/2
 }
 
-// BoundSiteLeases sets Longest. To lower it is the leader's word that no longer lease still runs.
+// BoundSiteLeases sets Longest. To lower it is the leader's word that no longer lease still runs, and no longer promise binds.
 type BoundSiteLeases struct {
 	Longest time.Duration
 	Look    Look
+
+	// From is the figure that it replaces, since Version6. Any node may have raised that meanwhile.
+	From time.Duration `cbor:",omitempty"`
 }
 
 func (BoundSiteLeases) needs() int { return Version5 }
@@ -108,6 +114,9 @@ func (c BoundSiteLeases) apply(t *txn) error {
 		return err
 	}
 	l := &t.SiteLeases
+	if t.Version >= Version6 && l.Longest != c.From {
+		return ErrStale
+	}
 	l.Longest, l.Listed = c.Longest, l.Listed || l.Longest == 0 && t.Version >= Version6
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -18,8 +19,11 @@ func (r Risks) AndWaiver() Risks { return RisksOf(append(r.List(), RiskUnleased)
 // NotLost is what an operator must know before they waive that lease. Nothing at the site can tell them.
 const NotLost = "if the other sites' admins tell you that they have not declared this site lost"
 
+// mustPromise is what the word needs besides, where no lease has promised a wait.
+const mustPromise = "the other sites' admins must promise not to recover this site's desktops until it is back in touch"
+
 // Waive adds to the plan what becomes of the desktops and users that wait for that lease. They go on only if an operator says that the site is notLost (R14).
-func (p *Plan) Waive(state *ledger.State, notLost bool, cutOff, shutsOut func(*ledger.Desktop) bool) {
+func (p *Plan) Waive(state *ledger.State, notLost bool, lease time.Duration, cutOff, shutsOut func(*ledger.Desktop) bool) {
 	found := prose.Findings{}
 	for name, d := range state.Desktops {
 		if d.Presence == ledger.Resident && cutOff(d) {
@@ -38,7 +42,10 @@ func (p *Plan) Waive(state *ledger.State, notLost bool, cutOff, shutsOut func(*l
 	switch {
 	case notLost && (len(said) > 0 || state.SiteLeases.Waived):
 		p.Risks.Add(RiskUnleased)
-		said = append(said, "your word that the site has not been declared lost holds for one site_lease, which must be no longer here than at the other sites, or until its next power cut; ask again before you repeat it")
+		said = append(said, fmt.Sprintf("your word that the site has not been declared lost holds for %s, or until its next power cut; ask again before you repeat it", prose.Length(state.Waivable(lease))))
+		if sites := state.Unpromised(); len(sites) > 0 {
+			said = append(said, fmt.Sprintf("no promise to wait for so long is known from %s, so %s", prose.Enumerate(sites), mustPromise))
+		}
 	case len(said) > 0:
 		said = append(said, NotLost+", add --not-lost")
 	default:

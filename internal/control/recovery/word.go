@@ -38,6 +38,7 @@ func PlanRestartOnWord(r *Survey, notLost bool) Plan {
 	case len(r.State.Directory.Sites) <= 1:
 	case notLost:
 		p.Say("desktops boot even if no other site answers; tokens that those have revoked then work here, and desktops run twice if they have declared this site lost after all")
+		p.Say("a ledger that goes on without most of its nodes may have missed a shorter site_lease, so %s", mustPromise)
 	default:
 		p.Say("if too few other sites answer, users and the desktops that have standbys still wait; %s, add --not-lost", NotLost)
 	}

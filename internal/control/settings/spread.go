@@ -75,14 +75,6 @@ func (k *Keeper) letters() (letters []outbox.Letter) {
 	return letters
 }
 
-// Announced reports whether every other site is known to have had all the orders, if any is for a key. One that is lost counts until it is fenced or off.
-// Only a leader finds that out.
-func (k *Keeper) Announced(key string) bool {
-	state := k.node.State()
-	others := append(ledger.Except(state.Directory.Sites, state.Site), state.Contenders()...)
-	return state.Settings.Order(key, "").Key == "" || !slices.ContainsFunc(others, func(site cluster.Site) bool { return k.told[site].digest != k.digest })
-}
-
 // Receive picks out the messages that concern the settings.
 func (k *Keeper) Receive(from cluster.Node, msg any) {
 	state := k.node.State()

@@ -49,5 +49,3 @@ func (a *Agent) lull() time.Duration {
 	}
 	return a.cfg.Lull
 }
-
-func (p siteLeasePort) Announced() bool { return p.a.settings.Announced(settings.SiteLease) }

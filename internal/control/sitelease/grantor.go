@@ -33,6 +33,8 @@ type Grantor struct {
 	since clock.Time                  // when it began to
 	lost  map[cluster.Site]clock.Time // by when each lost site's leases have run out, from what this node has seen in the ledger
 	poll  poll
+
+	release release
 }
 
 // NewGrantor returns the grantor of a holder's node, whose leases are as long as those that it takes.
@@ -67,7 +69,9 @@ func (g *Grantor) grant(through cluster.Node, q directory.AmILost) {
 	case state.ListsLessees() && !slices.Contains(leases.Lessees, site):
 		port.ProposeOnce(g.node, ledger.NoteLessee{Site: site}, nil)
 	default:
+		g.hearConfirmation(site, q.Confirm)
 		g.node.Send(through, directory.NotLost{
+			Waits: state.Version >= ledger.Version6, Confirm: g.confirm(),
 			Nonce: q.Nonce, For: q.For, Lease: g.grantable(), Owes: state.Revoked.Owes(site), Strangers: state.Strangers(),
 			Off: ledger.Except(q.Off, ledger.Except(q.Off, leases.Off...)...),
 		})

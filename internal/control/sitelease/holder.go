@@ -48,7 +48,7 @@ type Holder struct {
 	told    map[cluster.Site]clock.Time // the same for leases whose grantors owed this site no revocation
 	rounds  []round                     // oldest first
 	renewed map[cluster.Site]clock.Time // when each lease was last granted, or a little before
-	waiver  clock.Time                  // the end of an operator's
+	word    *clock.Time                 // when an operator last gave a waiver, which may be before the machine booted
 	started clock.Time
 	turn    int
 	urged   bool // by a neighbour that is wanting
@@ -61,12 +61,15 @@ type Holder struct {
 	overdue   map[cluster.Site]int // for so many rounds of this node as the leader
 	behind    map[cluster.Site]bool
 
+	promises
+
 	informed clock.Time // what Informed has found since the last round, since it is asked for each of a user's packets
 }
 
 // NewHolder returns a holder that has no lease, and takes none for longer than length.
 func NewHolder(node *port.Node, p Port, length time.Duration, file File) *Holder {
-	return &Holder{node: node, port: p, length: length, file: file, ends: map[cluster.Site]clock.Time{}, told: map[cluster.Site]clock.Time{}, renewed: map[cluster.Site]clock.Time{}, strangers: map[cluster.Site][]cluster.Site{}, behind: map[cluster.Site]bool{}}
+	return &Holder{node: node, port: p, length: length, file: file, ends: map[cluster.Site]clock.Time{}, told: map[cluster.Site]clock.Time{}, renewed: map[cluster.Site]clock.Time{}, strangers: map[cluster.Site][]cluster.Site{}, behind: map[cluster.Site]bool{},
+		promises: promises{heard: map[cluster.Site]promise{}, confirmed: map[cluster.Site]uint64{}}}
 }
 
 // Start begins to ask. The daemon need not have joined its site, so it has the leases by the time that it adopts its desktops.
@@ -92,7 +95,7 @@ func (h *Holder) ask() {
 			continue
 		}
 		if others++; !h.fresh(site, part) || h.unnoted(site) || h.behind[site] {
-			h.node.SendSite(site, h.turn, directory.AmILost{Nonce: r.nonce, For: self, Off: h.node.State().Contenders()})
+			h.node.SendSite(site, h.turn, directory.AmILost{Nonce: r.nonce, For: self, Confirm: h.confirmed[site], Off: h.node.State().Contenders()})
 		}
 		lacking = lacking || !h.fresh(site, othersPart)
 	}
@@ -103,6 +106,7 @@ func (h *Holder) ask() {
 	}
 	h.endWaiver()
 	h.noteHeeding()
+	h.notePromises()
 	h.noteSilences()
 	h.node.Loop.After(min(port.BackOff(r.at.Sub(h.started)), askEvery), h.ask)
 }
@@ -140,13 +144,14 @@ func (h *Holder) Receive(from cluster.Node, msg any) {
 		}
 		if !local && msg.For != "" {
 			h.take(msg.Nonce, from.Site(), msg.Lease, 0, msg.Strangers, !msg.Owes)
+			h.hearPromise(from.Site(), msg)
 			if len(msg.Ended) == 0 && h.unnoted(from.Site()) {
 				h.heeding = append(ledger.Except(h.heeding, from.Site()), from.Site())
 			}
 		}
 	case Held: // with nothing off for drift: at any moment some node's clock counts it down, and its grantor allows for the slowest
-		if asked, ok := h.askedAt(msg.Nonce); ok && local && msg.Waiver > 0 {
-			h.waive(asked, msg.Waiver)
+		if asked, ok := h.askedAt(msg.Nonce); ok && local && msg.Word != nil {
+			h.waive(asked.Add(-*msg.Word))
 		}
 		for site, left := range msg.Left {
 			if local {
@@ -158,7 +163,7 @@ func (h *Holder) Receive(from cluster.Node, msg any) {
 		}
 	case Ask:
 		h.urged = h.urged || local && msg.Renew
-		if held := h.held(msg.Nonce); local && (len(held.Left) > 0 || held.Waiver > 0) {
+		if held := h.held(msg.Nonce); local && (len(held.Left) > 0 || held.Word != nil) {
 			h.node.Send(from, held)
 		}
 	}
@@ -168,7 +173,10 @@ func (h *Holder) Receive(from cluster.Node, msg any) {
 func (h *Holder) held(nonce uint64) Held {
 	type lengths = map[cluster.Site]time.Duration
 	now := h.node.Now()
-	held := Held{nonce, lengths{}, lengths{}, lengths{}, map[cluster.Site][]cluster.Site{}, max(h.waiver.Sub(now), 0)}
+	held := Held{nonce, lengths{}, lengths{}, lengths{}, map[cluster.Site][]cluster.Site{}, nil}
+	if h.word != nil {
+		held.Word = new(now.Sub(*h.word))
+	}
 	for site, end := range h.ends {
 		strangers := h.strangers[site]
 		if end <= now || len(strangers) > 0 && h.node.State().Version < ledger.Version6 {

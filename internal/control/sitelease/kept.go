@@ -23,7 +23,7 @@ type kept struct {
 	Holder              cluster.Member
 	Ends, Told, Renewed map[cluster.Site]clock.Time
 	Strangers           map[cluster.Site][]cluster.Site
-	Waiver              clock.Time
+	Word                *clock.Time
 }
 
 const checksumSize = 4
@@ -34,10 +34,10 @@ func withChecksum(content []byte) []byte {
 
 // keep brings the file up to date, also if it has been removed or changed.
 func (h *Holder) keep() {
-	if len(h.ends) == 0 && h.waiver == 0 {
+	if len(h.ends) == 0 && h.word == nil {
 		return
 	}
-	data := withChecksum(wire.Append(nil, kept{h.node.Self, h.ends, h.told, h.renewed, h.strangers, h.waiver}))
+	data := withChecksum(wire.Append(nil, kept{h.node.Self, h.ends, h.told, h.renewed, h.strangers, h.word}))
 	if was, _ := vfs.ReadFile(h.file.FS, h.file.Path); bytes.Equal(was, data) {
 		return
 	}
@@ -60,5 +60,5 @@ func (h *Holder) recall() {
 	for site, end := range k.Ends {
 		h.ends[site], h.told[site], h.renewed[site], h.strangers[site] = min(end, limit), min(k.Told[site], limit), k.Renewed[site], k.Strangers[site]
 	}
-	h.waiver = min(k.Waiver, limit)
+	h.word = k.Word
 }

@@ -39,8 +39,8 @@ type (
 		// Strangers are as in each grant. A ledger in version 5 has nodes that would ignore them, and shares no lease that has any.
 		Strangers map[cluster.Site][]cluster.Site `cbor:",omitempty"`
 
-		// Waiver is what is left of an operator's.
-		Waiver time.Duration `cbor:",omitempty"`
+		// Word is how long ago an operator last gave a waiver, if one has.
+		Word *time.Duration `cbor:",omitempty"`
 	}
 )
 
@@ -49,9 +49,6 @@ type Port interface {
 	// Leader returns the node that leads the ledger as far as this one knows, and Term returns Raft's term.
 	Leader() cluster.Node
 	Term() uint64
-
-	// Announced reports whether every other site that may run desktops is known to have had the orders that set the lease's length.
-	Announced() bool
 
 	// Refresh calls done once this node's ledger is as new as any node's is now, or with false once the node has no lease.
 	Refresh(done func(fresh bool))

@@ -1,14 +1,12 @@
 package sitelease
 
 import (
-	"time"
-
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/port"
 )
 
-// A waiver is a lease that an operator fetches by word of mouth: no site has declared this one lost, so each would wait a whole lease from now (R14).
+// A waiver is a lease that an operator fetches by word of mouth: no site has declared this one lost, so each would wait from now for as long as it has promised (R14).
 // It is kept and shared as the others are, and so ends with the power. The ledger only says whether the site relies on one.
 
 const (
@@ -21,13 +19,15 @@ const (
 
 // Waive takes an operator's word that at some moment the site had not been declared lost. It counts once the ledger has applied the command.
 func (h *Holder) Waive(at clock.Time) ledger.WaiveSiteLease {
-	h.waive(at, h.length)
+	h.waive(at)
 	h.keep()
 	return ledger.WaiveSiteLease{}
 }
 
-func (h *Holder) waive(from clock.Time, left time.Duration) {
-	h.waiver = max(h.waiver, from.Add(min(left, h.length)))
+func (h *Holder) waive(at clock.Time) {
+	if h.word == nil || *h.word < at {
+		h.word = &at
+	}
 }
 
 // waivedUntil returns until when the site needs no other lease. A ledger in version 5 has nodes that share no waiver, and end none.
@@ -37,8 +37,11 @@ func (h *Holder) waivedUntil() clock.Time {
 		return 0
 	case state.Version < ledger.Version6:
 		return forever
+	case h.word == nil:
+		return 0
+	default:
+		return h.word.Add(state.Waivable(h.length))
 	}
-	return h.waiver
 }
 
 // endWaiver takes leases of any length for contact, since a waiver is offered only once most sites' have run out.

@@ -77,9 +77,11 @@ func TestADesktopLeavesAPortThatHoldsItsWritesWithinSeconds(t *testing.T) {
 
 func TestAnOrderThatHasTimedOutMayStillLockANodeOut(t *testing.T) {
 	lockedOut := false
-	require.NoError(t, staged(config{sites: []int{3, 3}, failoverAfter: shortFailover}, func(s stage) {
-		lockedOut = !s.losesNodeAsQuorumEnds()
-	})(0, nil))
+	for seed := uint64(0); seed < 32 && !lockedOut; seed++ { // it is a race, which any change to the messages deals anew
+		require.NoError(t, staged(config{sites: []int{3, 3}, failoverAfter: shortFailover}, func(s stage) {
+			lockedOut = !s.losesNodeAsQuorumEnds()
+		})(seed, nil))
+	}
 	require.True(t, lockedOut)
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -94,5 +95,68 @@ func TestAWaiverOutlastsTheDaemonsAndEndsUnlessItIsRepeated(t *testing.T) {
 		s.runsOn("b", restWithin)
 		s.neverRebooted()
 		s.dropsStandbys()
+	})
+}
+
+// In each of these the world fails if the desktop runs twice.
+func TestAWaiverIsNoLongerThanTheOthersWait(t *testing.T) {
+	inFiles := func(s stage, length string, sites ...cluster.Site) {
+		for _, site := range sites {
+			for _, n := range s.site(site) {
+				s.edits(n.name, map[string]string{"site_lease": length})
+			}
+		}
+		s.goBy("site_lease", length, sites...)
+	}
+	for name, cutOff := range map[string]func(stage){
+		"lengthened just as the site is cut off": func(s stage) {
+			s.maroon("b")
+			s.sets("b", "", "site_lease", "3min")
+		},
+		"longer in that site's files": func(s stage) {
+			inFiles(s, "3min", "b")
+			s.run(10 * time.Second)
+			s.maroon("b")
+		},
+		"shortened in the others' files during the cut": func(s stage) {
+			s.maroon("b")
+			inFiles(s, "5s", "a", "c", "d")
+		},
+		"shortened in the others' files before it": func(s stage) {
+			inFiles(s, "5s", "a", "c", "d")
+			s.until("the wait is shorter", time.Minute, func() bool { return s.state("c").SiteLeases.Longest == 5*time.Second })
+			s.maroon("b")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, leasing(4), *plays, func(s stage) {
+				d := newDisaster(s)
+				cutOff(s)
+				s.run(2 * shortSiteLease)
+				s.powersUp("b", func(*node) {})
+				s.saysNotRestored("b")
+				require.Empty(s, s.state("b").Unpromised())
+				s.saysNotLost("b")
+				require.True(s, s.holdsLease())
+				d.tell()
+				d.recoverAt("c")
+				d.recovered()
+				s.keepsWriting(2 * soon)
+				require.False(s, s.holdsLease())
+				d.end()
+			})
+		})
+	}
+}
+
+func TestASiteOfTheEarlierReleasePromisesNoWait(t *testing.T) {
+	playOn(t, beforeTheUpgrade, *plays, func(s stage) {
+		s.upgrades(slices.Concat(s.site("a"), s.site("b"))...)
+		s.run(15 * time.Second)
+		require.Equal(s, []cluster.Site{"c"}, s.state("a").Unpromised())
+		require.Equal(s, []cluster.Site{"a", "b"}, s.state("c").Unpromised())
+		s.upgrades(s.site("c")...)
+		s.run(15 * time.Second)
+		require.Empty(s, s.state("a").Unpromised())
 	})
 }
