@@ -18,7 +18,7 @@ The [known issues](../docs/known-issues.md) are those with a test.
 - Under random faults, two stops were listed 0.6 and 1.4 s too short, and on crowded cores one move arrived 66 s after the last fault.
 - A reboot of 9.1 s was listed as 7.5 s, and a slow reader of a guest's port stalled for 18 s and was reset. Both were at 044f7a6.
 - `TestElectionTakesUnderASecond` fails for about one seed in 400 when the leader is cut off inwards. `TestRandomRestoresLoseNoLaterCheckpoint` once had a site that was not back in 30 s, on a tree that was never merged.
-- At seeds outside CI's, `TestAWaitForTheNewHostsLeaseCountsInTheReportedFreeze` fails in about 6% of plays, as it did at 7abad894: the desktop runs where the script expects it to stand still. `TestARebootAfterAQuickWipe…` lists a stop 0.3 s too long in about 1%.
+- At seeds outside CI's, `TestAWaitForTheNewHostsLeaseCountsInTheReportedFreeze` fails in about 6% of plays, as it did at 7abad894: the desktop runs where the script expects it to stand still.
 - With a daemon's file size limited to one byte, a rescue's attempts were abandoned as not ready, and the desktop rebooted, as at 7abad894. [The trial of the memory's check](freezes-tried.md) has this and three smaller leads, and [the outside check](promise-check-in-version-6.md) a stop of 1.6 s that was listed as 1.0.
 - An admin's `disk serve` at one site stalled for 4 to 14 s when another site lost power. Users there saw nothing.
 - `node remove` of a node whose disk hung once waited for over a minute.

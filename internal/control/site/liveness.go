@@ -144,6 +144,9 @@ func (w *failureDetector) judge(node cluster.Node) {
 	p.judging = true
 	a.cfg.Log.Warn("a node's health has changed", "node", node, "health", health, "silent", silent)
 	away := w.away(node)
+	if p.answered && silent >= downAfter { // it stopped at some time before its next heartbeat was due
+		silent -= consensus.Renewal / 2
+	}
 	a.Propose(ledger.SetHealth{Node: node, Joined: p.joined, Health: health, Silent: max(silent, away), Unseen: away > 0 || !p.answered, Term: w.term}, func(error) { p.judging = false })
 }
 
