@@ -61,7 +61,9 @@ func TestWritesOutliveFailedSyncsAndAPowerCut(t *testing.T) {
 		for _, n := range s.site("a") {
 			n.failSyncs(0.3)
 		}
-		s.keepsWriting(soon)
+		writes := s.d.writes
+		s.run(soon)
+		s.until("a write is acknowledged", restWithin, func() bool { return s.d.writes > writes }) // which is a matter of luck while all three disks fail
 		for _, n := range s.site("a") {
 			n.crash()
 		}
