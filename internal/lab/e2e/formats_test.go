@@ -147,6 +147,9 @@ func (w *world) unpack(data fs.FS, dir string) {
 	}
 	imprints, err := filepath.Glob(filepath.Join(dir, "desktops", "*", "imprint")) // which tell a copy from the original
 	require.NoError(t, err)
+	if _, err := fs.Stat(data, "imprint"); err == nil { // since protocol version 6
+		imprints = append(imprints, filepath.Join(dir, "imprint"))
+	}
 	for _, path := range imprints {
 		require.Len(t, w.read(path), mark.ImprintSize)
 		f, err := vfs.OS.Create(path)
@@ -170,6 +173,14 @@ func (w *world) unlabel(path, fingerprint string) {
 
 func TestEveryStoredFormatStillOpens(t *testing.T) {
 	eachArchive(t, storedDir, recordFormats, openStored)
+}
+
+// So a release finds out before its last day whether its archive would open.
+func TestTheFormatsOfThisSourceOpenAsAnArchive(t *testing.T) {
+	t.Parallel()
+	file := filepath.Join(t.TempDir(), "present.zip")
+	require.True(t, t.Run("record", func(t *testing.T) { recordFormats(t, file) }))
+	t.Run("open", func(t *testing.T) { openStored(t, file) })
 }
 
 func openStored(t *testing.T, file string) {
