@@ -30,16 +30,8 @@ type readings struct {
 
 func openReadings(cmd *cobra.Command, api *client.Client) *readings {
 	cache, err := os.UserCacheDir()
-	r := &readings{cmd: cmd, dir: filepath.Join(cache, "driftdesk", "plans-"+api.Cluster()), err: err}
-	if err == nil {
-		files, _ := os.ReadDir(r.dir) // there is none until a plan has been read
-		for _, file := range files {
-			if info, err := file.Info(); err == nil && time.Since(info.ModTime()) > readFor {
-				_ = os.Remove(filepath.Join(r.dir, file.Name())) // or it goes on binding, which is safe
-			}
-		}
-	}
-	return r
+	client.SweepCache(readFor, "plans-*/*", "plans-*") // a plan that stays goes on binding, which is safe
+	return &readings{cmd: cmd, dir: filepath.Join(cache, "driftdesk", "plans-"+api.Cluster()), err: err}
 }
 
 func (r *readings) path(order string) string {

@@ -35,15 +35,6 @@ func loadRemovals(trust *pki.Trust) *removals {
 	return r
 }
 
-// CachePath returns where the user's commands keep something about a cluster, or nothing if the user has no cache folder.
-func CachePath(trust *pki.Trust, what string) string {
-	cache, err := os.UserCacheDir()
-	if err != nil {
-		return ""
-	}
-	return filepath.Join(cache, "driftdesk", what+"-"+trust.Fingerprint().String())
-}
-
 // reload takes what the user's other commands have heard.
 func (r *removals) reload() {
 	kept, _ := os.ReadFile(r.path) // there is none until a node has been removed

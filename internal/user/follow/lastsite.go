@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -15,6 +16,9 @@ import (
 
 // keptAddresses outlasts as many faults as a site does.
 const keptAddresses = 3
+
+// keptFor is how long the cache has anything of a desktop to which nobody has connected.
+const keptFor = 90 * 24 * time.Hour
 
 func (c Config) lastSiteFile() string {
 	if cluster.CheckName(c.Desktop) != nil {
@@ -37,4 +41,5 @@ func (c Config) keepAddresses(addresses []string) {
 	if file := c.lastSiteFile(); file != "" && len(addresses) > 0 && os.MkdirAll(filepath.Dir(file), 0o700) == nil {
 		_ = os.WriteFile(file, []byte(strings.Join(addresses[:min(len(addresses), keptAddresses)], "\n")), 0o600)
 	}
+	client.SweepCache(keptFor, "site-of-*", "sessions-*/*", "sessions-*")
 }
