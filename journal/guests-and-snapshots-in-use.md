@@ -9,7 +9,7 @@ Somebody who wrote none of it used these on real daemons in namespaces, with no 
 | An emptied `run_dir` put a guest's TPM into failure mode, under a green status | [Fixed](bugs/emptied-run-dir-breaks-tpm.md) |
 | A healthy UEFI guest with an eighth of a core was `held` for having started no system | [Fixed](bugs/unbootable-disk-shown-running.md). Side by side for 55 s, the old build was `held` from 35 s on and the new one never |
 | After `desktop assign`, the new user was expected at the hours of the last one's moves, whatever the sheet said | Fixed. Only connections and bookings had been dropped. The moves stay in the history, and the agenda notes from when they count. A desktop that visits a site of 7abad894 forgets that note |
-| With one node of three lacking `swtpm`, `desktop create` was refused if it reached that node, and a failover that chose it took over 10 s longer | Open, and in the manual. The refusal now names the node. The ledger knows only which kinds of guest a node can run, and UEFI is in a guest's arguments, which it does not read |
+| With one node of three lacking `swtpm`, `desktop create` was refused if it reached that node, and a failover that chose it took over 10 s longer | [Fixed later](bugs/placement-ignores-uefi.md) |
 
 ## What held
 

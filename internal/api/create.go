@@ -57,7 +57,7 @@ func (s *server) CreateDesktop(ctx context.Context, q *apiv1.CreateDesktopReques
 	default:
 		spec, err := s.specify(caller, id, q)
 		if errors.Is(err, guest.ErrNoEmulator) {
-			return s.createElsewhere(caller, q, err)
+			return s.createElsewhere(caller, q, spec.Args, err)
 		} else if err != nil {
 			return nil, err
 		}
@@ -95,12 +95,12 @@ func (s *server) handOver(ctx context.Context, q *apiv1.CreateDesktopRequest, id
 
 // createElsewhere passes the request to a node that may be able to run its kind of guest, since this one cannot.
 // Each node that fails so tells the ledger first, and so is asked once.
-func (s *server) createElsewhere(ctx context.Context, q *apiv1.CreateDesktopRequest, why error) (*apiv1.CreateDesktopResponse, error) {
+func (s *server) createElsewhere(ctx context.Context, q *apiv1.CreateDesktopRequest, args string, why error) (*apiv1.CreateDesktopResponse, error) {
 	if err := s.Site.ReportUnable(ctx, guest.Unable(s.Guests)); err != nil {
 		return nil, err
 	}
 	var able []cluster.Node
-	if err := s.read(func(state *ledger.State) { able = state.Able(ledger.Spec{Guest: q.GetGuest()}) }); err != nil {
+	if err := s.read(func(state *ledger.State) { able = state.Able(ledger.Spec{Guest: q.GetGuest(), Args: args}) }); err != nil {
 		return nil, err
 	}
 	if len(able) == 0 || slices.Contains(able, s.self) { // then it is this desktop that does not start, or the ledger is too old to say

@@ -66,7 +66,7 @@ func (s *server) hardware(d *ledger.Desktop, q *apiv1.SetHardwareRequest) (set l
 		return set, unavailable("%s cannot run guests of kind %q", s.self, d.Spec.Guest)
 	}
 	err := driver.Check(guest.Config{ID: d.Spec.ID, Desktop: d.Name, MemoryBytes: set.MemoryBytes, DiskBytes: set.DiskBytes, Args: set.Args})
-	if bootsElsewhere := errors.Is(err, guest.ErrNoEmulator) && driver.Unable() != nil; err != nil && !bootsElsewhere {
+	if bootsElsewhere := errors.Is(err, guest.ErrNoEmulator) && len(guest.Unable(s.Guests)) > 0; err != nil && !bootsElsewhere {
 		return set, invalid("desktop %s: %w", d.Name, err)
 	}
 	var most int64

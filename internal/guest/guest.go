@@ -62,12 +62,22 @@ type Driver interface {
 	Adopt(ctx context.Context) ([]Guest, error)
 }
 
-// Unable says why, for each kind of guest that cannot be made on this node.
+// A Lacker is a Driver some of whose guests need more of a node than others.
+type Lacker interface {
+	// Lacks says why, for each key of Args with which no guest can be made on this node.
+	Lacks() map[string]error
+}
+
+// Unable says why, for each kind of guest that cannot be made on this node, and as "KIND KEY" for what a Lacker lacks.
 func Unable(drivers map[string]Driver) map[string]string {
 	reasons := map[string]string{}
 	for kind, driver := range drivers {
 		if err := driver.Unable(); err != nil {
 			reasons[kind] = err.Error()
+		} else if some, ok := driver.(Lacker); ok {
+			for key, err := range some.Lacks() {
+				reasons[kind+" "+key] = err.Error()
+			}
 		}
 	}
 	return reasons

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
@@ -14,7 +15,7 @@ const GuestsSince = 2
 // ErrCannotRun refuses a desktop that no node of the site could boot.
 var ErrCannotRun = errors.New("has no node that can run the desktop")
 
-// SetUnable is a node's word on which kinds of guest it cannot run, and why.
+// SetUnable is a node's word on which kinds of guest it cannot run, and why. Since Version6, "KIND KEY" stands for those of a kind whose Args set a key.
 type SetUnable struct{ Guests map[string]string }
 
 func (SetUnable) needs() int { return GuestsSince }
@@ -29,8 +30,22 @@ func (c SetUnable) apply(t *txn) error {
 
 // CanRun reports whether a node can run a desktop's kind of guest, and store its layers.
 func (s *State) CanRun(node cluster.Node, spec Spec) bool {
-	_, unable := s.Nodes[node].Unable[spec.Guest]
+	_, unable := s.unable(node, spec)
 	return !unable && s.CanStore(node, spec)
+}
+
+func (s *State) unable(node cluster.Node, spec Spec) (why string, unable bool) {
+	reasons := s.Nodes[node].Unable
+	if why, unable = reasons[spec.Guest]; unable || len(reasons) == 0 || s.Version < Version6 {
+		return why, unable
+	}
+	for line := range strings.Lines(spec.Args) {
+		key, _, _ := strings.Cut(line, "=")
+		if why, unable = reasons[spec.Guest+" "+strings.TrimSpace(key)]; unable {
+			break
+		}
+	}
+	return why, unable
 }
 
 // Inability says why a node cannot run a desktop.
@@ -38,7 +53,8 @@ func (s *State) Inability(node cluster.Node, spec Spec) string {
 	if !s.CanStore(node, spec) {
 		return "the disk has no room for the image's layers, or fails to write them"
 	}
-	return s.Nodes[node].Unable[spec.Guest]
+	why, _ := s.unable(node, spec)
+	return why
 }
 
 // CanBoot reports whether a node could boot the desktop now, with the memory that it keeps for failovers if need be.

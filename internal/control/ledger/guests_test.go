@@ -100,3 +100,20 @@ func TestAFailoverOntoANodeThatCannotRunTheDesktopRecruitsOneThatCan(t *testing.
 	require.True(t, d.Crowded)
 	require.Contains(t, f.Able(d.Spec), d.Joining)
 }
+
+func TestOnlyTheGuestsThatNeedWhatANodeLacksAreKeptOffIt(t *testing.T) {
+	f := newSizedFixture(t, 4, 1<<30)
+	f.Version = Version6
+	for _, node := range []cluster.Node{"a/1", "a/2"} {
+		require.NoError(t, f.commit(f.batch(node, SetUnable{map[string]string{"qemu firmware": "it has no swtpm"}}))[0])
+	}
+	uefi := vmOf("ann")
+	uefi.Args = "cpus = 2\nfirmware = 'uefi'\n"
+	f.do(Create{Name: "ann", Spec: uefi})
+	f.do(Grant{Name: "ann", ID: uefi.ID, Epoch: 1})
+	require.ElementsMatch(t, []cluster.Node{"a/3", "a/4"}, []cluster.Node{f.Desktop("ann").Host.Node, f.Desktop("ann").Heir})
+	require.Equal(t, "it has no swtpm", f.Inability("a/1", uefi))
+	require.True(t, f.CanRun("a/1", vmOf("bob")))
+	f.Version = Version5
+	require.True(t, f.CanRun("a/1", uefi), "nodes of the release before apply the same entries")
+}

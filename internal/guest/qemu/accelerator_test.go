@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -103,4 +104,17 @@ func TestKVMIsTriedOnlyWhenNeededAndAgainInTheBackground(t *testing.T) {
 		time.Sleep(2 * retryKVMAfter)
 		require.Equal(t, intel, d.Fastest())
 	})
+}
+
+func TestANodeWithNoTPMReportsTheKeyThatOnlyAUEFIGuestHas(t *testing.T) {
+	t.Setenv("PATH", t.TempDir())
+	d := nodeWith("tcg", none)
+	d.options.Program = "/proc/self/exe"
+	reasons := guest.Unable(map[string]guest.Driver{Command: d})
+	require.Len(t, reasons, 1)
+	require.Contains(t, reasons[Command+" firmware"], "ovmf and swtpm")
+	for firmware, needs := range map[Firmware]bool{BIOS: false, UEFI: true, SecureBoot: true} {
+		args := Settings{CPUs: 1, Board: Board{Firmware: firmware}.Brief()}.Args()
+		require.Equal(t, needs, strings.Contains(args, "\nfirmware ="), args)
+	}
 }

@@ -96,7 +96,7 @@ func (d *Driver) validate(c guest.Config) error {
 	}
 	if settings, _ := ParseSettings(c.Args); settings.IsUEFI() {
 		if err := UEFIInstalled(); err != nil {
-			return cmp.Or(d.installed(), fmt.Errorf("at %s, %w", d.options.Node, err))
+			return cmp.Or(d.installed(), fmt.Errorf("%w at %s: %w", guest.ErrNoEmulator, d.options.Node, err))
 		}
 	}
 	return d.installed()
@@ -119,6 +119,14 @@ func (d *Driver) Unable() error {
 		return err
 	}
 	return d.try(guest.Config{})
+}
+
+// Lacks implements guest.Lacker. Only a UEFI guest's Args name a firmware.
+func (*Driver) Lacks() map[string]error {
+	if err := UEFIInstalled(); err != nil {
+		return map[string]error{"firmware": err}
+	}
+	return nil
 }
 
 // UsesDisk implements guest.Driver.
