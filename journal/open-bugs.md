@@ -5,8 +5,6 @@ The [known issues](../docs/known-issues.md) are those with a test.
 | Bug | Why it has none |
 |---|---|
 | [kvm-unguarded](bugs/kvm-unguarded.md) | KVM is allowed, and has never been run. No test can show what fails under it, since no machine that runs the tests has it |
-| [Placement ignores a missing `swtpm`](guests-and-snapshots-in-use.md) | A node says which kinds of guest it can run, and UEFI is no kind of its own. A creation that reaches such a node is refused, and a failover to it takes over 10 s longer. No test has been written |
-| [Snapshots during an upgrade](promise-check-of-the-core.md) | While a desktop is at a site of 7abad894, its snapshots cannot be listed or read, and `desktop export` blames the name. No test has been written |
 
 ## Seen once, and not explained
 

@@ -117,7 +117,11 @@ func (s *server) ListSnapshots(ctx context.Context, q *apiv1.ListSnapshotsReques
 		}
 		return l.response(), nil
 	})
-	if err == nil || callerOf(ctx).isUser() || connect.CodeOf(coded(err)) != connect.CodeUnavailable && !errors.Is(err, directory.ErrRecoverable) {
+	if connect.CodeOf(err) == connect.CodeUnimplemented {
+		err = errorf(connect.CodeUnimplemented, "desktop %s is at a node of the release before, which knows nothing of snapshots: upgrade it, or move the desktop", q.GetName())
+	}
+	hostless := slices.Contains([]connect.Code{connect.CodeUnavailable, connect.CodeUnimplemented}, connect.CodeOf(coded(err))) || errors.Is(err, directory.ErrRecoverable)
+	if err == nil || callerOf(ctx).isUser() || !hostless {
 		return answer, err
 	}
 	found, failure := loop.Await(ctx, s.Site.Real, func(done func(*snapshots.Catalog, error)) {

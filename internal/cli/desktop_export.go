@@ -62,8 +62,17 @@ as a qcow2 on top of the export of that. qemu-img and 'desktop import' read such
 				return exitf(exitRefused, "%s does not say which snapshot it is of, as after qemu-img has rewritten it, or if it is of a desktop's present disk: export %s@%s to it again", *backing, desktop, q.GetSince())
 			}
 		}
+		var list *apiv1.ListSnapshotsResponse
+		if snapshot != "" { // since a node of the release before would take it for a bad name
+			if list, err = api.ListSnapshots(cmd.Context(), &apiv1.ListSnapshotsRequest{Name: desktop}); err != nil {
+				return err
+			}
+		}
+		if list.GetHostless() == "" {
+			api = api.Near(cmd.Context(), desktop)
+		}
 		err = createWhole(path, func(f *os.File) error {
-			return export(cmd.Context(), api.Near(cmd.Context(), desktop), q, f, format, label)
+			return export(cmd.Context(), api, q, f, format, label)
 		})
 		if err != nil {
 			return err
