@@ -74,6 +74,7 @@ var codes = []struct {
 	{snapshots.ErrNameTaken, connect.CodeAlreadyExists},
 	{snapshots.ErrTooMany, connect.CodeResourceExhausted},
 	{snapshots.ErrTooLarge, connect.CodeResourceExhausted},
+	{snapshots.ErrPledged, connect.CodeResourceExhausted},
 	{snapshots.ErrNoRoom, connect.CodeResourceExhausted},
 	{snapshots.ErrUnsteady, connect.CodeUnavailable},
 	{ledger.ErrRollingBack, connect.CodeUnavailable},

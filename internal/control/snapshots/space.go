@@ -47,8 +47,39 @@ func (s *Shelf) errIfNoRoom(d *ledger.Desktop, byUser bool) error {
 		return fmt.Errorf("node %s %w", s.node.Self.Node, ErrNoRoom)
 	case byUser && a != nil && a.contents.Blocks > userShare(d):
 		return fmt.Errorf("desktop %s %w", d.Name, ErrTooLarge)
+	case s.space.Size > 0 && s.pledged(d) > s.space.Size/2:
+		return fmt.Errorf("node %s %w", s.node.Self.Node, ErrPledged)
 	}
 	return nil
+}
+
+// pledged returns about how much the snapshots that no shortage drops would take, with one more of a desktop, once every overlay had been rewritten.
+// A snapshot costs nothing when it is taken, so the space that is free then says little.
+func (s *Shelf) pledged(next *ledger.Desktop) (bytes int64) {
+	overlay := func(d Desktop) int64 {
+		if r := s.cfg.Folders.Replica(d.Name); r != nil && s.wanted(d) && r.Store() != nil {
+			return r.Store().Bytes()
+		}
+		return 0
+	}
+	taking := Desktop{next.Name, next.Spec.ID}
+	if s.album(taking) == nil {
+		bytes = overlay(taking)
+	}
+	for _, a := range s.all() {
+		kept := int64(len(slices.DeleteFunc(slices.Clone(a.held), func(snap Snapshot) bool { return snap.Kind == Scheduled })))
+		if a.Desktop == taking {
+			kept++
+		}
+		switch each, all := overlay(a.Desktop), a.contents.Blocks; {
+		case kept == 0:
+		case each == 0: // they grow no more
+			bytes += all * kept / int64(max(len(a.held), 1))
+		default:
+			bytes += min(kept*each, all+each)
+		}
+	}
+	return bytes
 }
 
 // tellShortage keeps the ledger told, for the alarm.

@@ -33,6 +33,7 @@ var (
 	ErrTooMany   = fmt.Errorf("already has %d named snapshots, which is the most: delete one first", MostNamed)
 	ErrNoRoom    = errors.New("is short of disk space, and takes no more snapshots")
 	ErrTooLarge  = errors.New("has snapshots that take as much space as its user may give them: delete some, or ask an operator")
+	ErrPledged   = errors.New("takes no more named snapshots, since they could grow to over half of its disk: delete some first")
 	ErrUnsteady  = errors.New("is moving or waits for its disk, so no snapshot can be taken just now")
 )
 
