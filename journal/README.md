@@ -362,6 +362,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [changed-mac-loses-network](bugs/changed-mac-loses-network.md) | A guest that changed its MAC address had no network |
 | [chown-makes-power-cut-a-restore](bugs/chown-makes-power-cut-a-restore.md) | After a change of owner, a clean power cut passed for a restore |
 | [ci-lanes-starve-audit](bugs/ci-lanes-starve-audit.md) | The audit failed in CI beside the other lanes |
+| [client-cache-grows](bugs/client-cache-grows.md) | The client's cache grew for ever |
 | [client-sticks-to-node-without-quorum](bugs/client-sticks-to-node-without-quorum.md) | A client kept asking a node without a quorum |
 | [clients-stick-to-site-that-cannot-reach-desktop](bugs/clients-stick-to-site-that-cannot-reach-desktop.md) | `connect` and `disk serve` stayed with a node that could not reach the desktop's site |
 | [clients-trust-expelled-node](bugs/clients-trust-expelled-node.md) | Clients trusted an expelled node for up to 180 days |
@@ -508,6 +509,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [foreign-ledger-same-names](bugs/foreign-ledger-same-names.md) | A ledger from another cluster with the same names was not noticed |
 | [foreign-ledger-takes-site](bugs/foreign-ledger-takes-site.md) | Another site's backup on one node took the site over |
 | [forgotten-cutover-resumes-source](bugs/forgotten-cutover-resumes-source.md) | A source resumes after its destination's ledger has forgotten the cutover |
+| [forgotten-snapshots-outlive-erasure](bugs/forgotten-snapshots-outlive-erasure.md) | A forgotten site's snapshots were erased late, or never |
 | [forgotten-standby-after-move](bugs/forgotten-standby-after-move.md) | A desktop moved away without a standby that a snapshot had forgotten |
 | [forks-share-a-term](bugs/forks-share-a-term.md) | Two ledgers that were forced from one index passed for one |
 | [format-change-breaks-viewer](bugs/format-change-breaks-viewer.md) | A change of colour depth during an update ended the viewer |
@@ -577,7 +579,10 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [keep-6m-is-minutes](bugs/keep-6m-is-minutes.md) | `--keep 6m` erased a disk after six minutes |
 | [keep-mine-drops-last-copy](bugs/keep-mine-drops-last-copy.md) | Keep mine and a reload dropped the last copy |
 | [keeper-out-of-reach](bugs/keeper-out-of-reach.md) | A move failed with a false cause if only its standby's keeper was out of reach |
+| [named-snapshots-fill-disk](bugs/named-snapshots-fill-disk.md) | Named snapshots could fill a disk |
 | [outvoted-node-takes-move](bugs/outvoted-node-takes-move.md) | A node that held its desktops still took a move |
+| [placement-ignores-uefi](bugs/placement-ignores-uefi.md) | Placement ignored a missing swtpm or firmware |
+| [snapshots-hidden-by-older-site](bugs/snapshots-hidden-by-older-site.md) | Snapshots could not be read while their desktop was at a site of 7abad894 |
 | [stopped-site-looks-healthy](bugs/stopped-site-looks-healthy.md) | No metric showed that a site kept its users out |
 | [kept-out-user-told-unreachable](bugs/kept-out-user-told-unreachable.md) | A user who was kept out was told that the cluster could not be reached |
 | [keys-inside-data-folder](bugs/keys-inside-data-folder.md) | `init` put the keys inside the data folder |

@@ -51,7 +51,7 @@ var Messages = wire.NewUnion(map[byte]any{
 	93: copies.AskKept{}, 94: copies.Kept{}, 95: copies.Borrow{}, 96: copies.AskPart{}, 97: copies.Part{},
 
 	210: Evicted{},
-	200: snapshots.Ask{}, 201: snapshots.Holds{}, 202: snapshots.Order{}, 203: snapshots.Nudge{}, 204: snapshots.AskPart{}, 205: snapshots.Part{}, 206: snapshots.NoPart{},
+	200: snapshots.Ask{}, 201: snapshots.Holds{}, 202: snapshots.Order{}, 203: snapshots.Nudge{}, 204: snapshots.AskPart{}, 205: snapshots.Part{}, 206: snapshots.NoPart{}, 207: snapshots.Erased{},
 
 	215: vouch.Ask{}, 216: vouch.Answer{},
 

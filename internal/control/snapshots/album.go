@@ -297,7 +297,12 @@ func rearranged(was, rec *ledger.Desktop) bool {
 func (a *album) nudge() {
 	rec := a.node.State().Desktop(a.Name)
 	a.nudgeAt = a.node.Now().Add(min(tendEvery<<min(a.nudges, 16), a.cfg.Schedule.period()))
-	switch a.nudges++; {
+	if a.nudges++; a.nudges > 1 && !a.wanted(a.Desktop) { // which know of its erasure even if the name has another desktop by now
+		for _, site := range a.node.State().Registrars(a.Name) {
+			a.node.SendSite(site, a.nudges, Nudge{a.Desktop})
+		}
+	}
+	switch {
 	case rec.Host.Node != "" && (rec.Presence == ledger.Resident || a.node.State().Orphaned(rec)):
 		a.node.Send(rec.Host.Node, Nudge{a.Desktop})
 	case a.nudges == 1 && a.asker != "":

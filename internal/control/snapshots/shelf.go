@@ -122,7 +122,8 @@ func (s *Shelf) FollowDesktop(rec *ledger.Desktop) {
 	for _, a := range s.albums[rec.Name] {
 		a.tend()
 	}
-	if s.curators[rec.Name] != nil || s.cfg.Schedule.Every != 0 || rec.RollingBack() || s.Has(rec.Name, rec.Spec.ID) {
+	s.announceErasure(rec)
+	if s.curators[rec.Name] != nil || s.cfg.Schedule.Every != 0 || rec.Revival.Epoch != 0 || rec.RollingBack() || s.Has(rec.Name, rec.Spec.ID) {
 		if c := s.curator(rec.Name); c != nil {
 			c.follow()
 		}
@@ -158,7 +159,11 @@ func (s *Shelf) Receive(from cluster.Node, msg any) {
 	case Nudge:
 		if c := s.curator(msg.Name); c != nil && c.ID == msg.ID {
 			c.nudged(from)
+		} else if s.knowsErased(msg.Desktop) {
+			s.node.Send(from, Erased(msg))
 		}
+	case Erased:
+		s.erased(msg.Desktop)
 	case AskPart:
 		s.lend(from, msg)
 	case Part:

@@ -107,7 +107,7 @@ func (w *world) checkErasures() {
 		}
 		nodes, sites := d.waitingOn()
 		for _, n := range w.present() {
-			if n.holds(d) && !n.rolledBack && !slices.Contains(nodes, n.name) && !slices.Contains(sites, n.site) {
+			if n.holds(d) && !n.rolledBack && !slices.Contains(d.forgottenOn, n) && !slices.Contains(nodes, n.name) && !slices.Contains(sites, n.site) {
 				w.failf("%s has a copy of %s (%s), which has ended, and is not listed", n, d.name, d.id)
 			}
 		}

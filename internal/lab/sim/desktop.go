@@ -64,6 +64,8 @@ type desktop struct {
 	exposed bool                             // the nodes that are gone may have had writes that no other has
 	atRisk  bool                             // an operator has accepted that it may lose writes
 	givenUp bool                             // or has discarded it
+
+	forgottenOn []*node // whose snapshots a script has kept every ledger from knowing of
 }
 
 func (w *world) desktop(name, id string) *desktop {
