@@ -163,8 +163,8 @@ const (
 	// A scheduler forgets a flow after this many missed demands. One that is sending holds room, so it goes sooner.
 	missedActive, missedWaiting = 6, 3
 
-	// A waiting flow is silent for a part of its expected wait, and at most so long. It then costs its link under 50 bytes a second.
-	quietPart, longestQuiet = 4, 8 * time.Second
+	// A waiting flow is silent for a part of its expected wait, and at most so long. It then costs its link about 20 bytes a second.
+	quietPart, longestQuiet = 4, 16 * time.Second
 
 	rateStepPart = 25 // a smaller change of rate is not worth a grant
 	newsPart     = 4  // and a smaller change than this waits for the next demand

@@ -33,7 +33,7 @@ func TestLoadIsSteadyThoughChunksAreFarApart(t *testing.T) {
 			require.Equal(t, map[cluster.Site]int64{"a": load.Classes[MoveClass] + load.Classes[AheadClass], "b": 20_000}, load.From)
 		}
 	}
-	now = now.Add(10 * time.Second)
+	now = now.Add(longestQuiet + 2*time.Second)
 	s.Plan(now, policy)
 	require.Equal(t, idle, s.Load(now, policy))
 }
