@@ -15,8 +15,17 @@
 | 8 s with no answer or knock | | 66 to 119, and once 4,387 |
 | 8 s with no answer or datagram, which was kept | 60 to 80 | |
 
-**Still open.** An idle node that loses only its way out goes on hearing gossip. Its alarm waits until it has something to send, or either end knocks for gossip. The two rules that were not kept would find that cut, but came too near the limit or passed it. A smaller knock might pay for them.
+**A cut of only the way out** was left open at first, since such a node goes on hearing gossip, and the rules that would find it in 8 s cost too much. A node now also knocks once no knock has been answered for 30 s. The alarm so takes half a minute, where the open bug's test had asked for 10 s. That cut stops no user of an idle node.
 
-So might gossip that asks for an answer, in place of a knock. Neither has been built: both change the datagrams, and must still work with the release before.
+Measuring this showed that the limit was already being passed. The window of 17 s held eight standbys' demands three times, beside the leases between sites, which came later than the table above. One packet in three was a demand or its grant, one gossip, and one a lease.
 
-**Tests.** `TestANodeThatSendsNothingFindsThatItHasLostItsWAN`, and for what is open, `TestANodeThatSendsNothingFindsThatItHasLostOnlyItsWayOut`.
+| | Bytes a second for each standby, up to four clusters at once |
+|---|---|
+| As it was | 90, 95, 102, 104 |
+| With the knock | 97, 99, 102 |
+| And a waiting flow silent for 12 s, not 8 | 77 to 95, in twelve runs |
+| **And for 16 s** | 74 to 86, in nine runs |
+
+The price is that a new scheduler hears of a waiting standby, and an old one forgets a dead one, up to 8 s later.
+
+**Tests.** `TestANodeThatSendsNothingFindsThatItHasLostItsWAN` and `TestANodeThatSendsNothingFindsThatItHasLostOnlyItsWayOut`.

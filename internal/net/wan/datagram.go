@@ -149,7 +149,7 @@ func (t *Transport) receivePacket(r *reassembler, source udp.Path, packet []byte
 	case kindShard:
 		message, done, err := r.add(h, body, &from.replays, now)
 		if done {
-			t.noteWAN(from)
+			t.noteWAN(from, false)
 			from.way.tell((*detour.Finder).Heard)
 			t.config.Receive(from.Node, message)
 		}

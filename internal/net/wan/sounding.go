@@ -2,6 +2,7 @@ package wan
 
 import (
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -12,20 +13,27 @@ import (
 // The roster's gossip comes from other sites about every 3 s, so a sound node is seldom quiet for this long. Knocks cost the uplink.
 const quietWAN = 8 * time.Second
 
-// noteWAN puts off SoundWAN, if the peer is at another site.
-func (t *Transport) noteWAN(p *peer) {
-	if p.Node.Site() != t.self.Site() {
-		t.wanNoted.Store(int64(t.now()))
+// Gossip still comes to a node that has lost only its way out. A sound one's own gossip usually leads to an answered knock within this time.
+const unansweredWAN = 30 * time.Second
+
+// noteWAN puts off SoundWAN, if the peer is at another site. Only the answer to a knock shows that the way out works too.
+func (t *Transport) noteWAN(p *peer, answer bool) {
+	if p.Node.Site() == t.self.Site() {
+		return
+	}
+	if t.wanNoted.Store(int64(t.now())); answer {
+		t.wanAnswered.Store(int64(t.now()))
 	}
 }
 
 // WANSilence returns how long ago this node last heard from any other site.
 func (t *Transport) WANSilence() time.Duration { return t.now().Sub(clock.Time(t.wanNoted.Load())) }
 
-// SoundWAN knocks at some node of another site, unless one has been heard or knocked at within quietWAN.
-// So even a node that has nothing to send finds that it has lost its WAN.
+// SoundWAN knocks at some node of another site, if none has been heard within quietWAN, or has answered within unansweredWAN.
+// So even a node that has nothing to send finds that it has lost its WAN, either way.
 func (t *Transport) SoundWAN() {
-	if t.now().Sub(clock.Time(max(t.wanNoted.Load(), t.sounded.Load()))) < quietWAN {
+	since := func(at *atomic.Int64) time.Duration { return t.now().Sub(clock.Time(at.Load())) }
+	if since(&t.sounded) < quietWAN || since(&t.wanNoted) < quietWAN && since(&t.wanAnswered) < unansweredWAN {
 		return
 	}
 	var far []cluster.Node

@@ -36,13 +36,12 @@ func TestANodeThatSendsNothingFindsThatItHasLostOnlyItsWayOut(t *testing.T) {
 	require.NoError(t, err)
 	p.way.finder.Heard(gossip.now().Add(time.Hour)) // so that, like gossip, its datagrams bring no knock
 	repeat(gossip, idle, Datagram, "gossip")
-	openbug.Shows(t, "idle-wan-cut-no-alarm", func(t openbug.T) {
-		require.Eventually(t, func() bool {
-			gossip.Send("a/1", Datagram, []byte("gossip"))
-			idle.SoundWAN()
-			return len(idle.Detoured(0)) > 0
-		}, quietWAN+2*time.Second, 200*time.Millisecond)
-	})
+	idle.wanAnswered.Store(int64(idle.now().Add(-unansweredWAN)))
+	require.Eventually(t, func() bool {
+		gossip.Send("a/1", Datagram, []byte("gossip"))
+		idle.SoundWAN()
+		return len(idle.Detoured(0)) > 0
+	}, patience, 200*time.Millisecond)
 }
 
 func TestTwoNodesThatHaveBothLostTheirWANReachEachOther(t *testing.T) {

@@ -70,22 +70,23 @@ type Config struct {
 
 // A Transport is one node's end of its links to the others. Its methods are safe for concurrent use.
 type Transport struct {
-	config    Config
-	self      cluster.Node
-	tcp       *net.TCPListener
-	udp       *net.UDPConn
-	names     *resolve.Resolver    // resolve.System, but for tests
-	strangers *places.Pool[string] // by address
-	unknown   chan netip.AddrPort  // see Strangers
-	version   int                  // Version, but for tests
-	silence   time.Duration        // see maxSilence
-	stall     time.Duration        // see stallAfter
-	began     time.Time
-	wanNoted  atomic.Int64 // a clock.Time; see SoundWAN
-	sounded   atomic.Int64 // likewise
-	warnings  rate.Sometimes
-	wanKnocks *rate.Limiter
-	silent    silentNodes
+	config      Config
+	self        cluster.Node
+	tcp         *net.TCPListener
+	udp         *net.UDPConn
+	names       *resolve.Resolver    // resolve.System, but for tests
+	strangers   *places.Pool[string] // by address
+	unknown     chan netip.AddrPort  // see Strangers
+	version     int                  // Version, but for tests
+	silence     time.Duration        // see maxSilence
+	stall       time.Duration        // see stallAfter
+	began       time.Time
+	wanNoted    atomic.Int64 // a clock.Time; see SoundWAN
+	wanAnswered atomic.Int64 // likewise
+	sounded     atomic.Int64 // likewise
+	warnings    rate.Sometimes
+	wanKnocks   *rate.Limiter
+	silent      silentNodes
 
 	ctx     context.Context // ends when Run stops
 	cancel  context.CancelFunc

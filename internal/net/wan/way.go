@@ -147,7 +147,7 @@ func (w *way) answered(number runID) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := w.t.now()
-	w.t.noteWAN(w.p)
+	w.t.noteWAN(w.p, true)
 	if port := w.finder.Answered(now, via.Node); port != 0 && !w.probing[via.Node] {
 		w.probing[via.Node] = w.t.spawn(func() { w.probe(via.Node, port) })
 	}
