@@ -48,11 +48,11 @@ for target in sleep suspend hibernate hybrid-sleep suspend-then-hibernate; do
 done
 
 # GRUB follows the links that each kernel's package sets, so an update boots with nothing more to do. After one that was cut short, the kernel before it does.
-# The kernel zeroes the pages that it frees, so that they cost a move nothing.
+# The kernel zeroes the pages that it frees, so that they cost a move nothing. A waking's leap of the clock would have systemd's watchdogs end services.
 mkdir -p "$root/boot/grub"
 cat >"$root/boot/grub/grub.cfg" <<'END'
 if [ ! -s /vmlinuz -o ! -s /initrd.img ]; then set old=.old; fi
-linux /vmlinuz$old root=/dev/vda1 rw quiet console=ttyS0 8250.skip_txen_test=1 init_on_free=1
+linux /vmlinuz$old root=/dev/vda1 rw quiet console=ttyS0 8250.skip_txen_test=1 init_on_free=1 systemd.service_watchdogs=0
 initrd /initrd.img$old
 boot
 END

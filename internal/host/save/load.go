@@ -11,12 +11,19 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/pace"
+	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/parallel"
+	"github.com/driftdesk/driftdesk/internal/guest/memory"
 	"github.com/driftdesk/driftdesk/internal/host/machine"
 )
 
-// readsAhead is how many stretches a load has on their way from the disk while all its cores are busy.
-const readsAhead = 8
+const (
+	// readsAhead is how many stretches a load has on their way from the disk while all its cores are busy.
+	readsAhead = 8
+
+	// hugeAhead is how many are given huge pages together, before they are filled. One at a time, a load costs half as much again.
+	hugeAhead = 32
+)
 
 // cores are shared by all loads, and leave the process one for its lease.
 var cores = sync.OnceValue(func() *semaphore.Weighted { return semaphore.NewWeighted(int64(parallel.Workers())) })
@@ -38,12 +45,16 @@ func (s *Store) Load(ctx context.Context, k Key, from []cluster.Node, into *mach
 	if saved, room := r.tree.Pages(), into.Memory().Pages(); saved != room {
 		return fmt.Errorf("a memory of %d pages was saved, and the guest has %d", saved, room)
 	}
+	r.expect(0, hugeAhead, into.Memory())
 	var next atomic.Int64
 	workers, ctx := errgroup.WithContext(ctx)
 	stretches := stretchesOf(r.tree.Pages())
 	for range min(parallel.Workers()+readsAhead, stretches) {
 		workers.Go(func() (err error) {
 			for stretch := int(next.Add(1)) - 1; stretch < stretches && err == nil; stretch = int(next.Add(1)) - 1 {
+				if stretch%hugeAhead == 0 {
+					r.expect(stretch+hugeAhead, stretch+2*hugeAhead, into.Memory())
+				}
 				err = r.load(ctx, stretch, into)
 			}
 			return err
@@ -53,6 +64,23 @@ func (s *Store) Load(ctx context.Context, k Key, from []cluster.Node, into *mach
 		return err
 	}
 	return into.SettleAs(r.tree)
+}
+
+// expect tells a memory of each run of stretches, among those from one to another, that are mostly not zeros.
+func (r *reader) expect(from, to int, into *memory.Region) {
+	for to = min(to, r.tree.Pages()/stretchPages); from < to; from++ {
+		first, count := from, 0
+		for ; from < to; from++ {
+			held := len(r.held(from))
+			if 3*held < 2*stretchPages {
+				break
+			}
+			count += held
+		}
+		if count > 0 {
+			into.Expect(page.Number(first*stretchPages), page.Number(from*stretchPages-1), count)
+		}
+	}
 }
 
 func (r *reader) load(ctx context.Context, stretch int, into *machine.Machine) error {

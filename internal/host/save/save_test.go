@@ -31,6 +31,23 @@ func TestALoadedGuestIsSettledAndKeepsItsHoles(t *testing.T) {
 	require.ErrorContains(t, r.load(k, a), "the guest has")
 }
 
+func TestFullStretchesLoadWholeAndTheEmptyOnesBetweenThemTakeNoRAM(t *testing.T) {
+	const empty = hugeAhead + 1
+	r := newRig(t, (empty+2)*stretchPages)
+	m := r.guest()
+	for _, stretch := range []int{empty - 1, empty + 1} {
+		require.NoError(t, m.Memory().Write(page.Number(stretch*stretchPages), bytes.Repeat(contentOf(text), stretchPages)))
+	}
+	k, err := r.stores[a].WriteMachine(t.Context(), m)
+	require.NoError(t, err)
+	m = r.guest()
+	require.NoError(t, r.stores[b].Load(t.Context(), k, []cluster.Node{a}, m))
+	filled, err := m.Memory().Filled()
+	require.NoError(t, err)
+	require.Equal(t, 2*stretchPages, filled)
+	require.NoError(t, m.Verify(t.Context(), k.Root))
+}
+
 func TestAMemoryOfZerosIsASaveLikeAnyOther(t *testing.T) {
 	r := newRig(t, testPages)
 	k, err := r.stores[a].WriteMachine(t.Context(), r.guest())
