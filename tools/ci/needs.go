@@ -43,6 +43,7 @@ var needs = map[string]turn.Need{
 	"./internal/lab/network":                                      {Length: 70 * time.Second},
 	"./internal/storage/image/qcow2":                              {Length: 50 * time.Second},
 	"TestALinuxGuestOutlivesFaults":                               {Length: 180 * time.Second},
+	"TestALinuxGuestsUnsavedWorkOutlastsASleepAMoveAndItsNode":    {Cores: 2, Length: time.Minute},
 	"TestTheConsole":                                              {Length: 110 * time.Second},
 	"TestAKeyThatIsSealedInTheTPMGoesWhereverTheDiskDoes":         {Cores: 3, Length: 4 * time.Minute},
 	"TestAVirtualMachineHasAllItsDevicesThroughoutAnUpgrade":      {Length: time.Minute},

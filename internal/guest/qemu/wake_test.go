@@ -17,22 +17,39 @@ func (v vm) sleep(length time.Duration) vm {
 	v.pause()
 	next := v.successor()
 	next.clock.at -= int64(length)
+	v.Kill()
 	require.NoError(v, next.Wake(v.Context()))
 	next.run()
 	return next
 }
 
+const clockSource = "/sys/devices/system/clocksource/clocksource0/current_clocksource"
+
 // night ends in the second half of a turn of the HPET, which Linux would take for a step back.
 const night = 1200*hpetTurn + 25*time.Second
 
+// Linux may come to distrust its cycle counter when its node is busy. That guest is of no more use here, and another takes its place.
 func TestAGuestThatWakesHasTheRightTimeAtOnce(t *testing.T) {
 	t.Parallel()
-	v := newRig(t, process.TrackAuto).ticking("tsc")
-	before := v.lag()
-	for nights := range time.Duration(2) {
-		v = v.sleep(night)
-		v.says("\n", 1) // which may have been begun before the sleep
-		require.InDelta(t, (before - (nights+1)*night).Seconds(), v.lag().Seconds(), 10)
+	r := newRig(t, process.TrackAuto)
+	sleepsTwice := func() bool {
+		v := r.running("(while sleep 0.1; do echo up $(cat /proc/uptime) $(cat " + clockSource + "); done)")
+		defer func() { v.Kill() }()
+		v.says("up ", 5)
+		want := v.lag()
+		for range 2 {
+			v.pause()
+			if said := string(v.said()); strings.LastIndex(said, "tsc") <= strings.LastIndex(said, "hpet") {
+				return false
+			}
+			v, want = v.sleep(night), want-night
+			v.says("\n", 1) // which may have been begun before the sleep
+			require.InDelta(t, want.Seconds(), v.lag().Seconds(), 10)
+		}
+		return true
+	}
+	for guests := 1; !sleepsTwice(); guests++ {
+		require.Less(t, guests, 5, "no guest stays on its cycle counter")
 	}
 }
 
