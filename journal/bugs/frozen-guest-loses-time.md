@@ -9,5 +9,6 @@ It takes a freeze of over 21 s. After `failover_after`, 30 s by default, the des
 
 **Why it stays.** The supervisor can tell how long it was frozen, but not which clock the guest keeps its time by. To step both clocks by the lost turns would put a guest on the cycle counter ahead by as much.
 To step only the HPET should have such a guest distrust its cycle counter. That has not been tried.
+A guest that runs qemu-guest-agent is now told the time, after a freeze as [after a sleep](../waking-clock.md). One that does not is as it was, and after a sleep is behind by all of that.
 
 **Test.** `TestAGuestsClockIsRightAfterItsNodeWasFrozenForOneTurnOfItsCounter`.

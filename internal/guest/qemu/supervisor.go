@@ -89,6 +89,7 @@ func Main() error {
 	}
 	go v.fence.hold(ctx, v.qemu.cmd.Process)
 	go v.control.Watch(context.Background(), func() { v.fence.changed.nudge(); v.wake.nudge() })
+	go correct(v.qemu.setter, time.Now)
 	go v.users.inbox.Fill(shell.Port, v.wake.nudge)
 	go func() { fail(shell.HandOver(listener)) }()
 	go func() {

@@ -55,7 +55,7 @@ func TestAGuestThatWakesHasTheRightTimeAtOnce(t *testing.T) {
 
 func TestAGuestOnTheHPETWakesWithItsTimersRightAndIsAskedToSetItsClock(t *testing.T) {
 	t.Parallel()
-	const agent = "cat /dev/vport*p2 & "
+	const agent = `port=$(echo /dev/vport*p2); (read asked <&3; echo '{"return": 1}' >&3; cat <&3) 3<>$port & `
 	v := newRig(t, process.TrackAuto).running(agent + tickBy("hpet"))
 	v.says("up ", 5)
 	before := v.lag()
