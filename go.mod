@@ -50,7 +50,15 @@ require (
 	pgregory.net/rapid v1.3.0
 )
 
-require go.yaml.in/yaml/v3 v3.0.5
+require (
+	github.com/coder/websocket v1.8.17
+	github.com/coreos/go-oidc/v3 v3.22.0
+	github.com/go-jose/go-jose/v4 v4.1.9
+	github.com/gofrs/flock v0.8.0
+	github.com/pkg/browser v0.0.0-20240102092130-5ac0b6a4141c
+	go.yaml.in/yaml/v3 v3.0.5
+	golang.org/x/oauth2 v0.37.0
+)
 
 require (
 	filippo.io/hpke v0.4.0 // indirect

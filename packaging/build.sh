@@ -11,9 +11,10 @@ CGO_ENABLED=0 go build -trimpath -buildvcs=auto -o "$out/driftdesk" ./cmd/driftd
 cp -r packaging/root/. "$root"
 chmod -R u+w,go=rX "$root"
 install -D "$out/driftdesk" "$root/usr/bin/driftdesk"
+packaging/build-page.sh "$root/usr/share/driftdesk/page"
 install -D deploy/build-debian-image.sh "$root/usr/sbin/driftdesk-build-image"
 install -D -m 644 LICENSE "$root/usr/share/doc/driftdesk/copyright"
-cp -r --parents README.md CHANGELOG.md docs deploy/alerts.yml "$root/usr/share/doc/driftdesk"
+cp -r --parents README.md CHANGELOG.md docs deploy/alerts.yml proto/openapi.yaml "$root/usr/share/doc/driftdesk"
 GOARCH='' go run ./cmd/driftdesk completion bash | install -D -m 644 /dev/stdin "$root/usr/share/bash-completion/completions/driftdesk"
 
 # Go's v1.2.3-0.DATE-COMMIT comes before v1.2.3, and so does Debian's 1.2.3~0.DATE~COMMIT.

@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/net/config"
 )
 
 func run(t *testing.T, dir string, command ...string) string {
@@ -39,8 +41,13 @@ func TestThePackageWorksOutsideTheCheckout(t *testing.T) {
 	require.Empty(t, libraries)
 
 	run(t, dir, binary, "init", "north/1", "--address", "127.0.0.1", "--config", "etc/node.toml", "--data-dir", "data", "--run-dir", "run", "--client", "admin.toml")
+	run(t, dir, "sed", "-i", `1i qemu_accel = "tcg"`, "etc/node.toml")
 	report, _ := exec.CommandContext(t.Context(), binary, "doctor", "--config", filepath.Join(dir, "etc/node.toml")).Output() // this machine may have its faults
 	require.Regexp(t, `ok +layers`, string(report))
+
+	for _, name := range []string{"index.html", "client.wasm.gz", "wasm_exec.js", "novnc/core/rfb.js", "novnc/LICENSE.txt"} {
+		require.FileExists(t, filepath.Join(dir, "root", config.DefaultPageFiles, name))
+	}
 
 	unit, err := os.ReadFile(filepath.Join(dir, "root/usr/lib/systemd/system/driftdesk.service"))
 	require.NoError(t, err)

@@ -153,9 +153,18 @@ func (c *seatedConn) Close() error {
 
 type seatsKey struct{}
 
-// withSeat is the ConnContext of a server on a seatingListener.
+// withSeat is the ConnContext of a server on a seatingListener or an innerListener.
 func withSeat(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(ctx, seatsKey{}, []*seat{conn.(*tls.Conn).NetConn().(*seatedConn).seat})
+	conn = conn.(*tls.Conn).NetConn()
+	if inner, ok := conn.(*innerConn); ok {
+		return context.WithValue(ctx, seatsKey{}, inner.seats)
+	}
+	return context.WithValue(ctx, seatsKey{}, []*seat{conn.(*seatedConn).seat})
+}
+
+func seatsOf(ctx context.Context) []*seat {
+	seats, _ := ctx.Value(seatsKey{}).([]*seat)
+	return seats
 }
 
 // seating gives each call a seat.
@@ -168,15 +177,13 @@ func (l *lobby) seating(next http.Handler) http.Handler {
 			cancel()
 		})
 		defer own.leave()
-		conn, _ := ctx.Value(seatsKey{}).([]*seat)
-		next.ServeHTTP(w, r.WithContext(context.WithValue(ctx, seatsKey{}, append([]*seat{own}, conn...))))
+		next.ServeHTTP(w, r.WithContext(context.WithValue(ctx, seatsKey{}, append([]*seat{own}, seatsOf(ctx)...))))
 	})
 }
 
 // prove says that a call has shown a good token, and with it the call's connection.
 func prove(ctx context.Context, id pki.TokenID) error {
-	seats, _ := ctx.Value(seatsKey{}).([]*seat)
-	for _, s := range seats {
+	for _, s := range seatsOf(ctx) {
 		if !s.prove(id) {
 			return unavailable("this token has too many calls or connections open at this node")
 		}

@@ -7,6 +7,7 @@ package api
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net"
@@ -29,12 +30,15 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/host/depot"
+	"github.com/driftdesk/driftdesk/internal/host/gateway"
 	"github.com/driftdesk/driftdesk/internal/host/outbound"
 	"github.com/driftdesk/driftdesk/internal/move/dryrun"
 	"github.com/driftdesk/driftdesk/internal/move/protocol"
 	"github.com/driftdesk/driftdesk/internal/move/send"
+	"github.com/driftdesk/driftdesk/internal/net/config"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/roster"
+	"github.com/driftdesk/driftdesk/internal/net/sso"
 	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
@@ -54,10 +58,14 @@ type Config struct {
 	Depot      *depot.Depot
 	Maintainer *depot.Maintainer
 	Guests     map[string]guest.Driver
+	Gateway    *gateway.Gateway
 	Log        *slog.Logger
 
 	// Dial connects to another node's API.
 	Dial client.Dialer
+
+	// SignIns checks the sign-ins at the cluster's provider.
+	SignIns *sso.Watch
 
 	// BesideOlder reports whether some node of the cluster speaks the protocol version before this one's.
 	BesideOlder func(context.Context) bool
@@ -66,6 +74,9 @@ type Config struct {
 	Speaks func(cluster.Node) int
 
 	Notes Notes
+
+	// Page, unless it is nil, has the node serve the users' page.
+	Page *config.Page
 
 	// RunDir and KeysDoubted are as in RosterCheck.
 	KeysDoubted func(suspected bool) bool
@@ -131,6 +142,7 @@ type server struct {
 	crowd      *crowd
 	gathered   memo[struct{}, []alarm.Alarm]
 	holds      holds
+	rollCalls  rollCalls
 	recovering sync.Mutex                // held by the call that is surveying the site
 	accepted   memo[uint64, *acceptance] // by the count in their revisions
 	uploads    []string                  // the names of the imports under way; used on the loop
@@ -138,7 +150,7 @@ type server struct {
 
 // Serve answers calls until ctx ends, which is no error. It closes the listener, and returns once every call has.
 func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
-	s := &server{Config: cfg, self: cfg.Identity.Node(), serving: ctx, hail: cfg.Members.Hail, crowd: newCrowd(), peers: client.NewTransport(cfg.Identity.Trust(), cfg.Dial).As(cfg.Identity), freshness: pki.NewFreshness()}
+	s := &server{Config: cfg, self: cfg.Identity.Node(), serving: ctx, hail: cfg.Members.Hail, crowd: newCrowd(), rollCalls: newRollCalls(), peers: client.NewTransport(cfg.Identity.Trust(), cfg.Dial).As(cfg.Identity), freshness: pki.NewFreshness()}
 	defer s.peers.Close()
 	s.Notes.resume()
 	var chores sync.WaitGroup
@@ -152,9 +164,10 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	_, handler := apiv1.NewDriftdeskServiceHandler(s, connect.WithReadMaxBytes(maxMessage), strictJSON(), connect.WithCompressMinBytes(leastCompressed),
 		connect.WithCompression("gzip", func() connect.Decompressor { return new(gzip.Reader) }, func() connect.Compressor { return gzip.NewWriter(nil) }),
 		connect.WithInterceptors(coder{}, signedOnly{}, strictScopes(s.upgraded), connect.UnaryInterceptorFunc(withAnswerers),
-			connect.UnaryInterceptorFunc(s.deflect), newUserAuth(s.admitUser), connect.UnaryInterceptorFunc(s.bindUnary)))
+			connect.UnaryInterceptorFunc(s.deflect), newUserAuth(s.admitCall), connect.UnaryInterceptorFunc(s.bindUnary)))
 	handler = s.monitored(console.Handler(s.guard(keys.watching(tunnel.Handler(handler)))))
-	handler = newLobby(strangersCalls, eachUsersCalls, usersCalls).seating(handler)
+	settings, inner := cfg.Identity.APIServerTLS(), newInnerListener()
+	handler = newLobby(strangersCalls, eachUsersCalls, usersCalls).seating(s.sockets(inner, s.withPage(settings, handler)))
 
 	var calls sync.RWMutex // read-held by each call, and held for good once Serve ends
 	web := &http.Server{
@@ -165,7 +178,7 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 			defer calls.RUnlock()
 			handler.ServeHTTP(w, r)
 		}),
-		TLSConfig:         cfg.Identity.APIServerTLS(),
+		TLSConfig:         settings.Clone(),
 		ConnContext:       withSeat,
 		MaxHeaderBytes:    maxHeaders,
 		ReadHeaderTimeout: 10 * time.Second,
@@ -176,6 +189,7 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	defer calls.Lock()
 	defer web.Close()
 	defer context.AfterFunc(ctx, func() { web.Close() })()
+	go web.Serve(tls.NewListener(inner, settings)) //nolint:errcheck // it ends only as web is closed
 	err := web.ServeTLS(seatingListener{cork.Listener{Listener: listener}, newLobby(strangersConns, eachUsersConns, usersConns)}, "", "")
 	if ctx.Err() == nil {
 		return fmt.Errorf("serve the API: %w", err)

@@ -85,7 +85,7 @@ func (s *server) addToken(ctx context.Context, q *apiv1.IssueTokenRequest, id pk
 	}
 	for _, t := range d.GetTokens() {
 		if t.GetId() == q.GetTokenId() {
-			return &apiv1.IssueTokenResponse{Token: t, Addresses: s.contacts()}, nil
+			return &apiv1.IssueTokenResponse{Token: t, Addresses: s.contacts(), Page: s.pageAddress()}, nil
 		}
 	}
 	return nil, ledger.ErrStale

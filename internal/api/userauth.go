@@ -15,6 +15,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
+	"github.com/driftdesk/driftdesk/internal/net/sso"
 )
 
 const (
@@ -54,7 +55,8 @@ func (d *userAuth) count(address string, change int) int {
 
 func (d *userAuth) check(ctx context.Context, request any) error {
 	c := callerOf(ctx)
-	if !c.isUser() {
+	_, searches := request.(*apiv1.ListOwnDesktopsRequest)                                // whose answer is the check
+	if _, signsIn := request.(*apiv1.SignInRequest); searches || signsIn || !c.isUser() { // the guard has checked the others
 		return nil
 	}
 	named, ok := request.(interface{ GetName() string })
@@ -113,7 +115,7 @@ func (s *server) admitUser(ctx context.Context, name string) error {
 		switch {
 		case errors.Is(err, directory.ErrKeptOut):
 			return cmp.Or(prove(ctx, id), error(detailed(connect.CodeUnavailable, err, new(apiv1.KeptOut))))
-		case errors.Is(err, directory.ErrUnreachable), errors.Is(err, ledger.ErrLost): // its user waits for it to be recovered
+		case errors.Is(err, directory.ErrUnreachable), errors.Is(err, directory.ErrRecoverable): // its user waits for it to be recovered
 			return tryAnother(connect.NewError(connect.CodeUnavailable, fmt.Errorf("the sites that could know of desktop %s cannot be reached", name)))
 		case err != nil && !errors.Is(err, directory.ErrNotFound):
 			return err
@@ -128,6 +130,17 @@ func (s *server) admitUser(ctx context.Context, name string) error {
 		}
 	}
 	return errorf(connect.CodePermissionDenied, "this token opens no desktop named %s", name)
+}
+
+// admitCall is admitUser for the API. A call goes on to the desktop's site, which knows whether a sign-in has lapsed.
+func (s *server) admitCall(ctx context.Context, name string) error {
+	if err := s.admitUser(ctx, name); err != nil {
+		return err
+	}
+	if confirmed := s.Site.Record(name).Confirmed(callerOf(ctx).id); !confirmed.IsZero() && s.SignIns.Lapsed(confirmed) {
+		return unavailable("%w", sso.ErrLapsed)
+	}
+	return nil
 }
 
 // checkToken says why the caller's token has ended, if this node can tell. With no desktop, it goes by the token alone, and is never undecided.

@@ -31,10 +31,12 @@ func TestAUserMayCallOnlyTheseProcedures(t *testing.T) {
 		}
 		open = append(open, string(method.Name()))
 		require.True(t, c.isUser())
-		require.NotNil(t, method.Input().Fields().ByName("name"), "%s names no desktop", method.Name())
+		if method.Name() != "ListOwnDesktops" { // which takes no argument, and answers only with what the token opens
+			require.NotNil(t, method.Input().Fields().ByName("name"), "%s names no desktop", method.Name())
+		}
 		require.False(t, method.IsStreamingClient(), "the handler of %s would run before the token is checked", method.Name())
 	}
-	require.ElementsMatch(t, []string{"Book", "GetDesktop", "GetFullHash", "ListGateways", "PrepareMove", "RequestMove", "RestartDesktop", "ListSnapshots", "TakeSnapshot", "DeleteSnapshot", "RollBackDesktop", "SleepDesktop", "StartDesktop", "StayAwake", "WatchMove"}, open)
+	require.ElementsMatch(t, []string{"Book", "GetDesktop", "GetFullHash", "ListGateways", "ListOwnDesktops", "PrepareMove", "RequestMove", "RestartDesktop", "ListSnapshots", "TakeSnapshot", "DeleteSnapshot", "RollBackDesktop", "SleepDesktop", "StartDesktop", "StayAwake", "WatchMove"}, open)
 }
 
 func TestOneAddressCannotKeepManyTokensUnderCheck(t *testing.T) {

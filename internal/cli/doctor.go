@@ -16,7 +16,7 @@ func newDoctorCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "doctor",
 		Short: "Check this machine, and say how to mend it",
-		Long: `Check the kernel, QEMU, BBR, ports, MTU, clocks, sync latency, volume encryption and layers, and say how to mend each.
+		Long: `Check the kernel, QEMU, KVM, BBR, ports, MTU, clocks, sync latency, volume encryption, layers and the users' page, and say how to mend each.
 
 It changes nothing. On a machine that has not joined a cluster, it checks the default folders and ports.`,
 		Example: "  sudo driftdesk doctor",

@@ -70,6 +70,7 @@ func newRootCommand() *cobra.Command {
 		newSettingsCommand(),
 		newSiteCommand(),
 		newSnapshotCommand(),
+		newSSOCommand(),
 		newStatusCommand(),
 		newTokenCommand(),
 		newUserCommand(),

@@ -129,6 +129,9 @@ const (
 	// DriftdeskServiceSetSleepAfterProcedure is the fully-qualified name of the DriftdeskService's
 	// SetSleepAfter RPC.
 	DriftdeskServiceSetSleepAfterProcedure = "/driftdesk.v1.DriftdeskService/SetSleepAfter"
+	// DriftdeskServiceListOwnDesktopsProcedure is the fully-qualified name of the DriftdeskService's
+	// ListOwnDesktops RPC.
+	DriftdeskServiceListOwnDesktopsProcedure = "/driftdesk.v1.DriftdeskService/ListOwnDesktops"
 	// DriftdeskServiceSetHardwareProcedure is the fully-qualified name of the DriftdeskService's
 	// SetHardware RPC.
 	DriftdeskServiceSetHardwareProcedure = "/driftdesk.v1.DriftdeskService/SetHardware"
@@ -266,6 +269,14 @@ const (
 	// DriftdeskServiceRevokeCredentialsProcedure is the fully-qualified name of the DriftdeskService's
 	// RevokeCredentials RPC.
 	DriftdeskServiceRevokeCredentialsProcedure = "/driftdesk.v1.DriftdeskService/RevokeCredentials"
+	// DriftdeskServiceGetCapabilitiesProcedure is the fully-qualified name of the DriftdeskService's
+	// GetCapabilities RPC.
+	DriftdeskServiceGetCapabilitiesProcedure = "/driftdesk.v1.DriftdeskService/GetCapabilities"
+	// DriftdeskServiceSetProviderProcedure is the fully-qualified name of the DriftdeskService's
+	// SetProvider RPC.
+	DriftdeskServiceSetProviderProcedure = "/driftdesk.v1.DriftdeskService/SetProvider"
+	// DriftdeskServiceSignInProcedure is the fully-qualified name of the DriftdeskService's SignIn RPC.
+	DriftdeskServiceSignInProcedure = "/driftdesk.v1.DriftdeskService/SignIn"
 	// DriftdeskServiceDeclareLostProcedure is the fully-qualified name of the DriftdeskService's
 	// DeclareLost RPC.
 	DriftdeskServiceDeclareLostProcedure = "/driftdesk.v1.DriftdeskService/DeclareLost"
@@ -365,6 +376,8 @@ type DriftdeskServiceClient interface {
 	StayAwake(context.Context, *StayAwakeRequest) (*StayAwakeResponse, error)
 	// Says after how much idleness a desktop goes to sleep by itself.
 	SetSleepAfter(context.Context, *SetSleepAfterRequest) (*SetSleepAfterResponse, error)
+	// Lists the desktops that a user's token opens, or fails with PERMISSION_DENIED if there are none.
+	ListOwnDesktops(context.Context, *ListOwnDesktopsRequest) (*ListOwnDesktopsResponse, error)
 	// Changes a stopped desktop's memory or CPUs, or grows its disk.
 	SetHardware(context.Context, *SetHardwareRequest) (*SetHardwareResponse, error)
 	// Stops a desktop, ends its tokens and erases its standbys. Its disk and its name are kept for a time, and other calls answer NOT_FOUND.
@@ -460,6 +473,12 @@ type DriftdeskServiceClient interface {
 	ListCredentials(context.Context, *ListCredentialsRequest) (*ListCredentialsResponse, error)
 	// Ends one of an operator's tokens, or all. It needs a signer.
 	RevokeCredentials(context.Context, *RevokeCredentialsRequest) (*RevokeCredentialsResponse, error)
+	// Says what an upgrade that is under way still holds back.
+	GetCapabilities(context.Context, *GetCapabilitiesRequest) (*GetCapabilitiesResponse, error)
+	// Sets the OpenID Connect provider at which people sign in.
+	SetProvider(context.Context, *SetProviderRequest) (*SetProviderResponse, error)
+	// For a signed call that comes with the provider's ID tokens.
+	SignIn(context.Context, *SignInRequest) (*SignInResponse, error)
 	// Locks a node or a whole site out for good, and settles what waited for it.
 	DeclareLost(context.Context, *DeclareLostRequest) (*DeclareLostResponse, error)
 	// Does one site's part in listing a lost site's desktops.
@@ -683,6 +702,12 @@ func NewDriftdeskServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			httpClient,
 			baseURL+DriftdeskServiceSetSleepAfterProcedure,
 			connect.WithSchema(driftdeskServiceMethods.ByName("SetSleepAfter")),
+			connect.WithClientOptions(opts...),
+		),
+		listOwnDesktops: connect.NewClient[ListOwnDesktopsRequest, ListOwnDesktopsResponse](
+			httpClient,
+			baseURL+DriftdeskServiceListOwnDesktopsProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("ListOwnDesktops")),
 			connect.WithClientOptions(opts...),
 		),
 		setHardware: connect.NewClient[SetHardwareRequest, SetHardwareResponse](
@@ -961,6 +986,24 @@ func NewDriftdeskServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(driftdeskServiceMethods.ByName("RevokeCredentials")),
 			connect.WithClientOptions(opts...),
 		),
+		getCapabilities: connect.NewClient[GetCapabilitiesRequest, GetCapabilitiesResponse](
+			httpClient,
+			baseURL+DriftdeskServiceGetCapabilitiesProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("GetCapabilities")),
+			connect.WithClientOptions(opts...),
+		),
+		setProvider: connect.NewClient[SetProviderRequest, SetProviderResponse](
+			httpClient,
+			baseURL+DriftdeskServiceSetProviderProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("SetProvider")),
+			connect.WithClientOptions(opts...),
+		),
+		signIn: connect.NewClient[SignInRequest, SignInResponse](
+			httpClient,
+			baseURL+DriftdeskServiceSignInProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("SignIn")),
+			connect.WithClientOptions(opts...),
+		),
 		declareLost: connect.NewClient[DeclareLostRequest, DeclareLostResponse](
 			httpClient,
 			baseURL+DriftdeskServiceDeclareLostProcedure,
@@ -1058,6 +1101,7 @@ type driftdeskServiceClient struct {
 	sleepDesktop      *connect.Client[SleepDesktopRequest, SleepDesktopResponse]
 	stayAwake         *connect.Client[StayAwakeRequest, StayAwakeResponse]
 	setSleepAfter     *connect.Client[SetSleepAfterRequest, SetSleepAfterResponse]
+	listOwnDesktops   *connect.Client[ListOwnDesktopsRequest, ListOwnDesktopsResponse]
 	setHardware       *connect.Client[SetHardwareRequest, SetHardwareResponse]
 	deleteDesktop     *connect.Client[DeleteDesktopRequest, DeleteDesktopResponse]
 	restoreDesktop    *connect.Client[RestoreDesktopRequest, RestoreDesktopResponse]
@@ -1104,6 +1148,9 @@ type driftdeskServiceClient struct {
 	issueCredential   *connect.Client[IssueCredentialRequest, IssueCredentialResponse]
 	listCredentials   *connect.Client[ListCredentialsRequest, ListCredentialsResponse]
 	revokeCredentials *connect.Client[RevokeCredentialsRequest, RevokeCredentialsResponse]
+	getCapabilities   *connect.Client[GetCapabilitiesRequest, GetCapabilitiesResponse]
+	setProvider       *connect.Client[SetProviderRequest, SetProviderResponse]
+	signIn            *connect.Client[SignInRequest, SignInResponse]
 	declareLost       *connect.Client[DeclareLostRequest, DeclareLostResponse]
 	listSightings     *connect.Client[ListSightingsRequest, ListSightingsResponse]
 	listCheckpoints   *connect.Client[ListCheckpointsRequest, ListCheckpointsResponse]
@@ -1386,6 +1433,15 @@ func (c *driftdeskServiceClient) StayAwake(ctx context.Context, req *StayAwakeRe
 // SetSleepAfter calls driftdesk.v1.DriftdeskService.SetSleepAfter.
 func (c *driftdeskServiceClient) SetSleepAfter(ctx context.Context, req *SetSleepAfterRequest) (*SetSleepAfterResponse, error) {
 	response, err := c.setSleepAfter.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListOwnDesktops calls driftdesk.v1.DriftdeskService.ListOwnDesktops.
+func (c *driftdeskServiceClient) ListOwnDesktops(ctx context.Context, req *ListOwnDesktopsRequest) (*ListOwnDesktopsResponse, error) {
+	response, err := c.listOwnDesktops.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1794,6 +1850,33 @@ func (c *driftdeskServiceClient) RevokeCredentials(ctx context.Context, req *Rev
 	return nil, err
 }
 
+// GetCapabilities calls driftdesk.v1.DriftdeskService.GetCapabilities.
+func (c *driftdeskServiceClient) GetCapabilities(ctx context.Context, req *GetCapabilitiesRequest) (*GetCapabilitiesResponse, error) {
+	response, err := c.getCapabilities.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetProvider calls driftdesk.v1.DriftdeskService.SetProvider.
+func (c *driftdeskServiceClient) SetProvider(ctx context.Context, req *SetProviderRequest) (*SetProviderResponse, error) {
+	response, err := c.setProvider.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SignIn calls driftdesk.v1.DriftdeskService.SignIn.
+func (c *driftdeskServiceClient) SignIn(ctx context.Context, req *SignInRequest) (*SignInResponse, error) {
+	response, err := c.signIn.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // DeclareLost calls driftdesk.v1.DriftdeskService.DeclareLost.
 func (c *driftdeskServiceClient) DeclareLost(ctx context.Context, req *DeclareLostRequest) (*DeclareLostResponse, error) {
 	response, err := c.declareLost.CallUnary(ctx, connect.NewRequest(req))
@@ -1948,6 +2031,8 @@ type DriftdeskServiceHandler interface {
 	StayAwake(context.Context, *StayAwakeRequest) (*StayAwakeResponse, error)
 	// Says after how much idleness a desktop goes to sleep by itself.
 	SetSleepAfter(context.Context, *SetSleepAfterRequest) (*SetSleepAfterResponse, error)
+	// Lists the desktops that a user's token opens, or fails with PERMISSION_DENIED if there are none.
+	ListOwnDesktops(context.Context, *ListOwnDesktopsRequest) (*ListOwnDesktopsResponse, error)
 	// Changes a stopped desktop's memory or CPUs, or grows its disk.
 	SetHardware(context.Context, *SetHardwareRequest) (*SetHardwareResponse, error)
 	// Stops a desktop, ends its tokens and erases its standbys. Its disk and its name are kept for a time, and other calls answer NOT_FOUND.
@@ -2043,6 +2128,12 @@ type DriftdeskServiceHandler interface {
 	ListCredentials(context.Context, *ListCredentialsRequest) (*ListCredentialsResponse, error)
 	// Ends one of an operator's tokens, or all. It needs a signer.
 	RevokeCredentials(context.Context, *RevokeCredentialsRequest) (*RevokeCredentialsResponse, error)
+	// Says what an upgrade that is under way still holds back.
+	GetCapabilities(context.Context, *GetCapabilitiesRequest) (*GetCapabilitiesResponse, error)
+	// Sets the OpenID Connect provider at which people sign in.
+	SetProvider(context.Context, *SetProviderRequest) (*SetProviderResponse, error)
+	// For a signed call that comes with the provider's ID tokens.
+	SignIn(context.Context, *SignInRequest) (*SignInResponse, error)
 	// Locks a node or a whole site out for good, and settles what waited for it.
 	DeclareLost(context.Context, *DeclareLostRequest) (*DeclareLostResponse, error)
 	// Does one site's part in listing a lost site's desktops.
@@ -2262,6 +2353,12 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 		DriftdeskServiceSetSleepAfterProcedure,
 		svc.SetSleepAfter,
 		connect.WithSchema(driftdeskServiceMethods.ByName("SetSleepAfter")),
+		connect.WithHandlerOptions(opts...),
+	)
+	driftdeskServiceListOwnDesktopsHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServiceListOwnDesktopsProcedure,
+		svc.ListOwnDesktops,
+		connect.WithSchema(driftdeskServiceMethods.ByName("ListOwnDesktops")),
 		connect.WithHandlerOptions(opts...),
 	)
 	driftdeskServiceSetHardwareHandler := connect.NewUnaryHandlerSimple(
@@ -2540,6 +2637,24 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 		connect.WithSchema(driftdeskServiceMethods.ByName("RevokeCredentials")),
 		connect.WithHandlerOptions(opts...),
 	)
+	driftdeskServiceGetCapabilitiesHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServiceGetCapabilitiesProcedure,
+		svc.GetCapabilities,
+		connect.WithSchema(driftdeskServiceMethods.ByName("GetCapabilities")),
+		connect.WithHandlerOptions(opts...),
+	)
+	driftdeskServiceSetProviderHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServiceSetProviderProcedure,
+		svc.SetProvider,
+		connect.WithSchema(driftdeskServiceMethods.ByName("SetProvider")),
+		connect.WithHandlerOptions(opts...),
+	)
+	driftdeskServiceSignInHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServiceSignInProcedure,
+		svc.SignIn,
+		connect.WithSchema(driftdeskServiceMethods.ByName("SignIn")),
+		connect.WithHandlerOptions(opts...),
+	)
 	driftdeskServiceDeclareLostHandler := connect.NewUnaryHandlerSimple(
 		DriftdeskServiceDeclareLostProcedure,
 		svc.DeclareLost,
@@ -2666,6 +2781,8 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 			driftdeskServiceStayAwakeHandler.ServeHTTP(w, r)
 		case DriftdeskServiceSetSleepAfterProcedure:
 			driftdeskServiceSetSleepAfterHandler.ServeHTTP(w, r)
+		case DriftdeskServiceListOwnDesktopsProcedure:
+			driftdeskServiceListOwnDesktopsHandler.ServeHTTP(w, r)
 		case DriftdeskServiceSetHardwareProcedure:
 			driftdeskServiceSetHardwareHandler.ServeHTTP(w, r)
 		case DriftdeskServiceDeleteDesktopProcedure:
@@ -2758,6 +2875,12 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 			driftdeskServiceListCredentialsHandler.ServeHTTP(w, r)
 		case DriftdeskServiceRevokeCredentialsProcedure:
 			driftdeskServiceRevokeCredentialsHandler.ServeHTTP(w, r)
+		case DriftdeskServiceGetCapabilitiesProcedure:
+			driftdeskServiceGetCapabilitiesHandler.ServeHTTP(w, r)
+		case DriftdeskServiceSetProviderProcedure:
+			driftdeskServiceSetProviderHandler.ServeHTTP(w, r)
+		case DriftdeskServiceSignInProcedure:
+			driftdeskServiceSignInHandler.ServeHTTP(w, r)
 		case DriftdeskServiceDeclareLostProcedure:
 			driftdeskServiceDeclareLostHandler.ServeHTTP(w, r)
 		case DriftdeskServiceListSightingsProcedure:
@@ -2913,6 +3036,10 @@ func (UnimplementedDriftdeskServiceHandler) StayAwake(context.Context, *StayAwak
 
 func (UnimplementedDriftdeskServiceHandler) SetSleepAfter(context.Context, *SetSleepAfterRequest) (*SetSleepAfterResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.SetSleepAfter is not implemented"))
+}
+
+func (UnimplementedDriftdeskServiceHandler) ListOwnDesktops(context.Context, *ListOwnDesktopsRequest) (*ListOwnDesktopsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.ListOwnDesktops is not implemented"))
 }
 
 func (UnimplementedDriftdeskServiceHandler) SetHardware(context.Context, *SetHardwareRequest) (*SetHardwareResponse, error) {
@@ -3097,6 +3224,18 @@ func (UnimplementedDriftdeskServiceHandler) ListCredentials(context.Context, *Li
 
 func (UnimplementedDriftdeskServiceHandler) RevokeCredentials(context.Context, *RevokeCredentialsRequest) (*RevokeCredentialsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.RevokeCredentials is not implemented"))
+}
+
+func (UnimplementedDriftdeskServiceHandler) GetCapabilities(context.Context, *GetCapabilitiesRequest) (*GetCapabilitiesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.GetCapabilities is not implemented"))
+}
+
+func (UnimplementedDriftdeskServiceHandler) SetProvider(context.Context, *SetProviderRequest) (*SetProviderResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.SetProvider is not implemented"))
+}
+
+func (UnimplementedDriftdeskServiceHandler) SignIn(context.Context, *SignInRequest) (*SignInResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.SignIn is not implemented"))
 }
 
 func (UnimplementedDriftdeskServiceHandler) DeclareLost(context.Context, *DeclareLostRequest) (*DeclareLostResponse, error) {

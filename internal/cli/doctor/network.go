@@ -71,7 +71,7 @@ func network(ctx context.Context, node config.Node) []Finding {
 			findings = append(findings, f)
 		}
 	}
-	return findings
+	return append(findings, usersPage(node.Page, view.Members[node.Name].API)...)
 }
 
 func freePorts(node config.Node) Finding {

@@ -15,7 +15,7 @@ import (
 
 // Commands returns a user's commands.
 func Commands() []*cobra.Command {
-	return []*cobra.Command{newConnectCommand()}
+	return []*cobra.Command{newConnectCommand(), newLoginCommand(), newLogoutCommand()}
 }
 
 // Run is cli.Run for a system other than Linux, which has only a user's commands.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
-	"github.com/driftdesk/driftdesk/internal/net/udp"
 	"github.com/driftdesk/driftdesk/internal/net/users/access"
 	"github.com/driftdesk/driftdesk/internal/net/users/session"
 )
@@ -43,7 +42,7 @@ const (
 // A clientChannel is a client at one address.
 type clientChannel struct {
 	*access.Channel
-	path udp.Path
+	path path
 
 	// Gateway.mu guards the rest. Once the channel is open, desktop and token do not change.
 	stage   stage

@@ -27,7 +27,7 @@ const (
 
 type hello struct {
 	datagram []byte
-	from     udp.Path
+	from     path
 }
 
 // read runs until the socket is closed.
@@ -41,26 +41,36 @@ func (g *Gateway) read(ctx context.Context, hellos chan<- hello) error {
 		} else if err != nil {
 			return fmt.Errorf("read clients' datagrams: %w", err)
 		}
-		switch kind, id := access.Peek(buffer[:n]); kind {
-		case access.Probe:
-			g.write(access.Note(access.Echo, id), from)
-		case access.Hello:
-			select {
-			case hellos <- hello{bytes.Clone(buffer[:n]), from}:
-			default:
-			}
-		case access.Sealed:
-			if l := g.channel(id); l == nil || l.path != from {
-				g.write(access.Note(access.Stranger, id), from)
-			} else if m, err := l.Open(buffer[:n]); err == nil {
-				g.hear(ctx, l, m)
-			}
+		g.take(ctx, buffer[:n], path{Path: from}, hellos)
+	}
+}
+
+// take acts on a client's datagram. Those of one path come from one goroutine.
+func (g *Gateway) take(ctx context.Context, datagram []byte, from path, hellos chan<- hello) {
+	switch kind, id := access.Peek(datagram); kind {
+	case access.Probe:
+		g.write(access.Note(access.Echo, id), from)
+	case access.Hello:
+		select {
+		case hellos <- hello{bytes.Clone(datagram), from}:
+		default:
+		}
+	case access.Sealed:
+		if l := g.channel(id); l == nil || l.path != from {
+			g.write(access.Note(access.Stranger, id), from)
+		} else if m, err := l.Open(datagram); err == nil {
+			g.hear(ctx, l, m)
 		}
 	}
 }
 
-func (g *Gateway) write(datagram []byte, to udp.Path) {
-	_ = udp.Answer(g.cfg.Socket, datagram, to) // a failure is one more lost packet
+// write takes a failure for one more lost packet.
+func (g *Gateway) write(datagram []byte, to path) {
+	if to.socket != nil {
+		_, _ = to.socket.Write(datagram)
+	} else {
+		_ = udp.Answer(g.cfg.Socket, datagram, to.Path)
+	}
 }
 
 func (g *Gateway) tell(l *clientChannel, m access.Message) { g.write(l.Seal(m), l.path) }
@@ -157,6 +167,7 @@ func (g *Gateway) enter(ctx context.Context, l *clientChannel, shown []byte) {
 	g.mu.Unlock()
 	switch {
 	case err == nil:
+		l.path.prove(id)
 		g.cfg.Log.Info("let a client in", "desktop", desktop, "token", id.String(), "from", l.path.Remote)
 		g.tell(l, access.Message{Verb: access.Granted})
 	case !errors.Is(err, ErrUndecided):

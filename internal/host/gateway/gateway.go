@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/host/presence"
@@ -55,9 +56,6 @@ type Config struct {
 	// Identify returns the ID of a token that a client has handed over.
 	Identify func(token string) (pki.TokenID, error)
 
-	// Heard is told of the sessions of this node's desktops, each twice a second at most, and of their farewells. It does not wait.
-	Heard func(time.Time, presence.Sign)
-
 	// Roster returns the node's latest view, which has the admins' keys.
 	Roster func() *roster.View
 
@@ -71,6 +69,8 @@ type Config struct {
 
 	// Visited records that an operator has begun to use one of this node's desktops. It does not wait.
 	Visited func(desktop string, credential pki.TokenID, gateway cluster.Node)
+	// Heard is told of the sessions of this node's desktops, each twice a second at most, and of their farewells. It does not wait.
+	Heard func(time.Time, presence.Sign)
 
 	// Find returns the node that runs a desktop.
 	Find func(ctx context.Context, desktop string) (cluster.Node, error)
@@ -78,13 +78,15 @@ type Config struct {
 
 // A Gateway is one node's part. Its methods are safe for concurrent use.
 type Gateway struct {
-	cfg    Config
-	self   cluster.Node
-	tasks  sync.WaitGroup // started only by the reader of the socket
-	host   host
-	budget budget
-	grants grants
-	visits visits
+	cfg      Config
+	self     cluster.Node
+	tasks    sync.WaitGroup                           // started only by the readers of sockets
+	readers  chan func(context.Context, chan<- hello) // of clients' own sockets, for Run to start
+	host     host
+	budget   budget
+	grants   grants
+	visits   visits
+	watchers watchers
 
 	mu        sync.Mutex // guards channels, and the fields of each that say so
 	channels  map[access.ID]*clientChannel
@@ -113,7 +115,7 @@ func Listen(address string) (*net.UDPConn, error) {
 func New(cfg Config) *Gateway {
 	return &Gateway{
 		cfg: cfg, self: cfg.Identity.Node(), channels: map[access.ID]*clientChannel{}, opened: map[pass][]*clientChannel{}, enteredBy: map[netip.Addr]int{}, host: newHost(),
-		awaiters: map[uint64]awaiter{}, budget: budget{share: pace.ScreensShare, streams: map[string]*streamer{}},
+		readers: make(chan func(context.Context, chan<- hello)), watchers: newWatchers(), awaiters: map[uint64]awaiter{}, budget: budget{share: pace.ScreensShare, streams: map[string]*streamer{}},
 		grants: grants{freshness: pki.NewFreshness(), all: map[way]*grant{}},
 	}
 }
@@ -128,15 +130,21 @@ func (g *Gateway) Run(ctx context.Context) error {
 		g.welcome(ctx, hellos)
 		return nil
 	})
-	for tick := time.Tick(checkEvery); ctx.Err() == nil; {
+	for ctx.Err() == nil {
 		select {
-		case <-tick:
+		case <-time.After(clock.UntilBeat(checkEvery)):
 			g.host.forget()
 			g.budget.sweep(time.Now())
 			g.grants.sweep(time.Now())
 			g.visits.sweep(time.Now())
+			g.watchers.sweep(time.Now())
 			g.sweep()
 			g.dismiss()
+		case read := <-g.readers:
+			group.Go(func() error {
+				read(ctx, hellos)
+				return nil
+			})
 		case <-ctx.Done():
 		}
 	}
@@ -165,6 +173,8 @@ func (g *Gateway) dispatch(from cluster.Node, m relay) {
 		g.announceHeir(from, m)
 	case unvouched:
 		g.challenge(m)
+	case watched:
+		g.tellWatched(from, m)
 	case refused:
 		g.cut(m.channel, m.desktop, access.Message{Verb: m.verb, Body: m.body})
 	}

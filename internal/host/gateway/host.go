@@ -148,6 +148,7 @@ func (g *Gateway) deliver(m relay) {
 		}
 		if b, due := h.note(m); due {
 			label = b.Packet()
+			g.announceWatchers(m, time.Now())
 		}
 	}
 	if farewell || label != nil {

@@ -60,6 +60,8 @@ type Options struct {
 	QEMU, QEMUAccel string             // likewise
 	LogLevel        slog.Level
 	Seed            uint64 // for the links' loss and jitter
+	// Page, if set, is served by every node. Its address is taken to be the first node's.
+	Page *config.Page
 	// OwnDisks gives each node an ext4 on a loop device, which PowerLoss and
 	// FillDisk need. It takes root and mkfs.ext4, and makes syncs slower, so it is off but for tests of those faults.
 	// Its cost was not measured. See journal/lab-nodes.md.
@@ -167,11 +169,14 @@ func (c *Cluster) configure() error {
 				return err
 			}
 			n := c.addNode(name, api)
+			if page := c.options.Page; page != nil {
+				page.Address = "https://" + c.nodes[0].api
+			}
 			settings = append(settings, config.LocalNode{Address: address, API: api, Earlier: c.options.otherRelease, Node: config.Node{
 				Name: name, DataDir: n.disk.data(), RunDir: n.runDir,
 				TimeScale: c.options.TimeScale, LogLevel: c.options.LogLevel,
 				Memory: cmp.Or(s.Memory, ampleMemory), UplinkMbit: config.Mbit(s.Link.Mbit), DownlinkMbit: config.Mbit(s.Link.DownMbit), SharedLayers: s.SharedLayers,
-				QEMU: c.options.QEMU, QEMUAccel: c.options.QEMUAccel,
+				QEMU: c.options.QEMU, QEMUAccel: c.options.QEMUAccel, Page: c.options.Page,
 				Agreed: config.Agreed{
 					FailoverAfter: config.Duration(c.options.FailoverAfter), SiteLease: config.Duration(c.options.SiteLease),
 					GuestAllow: c.options.GuestAllow, GuestDNS: c.options.GuestDNS, Snapshots: c.options.Snapshots,

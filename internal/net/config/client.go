@@ -8,7 +8,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
-	"github.com/driftdesk/driftdesk/internal/net/resolve"
+	"github.com/driftdesk/driftdesk/internal/net/proxy"
 )
 
 // A Client is all that an operator needs to call the API. Its file refers to no
@@ -16,7 +16,16 @@ import (
 type Client struct {
 	API       []string   `toml:"api"`                 // hosts and ports of nodes; any of them can answer
 	Authority *pki.Trust `toml:"authority,multiline"` // its APIClientTLS checks the node that answers
-	Token     string     `toml:"token"`               // a pki.Key, or a bearer token
+	Token     string     `toml:"token,omitempty"`     // a pki.Key, or a bearer token
+
+	// SignIn stands in for a token. Whoever has the file signs in at the cluster's provider, so it is no secret.
+	SignIn bool `toml:"sign_in,omitempty"`
+
+	// Identity, if it is set, returns the sso.Identity that goes with the token.
+	Identity func() string `toml:"-" json:"-"`
+
+	// Link signs a user in at the users' page. It is for people to read, and is written as a comment.
+	Link string `toml:"link,omitempty,commented"`
 
 	// Via maps nodes' own addresses to those at which this client reaches them, as through forwarded ports.
 	Via map[string]string `toml:"via,omitempty"`
@@ -24,7 +33,7 @@ type Client struct {
 
 // Dial connects to a node's address, by TCP or UDP.
 func (c Client) Dial(ctx context.Context, network, address string) (net.Conn, error) {
-	return resolve.System.Dial(ctx, network, cmp.Or(c.Via[address], address))
+	return proxy.Dial(ctx, network, cmp.Or(c.Via[address], address))
 }
 
 // LoadClient reads a client's settings.
@@ -40,7 +49,9 @@ func (c *Client) check() error {
 		return errors.New("api is missing: list the HOST:PORT of at least one node")
 	case c.Authority == nil || *c.Authority == pki.Trust{}:
 		return errors.New("authority is missing: give the cluster's certificate in PEM")
-	case c.Token == "":
+	case c.Token != "" && c.SignIn:
+		return errors.New("token and sign_in are both set: keep one")
+	case c.Token == "" && !c.SignIn:
 		return errors.New("token is missing")
 	}
 	for _, address := range c.Via {

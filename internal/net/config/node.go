@@ -72,6 +72,10 @@ type Node struct {
 	// when the disk fills, and each that is evicted makes a first visit. Set it where other programs share the file system. See journal/standby-quota.md.
 	StandbyQuota Size `toml:"standby_quota,omitempty"`
 
+	// Page has the node serve the users' page, so that they need only a browser. There is none by default, since it needs the operator's own certificate.
+	// Set it once there is one that browsers trust. See journal/users-page.md.
+	Page *Page `toml:"page,omitempty"`
+
 	// NoPreload keeps likely standbys out of spare memory. That gains up to half of the node's free memory for other uses, such as the page cache;
 	// what that is worth was not measured. It is off because loading took 1.2 s of a 1.6 s return for 2 GiB, and 5 s for 8 GiB.
 	// Turn it on where other programs share the machine's RAM. See journal/standbys.md.
@@ -177,6 +181,11 @@ func (n *Node) check() error {
 	case !slices.Contains(accelerators, n.QEMUAccel):
 		return fmt.Errorf("qemu_accel %.40q is not one of %q", n.QEMUAccel, accelerators)
 	}
+	if n.Page != nil {
+		if err := n.Page.check(); err != nil {
+			return err
+		}
+	}
 	if n.MetricsListen != "" {
 		if err := cluster.CheckAddress("metrics_listen", n.MetricsListen); err != nil {
 			return err
@@ -221,6 +230,9 @@ func (n *Node) resolvePaths(dir string) {
 	paths := []*string{&n.DataDir, &n.RunDir, &n.Identity, &n.Authority}
 	for i := range n.SharedLayers {
 		paths = append(paths, &n.SharedLayers[i])
+	}
+	if n.Page != nil {
+		paths = append(paths, &n.Page.Certificate, &n.Page.Key, &n.Page.Files)
 	}
 	if strings.Contains(n.QEMU, "/") {
 		paths = append(paths, &n.QEMU)

@@ -124,7 +124,7 @@ func (a *Authority) Certify(node cluster.Node, tlsKey []byte, now time.Time) ([]
 	}
 	cert, err := sign(&x509.Certificate{
 		Subject:               pkix.Name{CommonName: string(node)},
-		DNSNames:              []string{serverName},
+		DNSNames:              []string{ServerName},
 		KeyUsage:              x509.KeyUsageDigitalSignature,
 		ExtKeyUsage:           []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 		BasicConstraintsValid: true,

@@ -85,7 +85,7 @@ func ParseInvitation(token string) (Invitation, error) {
 // FetchTrust gets the certificate of the invitation's cluster from its signer, and sends nothing.
 // The certificate is public, so this proves nothing about who sent it. Connections made with the Trust do.
 func (i Invitation) FetchTrust(ctx context.Context) (*Trust, error) {
-	dialer := tls.Dialer{Config: &tls.Config{MinVersion: tls.VersionTLS13, ServerName: serverName, InsecureSkipVerify: true}}
+	dialer := tls.Dialer{Config: &tls.Config{MinVersion: tls.VersionTLS13, ServerName: ServerName, InsecureSkipVerify: true}}
 	conn, err := dialer.DialContext(ctx, "tcp", i.Address)
 	if err != nil {
 		return nil, err

@@ -52,7 +52,7 @@ func TestACertificateFromAClockThatWasAheadIsGoodAtOnceAndIsReplaced(t *testing.
 	authority, _ := newCluster(t)
 	id, err := LoadIdentity(installed(t, authority, time.Now().Add(NodeLifetime/3)))
 	require.NoError(t, err)
-	_, err = id.cert.Load().Verify(x509.VerifyOptions{Roots: id.trust.pool(), DNSName: serverName})
+	_, err = id.cert.Load().Verify(x509.VerifyOptions{Roots: id.trust.pool(), DNSName: ServerName})
 	require.NoError(t, err)
 
 	require.True(t, id.Postdated())

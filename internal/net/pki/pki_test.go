@@ -109,7 +109,7 @@ func TestAPIClientAcceptsOnlyItsClustersNodes(t *testing.T) {
 	require.NoError(t, get(identity.APIServerTLS()))
 	require.ErrorContains(t, get(foreign.APIServerTLS()), "unknown authority")
 
-	minted, err := sign(&x509.Certificate{Subject: pkix.Name{CommonName: "a/2"}, DNSNames: []string{serverName}}, time.Now(), time.Hour, foreign.key.Public(), identity.cert.Load(), identity.key)
+	minted, err := sign(&x509.Certificate{Subject: pkix.Name{CommonName: "a/2"}, DNSNames: []string{ServerName}}, time.Now(), time.Hour, foreign.key.Public(), identity.cert.Load(), identity.key)
 	require.NoError(t, err)
 	chain := tls.Certificate{Certificate: [][]byte{minted.Raw, identity.cert.Load().Raw}, PrivateKey: foreign.key}
 	require.ErrorContains(t, get(&tls.Config{Certificates: []tls.Certificate{chain}}), "cannot sign this kind of certificate", "a node's key must not certify another")

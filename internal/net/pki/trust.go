@@ -12,9 +12,9 @@ import (
 	"time"
 )
 
-// serverName is in every node's certificate. Clients ask for it in place of the
+// ServerName is in every node's certificate. Clients ask for it in place of the
 // address that they dialled, so a node's address can change without a new certificate.
-const serverName = "node.driftdesk.internal"
+const ServerName = "node.driftdesk.internal"
 
 // A Trust is an authority's certificate. It tells the cluster's nodes and
 // operators from strangers, and is no secret. Its text form is PEM.
@@ -74,7 +74,7 @@ func (t *Trust) CheckDate(now time.Time) error {
 
 // certified says why cert has never been that of one of the cluster's nodes, if it has not.
 func (t *Trust) certified(cert *x509.Certificate) error {
-	if err := cert.VerifyHostname(serverName); err != nil {
+	if err := cert.VerifyHostname(ServerName); err != nil {
 		return err
 	}
 	if err := cert.CheckSignatureFrom(t.cert); err != nil {
@@ -86,7 +86,7 @@ func (t *Trust) certified(cert *x509.Certificate) error {
 // APIClientTLS returns the TLS settings for a client of the API. They accept
 // any node of the cluster, whatever address was dialled.
 func (t *Trust) APIClientTLS() *tls.Config {
-	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: t.pool(), ServerName: serverName}
+	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: t.pool(), ServerName: ServerName}
 }
 
 func (t *Trust) pool() *x509.CertPool {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
@@ -32,6 +33,9 @@ type driver struct {
 	tasks     sync.WaitGroup
 	supersede context.CancelFunc // the latest move
 	silence   silence
+
+	wanted      cluster.Site // by the latest move, unless the desktop has moved since
+	wantedSince time.Time
 }
 
 func newDriver(s *Session, d *apiv1.Desktop) *driver {
@@ -50,8 +54,9 @@ func (h *driver) run(ctx context.Context) {
 	defer cancel()
 	h.located()
 	h.enter(h.gateway.Gateway().Site())
-	rerouted := h.tellRoute()
-	heard := pki.IsUserToken(h.cfg.Settings.Token) // which needs no proof of the first boot
+	rerouted, watchers := h.tellRoute(), ""
+	looks := time.Tick(min(h.cfg.Interval, DefaultInterval)) // word of a brief visit does not outlast a long interval
+	heard := pki.IsUserToken(h.cfg.Settings.Token)           // which needs no proof of the first boot
 	for ticks := time.Tick(h.cfg.Interval); ; {
 		place, changed := h.gateway.Place()
 		if place.Reboots > h.place.Reboots || place.Epoch != 0 && !heard {
@@ -62,6 +67,11 @@ func (h *driver) run(ctx context.Context) {
 		select {
 		case <-ticks:
 			h.tick(ctx)
+		case <-looks:
+			if now := h.gateway.Watchers(); now != watchers {
+				watchers = now
+				h.notify(Event{Kind: Watched, Operators: now})
+			}
 		case report := <-h.reports:
 			report()
 		case <-changed:
@@ -83,7 +93,7 @@ func (h *driver) enter(site cluster.Site) {
 // tellRoute returns a channel that is closed when there is another to tell.
 func (h *driver) tellRoute() <-chan struct{} {
 	route, changed := h.gateway.Route()
-	h.notify(Event{Kind: Routed, Gateway: route.Gateway, Err: route.Failure})
+	h.notify(Event{Kind: Routed, Gateway: route.Gateway, TCP: route.TCP, Err: route.Failure})
 	if site := route.Gateway.Site(); route.Failure != nil && site != h.entered { // which no order has asked for
 		h.policy.Using(site)
 		h.enter(site)
@@ -100,6 +110,7 @@ func (h *driver) locate(place gateway.Place) {
 		h.notify(Event{Kind: Rebooted})
 	}
 	if place.Site != was.Site {
+		h.wanted = ""
 		h.policy.DesktopAt(place.Site)
 		h.located()
 	}
@@ -127,8 +138,11 @@ func (h *driver) tick(ctx context.Context) {
 		h.supersede()
 		latest, cancel := context.WithCancel(ctx)
 		h.supersede = cancel
-		from := h.place.Epoch
-		h.tasks.Go(func() { h.move(ctx, latest, orders.Move, from) })
+		if h.wanted != orders.Move {
+			h.wanted, h.wantedSince = orders.Move, time.Now()
+		}
+		from, since := h.place.Epoch, h.wantedSince
+		h.tasks.Go(func() { h.move(ctx, latest, orders.Move, from, since) })
 	}
 }
 
@@ -188,11 +202,13 @@ func (h *driver) hint(ctx context.Context, site cluster.Site) {
 
 // move asks for a move of the desktop, which was in the given epoch, and sees it to its end.
 // Once a later move has been ordered, latest ends. Then all that still matters of this one is whether it arrived.
-func (h *driver) move(ctx, latest context.Context, to cluster.Site, from cluster.Epoch) {
+func (h *driver) move(ctx, latest context.Context, to cluster.Site, from cluster.Epoch, wanted time.Time) {
 	var answer *apiv1.RequestMoveResponse
 	seen, err := h.unpinned(latest)
 	if err == nil {
-		answer, err = h.api.RequestMove(latest, &apiv1.RequestMoveRequest{Id: client.NewID(), Name: h.cfg.Desktop, To: string(to), Seen: seen, Following: true})
+		answer, err = h.api.RequestMove(latest, &apiv1.RequestMoveRequest{
+			Id: client.NewID(), Name: h.cfg.Desktop, To: string(to), Seen: seen, Following: true, Waited: durationpb.New(time.Since(wanted)),
+		})
 	}
 	move := answer.GetMove()
 	if err == nil && move.GetState() != apiv1.MoveState_MOVE_STATE_SKIPPED {

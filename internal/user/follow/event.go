@@ -31,6 +31,8 @@ const (
 	Crowded                    // Serve cannot take connections because of Err, and goes on trying
 	Unanswered                 // the desktop answers, but its guest leaves a connection to a port waiting
 	Expiring                   // the token ends soon, at Expires
+	Watched                    // Operators are connected to the desktop, or if that is empty, no longer are
+	Unreached                  // Open has yet to reach any node, because of Err, and goes on trying
 )
 
 // An Event is something that a user might be shown.
@@ -38,11 +40,13 @@ type Event struct {
 	Kind      Kind
 	Site      cluster.Site
 	Gateway   cluster.Node
+	Operators string
 	RoundTrip time.Duration
 	Move      *apiv1.Move
 	Err       error
 	Retry     time.Duration
 	Expires   time.Time
+	TCP       bool // with Routed: the gateway is reached by WebSocket
 	Halted    bool // with Silent: the cluster says that the desktop does not run, so no other gateway would do better
 }
 
@@ -55,10 +59,14 @@ func (e Event) String() string {
 	case Entered:
 		return fmt.Sprintf("connected through %s", e.Site)
 	case Routed:
-		if e.Err != nil {
-			return fmt.Sprintf("the gateway is %s, in place of %s", e.Gateway, e.Err)
+		text := fmt.Sprintf("the gateway is %s", e.Gateway)
+		if e.TCP {
+			text += " (by TCP, since UDP gets no answer)"
 		}
-		return fmt.Sprintf("the gateway is %s", e.Gateway)
+		if e.Err != nil {
+			text += fmt.Sprintf(", in place of %s", e.Err)
+		}
+		return text
 	case Measured:
 		return fmt.Sprintf("the desktop is %s", away)
 	case Hinted:
@@ -78,6 +86,13 @@ func (e Event) String() string {
 	case Expiring:
 		return fmt.Sprintf("your token ends in %s, at %s, and your connections end with it: ask an operator for a new one",
 			prose.Length(time.Until(e.Expires)), e.Expires.Local().Format("2006-01-02 15:04"))
+	case Unreached:
+		return fmt.Sprintf("no node can be reached yet, and this goes on trying: %s", e.Err)
+	case Watched:
+		if e.Operators == "" {
+			return "no operator is connected to the desktop any more"
+		}
+		return "an operator is connected to the desktop, and can see its screen: " + e.Operators
 	case Answering:
 		return "the desktop answers again"
 	case Rebooted:

@@ -23,6 +23,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/net/config"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
+	"github.com/driftdesk/driftdesk/internal/net/users/websock"
 	"github.com/driftdesk/driftdesk/internal/user/gateway"
 	"github.com/driftdesk/driftdesk/internal/user/ports"
 )
@@ -35,13 +36,21 @@ type Config struct {
 	Desktop  string
 	Settings config.Client // a user's, or an admin's
 
-	// Dial opens every socket, TCP and UDP. If it is nil, Settings.Dial does.
-	Dial client.Dialer
+	// The ways to the cluster. Dial opens TCP connections to the API, and UDP sockets. The other two are as in gateway.Config.
+	// If Dial is nil, they are this machine's own, through Settings.Dial.
+	Dial      client.Dialer
+	WebSocket func(ctx context.Context, address string) (net.Conn, error)
+	NoUDP     bool
+
+	// Trail is as in gateway.Config. If it is nil, the user's cache folder serves.
+	Trail gateway.Trail
 
 	// Interval is the unit of all the policy's waits, so a shorter one suits a faster commute. Zero means DefaultInterval.
 	Interval time.Duration
 
 	// Stay leaves the desktop where it is. The Session still enters at the nearest site.
+	// That spares a freeze and a transfer, and is off because the user then works across the WAN.
+	// Turn it on for a brief look from elsewhere. See journal/following.md.
 	Stay bool
 
 	// Notify, unless it is nil, is given one event at a time, until Close and Serve have returned. It must not block or call Close.
@@ -62,6 +71,7 @@ type Session struct {
 	waking     sync.Mutex
 	unanswered atomic.Int64          // when the user was last told so, as a clock.Time
 	confirmed  atomic.Int64          // how many of the boots that have been heard are known to be the same desktop's
+	settled    atomic.Bool           // there is no more cause for Unreached
 	woke       atomic.Int64          // the clock.Time of the latest start
 	silent     atomic.Pointer[error] // why the desktop does not answer, once that has been told
 	refusal    atomic.Pointer[error] // the API's, if that ended the Session
@@ -75,11 +85,15 @@ func Open(ctx context.Context, cfg Config) (_ *Session, err error) {
 	}
 	if cfg.Interval = cmp.Or(cfg.Interval, DefaultInterval); cfg.Dial == nil {
 		cfg.Dial = cfg.Settings.Dial
+		cfg.WebSocket = func(ctx context.Context, address string) (net.Conn, error) {
+			return websock.Dial(ctx, cfg.Dial, cfg.Settings.Authority.APIClientTLS(), address, websock.GatewayPath)
+		}
 	}
 	cfg.Settings.API = cfg.addresses()
-	s := &Session{cfg: cfg, api: client.New(cfg.Settings, client.WithDialer(cfg.Dial))}
+	s := &Session{cfg: cfg}
+	s.api = client.New(cfg.Settings, client.WithDialer(s.tellIfUnreached(cfg.Dial)))
 	defer func() {
-		if err != nil {
+		if s.settled.Store(true); err != nil {
 			s.api.Close()
 		}
 	}()
@@ -90,6 +104,7 @@ func Open(ctx context.Context, cfg Config) (_ *Session, err error) {
 	s.first = found
 	s.gateway, err = gateway.Open(ctx, gateway.Config{
 		Desktop: cfg.Desktop, API: s.api, Token: cfg.Settings.Token, Dial: cfg.Dial, Fallback: cluster.Site(found.GetDesktop().GetSite()),
+		WebSocket: cfg.WebSocket, NoUDP: cfg.NoUDP, Trail: cfg.Trail,
 		Trails: cmp.Or(client.CachePath(cfg.Settings.Authority, "sessions"), homelessTrails(cfg.Settings.Authority)),
 	})
 	if errors.Is(err, gateway.ErrNoGateway) && ctx.Err() == nil {
@@ -136,6 +151,11 @@ func (s *Session) dial(ctx context.Context, service string) (net.Conn, error) {
 			return s.ports.Dial(ctx, uint16(port))
 		}
 	}
+	return s.gateway.Dial(ctx, service)
+}
+
+// Await is Dial for a client that connects by itself, and not at its user's word: it leaves a desktop off. It reaches no Port.
+func (s *Session) Await(ctx context.Context, service string) (net.Conn, error) {
 	return s.gateway.Dial(ctx, service)
 }
 

@@ -63,13 +63,19 @@ func (h *driver) listen(ctx context.Context) {
 	}
 }
 
+// endsSession reports whether the API's refusal to show the desktop is for good.
+func endsSession(err error) bool {
+	code := connect.CodeOf(err)
+	return code == connect.CodePermissionDenied || code == connect.CodeNotFound && !client.Recoverable(err)
+}
+
 func (h *driver) inquire(ctx context.Context) {
 	heard, _ := h.gateway.Place() // before the call, so that no move can make the answer seem old
 	found, err := h.api.Again(ctx, h.first)
 	if d := found.GetDesktop(); d.GetState() == apiv1.DesktopState_DESKTOP_STATE_RUNNING && d.GetEpoch() < uint64(heard.Epoch) {
 		h.gateway.WentBack(heard)
 	}
-	if code := connect.CodeOf(err); code == connect.CodePermissionDenied || code == connect.CodeNotFound {
+	if endsSession(err) {
 		h.refusal.Store(&err)
 		h.gateway.Close()
 		return

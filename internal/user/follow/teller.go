@@ -41,7 +41,7 @@ func (t *Teller) Tell(e Event) {
 		}
 	case Routed:
 		if t.silence.Halted { // the client tries one gateway after another for as long as that lasts
-			t.route = Event{Kind: Routed, Gateway: e.Gateway}
+			t.route = Event{Kind: Routed, Gateway: e.Gateway, TCP: e.TCP}
 			return
 		}
 	case Silent:

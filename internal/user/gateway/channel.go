@@ -12,7 +12,6 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
-	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/users/access"
 	"github.com/driftdesk/driftdesk/internal/net/users/session"
@@ -29,8 +28,7 @@ const (
 // A gatewayChannel is a socket to one gateway, which has accepted the token.
 type gatewayChannel struct {
 	*access.Channel
-	socket net.Conn
-	node   cluster.Node
+	line
 
 	// Client.mu guards the rest.
 	signer *access.Signer // nil for a bearer token
@@ -82,43 +80,27 @@ func (c *Client) listen(l *gatewayChannel) {
 	}
 }
 
-// dial opens a socket to a gateway, and calls use, during which the end of ctx closes it. After an error it is closed.
-func (c *Client) dial(ctx context.Context, g *apiv1.Gateway, use func(net.Conn) error) error {
-	socket, err := c.cfg.Dial(ctx, "udp", g.GetAddress())
-	if err == nil {
-		keep := context.AfterFunc(ctx, func() { socket.Close() })
-		if err = use(socket); !keep() {
-			err = context.Cause(ctx)
-		}
-		if err != nil {
-			socket.Close()
-		}
-	}
-	if err != nil {
-		return fmt.Errorf("gateway %s: %w", g.GetNode(), err)
-	}
-	return nil
-}
-
 // connect makes a channel with one gateway. It calls answered when that has shown that it is alive.
-func (c *Client) connect(ctx context.Context, g *apiv1.Gateway, answered func()) (*gatewayChannel, error) {
-	l := &gatewayChannel{node: cluster.Node(g.GetNode())}
-	return l, c.dial(ctx, g, func(socket net.Conn) error {
-		l.socket = socket
-		if udp, ok := socket.(interface{ SetReadBuffer(int) error }); ok {
+func (c *Client) connect(ctx context.Context, g *apiv1.Gateway, carriers []carrier, answered func()) (*gatewayChannel, error) {
+	_, l, err := reach(ctx, c, g, carriers, func(on line) (*gatewayChannel, error) {
+		if udp, ok := on.socket.(interface{ SetReadBuffer(int) error }); ok {
 			if err := udp.SetReadBuffer(socketBuffer); err != nil {
-				return err
+				return nil, err
 			}
 		}
-		if err := l.shake(g.GetKey()); err != nil {
-			return err
-		}
+		l := &gatewayChannel{line: on}
+		return l, l.shake(g.GetKey())
+	})
+	if err != nil {
+		return nil, err
+	}
+	return l, blame(g, l.during(ctx, func() error {
 		answered()
 		if err := l.login(c.cfg.Desktop, c.cfg.Token); err != nil {
 			return err
 		}
-		return socket.SetReadDeadline(time.Time{})
-	})
+		return l.socket.SetReadDeadline(time.Time{})
+	}))
 }
 
 func (l *gatewayChannel) shake(key []byte) error {

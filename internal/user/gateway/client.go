@@ -58,9 +58,14 @@ type Config struct {
 
 	// Trails, unless it is empty, is a folder by which this machine's Clients free the places of those that have crashed. Each cluster needs its own.
 	Trails string
+	Trail  Trail // unless it is nil, in place of that folder
 
 	// Dial opens UDP sockets. If it is nil, resolve.System does.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+
+	// WebSocket, unless it is nil, opens a node's stream at websock.GatewayPath. That is used where UDP gets no answer, or with NoUDP always.
+	WebSocket func(ctx context.Context, address string) (net.Conn, error)
+	NoUDP     bool
 }
 
 // A Place is where a desktop runs.
@@ -73,6 +78,7 @@ type Place struct {
 // A Route is how a Client reaches its desktop.
 type Route struct {
 	Gateway cluster.Node
+	TCP     bool  // the datagrams go in a WebSocket
 	Failure error // of the gateway before, which it names; nil if that was left for a better one
 }
 
@@ -85,10 +91,12 @@ type Client struct {
 	workers  sync.WaitGroup
 	timer    *time.Timer
 	waiting  atomic.Int32 // calls of do
+	byTCP    atomic.Bool  // as in route
+	idle     idleLines
 
 	mu       sync.Mutex // guards the rest, and the pipes of the connections
 	session  *session.Client
-	trail    *trail
+	trail    Trail
 	channel  *gatewayChannel
 	wakeAt   clock.Time // of the timer
 	deferred int        // calls of do since the last that sent
@@ -101,6 +109,7 @@ type Client struct {
 	route    Route
 	rerouted chan struct{}
 	flushed  chan struct{} // made by Close
+	watchers watchers
 }
 
 // Open returns once a gateway has accepted the token. The desktop need not be running. ctx bounds only the call.
@@ -113,14 +122,16 @@ func Open(ctx context.Context, cfg Config) (*Client, error) {
 	}
 	c := &Client{
 		cfg: cfg, timer: time.NewTimer(0),
-		session: session.NewClient(clock.Now(), rand.Uint64()), moved: make(chan struct{}), rerouted: make(chan struct{}),
+		session: session.NewClient(clock.Now(), rand.Uint64()), moved: make(chan struct{}), rerouted: make(chan struct{}), watchers: watchers{},
 	}
 	c.gateways.Store(&directory{})
 	err := c.list(ctx)
 	if err != nil {
 		return nil, err
 	}
-	c.trail = openTrail(cfg.Trails, cfg.Desktop)
+	if c.trail = cfg.Trail; c.trail == nil {
+		c.trail = openTrail(cfg.Trails, cfg.Desktop)
+	}
 	c.life, c.end = context.WithCancelCause(context.WithoutCancel(ctx))
 	site := cfg.Site
 	if site == "" {
@@ -133,7 +144,7 @@ func Open(ctx context.Context, cfg Config) (*Client, error) {
 		err = c.Use(ctx, cfg.Fallback)
 	}
 	if err != nil {
-		c.trail.close()
+		c.trail.Close()
 		if c.end(err); !errors.Is(err, ErrRevoked) {
 			err = fmt.Errorf("%w: %w", ErrNoGateway, err)
 		}
@@ -142,12 +153,15 @@ func Open(ctx context.Context, cfg Config) (*Client, error) {
 	c.do(c.buryDead)
 	c.workers.Go(c.keepTime)
 	c.workers.Go(c.keepListed)
+	if len(cfg.carriers()) > 1 {
+		c.workers.Go(c.preferUDP)
+	}
 	return c, nil
 }
 
 // buryDead frees the sessions that this machine's earlier Clients have left at the desktop, with the lock held.
 func (c *Client) buryDead() {
-	for _, id := range c.trail.dead() {
+	for _, id := range c.trail.Dead() {
 		c.channel.carry(clock.Now(), session.FarewellOf(id))
 	}
 }
@@ -176,7 +190,7 @@ func (c *Client) do(f func()) {
 	c.deferred = 0
 	now := clock.Now()
 	c.session.Step(now, func(packet []byte) { c.channel.carry(now, packet) })
-	c.trail.note(c.session.ID())
+	c.trail.Note(c.session.ID())
 	c.review(now)
 	if deadline := min(c.session.Deadline(), c.channel.deadline(now)); c.wakeAt == 0 || deadline < c.wakeAt {
 		c.wakeAt = deadline
@@ -206,6 +220,8 @@ func (c *Client) hear(l *gatewayChannel, m access.Message) {
 		l.renew()
 	case m.Verb == access.Leaving:
 		c.expect(cluster.Node(m.Name))
+	case m.Verb == access.Watched:
+		c.watchers.note(string(m.Body), clock.Now())
 	case m.Verb == access.Carry:
 		if m.Name != "" { // the host's; the gateway's own advice has none
 			l.heardDesktop()
@@ -224,7 +240,7 @@ func (c *Client) stop(err error) {
 		c.end(err)
 		c.session.Fail(err)
 		c.channel.socket.Close()
-		c.trail.close()
+		c.trail.Close()
 	}
 }
 
@@ -264,6 +280,13 @@ func (c *Client) RoundTrip() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.session.RoundTrip()
+}
+
+// Watchers names the operators who are connected to the desktop, if the Client is a user's.
+func (c *Client) Watchers() string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.watchers.at(c.session.Heard()) // silence does not say that they have left
 }
 
 // Silence returns how long ago the desktop last answered. A running one does so every second.

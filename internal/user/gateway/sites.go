@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"time"
 
@@ -39,28 +38,45 @@ func (c *Client) Addresses(site cluster.Site) (addresses []string) {
 }
 
 // Probe measures one round trip to any of a site's gateways. It fails if none answers within a few seconds.
-func (c *Client) Probe(ctx context.Context, site cluster.Site) (time.Duration, error) {
+func (c *Client) Probe(ctx context.Context, site cluster.Site) (roundTrip time.Duration, err error) {
+	if l := c.idle.take(site); l != nil {
+		brief, cancel := context.WithTimeout(ctx, tcpAfter)
+		defer cancel()
+		if l.during(brief, func() error { roundTrip, err = l.probe(); return err }) == nil {
+			c.idle.keep(c.life, *l)
+			return roundTrip, nil
+		}
+	}
 	gateways, err := c.lineUp(site, "", "")
 	if err != nil {
 		return 0, err
 	}
-	return race(ctx, gateways, nextAfter, func(ctx context.Context, g *apiv1.Gateway, _ func()) (roundTrip time.Duration, err error) {
-		err = c.dial(ctx, g, func(socket net.Conn) error {
-			defer socket.Close()
-			sent := map[access.ID]time.Time{}
-			return ask(socket, func() []byte {
-				id := access.ID(rand.Uint64())
-				sent[id] = time.Now()
-				return access.Note(access.Probe, id)
-			}, func(answer []byte) (bool, error) {
-				kind, id := access.Peek(answer)
-				at, ours := sent[id]
-				roundTrip = time.Since(at)
-				return kind == access.Echo && ours, nil
-			})
-		})
+	stagger := nextAfter
+	if c.byTCP.Load() {
+		stagger *= 4 // as many round trips as a new WebSocket's first answer takes
+	}
+	return race(ctx, gateways, stagger, func(ctx context.Context, g *apiv1.Gateway, _ func()) (time.Duration, error) {
+		l, roundTrip, err := reach(ctx, c, g, c.cfg.carriers(), line.probe)
+		if err == nil {
+			c.idle.keep(c.life, l)
+		}
 		return roundTrip, err
 	}, func(time.Duration) {})
+}
+
+func (l line) probe() (roundTrip time.Duration, err error) {
+	sent := map[access.ID]time.Time{}
+	err = ask(l.socket, func() []byte {
+		id := access.ID(rand.Uint64())
+		sent[id] = time.Now()
+		return access.Note(access.Probe, id)
+	}, func(answer []byte) (bool, error) {
+		kind, id := access.Peek(answer)
+		at, ours := sent[id]
+		roundTrip = time.Since(at)
+		return kind == access.Echo && ours, nil
+	})
+	return roundTrip, err
 }
 
 func (c *Client) nearest(ctx context.Context) (cluster.Site, error) {
@@ -86,7 +102,7 @@ func (c *Client) Use(ctx context.Context, site cluster.Site) error {
 	if err != nil {
 		return err
 	}
-	return c.reconnect(ctx, gateways, nil, nil)
+	return c.reconnect(ctx, gateways, c.cfg.carriers(), nil, nil)
 }
 
 // lineUp returns a site's gateways in random order, but for any that is named to go first or last.
@@ -145,7 +161,7 @@ func (c *Client) review(now clock.Time) {
 	}
 	c.workers.Go(func() {
 		defer cancel()
-		if err := c.reconnect(ctx, gateways, old, failure); errors.Is(err, ErrRevoked) {
+		if err := c.reconnect(ctx, gateways, c.cfg.carriers(), old, failure); errors.Is(err, ErrRevoked) {
 			c.do(func() { c.stop(err) })
 		}
 		_ = clock.Sleep(ctx, mendEvery) // what has cancelled this attempt need not wait for it
@@ -154,8 +170,10 @@ func (c *Client) review(now clock.Time) {
 }
 
 // reconnect makes a channel and puts it in use. If it is to replace a certain one, it does so only while that is in use.
-func (c *Client) reconnect(ctx context.Context, gateways []*apiv1.Gateway, replaces *gatewayChannel, failure error) error {
-	l, err := race(ctx, gateways, nextAfter, c.connect, func(spare *gatewayChannel) { spare.socket.Close() })
+func (c *Client) reconnect(ctx context.Context, gateways []*apiv1.Gateway, carriers []carrier, replaces *gatewayChannel, failure error) error {
+	l, err := race(ctx, gateways, nextAfter, func(ctx context.Context, g *apiv1.Gateway, answered func()) (*gatewayChannel, error) {
+		return c.connect(ctx, g, carriers, answered)
+	}, func(spare *gatewayChannel) { spare.socket.Close() })
 	if err != nil {
 		return err
 	}
@@ -182,6 +200,7 @@ func (c *Client) change(l *gatewayChannel, failure error) {
 		c.channel.socket.Close()
 	}
 	close(c.rerouted)
-	c.channel, c.route, c.rerouted = l, Route{l.node, failure}, make(chan struct{})
+	c.channel, c.route, c.rerouted = l, Route{l.node, l.carrier == tcp, failure}, make(chan struct{})
+	c.byTCP.Store(c.route.TCP)
 	c.session.Reroute(clock.Now())
 }

@@ -42,7 +42,7 @@ func (c *Client) expect(heir cluster.Node) {
 	s := &spare{node: heir, expiry: time.AfterFunc(access.AwaitedFor, end), end: end}
 	c.spare = s
 	c.workers.Go(func() {
-		l, err := c.connect(ctx, gateways[0], func() {})
+		l, err := c.connect(ctx, gateways[0], c.cfg.carriers(), func() {})
 		if err == nil {
 			c.do(func() {
 				s.channel = l

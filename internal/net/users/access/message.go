@@ -32,15 +32,19 @@ const (
 	Expired
 	Revoked
 
-	// The release before drops these two.
+	// The release before drops these.
 	Leaving // from the gateway, the node that its desktop is about to move to
 	Await   // to that node, and a session: see Awaiting
 
 	Challenge // from the gateway; the nonce that the host wants in the next ticket
+	Watched   // from the gateway; the names of the operators who are connected to the desktop
 )
 
 // AwaitedFor is how long a Leaving or an Await holds.
 const AwaitedFor = 5 * time.Second
+
+// WatchedFor is how long a Watched holds.
+const WatchedFor = 3 * time.Second
 
 // A Message is what a channel carries.
 //
@@ -59,7 +63,7 @@ func (m Message) append(p []byte) []byte {
 
 func decodeMessage(p []byte) (Message, error) {
 	r := field.Reader{Rest: p}
-	m := Message{Verb: Verb(r.Number(uint64(Challenge))), Name: string(r.Text(MaxName))}
+	m := Message{Verb: Verb(r.Number(uint64(Watched))), Name: string(r.Text(MaxName))}
 	m.Body = r.Rest
 	return m, r.Err
 }

@@ -1,0 +1,5 @@
+package main
+
+import "github.com/driftdesk/driftdesk/internal/cli"
+
+var run = cli.Run

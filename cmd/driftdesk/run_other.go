@@ -1,0 +1,7 @@
+//go:build !linux && !js
+
+package main
+
+import "github.com/driftdesk/driftdesk/internal/cli/portable"
+
+var run = portable.Run

@@ -1,0 +1,74 @@
+//go:build external
+
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
+)
+
+func TestTheWindowsProgramSignsInAndConnectsThroughAMove(t *testing.T) {
+	if !apart(t) {
+		return
+	}
+	w, folder := onLoopback(t), t.TempDir()
+	w.give("ann@example.com", "anns", north)
+	w.must("token", "issue", "ann@example.com", "--out", filepath.Join(folder, "ann.toml"))
+	p := w.startProvider(nil)
+	p.enrol("ann", "staff")
+	w.must("sso", "file", "--out", filepath.Join(folder, "all.toml"))
+
+	tool := func(ctx context.Context, name string, args ...string) *exec.Cmd {
+		cmd := exec.CommandContext(ctx, name, args...)
+		cmd.Dir, cmd.Env = folder, append(os.Environ(), "GOOS=windows", "WINEPREFIX="+filepath.Join(folder, "wine"), "WINEDEBUG=-all")
+		return cmd
+	}
+	must := func(name string, args ...string) {
+		said, wait := w.background(tool(t.Context(), name, args...))
+		require.Zero(t, wait(), "%s: %s", name, said())
+	}
+	root, err := filepath.Abs(repository)
+	require.NoError(t, err)
+	must("go", "build", "-C", root, "-o", filepath.Join(folder, "driftdesk.exe"), "./cmd/driftdesk")
+	t.Cleanup(func() {
+		_ = tool(context.Background(), "wineserver", "--kill").Run() // of this prefix alone, which may have ended
+		_ = tool(context.Background(), "wineserver", "--wait").Run()
+	})
+	must("wine", "wineboot")
+	// Go needs one function that Wine 8 has only under an older name.
+	forward := w.write("forward.def", []byte("EXPORTS\nProcessPrng = advapi32.SystemFunction036\n"))
+	must("ld", "-m", "i386pep", "--shared", "--entry", "0", "-o", "wine/drive_c/windows/system32/bcryptprimitives.dll", forward)
+
+	var conns []net.Conn
+	var ends []func() int
+	for _, file := range []string{"ann.toml", "all.toml"} {
+		said, wait := w.background(tool(t.Context(), "wine", "driftdesk.exe", "connect", "anns", "--client", file, "--listen", "127.0.0.1:0", "--service", "echo", "--follow=false"))
+		if file == "all.toml" {
+			p.answer(w.openTab(startChromium(t, chromedp.IgnoreCertErrors), w.awaitText(said, `https://\S+\n`)), "ann")
+		}
+		conn, err := net.Dial("tcp", w.awaitText(said, `(?m)^127\S+\n`))
+		require.NoError(t, err)
+		defer conn.Close()
+		require.NoError(t, conn.SetDeadline(time.Now().Add(3*patience)))
+		w.works(conn)
+		conns, ends = append(conns, conn), append(ends, wait)
+	}
+	w.must("move", "anns", "south")
+	for _, conn := range conns {
+		require.NoError(t, echoed(conn, bytes.Repeat([]byte(rand.Text()), 10_000)))
+	}
+	w.must("token", "revoke", "ann@example.com")
+	for _, wait := range ends {
+		require.Equal(t, refused, wait())
+	}
+}

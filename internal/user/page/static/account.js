@@ -1,0 +1,116 @@
+// @ts-check
+// Signing in and out. The token stays in this browser: for as long as the tab is open, or if the user asks until they sign out.
+
+import { ask, Failure } from './client.js'
+import { field, find, say, showView, sleep } from './dom.js'
+import { forgetSignIn, goToProvider, resumeSignIn } from './provider.js'
+import { sentence, whySignedOut } from './words.js'
+
+const key = 'token', longestFile = 64 << 10
+
+export const isRemembered = () => localStorage.getItem(key) !== null
+
+/** @param {boolean} wanted */
+export function remember(wanted) {
+  if (wanted) localStorage.setItem(key, sessionStorage.getItem(key) ?? '')
+  else localStorage.removeItem(key)
+}
+
+const tabs = new BroadcastChannel('sign out')
+tabs.onmessage = leave
+
+function leave() {
+  sessionStorage.clear()
+  location.replace('/')
+}
+
+export function signOut() {
+  remember(false)
+  tabs.postMessage(null)
+  leave()
+}
+
+/** Returns what the user has, once the cluster has taken their token. */
+export async function signIn() {
+  let offered = sessionStorage.getItem(key) ?? localStorage.getItem(key)
+  if (location.hash.startsWith('#token=')) {
+    offered = location.href
+    history.replaceState(null, '', '/')
+    forgetSignIn()
+  }
+  try {
+    if (await resumeSignIn()) return await list()
+  } catch (error) {
+    forgetSignIn()
+    tellWhyNot(error)
+  }
+  find('#provider').hidden = !await ask('hasProvider', null)
+  for (; ; offered = null) {
+    try {
+      const token = await ask('signIn', offered ?? await prompt())
+      sessionStorage.setItem(key, token)
+      const own = await list()
+      remember(field('#remember').checked || isRemembered())
+      return own
+    } catch (error) {
+      const failure = Failure.of(error)
+      if (!failure.shutOut) throw failure
+      if (localStorage.getItem(key) === offered) remember(false)
+      sessionStorage.removeItem(key)
+      say('#sign-in-trouble', whySignedOut(failure))
+    }
+  }
+}
+
+/** @param {unknown} error of a sign-in at the provider */
+function tellWhyNot(error) {
+  const { message } = Failure.of(error)
+  if (message.includes('opens no desktop')) say('#sign-in-trouble', 'Your account has no desktop. Ask your help desk for one.')
+  else say('#sign-in-trouble', /token has (expired|been revoked)/.test(message) ? 'Your sign-in has ended. Sign in again.' : sentence(message))
+}
+
+/** @returns {Promise<string>} a link, or a file's text */
+function prompt() {
+  showView('sign-in')
+  const file = field('#file'), link = field('#link')
+  file.value = link.value = ''
+  find('#provider').onclick = () => goToProvider().catch(tellWhyNot)
+  find('#choose').onclick = () => file.click()
+  return new Promise(resolve => {
+    /** @param {FileList | null | undefined} files */
+    const take = files => files?.length && resolve(files[0].size > longestFile ? '' : files[0].text())
+    file.onchange = () => take(file.files)
+    find('#sign-in').ondragover = event => event.preventDefault()
+    find('#sign-in').ondrop = event => {
+      event.preventDefault()
+      take(event.dataTransfer?.files)
+    }
+    find('#sign-in-form').onsubmit = event => {
+      event.preventDefault()
+      resolve(link.value)
+    }
+  })
+}
+
+async function list() {
+  showView('waiting')
+  say('#waiting-title', 'Finding your desktops…')
+  say('#waiting-text', '')
+  const late = setTimeout(() => {
+    say('#waiting-text', 'Driftdesk is not answering yet, and this page keeps trying. If your network is fine and this lasts, tell your help desk.')
+    find('#waiting-leave').hidden = false
+  }, 6000)
+  try {
+    for (; ; await sleep(2)) {
+      try {
+        return await ask('ListOwnDesktops', {})
+      } catch (error) {
+        const failure = Failure.of(error)
+        if (failure.shutOut) throw failure
+        say('#waiting-text', `This page keeps trying. If your network is fine, tell your help desk: “${failure.message}”.`)
+      }
+    }
+  } finally {
+    clearTimeout(late)
+  }
+}

@@ -1,0 +1,52 @@
+// @ts-check
+// The list of a user's desktops.
+
+import { isRemembered, remember } from './account.js'
+import { ask, Failure } from './client.js'
+import { field, find, say, showView, sleep } from './dom.js'
+import { usesProvider } from './provider.js'
+import { book, plans, restart } from './orders.js'
+import { condition } from './words.js'
+
+const lookEvery = 3
+
+/** @param {import('./protocol').Own} own @param {AbortSignal} left */
+export function showHome(own, left) {
+  showView('home')
+  say('#user', own.desktops[0].user)
+  say('#home-trouble', own.unreachableSites ? `There was no answer from ${own.unreachableSites.join(', ')}. If a desktop is missing here, reload this page later.` : '')
+  const box = field('#remember-later')
+  box.checked = isRemembered()
+  find('label:has(#remember-later)').hidden = usesProvider() // which remembers people itself
+  box.onchange = () => remember(box.checked)
+  find('#desktops').replaceChildren(...own.desktops.map(({ name }) => {
+    const card = /** @type {HTMLElement} */ (find('li', /** @type {HTMLTemplateElement} */ (find('#desktop')).content).cloneNode(true))
+    say('h2', name, card)
+    say('.status', 'Looking for it…', card)
+    find('a', card).setAttribute('href', `#/${encodeURIComponent(name)}`)
+    keepCurrent(card, name, own.sites, left)
+    return card
+  }))
+}
+
+/** @param {HTMLElement} card @param {string} name @param {string[]} sites @param {AbortSignal} left */
+async function keepCurrent(card, name, sites, left) {
+  /** @param {import('./words').Condition} condition */
+  const tell = ({ tone, title, text, startable }) => {
+    say('.status', title, card).dataset.tone = tone
+    say('.detail', text, card)
+    say('a', startable ? 'Start and open' : 'Open', card)
+    find('.restart', card).hidden = tone === 'off'
+  }
+  const look = () => ask('GetDesktop', { name }).then(({ desktop }) => {
+    tell(condition(desktop))
+    say('.plan', plans(desktop.bookings ?? []), card)
+    find('.book', card).onclick = () => book(desktop, sites).then(look)
+  }, error => tell(Failure.of(error).shutOut
+    ? { tone: 'off', title: 'Your sign-in no longer opens it', text: 'Reload this page to see what you have.' }
+    : { tone: 'warn', title: 'Out of reach', text: 'Either your network or its site is down. This page keeps trying.' }))
+  find('.restart', card).onclick = () => restart(name).then(look)
+  for (; !left.aborted; await sleep(lookEvery)) {
+    if (!document.hidden) await look()
+  }
+}

@@ -1,0 +1,54 @@
+// What the page and its worker say to each other. The worker's side is the Go code in the folder above.
+
+/** The parts of the API's messages that the page reads, as Protobuf's JSON has them. */
+export interface Desktop {
+  name: string
+  user: string
+  site: string
+  state: string
+  poweredOff?: boolean
+  trouble?: string
+  failsOver?: string
+  pin?: {}
+  homeSite?: string
+  workSite?: string
+  moves?: { to: string, state: string }[]
+  bookings?: Booking[]
+}
+
+export interface Booking { date: string, site?: string, home?: boolean, cancel?: boolean }
+
+export interface Own { desktops: { name: string, user: string }[], sites: string[], unreachableSites?: string[] }
+
+/** Each request's body and result. */
+export interface Methods {
+  /** Takes a link, a client file's text or a token, and gives the token. */
+  signIn: [string, string]
+  hasProvider: [null, boolean]
+  /** Takes the address to come back to. */
+  goToProvider: [string, { address: string, pending: string }]
+  /** Kept is what was pending, if there is a query from the provider, and otherwise the latest state. Posts SignInNews to the port. */
+  takeSignIn: [{ kept: string, query: string, port: MessagePort }, null]
+  /** Posts each Happening to the port until it is sent null. Dead are the sessions of tabs that have closed. */
+  visit: [{ desktop: string, port: MessagePort, dead: string[] }, null]
+  ListOwnDesktops: [{}, Own]
+  GetDesktop: [{ name: string }, { desktop: Desktop }]
+  StartDesktop: [{ name: string }, {}]
+  RestartDesktop: [{ name: string }, {}]
+  Book: [{ name: string, timeZone: string, bookings: Booking[] }, {}]
+}
+
+/** The code is one of Connect's. The answer with ID 0 says that the worker has started. */
+export interface Answer { id: number, result: any, failure?: { code: string, message: string } | null }
+
+export type SignInNews = { state: string } | { ended: { code: string, message: string } }
+
+export type Happening =
+  | { kind: 'located' | 'measured' | 'requested', site: string, ms: number }
+  | { kind: 'refused', site: string }
+  | { kind: 'silent', halted: boolean }
+  | { kind: 'answering' | 'rebooted' }
+  | { kind: 'routed', gateway: string }
+  | { kind: 'session' | 'watched', text: string }
+  /** A new connection to the screen. Its port carries bytes both ways, and then null. */
+  | { kind: 'screen', port: MessagePort }

@@ -1,0 +1,145 @@
+// @ts-check
+// One desktop in use: its screen, where it is, and why it is silent.
+
+import { ask, Failure } from './client.js'
+import { find, say, showView, sleep } from './dom.js'
+import { book, plans, restart } from './orders.js'
+import * as screen from './screen.js'
+import * as trail from './trail.js'
+import { condition, explain, outOfReach } from './words.js'
+
+/** @typedef {import('./words').Condition} Condition */
+
+let newsTimer = 0
+
+/** @param {string} text */
+function announce(text) {
+  say('#news', text)
+  clearTimeout(newsTimer)
+  newsTimer = setTimeout(() => say('#news', ''), 3000 + 50 * text.length)
+}
+
+/** @param {Condition['tone']} tone @param {string} text */
+function status(tone, text) {
+  say('#status', text).dataset.tone = tone
+}
+
+/**
+ * Covers the screen with a reason, or with none uncovers it.
+ * @param {Condition} [reason]
+ */
+function notice(reason) {
+  find('#notice').hidden = !reason
+  if (!reason) return
+  say('#notice-title', reason.title)
+  say('#notice-text', reason.text)
+  find('#start').hidden = !reason.startable
+  status(reason.tone, reason.title)
+}
+
+/** @type {Record<string, Condition | undefined>} by a failure's code */
+const obstacles = {
+  unimplemented: { tone: 'off', title: 'This desktop has no screen', text: 'It is a service. Your help desk can tell you how to reach it.' },
+  resource_exhausted: { tone: 'warn', title: 'It is open in too many places', text: 'Close it in another tab or on another device. This page keeps trying.' },
+}
+
+/**
+ * @param {string} name @param {string[]} sites @param {AbortSignal} left
+ * @returns {(action: string) => void} which does what a button names
+ */
+export function showVisit(name, sites, left) {
+  showView('visit', name)
+  say('#name', name)
+  say('#watched', '')
+  find('#screen').replaceChildren()
+  notice({ tone: 'busy', title: 'Connecting…', text: 'Looking for the site that is nearest to you.' })
+  keepVisiting(name, left)
+  /** @type {Record<string, () => Promise<unknown>>} */
+  const actions = {
+    clipboard: screen.showClipboard,
+    fullScreen: screen.toggleFullScreen,
+    attention: async () => screen.sendAttention(),
+    restart: () => restart(name),
+    async start() {
+      announce('Starting…')
+      await ask('StartDesktop', { name })
+    },
+    async book() {
+      const made = await book((await ask('GetDesktop', { name })).desktop, sites)
+      if (made) announce(`Saved. ${plans([made])}.`)
+    },
+  }
+  return action => actions[action]().catch(error => announce(explain(Failure.of(error)))).then(screen.focus)
+}
+
+/** @param {string} desktop @param {AbortSignal} left */
+async function keepVisiting(desktop, left) {
+  for (; ; await sleep(2)) {
+    const { port1: own, port2: port } = new MessageChannel(), dead = await trail.dead(desktop)
+    if (left.aborted) return
+    const ended = ask('visit', { desktop, port, dead }, port), hear = listener(desktop, ended, left)
+    own.onmessage = ({ data }) => data && !left.aborted && hear(data)
+    left.onabort = () => own.postMessage(null)
+    const failure = await ended.catch(Failure.of)
+    if (!failure || left.aborted) return
+    own.close()
+    if (failure.shutOut) return location.replace('/') // which shows what the user still has, or why nothing
+    notice(obstacles[failure.code] ?? { tone: 'warn', title: 'Your desktop cannot be reached', text: `This page keeps trying. If your network is fine, tell your help desk: “${failure.message}”.` })
+    if (failure.code === 'unimplemented') return
+  }
+}
+
+/** @param {string} name @param {Promise<unknown>} ended @param {AbortSignal} left */
+function listener(name, ended, left) {
+  let site = '', heading = '', distance = '', shown = false
+  /** @type {object | undefined} the latest word of it */
+  let silence
+
+  /** @param {import('./protocol').Happening} event */
+  return async event => {
+    switch (event.kind) {
+      case 'screen':
+        await screen.attach(event.port, announce)
+        shown = true
+        silence = undefined
+        break
+      case 'session':
+        return trail.note(name, event.text, ended)
+      case 'watched':
+        return say('#watched', event.text && `Your help desk (${event.text}) is connected to this desktop, and can see its screen.`)
+      case 'routed':
+        find('#status').title = `Connected through ${event.gateway}`
+        break
+      case 'located':
+        if (site) announce(`Your desktop has moved to ${event.site}.`)
+        site = event.site
+        heading = distance = ''
+        break
+      case 'measured':
+        distance = ` · ${Math.max(event.ms, 1)} ms away`
+        break
+      case 'requested':
+        heading = event.site === site ? '' : event.site
+        break
+      case 'refused':
+        if (heading) announce(`Your desktop cannot move to ${event.site} just now. It goes on working from ${site}.`)
+        heading = ''
+        break
+      case 'rebooted':
+        announce('Your desktop has restarted.')
+        break
+      case 'answering':
+        silence = undefined
+        break
+      case 'silent': {
+        silence = event
+        const reason = event.halted ? await ask('GetDesktop', { name }).then(({ desktop }) => condition(desktop), outOfReach) : outOfReach()
+        if (silence === event && !left.aborted) notice(reason)
+      }
+    }
+    if (silence || !shown || left.aborted) return
+    notice()
+    if (heading) status('busy', `Following you from ${site} to ${heading}…`)
+    else status('good', `At ${site}${distance}`)
+  }
+}

@@ -1,0 +1,53 @@
+// @ts-check
+// What the cluster says, put for someone who has never heard of nodes.
+
+/** @typedef {{tone: 'good' | 'busy' | 'warn' | 'off', title: string, text: string, startable?: boolean}} Condition */
+
+/** @param {string} clause */
+export const sentence = clause => clause.charAt(0).toUpperCase() + clause.slice(1).replace(/[.\s]*$/, '.')
+
+/** @param {import('./client').Failure} failure */
+export function explain({ code, message }) {
+  if (code === 'unavailable') return 'Driftdesk cannot be reached just now. Check your network, and try again.'
+  return sentence(message)
+}
+
+/** @param {import('./client').Failure} failure that shuts the user out */
+export function whySignedOut(failure) {
+  if (failure.code === 'invalid_argument') return explain(failure)
+  if (failure.message.includes('malformed')) return 'That link is incomplete. Copy the whole of it, and try again.'
+  if (failure.message.includes('clock')) return 'This device’s date or time is wrong. Put it right, and sign in again.'
+  const fate = failure.message.includes('expired') ? 'has expired' : 'does not open any desktop now'
+  return `Your sign-in ${fate}. Ask your help desk for a new one.`
+}
+
+/** @param {import('./protocol').Desktop} desktop @returns {Condition} */
+export function condition({ state, site, poweredOff, trouble, failsOver, pin, moves }) {
+  const move = moves?.at(-1)
+  switch (state.replace('DESKTOP_STATE_', '')) {
+    case 'RUNNING':
+      if (move && !/ARRIVED|SKIPPED|REFUSED|FAILED|CANCELLED|SUPERSEDED/.test(move.state)) {
+        return { tone: 'busy', title: `Moving from ${site} to ${move.to}`, text: 'You can work in it on the way.' }
+      }
+      return { tone: 'good', title: `Running at ${site}`, text: pin ? 'Your help desk is keeping it there, so it will not follow you.' : '' }
+    case 'STARTING':
+      return { tone: 'busy', title: `Starting at ${site}`, text: 'This usually takes a few seconds.' }
+    case 'STOPPED':
+      if (poweredOff) return { tone: 'off', title: `Shut down at ${site}`, text: 'Your files are as you left them.', startable: true }
+      return { tone: 'off', title: 'Stopped by your help desk', text: 'Only they can start it again.' }
+    case 'RECOVERING':
+      return { tone: 'warn', title: `Its computer at ${site} has failed`, text: 'It is restarting on another, with the files that you had saved.' }
+  }
+  if (failsOver) {
+    const time = new Date(failsOver).toLocaleTimeString([], { timeStyle: 'short' })
+    return { tone: 'warn', title: `Its computer at ${site} is not answering`, text: `Unless that is back by about ${time}, your desktop restarts on another, with the files that you had saved.` }
+  }
+  return { tone: 'warn', title: `Paused at ${site}`, text: trouble ? `${sentence(trouble)} If this lasts, restart it or tell your help desk.` : 'It should go on in a moment.' }
+}
+
+/** @returns {Condition} */
+export const outOfReach = () => ({
+  tone: 'warn',
+  title: navigator.onLine ? 'Reconnecting…' : 'You are offline',
+  text: 'Your desktop cannot be reached from here just now. This page keeps trying. If it is back within five minutes, what you type meanwhile still arrives.',
+})
