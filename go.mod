@@ -52,12 +52,7 @@ require (
 
 require (
 	github.com/coder/websocket v1.8.17
-	github.com/coreos/go-oidc/v3 v3.22.0
-	github.com/go-jose/go-jose/v4 v4.1.9
-	github.com/gofrs/flock v0.8.0
-	github.com/pkg/browser v0.0.0-20240102092130-5ac0b6a4141c
 	go.yaml.in/yaml/v3 v3.0.5
-	golang.org/x/oauth2 v0.37.0
 )
 
 require (

@@ -616,42 +616,6 @@ paths:
             application/json:
               schema:
                 $ref: '#/components/schemas/driftdesk.v1.ForecastMoveResponse'
-  /driftdesk.v1.DriftdeskService/GetCapabilities:
-    post:
-      tags:
-        - driftdesk.v1.DriftdeskService
-      summary: GetCapabilities
-      description: Says what an upgrade that is under way still holds back.
-      operationId: driftdesk.v1.DriftdeskService.GetCapabilities
-      parameters:
-        - name: Connect-Protocol-Version
-          in: header
-          required: true
-          schema:
-            $ref: '#/components/schemas/connect-protocol-version'
-        - name: Connect-Timeout-Ms
-          in: header
-          schema:
-            $ref: '#/components/schemas/connect-timeout-header'
-      requestBody:
-        content:
-          application/json:
-            schema:
-              $ref: '#/components/schemas/driftdesk.v1.GetCapabilitiesRequest'
-        required: true
-      responses:
-        default:
-          description: Error
-          content:
-            application/json:
-              schema:
-                $ref: '#/components/schemas/connect.error'
-        "200":
-          description: Success
-          content:
-            application/json:
-              schema:
-                $ref: '#/components/schemas/driftdesk.v1.GetCapabilitiesResponse'
   /driftdesk.v1.DriftdeskService/GetDesktop:
     post:
       tags:
@@ -2562,42 +2526,6 @@ paths:
             application/json:
               schema:
                 $ref: '#/components/schemas/driftdesk.v1.SetHardwareResponse'
-  /driftdesk.v1.DriftdeskService/SetProvider:
-    post:
-      tags:
-        - driftdesk.v1.DriftdeskService
-      summary: SetProvider
-      description: Sets the OpenID Connect provider at which people sign in.
-      operationId: driftdesk.v1.DriftdeskService.SetProvider
-      parameters:
-        - name: Connect-Protocol-Version
-          in: header
-          required: true
-          schema:
-            $ref: '#/components/schemas/connect-protocol-version'
-        - name: Connect-Timeout-Ms
-          in: header
-          schema:
-            $ref: '#/components/schemas/connect-timeout-header'
-      requestBody:
-        content:
-          application/json:
-            schema:
-              $ref: '#/components/schemas/driftdesk.v1.SetProviderRequest'
-        required: true
-      responses:
-        default:
-          description: Error
-          content:
-            application/json:
-              schema:
-                $ref: '#/components/schemas/connect.error'
-        "200":
-          description: Success
-          content:
-            application/json:
-              schema:
-                $ref: '#/components/schemas/driftdesk.v1.SetProviderResponse'
   /driftdesk.v1.DriftdeskService/SetSetting:
     post:
       tags:
@@ -2706,42 +2634,6 @@ paths:
             application/json:
               schema:
                 $ref: '#/components/schemas/driftdesk.v1.SetUplinkResponse'
-  /driftdesk.v1.DriftdeskService/SignIn:
-    post:
-      tags:
-        - driftdesk.v1.DriftdeskService
-      summary: SignIn
-      description: For a signed call that comes with the provider's ID tokens.
-      operationId: driftdesk.v1.DriftdeskService.SignIn
-      parameters:
-        - name: Connect-Protocol-Version
-          in: header
-          required: true
-          schema:
-            $ref: '#/components/schemas/connect-protocol-version'
-        - name: Connect-Timeout-Ms
-          in: header
-          schema:
-            $ref: '#/components/schemas/connect-timeout-header'
-      requestBody:
-        content:
-          application/json:
-            schema:
-              $ref: '#/components/schemas/driftdesk.v1.SignInRequest'
-        required: true
-      responses:
-        default:
-          description: Error
-          content:
-            application/json:
-              schema:
-                $ref: '#/components/schemas/connect.error'
-        "200":
-          description: Success
-          content:
-            application/json:
-              schema:
-                $ref: '#/components/schemas/driftdesk.v1.SignInResponse'
   /driftdesk.v1.DriftdeskService/SleepDesktop:
     post:
       tags:
@@ -4816,25 +4708,6 @@ components:
           format: byte
           description: Its public X25519 key.
       title: Gateway
-      additionalProperties: false
-    driftdesk.v1.GetCapabilitiesRequest:
-      type: object
-      title: GetCapabilitiesRequest
-      additionalProperties: false
-    driftdesk.v1.GetCapabilitiesResponse:
-      type: object
-      properties:
-        signedCalls:
-          type: boolean
-          title: signed_calls
-          description: Every node takes tokens that are keys. Until then, new tokens must be bearer tokens.
-        addresses:
-          type: array
-          items:
-            type: string
-          title: addresses
-          description: Of some nodes' APIs, for a client file.
-      title: GetCapabilitiesResponse
       additionalProperties: false
     driftdesk.v1.GetDesktopRequest:
       type: object
@@ -8110,76 +7983,6 @@ components:
           description: What the caller may not expect of a desktop with so much memory.
       title: SetHardwareResponse
       additionalProperties: false
-    driftdesk.v1.SetProviderRequest:
-      type: object
-      properties:
-        off:
-          type: boolean
-          title: off
-          description: Ends single sign-on. The other settings are then ignored.
-        issuer:
-          type: string
-          title: issuer
-        clientId:
-          type: string
-          title: client_id
-          description: Of a public client, which has no secret.
-        ca:
-          type: string
-          title: ca
-          description: The authority of the provider's certificate in PEM, if the system's do not know it.
-        scopes:
-          type: array
-          items:
-            type: string
-          title: scopes
-          description: Besides openid, and those of email, profile, groups and offline_access that the provider offers.
-        userClaim:
-          type: string
-          title: user_claim
-        groupsClaim:
-          type: string
-          title: groups_claim
-        users:
-          type: array
-          items:
-            type: string
-          title: users
-          description: The groups whose members may open their own desktops. Empty means everyone.
-        viewers:
-          type: array
-          items:
-            type: string
-          title: viewers
-          description: The groups that give each role.
-        helpdesk:
-          type: array
-          items:
-            type: string
-          title: helpdesk
-        admins:
-          type: array
-          items:
-            type: string
-          title: admins
-        recheck:
-          title: recheck
-          description: Within which someone whom the provider has removed loses access.
-          $ref: '#/components/schemas/google.protobuf.Duration'
-        life:
-          title: life
-          description: Of a sign-in.
-          $ref: '#/components/schemas/google.protobuf.Duration'
-        seen:
-          type: string
-          title: seen
-          description: The roster's revision.
-      title: SetProviderRequest
-      additionalProperties: false
-    driftdesk.v1.SetProviderResponse:
-      type: object
-      title: SetProviderResponse
-      additionalProperties: false
     driftdesk.v1.SetSettingRequest:
       type: object
       properties:
@@ -8386,42 +8189,6 @@ components:
       title: Sighting
       additionalProperties: false
       description: What one site knows of a name.
-    driftdesk.v1.SignInRequest:
-      type: object
-      properties:
-        name:
-          type: string
-          title: name
-          description: The desktop that is to list or confirm the caller's sign-in. Without one, the call only finds their desktops.
-        site:
-          type: string
-          title: site
-          description: 'With no name: where to look. Empty means every site.'
-      title: SignInRequest
-      additionalProperties: false
-    driftdesk.v1.SignInResponse:
-      type: object
-      properties:
-        user:
-          type: string
-          title: user
-        role:
-          type: string
-          title: role
-          description: Empty for someone who is no operator.
-        desktops:
-          type: array
-          items:
-            $ref: '#/components/schemas/driftdesk.v1.Desktop'
-          title: desktops
-          description: With only their names, users and epochs.
-        unreachableSites:
-          type: array
-          items:
-            type: string
-          title: unreachable_sites
-      title: SignInResponse
-      additionalProperties: false
     driftdesk.v1.Site:
       type: object
       properties:

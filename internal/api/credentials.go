@@ -13,7 +13,6 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
-	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/roster"
 )
@@ -69,7 +68,7 @@ func (s *server) ListCredentials(context.Context, *apiv1.ListCredentialsRequest)
 func (s *server) RevokeCredentials(ctx context.Context, q *apiv1.RevokeCredentialsRequest) (*apiv1.RevokeCredentialsResponse, error) {
 	by := callerOf(ctx).Name
 	given, err := givenAt(q)
-	if err = cmp.Or(checkOperator(q.GetOperator()), err); err != nil {
+	if err = cmp.Or(checkName("operator", q.GetOperator()), err); err != nil {
 		return nil, err
 	} else if q.GetHereOnly() {
 		return s.bar(ctx, q)
@@ -82,16 +81,8 @@ func (s *server) RevokeCredentials(ctx context.Context, q *apiv1.RevokeCredentia
 		}
 		s.Log.Info("an operator revoked credentials", "operator", by, "of", q.GetOperator(), "count", len(ended))
 		s.note(ctx, "operator.revoke", q.GetOperator(), q.GetId())
-		return &apiv1.RevokeCredentialsResponse{Credentials: s.describeCredentials(ended...), SignedOut: q.GetId() == "" && s.Members.View().Provider != nil, UnreachableSites: s.spreadRoster(ctx)}, nil
+		return &apiv1.RevokeCredentialsResponse{Credentials: s.describeCredentials(ended...), UnreachableSites: s.spreadRoster(ctx)}, nil
 	})
-}
-
-// checkOperator also takes the names of those who sign in, which may be mail addresses.
-func checkOperator(name string) error {
-	if err := cluster.CheckUser(name); err != nil {
-		return invalid("operator %w", err)
-	}
-	return nil
 }
 
 // describeCredentials sorts by operator, and then oldest first.
@@ -112,9 +103,6 @@ func (s *server) describeCredentials(all ...roster.Credential) (described []*api
 
 // unrevoked refuses an operator whose credential this node knows to be revoked.
 func (s *server) unrevoked(c caller) error {
-	if c.Role != "" && c.person != nil {
-		return s.stillSignedIn(*c.person)
-	}
 	if c.Role != "" && s.Members.View().Revoked[c.id.Credential()] {
 		return errorf(connect.CodeUnauthenticated, "%w: it is credential %s of operator %s", pki.ErrRevoked, c.id.Credential(), c.Name)
 	}

@@ -187,7 +187,7 @@ func (v view) describeMove(m *ledger.Move, p send.Progress) *apiv1.Move {
 
 func describeToken(user string, t ledger.Token, doubted bool, desktops ...string) *apiv1.Token {
 	return &apiv1.Token{
-		Id: t.ID.String(), User: user, UserGeneration: t.Generation, State: tokenState(t.Revoked, t.ID.Expires()), Desktops: desktops, SignedIn: t.SignedIn(),
+		Id: t.ID.String(), User: user, UserGeneration: t.Generation, State: tokenState(t.Revoked, t.ID.Expires()), Desktops: desktops,
 		Issued: timestamppb.New(t.Issued), IssuedBy: t.IssuedBy, Expires: timestamppb.New(t.ID.Expires()), Endorsement: t.Endorsement, Doubted: doubted,
 	}
 }

@@ -18,7 +18,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/roster"
-	"github.com/driftdesk/driftdesk/internal/net/sso"
 )
 
 // The headers of a call that a node has passed on. They give no right that the token does not.
@@ -42,9 +41,6 @@ type right struct {
 
 	// invited makes the call one for bearers of join tokens alone. The handler checks the token.
 	invited bool
-
-	// signsIn lets in anyone for whom the provider vouches, as a user.
-	signsIn bool
 
 	// anytime lets a node answer although its site has no quorum, or is still forming.
 	anytime bool
@@ -125,9 +121,6 @@ var rights = map[string]right{
 	apiv1.DriftdeskServiceReaddressNodeProcedure:     {anytime: true},
 	apiv1.DriftdeskServiceExpelNodeProcedure:         {anytime: true},
 	apiv1.DriftdeskServiceIssueCredentialProcedure:   {anytime: true, opens: true},
-	apiv1.DriftdeskServiceGetCapabilitiesProcedure:   {anytime: true},
-	apiv1.DriftdeskServiceSetProviderProcedure:       {anytime: true, opens: true},
-	apiv1.DriftdeskServiceSignInProcedure:            {signsIn: true},
 	apiv1.DriftdeskServiceListCredentialsProcedure:   {anytime: true},
 	apiv1.DriftdeskServiceRevokeCredentialsProcedure: {anytime: true},
 }
@@ -136,12 +129,10 @@ var rights = map[string]right{
 type caller struct {
 	pki.Operator // empty for a user, and for a node that is joining
 	id           pki.TokenID
-	address      string      // the host that the call came from
-	token        string      // if the caller has handed it over
-	signature    string      // otherwise
-	signed       *pki.Call   // what that says
-	identity     string      // of that person
-	person       *sso.Person // if the caller has signed in at the provider
+	address      string    // the host that the call came from
+	token        string    // if the caller has handed it over
+	signature    string    // otherwise
+	signed       *pki.Call // what that says
 	via          []cluster.Node
 	fromNode     bool // as its TLS has shown
 	fetch        bool
@@ -160,7 +151,7 @@ func callerOf(ctx context.Context) caller { return ctx.Value(callerKey{}).(calle
 func (s *server) guard(next http.Handler) http.Handler {
 	refusals := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		c, err := s.admitAnyone(r)
+		c, err := admit(s.Identity.Trust(), r)
 		if err = cmp.Or(err, c.checkSignature(r, s.self, s.Members.View(), s.freshness), s.unrevoked(c), s.unexpired(c)); err == nil && c.Role != "" {
 			err = prove(r.Context(), c.id)
 		}
@@ -253,7 +244,7 @@ func authorize(c caller, r *http.Request) (caller, error) {
 	switch needed := cmp.Or(right.role, pki.Admin); {
 	case right.invited && c.id != pki.TokenID{}:
 		return caller{}, errorf(connect.CodePermissionDenied, "this call needs a join token")
-	case right.invited, right.signsIn && c.person != nil:
+	case right.invited:
 	case c.isUser() && !right.users:
 		return caller{}, errorf(connect.CodePermissionDenied, "this call is for operators, and the token is a user's")
 	case !c.isUser() && !c.Role.Allows(needed):

@@ -28,9 +28,6 @@ func (s *server) DeclareLost(ctx context.Context, q *apiv1.DeclareLostRequest) (
 	if err != nil {
 		return nil, err
 	}
-	if node == "" && callerOf(ctx).person != nil {
-		return nil, errorf(connect.CodePermissionDenied, "the loss of a site must be signed with a key that the roster lists, and a sign-in's is not: use a client file from 'driftdesk operator issue'")
-	}
 	if node != "" && q.GetSwitchedOff() {
 		return nil, invalid("only a site is declared switched off, and %s is a node", node)
 	}

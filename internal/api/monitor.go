@@ -21,8 +21,6 @@ func (s *server) monitored(rest http.Handler) http.Handler {
 		switch r.URL.Path {
 		case MetricsPath:
 			metrics.ServeHTTP(w, r)
-		case client.ProviderPath:
-			s.serveProvider(w, r)
 		case LivePath, ReadyPath:
 			s.tellRemovals(w, r)
 			monitor.ServeHTTP(w, r)

@@ -93,8 +93,6 @@ func describeOrder(c ledger.Command) ledger.Event {
 		return c.Order.Event()
 	case ledger.AddToken:
 		return event("token.issue", fmt.Sprintf("%v, for %s", c.ID, c.User))
-	case ledger.SignIn:
-		return event("user.sign-in", "at the provider")
 	case ledger.Revoke:
 		return event("token.revoke", "")
 	case ledger.BarCredentials:

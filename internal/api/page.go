@@ -22,7 +22,7 @@ func (s *server) withPage(settings *tls.Config, next http.Handler) http.Handler 
 	p := portal.New(portal.Config{Page: *s.Page, Host: host, Log: s.Log})
 	page := p.Handler(portal.Cluster{
 		Settings: func() config.Client {
-			return config.Client{API: s.contacts(), Authority: s.Identity.Trust(), SignIn: s.Members.View().Provider != nil}
+			return config.Client{API: s.contacts(), Authority: s.Identity.Trust()}
 		},
 		Sources: s.pageSources,
 	})
@@ -60,7 +60,6 @@ func (s *server) pageSources() (sources []string) {
 			sources = append(sources, "wss://*:"+port)
 		}
 	}
-	sources = append(sources, s.SignIns.Origins()...)
 	slices.Sort(sources)
 	return slices.Compact(sources)
 }

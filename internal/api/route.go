@@ -43,7 +43,7 @@ func (s *server) pass(ctx context.Context, node cluster.Node, call func(context.
 	for _, flag := range flags {
 		info.RequestHeader().Set(flag, "1")
 	}
-	return call(client.WithIdentity(client.OnBehalf(ctx, c.signature), c.identity), s.peers.Client(c.token, node, contact.API))
+	return call(client.OnBehalf(ctx, c.signature), s.peers.Client(c.token, node, contact.API))
 }
 
 // find returns the node that answers for a desktop. A user's call has just searched for it, and does not again.

@@ -38,7 +38,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/net/config"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/roster"
-	"github.com/driftdesk/driftdesk/internal/net/sso"
 	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
@@ -63,9 +62,6 @@ type Config struct {
 
 	// Dial connects to another node's API.
 	Dial client.Dialer
-
-	// SignIns checks the sign-ins at the cluster's provider.
-	SignIns *sso.Watch
 
 	// BesideOlder reports whether some node of the cluster speaks the protocol version before this one's.
 	BesideOlder func(context.Context) bool
@@ -164,7 +160,7 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	_, handler := apiv1.NewDriftdeskServiceHandler(s, connect.WithReadMaxBytes(maxMessage), strictJSON(), connect.WithCompressMinBytes(leastCompressed),
 		connect.WithCompression("gzip", func() connect.Decompressor { return new(gzip.Reader) }, func() connect.Compressor { return gzip.NewWriter(nil) }),
 		connect.WithInterceptors(coder{}, signedOnly{}, strictScopes(s.upgraded), connect.UnaryInterceptorFunc(withAnswerers),
-			connect.UnaryInterceptorFunc(s.deflect), newUserAuth(s.admitCall), connect.UnaryInterceptorFunc(s.bindUnary)))
+			connect.UnaryInterceptorFunc(s.deflect), newUserAuth(s.admitUser), connect.UnaryInterceptorFunc(s.bindUnary)))
 	handler = s.monitored(console.Handler(s.guard(keys.watching(tunnel.Handler(handler)))))
 	settings, inner := cfg.Identity.APIServerTLS(), newInnerListener()
 	handler = newLobby(strangersCalls, eachUsersCalls, usersCalls).seating(s.sockets(inner, s.withPage(settings, handler)))

@@ -15,7 +15,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
-	"github.com/driftdesk/driftdesk/internal/net/sso"
 )
 
 const (
@@ -55,8 +54,7 @@ func (d *userAuth) count(address string, change int) int {
 
 func (d *userAuth) check(ctx context.Context, request any) error {
 	c := callerOf(ctx)
-	_, searches := request.(*apiv1.ListOwnDesktopsRequest)                                // whose answer is the check
-	if _, signsIn := request.(*apiv1.SignInRequest); searches || signsIn || !c.isUser() { // the guard has checked the others
+	if _, searches := request.(*apiv1.ListOwnDesktopsRequest); searches || !c.isUser() { // a search's answer is its check
 		return nil
 	}
 	named, ok := request.(interface{ GetName() string })
@@ -130,17 +128,6 @@ func (s *server) admitUser(ctx context.Context, name string) error {
 		}
 	}
 	return errorf(connect.CodePermissionDenied, "this token opens no desktop named %s", name)
-}
-
-// admitCall is admitUser for the API. A call goes on to the desktop's site, which knows whether a sign-in has lapsed.
-func (s *server) admitCall(ctx context.Context, name string) error {
-	if err := s.admitUser(ctx, name); err != nil {
-		return err
-	}
-	if confirmed := s.Site.Record(name).Confirmed(callerOf(ctx).id); !confirmed.IsZero() && s.SignIns.Lapsed(confirmed) {
-		return unavailable("%w", sso.ErrLapsed)
-	}
-	return nil
 }
 
 // checkToken says why the caller's token has ended, if this node can tell. With no desktop, it goes by the token alone, and is never undecided.

@@ -70,7 +70,6 @@ func newRootCommand() *cobra.Command {
 		newSettingsCommand(),
 		newSiteCommand(),
 		newSnapshotCommand(),
-		newSSOCommand(),
 		newStatusCommand(),
 		newTokenCommand(),
 		newUserCommand(),

@@ -28,7 +28,7 @@ func clientOutFlag(cmd *cobra.Command) func(issue func() (config.Client, error))
 			if err != nil {
 				return err
 			}
-			if !settings.SignIn && !pki.IsKey(settings.Token) {
+			if !pki.IsKey(settings.Token) {
 				show.Line(cmd.ErrOrStderr(), "not every site is known to be upgraded, so this is a bearer token, which nodes see: replace it after the upgrade")
 			}
 			return toml.NewEncoder(w).Encode(settings)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
-	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -15,7 +14,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/host/gateway"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/roster"
-	"github.com/driftdesk/driftdesk/internal/net/sso"
 )
 
 func (n *node) newGateway(socket *net.UDPConn) *gateway.Gateway {
@@ -36,16 +34,6 @@ func (n *node) notes() api.Notes {
 func (n *node) noteVisit(desktop string, id pki.TokenID, through cluster.Node) {
 	by := ledger.Actor{Name: n.book.View().Credentials[id.Credential()].Operator}
 	n.notes().Add(ledger.Event{By: by, Action: "session.open", Subject: desktop, Detail: fmt.Sprintf("through %s, with credential %v", through, id)})
-}
-
-func (n *node) watchProvider() *sso.Watch {
-	return sso.NewWatch(sso.Config{
-		Trust: n.identity.Trust(), Path: filepath.Join(n.cfg.DataDir, "provider.json"), Log: n.log,
-		Provider: func() (*sso.Provider, <-chan struct{}) {
-			view := n.book.View()
-			return view.Provider, view.Stale
-		},
-	})
 }
 
 func (n *node) admit(ctx context.Context, id pki.TokenID, desktop string) (cluster.Node, error) {
@@ -75,16 +63,11 @@ func (n *node) checkToken(desktop string, id pki.TokenID, asker uint64) (err err
 			}
 		})
 	} else {
-		var confirmed time.Time
 		n.site.At(loop.High).Do(func() { // all the node's datagrams may be waiting for this
 			if err = gateway.ErrUnsure; n.site.Agent.Current() {
 				err = n.site.Agent.Access().CheckToken(desktop, id, asker)
 			}
-			confirmed = n.site.Agent.State().Desktop(desktop).Confirmed(id)
 		})
-		if err == nil && !confirmed.IsZero() && n.signIns.Lapsed(confirmed) {
-			return gateway.ErrUnsure // nothing gets in, and a laptop that has slept can still renew it
-		}
 	}
 	if errors.Is(err, ledger.ErrUndecided) || errors.Is(err, roster.ErrUnknown) {
 		return gateway.ErrUnsure

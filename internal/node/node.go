@@ -52,7 +52,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/net/config"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/roster"
-	"github.com/driftdesk/driftdesk/internal/net/sso"
 	"github.com/driftdesk/driftdesk/internal/net/uplink"
 	"github.com/driftdesk/driftdesk/internal/net/wan"
 	"github.com/driftdesk/driftdesk/internal/node/metrics"
@@ -66,7 +65,6 @@ type node struct {
 	log      *slog.Logger
 	hook     Hook
 	book     *roster.Book
-	signIns  *sso.Watch
 	roster   *cluster.Roster // the book's
 	identity *pki.Identity
 	witness  *witness
@@ -201,7 +199,6 @@ func (n *node) run(ctx context.Context) error {
 	defer n.machines.Close()
 	n.machines.Seals = func() bool { return n.site.Agent.State().Version >= ledger.Version6 } // from when no node can go back
 	if err = n.open(ctx); err == nil {
-		n.signIns = n.watchProvider()
 		n.mail.exchange = n.newExchange(outwardSocket)
 		n.mail.gateway = n.newGateway(users)
 	}
@@ -231,7 +228,6 @@ func (n *node) run(ctx context.Context) error {
 	g.Go(func() error { return n.mail.transport.Run(ctx) })
 	g.Go(func() error { return n.mail.members.Run(ctx) })
 	g.Go(func() error { return n.mover.Run(ctx) })
-	g.Go(func() error { return n.signIns.Run(ctx) })
 	g.Go(func() error { return n.followRoster(ctx) })
 	g.Go(func() error { return n.keepAddresses(ctx) })
 	g.Go(func() error { return n.watchSpace(ctx) })
@@ -272,7 +268,7 @@ func (n *node) run(ctx context.Context) error {
 	g.Go(func() error {
 		return api.Serve(ctx, clients, api.Config{
 			Notes: n.notes(), RunDir: n.cfg.RunDir, KeysDoubted: n.keys.doubted, BesideOlder: n.besideOlder, Speaks: n.mail.transport.Speaks,
-			Gateway: n.mail.gateway, Page: n.cfg.Page, SignIns: n.signIns,
+			Gateway: n.mail.gateway, Page: n.cfg.Page,
 			Site: n.site.At(loop.Low), Roster: n.roster, Members: n.mail.members, Identity: n.identity, Depot: n.depot, Guests: n.drivers, Log: n.log,
 			Progress: n.mover.Progress, FullHash: n.mover.FullHash, DryRun: dryrun.Forecaster{Config: transfers, Streams: streams, Read: n.mover.Read, FlowTo: n.mover.FlowTo}.Run, AttachDisk: n.disks.Attach, Uplink: n.mail.link.Settings,
 			Maintainer: n.maintainer, Monitor: monitor, DueWithin: n.dueWithin, Scale: transfers.Scale,

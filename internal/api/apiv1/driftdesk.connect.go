@@ -269,14 +269,6 @@ const (
 	// DriftdeskServiceRevokeCredentialsProcedure is the fully-qualified name of the DriftdeskService's
 	// RevokeCredentials RPC.
 	DriftdeskServiceRevokeCredentialsProcedure = "/driftdesk.v1.DriftdeskService/RevokeCredentials"
-	// DriftdeskServiceGetCapabilitiesProcedure is the fully-qualified name of the DriftdeskService's
-	// GetCapabilities RPC.
-	DriftdeskServiceGetCapabilitiesProcedure = "/driftdesk.v1.DriftdeskService/GetCapabilities"
-	// DriftdeskServiceSetProviderProcedure is the fully-qualified name of the DriftdeskService's
-	// SetProvider RPC.
-	DriftdeskServiceSetProviderProcedure = "/driftdesk.v1.DriftdeskService/SetProvider"
-	// DriftdeskServiceSignInProcedure is the fully-qualified name of the DriftdeskService's SignIn RPC.
-	DriftdeskServiceSignInProcedure = "/driftdesk.v1.DriftdeskService/SignIn"
 	// DriftdeskServiceDeclareLostProcedure is the fully-qualified name of the DriftdeskService's
 	// DeclareLost RPC.
 	DriftdeskServiceDeclareLostProcedure = "/driftdesk.v1.DriftdeskService/DeclareLost"
@@ -473,12 +465,6 @@ type DriftdeskServiceClient interface {
 	ListCredentials(context.Context, *ListCredentialsRequest) (*ListCredentialsResponse, error)
 	// Ends one of an operator's tokens, or all. It needs a signer.
 	RevokeCredentials(context.Context, *RevokeCredentialsRequest) (*RevokeCredentialsResponse, error)
-	// Says what an upgrade that is under way still holds back.
-	GetCapabilities(context.Context, *GetCapabilitiesRequest) (*GetCapabilitiesResponse, error)
-	// Sets the OpenID Connect provider at which people sign in.
-	SetProvider(context.Context, *SetProviderRequest) (*SetProviderResponse, error)
-	// For a signed call that comes with the provider's ID tokens.
-	SignIn(context.Context, *SignInRequest) (*SignInResponse, error)
 	// Locks a node or a whole site out for good, and settles what waited for it.
 	DeclareLost(context.Context, *DeclareLostRequest) (*DeclareLostResponse, error)
 	// Does one site's part in listing a lost site's desktops.
@@ -986,24 +972,6 @@ func NewDriftdeskServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(driftdeskServiceMethods.ByName("RevokeCredentials")),
 			connect.WithClientOptions(opts...),
 		),
-		getCapabilities: connect.NewClient[GetCapabilitiesRequest, GetCapabilitiesResponse](
-			httpClient,
-			baseURL+DriftdeskServiceGetCapabilitiesProcedure,
-			connect.WithSchema(driftdeskServiceMethods.ByName("GetCapabilities")),
-			connect.WithClientOptions(opts...),
-		),
-		setProvider: connect.NewClient[SetProviderRequest, SetProviderResponse](
-			httpClient,
-			baseURL+DriftdeskServiceSetProviderProcedure,
-			connect.WithSchema(driftdeskServiceMethods.ByName("SetProvider")),
-			connect.WithClientOptions(opts...),
-		),
-		signIn: connect.NewClient[SignInRequest, SignInResponse](
-			httpClient,
-			baseURL+DriftdeskServiceSignInProcedure,
-			connect.WithSchema(driftdeskServiceMethods.ByName("SignIn")),
-			connect.WithClientOptions(opts...),
-		),
 		declareLost: connect.NewClient[DeclareLostRequest, DeclareLostResponse](
 			httpClient,
 			baseURL+DriftdeskServiceDeclareLostProcedure,
@@ -1148,9 +1116,6 @@ type driftdeskServiceClient struct {
 	issueCredential   *connect.Client[IssueCredentialRequest, IssueCredentialResponse]
 	listCredentials   *connect.Client[ListCredentialsRequest, ListCredentialsResponse]
 	revokeCredentials *connect.Client[RevokeCredentialsRequest, RevokeCredentialsResponse]
-	getCapabilities   *connect.Client[GetCapabilitiesRequest, GetCapabilitiesResponse]
-	setProvider       *connect.Client[SetProviderRequest, SetProviderResponse]
-	signIn            *connect.Client[SignInRequest, SignInResponse]
 	declareLost       *connect.Client[DeclareLostRequest, DeclareLostResponse]
 	listSightings     *connect.Client[ListSightingsRequest, ListSightingsResponse]
 	listCheckpoints   *connect.Client[ListCheckpointsRequest, ListCheckpointsResponse]
@@ -1850,33 +1815,6 @@ func (c *driftdeskServiceClient) RevokeCredentials(ctx context.Context, req *Rev
 	return nil, err
 }
 
-// GetCapabilities calls driftdesk.v1.DriftdeskService.GetCapabilities.
-func (c *driftdeskServiceClient) GetCapabilities(ctx context.Context, req *GetCapabilitiesRequest) (*GetCapabilitiesResponse, error) {
-	response, err := c.getCapabilities.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
-// SetProvider calls driftdesk.v1.DriftdeskService.SetProvider.
-func (c *driftdeskServiceClient) SetProvider(ctx context.Context, req *SetProviderRequest) (*SetProviderResponse, error) {
-	response, err := c.setProvider.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
-// SignIn calls driftdesk.v1.DriftdeskService.SignIn.
-func (c *driftdeskServiceClient) SignIn(ctx context.Context, req *SignInRequest) (*SignInResponse, error) {
-	response, err := c.signIn.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
 // DeclareLost calls driftdesk.v1.DriftdeskService.DeclareLost.
 func (c *driftdeskServiceClient) DeclareLost(ctx context.Context, req *DeclareLostRequest) (*DeclareLostResponse, error) {
 	response, err := c.declareLost.CallUnary(ctx, connect.NewRequest(req))
@@ -2128,12 +2066,6 @@ type DriftdeskServiceHandler interface {
 	ListCredentials(context.Context, *ListCredentialsRequest) (*ListCredentialsResponse, error)
 	// Ends one of an operator's tokens, or all. It needs a signer.
 	RevokeCredentials(context.Context, *RevokeCredentialsRequest) (*RevokeCredentialsResponse, error)
-	// Says what an upgrade that is under way still holds back.
-	GetCapabilities(context.Context, *GetCapabilitiesRequest) (*GetCapabilitiesResponse, error)
-	// Sets the OpenID Connect provider at which people sign in.
-	SetProvider(context.Context, *SetProviderRequest) (*SetProviderResponse, error)
-	// For a signed call that comes with the provider's ID tokens.
-	SignIn(context.Context, *SignInRequest) (*SignInResponse, error)
 	// Locks a node or a whole site out for good, and settles what waited for it.
 	DeclareLost(context.Context, *DeclareLostRequest) (*DeclareLostResponse, error)
 	// Does one site's part in listing a lost site's desktops.
@@ -2637,24 +2569,6 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 		connect.WithSchema(driftdeskServiceMethods.ByName("RevokeCredentials")),
 		connect.WithHandlerOptions(opts...),
 	)
-	driftdeskServiceGetCapabilitiesHandler := connect.NewUnaryHandlerSimple(
-		DriftdeskServiceGetCapabilitiesProcedure,
-		svc.GetCapabilities,
-		connect.WithSchema(driftdeskServiceMethods.ByName("GetCapabilities")),
-		connect.WithHandlerOptions(opts...),
-	)
-	driftdeskServiceSetProviderHandler := connect.NewUnaryHandlerSimple(
-		DriftdeskServiceSetProviderProcedure,
-		svc.SetProvider,
-		connect.WithSchema(driftdeskServiceMethods.ByName("SetProvider")),
-		connect.WithHandlerOptions(opts...),
-	)
-	driftdeskServiceSignInHandler := connect.NewUnaryHandlerSimple(
-		DriftdeskServiceSignInProcedure,
-		svc.SignIn,
-		connect.WithSchema(driftdeskServiceMethods.ByName("SignIn")),
-		connect.WithHandlerOptions(opts...),
-	)
 	driftdeskServiceDeclareLostHandler := connect.NewUnaryHandlerSimple(
 		DriftdeskServiceDeclareLostProcedure,
 		svc.DeclareLost,
@@ -2875,12 +2789,6 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 			driftdeskServiceListCredentialsHandler.ServeHTTP(w, r)
 		case DriftdeskServiceRevokeCredentialsProcedure:
 			driftdeskServiceRevokeCredentialsHandler.ServeHTTP(w, r)
-		case DriftdeskServiceGetCapabilitiesProcedure:
-			driftdeskServiceGetCapabilitiesHandler.ServeHTTP(w, r)
-		case DriftdeskServiceSetProviderProcedure:
-			driftdeskServiceSetProviderHandler.ServeHTTP(w, r)
-		case DriftdeskServiceSignInProcedure:
-			driftdeskServiceSignInHandler.ServeHTTP(w, r)
 		case DriftdeskServiceDeclareLostProcedure:
 			driftdeskServiceDeclareLostHandler.ServeHTTP(w, r)
 		case DriftdeskServiceListSightingsProcedure:
@@ -3224,18 +3132,6 @@ func (UnimplementedDriftdeskServiceHandler) ListCredentials(context.Context, *Li
 
 func (UnimplementedDriftdeskServiceHandler) RevokeCredentials(context.Context, *RevokeCredentialsRequest) (*RevokeCredentialsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.RevokeCredentials is not implemented"))
-}
-
-func (UnimplementedDriftdeskServiceHandler) GetCapabilities(context.Context, *GetCapabilitiesRequest) (*GetCapabilitiesResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.GetCapabilities is not implemented"))
-}
-
-func (UnimplementedDriftdeskServiceHandler) SetProvider(context.Context, *SetProviderRequest) (*SetProviderResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.SetProvider is not implemented"))
-}
-
-func (UnimplementedDriftdeskServiceHandler) SignIn(context.Context, *SignInRequest) (*SignInResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.SignIn is not implemented"))
 }
 
 func (UnimplementedDriftdeskServiceHandler) DeclareLost(context.Context, *DeclareLostRequest) (*DeclareLostResponse, error) {

@@ -65,7 +65,7 @@ func New(c config.Client, opts ...Option) *Client {
 		opt(&o)
 	}
 	made := newClient(route{NewTransport(c.Authority, o.dialer).shunRemoved(c.API), c.Token, c.API}, o.patience)
-	made.via, made.onSilence, made.route.transport.identity = c.Via, o.onSilence, c.Identity
+	made.via, made.onSilence = c.Via, o.onSilence
 	return made
 }
 

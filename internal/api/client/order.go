@@ -59,7 +59,7 @@ func Subject(order Order) *apiv1.GetRevisionRequest {
 			return nil
 		}
 		q.Subject = &apiv1.GetRevisionRequest_Roster{Roster: true}
-	case *apiv1.ReaddressNodeRequest, *apiv1.IssueCredentialRequest, *apiv1.SetProviderRequest:
+	case *apiv1.ReaddressNodeRequest, *apiv1.IssueCredentialRequest:
 		q.Subject = &apiv1.GetRevisionRequest_Roster{Roster: true}
 	case *apiv1.RecoverSiteRequest:
 		if !order.GetConfirm() {

@@ -46,11 +46,6 @@ func OnBehalf(ctx context.Context, signature string) context.Context {
 // authorize gives a request its credential. The token's form alone says how, so nothing that a node answers has a key sent.
 // A key signs for one node, and so waits until there is a connection.
 func (r route) authorize(request *http.Request) (connected func(net.Conn), err error) {
-	if identity, _ := request.Context().Value(identityKey{}).(string); identity != "" {
-		request.Header.Set(IdentityHeader, identity)
-	} else if r.transport.identity != nil {
-		request.Header.Set(IdentityHeader, r.transport.identity())
-	}
 	if !pki.IsKey(r.token) {
 		if signature, _ := request.Context().Value(behalfKey{}).(string); signature != "" {
 			request.Header.Set(SignatureHeader, signature)
@@ -209,11 +204,4 @@ func (c *Client) IssueToken(ctx context.Context, q *apiv1.IssueTokenRequest) (*a
 		q.Endorsement = key.Endorse(q.GetUser(), id)
 	}
 	return c.DriftdeskServiceClient.IssueToken(ctx, q)
-}
-
-type identityKey struct{}
-
-// WithIdentity has a call that is passed on keep its sign-in.
-func WithIdentity(ctx context.Context, identity string) context.Context {
-	return context.WithValue(ctx, identityKey{}, identity)
 }

@@ -53,7 +53,6 @@ type Transport struct {
 	http      *http.Transport
 	tls       *tls.Config
 	dialer    Dialer
-	identity  func() string                   // config.Client's; nil in a node
 	removals  *removals                       // nil in a node, which has the roster
 	clients   *lru.Cache[passage, *Client]    // each takes longer to make than a call does
 	nonces    *lru.Cache[pki.Nonce, struct{}] // of the nodes whose clocks differ from this one

@@ -87,7 +87,7 @@ The address is open only to you, and not to other users of this machine.`,
 		if err != nil {
 			return err
 		}
-		return tokenTrouble(SignedIn(cmd, settings, args[0], func(settings config.Client) error { return serve(settings, args[0]) }))
+		return tokenTrouble(serve(settings, args[0]))
 	}
 	return cmd
 }

@@ -42,7 +42,7 @@ func Remote(cmd *cobra.Command, run func(cmd *cobra.Command, api *client.Client,
 		if through, _ := cmd.Flags().GetString(ThroughFlag); through != "" { // empty without the flag
 			settings.API = []string{net.JoinHostPort(SplitAddress(through, config.DefaultAPIPort))}
 		}
-		return SignedIn(cmd, settings, "", func(settings config.Client) error { return call(settings, args) })
+		return call(settings, args)
 	}
 	return cmd
 }

@@ -15,7 +15,7 @@ import (
 
 // Commands returns a user's commands.
 func Commands() []*cobra.Command {
-	return []*cobra.Command{newConnectCommand(), newLoginCommand(), newLogoutCommand()}
+	return []*cobra.Command{newConnectCommand()}
 }
 
 // Run is cli.Run for a system other than Linux, which has only a user's commands.

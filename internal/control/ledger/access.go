@@ -47,9 +47,6 @@ type Token struct {
 	IssuedBy string
 	Revoked  bool `cbor:",omitempty"`
 
-	// Confirmed is when the provider last vouched for a sign-in, and zero for any other token.
-	Confirmed time.Time `cbor:",omitzero"`
-
 	// After lists sweeps that its site had heard of when it was issued, and which so spare it. The slice is never changed.
 	After []uint64 `cbor:",omitempty"`
 
@@ -78,7 +75,7 @@ const (
 
 // Standing looks a token up.
 func (a *Access) Standing(id pki.TokenID) Standing {
-	switch i := a.index(id); {
+	switch i := slices.IndexFunc(a.Tokens, func(t Token) bool { return t.ID == id }); {
 	case i < 0:
 		return Stranger
 	case a.Tokens[i].Revoked:
@@ -249,7 +246,7 @@ func (s *State) TokensOf(user string, now time.Time) []Token {
 	var all Access
 	for _, name := range s.matching(func(d *Desktop) bool { return d.InUse() && d.User == user && !d.Lapsed }) {
 		for _, token := range s.Desktop(name).owned(s.Desktop(name).Tokens...) {
-			if token.Live(now) && !token.SignedIn() && all.Standing(token.ID) == Stranger {
+			if token.Live(now) && all.Standing(token.ID) == Stranger {
 				all.Tokens = append(all.Tokens, token)
 			}
 		}
@@ -308,9 +305,6 @@ func (a *Access) list(token Token, now time.Time) bool {
 	}
 	if len(a.Tokens) >= MaxTokens {
 		i := slices.IndexFunc(a.Tokens, func(t Token) bool { return !t.Live(now) })
-		if i < 0 {
-			i = a.stalestSignIn()
-		}
 		if i < 0 {
 			return false
 		}

@@ -33,6 +33,5 @@ var commands = wire.NewUnion(map[byte]any{
 	230: Book{}, 231: NoteUse{}, 232: MoveAhead{}, 233: ExpectReboot{},
 	234: CountLease{}, 235: NoteLessee{},
 	236: Sleep{}, 237: Saved{}, 238: FailDoze{}, 239: Rouse{}, 240: SetSleepAfter{}, 241: StayAwake{}, 242: SaveCame{}, 243: HoldSave{}, 244: LoseSave{},
-	249: SignIn{},
 	250: PowerCycle{},
 })

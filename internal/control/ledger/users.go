@@ -29,7 +29,7 @@ func (t *txn) remember(user string, tokens []Token) (news bool) {
 		}
 		t.noteGeneration(user, token.Generation)
 		switch i := slices.IndexFunc(record.Tokens, func(known Token) bool { return known.ID == token.ID }); {
-		case !token.Live(past), token.SignedIn():
+		case !token.Live(past):
 		case i < 0:
 			record.Tokens, news = append(record.Tokens, token), true
 		default: // its generation rises if a newcomer turns out to be its user

@@ -13,20 +13,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 )
 
-func TestTheWindowsProgramSignsInAndConnectsThroughAMove(t *testing.T) {
+func TestTheWindowsProgramConnectsThroughAMove(t *testing.T) {
 	if !apart(t) {
 		return
 	}
 	w, folder := onLoopback(t), t.TempDir()
 	w.give("ann@example.com", "anns", north)
 	w.must("token", "issue", "ann@example.com", "--out", filepath.Join(folder, "ann.toml"))
-	p := w.startProvider(nil)
-	p.enrol("ann", "staff")
-	w.must("sso", "file", "--out", filepath.Join(folder, "all.toml"))
 
 	tool := func(ctx context.Context, name string, args ...string) *exec.Cmd {
 		cmd := exec.CommandContext(ctx, name, args...)
@@ -49,26 +45,14 @@ func TestTheWindowsProgramSignsInAndConnectsThroughAMove(t *testing.T) {
 	forward := w.write("forward.def", []byte("EXPORTS\nProcessPrng = advapi32.SystemFunction036\n"))
 	must("ld", "-m", "i386pep", "--shared", "--entry", "0", "-o", "wine/drive_c/windows/system32/bcryptprimitives.dll", forward)
 
-	var conns []net.Conn
-	var ends []func() int
-	for _, file := range []string{"ann.toml", "all.toml"} {
-		said, wait := w.background(tool(t.Context(), "wine", "driftdesk.exe", "connect", "anns", "--client", file, "--listen", "127.0.0.1:0", "--service", "echo", "--follow=false"))
-		if file == "all.toml" {
-			p.answer(w.openTab(startChromium(t, chromedp.IgnoreCertErrors), w.awaitText(said, `https://\S+\n`)), "ann")
-		}
-		conn, err := net.Dial("tcp", w.awaitText(said, `(?m)^127\S+\n`))
-		require.NoError(t, err)
-		defer conn.Close()
-		require.NoError(t, conn.SetDeadline(time.Now().Add(3*patience)))
-		w.works(conn)
-		conns, ends = append(conns, conn), append(ends, wait)
-	}
+	said, wait := w.background(tool(t.Context(), "wine", "driftdesk.exe", "connect", "anns", "--client", "ann.toml", "--listen", "127.0.0.1:0", "--service", "echo", "--follow=false"))
+	conn, err := net.Dial("tcp", w.awaitText(said, `(?m)^127\S+\n`))
+	require.NoError(t, err)
+	defer conn.Close()
+	require.NoError(t, conn.SetDeadline(time.Now().Add(3*patience)))
+	w.works(conn)
 	w.must("move", "anns", "south")
-	for _, conn := range conns {
-		require.NoError(t, echoed(conn, bytes.Repeat([]byte(rand.Text()), 10_000)))
-	}
+	require.NoError(t, echoed(conn, bytes.Repeat([]byte(rand.Text()), 10_000)))
 	w.must("token", "revoke", "ann@example.com")
-	for _, wait := range ends {
-		require.Equal(t, refused, wait())
-	}
+	require.Equal(t, refused, wait())
 }

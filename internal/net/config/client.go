@@ -16,13 +16,7 @@ import (
 type Client struct {
 	API       []string   `toml:"api"`                 // hosts and ports of nodes; any of them can answer
 	Authority *pki.Trust `toml:"authority,multiline"` // its APIClientTLS checks the node that answers
-	Token     string     `toml:"token,omitempty"`     // a pki.Key, or a bearer token
-
-	// SignIn stands in for a token. Whoever has the file signs in at the cluster's provider, so it is no secret.
-	SignIn bool `toml:"sign_in,omitempty"`
-
-	// Identity, if it is set, returns the sso.Identity that goes with the token.
-	Identity func() string `toml:"-" json:"-"`
+	Token     string     `toml:"token"`               // a pki.Key, or a bearer token
 
 	// Link signs a user in at the users' page. It is for people to read, and is written as a comment.
 	Link string `toml:"link,omitempty,commented"`
@@ -49,9 +43,7 @@ func (c *Client) check() error {
 		return errors.New("api is missing: list the HOST:PORT of at least one node")
 	case c.Authority == nil || *c.Authority == pki.Trust{}:
 		return errors.New("authority is missing: give the cluster's certificate in PEM")
-	case c.Token != "" && c.SignIn:
-		return errors.New("token and sign_in are both set: keep one")
-	case c.Token == "" && !c.SignIn:
+	case c.Token == "":
 		return errors.New("token is missing")
 	}
 	for _, address := range c.Via {

@@ -18,7 +18,7 @@ import (
 )
 
 // facts encodes what an entry says. An entry is one of them, signed.
-var facts = wire.NewUnion(map[byte]any{1: joined{}, 2: founded{}, 3: removed{}, 4: heldKey{}, 5: issued{}, 6: revoked{}, 7: readdressed{}, 9: keyed{}, 10: retired{}, 11: federated{}})
+var facts = wire.NewUnion(map[byte]any{1: joined{}, 2: founded{}, 3: removed{}, 4: heldKey{}, 5: issued{}, 6: revoked{}, 7: readdressed{}, 9: keyed{}, 10: retired{}})
 
 // A fact changes a view. Facts are applied oldest first.
 type fact interface {

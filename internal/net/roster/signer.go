@@ -256,7 +256,6 @@ func (s Signer) Issue(o pki.Operator, by string, seen time.Time) (token string, 
 }
 
 // Revoke ends one of an operator's tokens, or with an empty ID, all that were issued up to the time that was seen. It returns them.
-// An empty ID also ends the role of each sign-in of that name up to then.
 func (s Signer) Revoke(operator string, id pki.CredentialID, by string, seen time.Time) (ended []Credential, err error) {
 	err = s.change(func(v *View) (all []fact, _ error) {
 		for _, c := range v.Credentials {
@@ -267,9 +266,7 @@ func (s Signer) Revoke(operator string, id pki.CredentialID, by string, seen tim
 				all = append(all, revoked{v.stampAfterAll(by), c.ID})
 			}
 		}
-		if id == "" && v.Provider != nil {
-			all = append(all, revoked{Stamp{seen, by}, signInsOf(operator)})
-		} else if len(ended) == 0 {
+		if len(ended) == 0 {
 			return nil, fmt.Errorf("such a credential of operator %s %w", operator, ErrUnknown)
 		}
 		return all, nil

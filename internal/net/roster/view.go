@@ -12,7 +12,6 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
-	"github.com/driftdesk/driftdesk/internal/net/sso"
 )
 
 // A Member is a node that has joined.
@@ -46,9 +45,6 @@ type View struct {
 	// TakesKeys means that some credential is a pki.Key. None is issued while a node speaks protocol version 4.
 	TakesKeys     bool
 	endorsedAfter time.Time // as in cluster.Admins
-
-	Provider    *sso.Provider // nil without single sign-on
-	federatedAt time.Time
 
 	// Stale is closed once the book has a newer view.
 	Stale chan struct{}

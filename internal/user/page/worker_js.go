@@ -45,12 +45,6 @@ func (w *worker) serve(ctx context.Context, request js.Value) (result any, err e
 	switch method := request.Get("method").String(); method {
 	case "signIn":
 		return w.signIn(body.String())
-	case "hasProvider":
-		return w.settings.SignIn, nil
-	case "goToProvider":
-		return w.goToProvider(ctx, body.String())
-	case "takeSignIn":
-		return nil, w.takeSignIn(ctx, body)
 	case "visit":
 		return nil, w.visit(ctx, body)
 	case "ListOwnDesktops":

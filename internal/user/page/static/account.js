@@ -3,8 +3,7 @@
 
 import { ask, Failure } from './client.js'
 import { field, find, say, showView, sleep } from './dom.js'
-import { forgetSignIn, goToProvider, resumeSignIn } from './provider.js'
-import { sentence, whySignedOut } from './words.js'
+import { whySignedOut } from './words.js'
 
 const key = 'token', longestFile = 64 << 10
 
@@ -36,15 +35,7 @@ export async function signIn() {
   if (location.hash.startsWith('#token=')) {
     offered = location.href
     history.replaceState(null, '', '/')
-    forgetSignIn()
   }
-  try {
-    if (await resumeSignIn()) return await list()
-  } catch (error) {
-    forgetSignIn()
-    tellWhyNot(error)
-  }
-  find('#provider').hidden = !await ask('hasProvider', null)
   for (; ; offered = null) {
     try {
       const token = await ask('signIn', offered ?? await prompt())
@@ -62,19 +53,11 @@ export async function signIn() {
   }
 }
 
-/** @param {unknown} error of a sign-in at the provider */
-function tellWhyNot(error) {
-  const { message } = Failure.of(error)
-  if (message.includes('opens no desktop')) say('#sign-in-trouble', 'Your account has no desktop. Ask your help desk for one.')
-  else say('#sign-in-trouble', /token has (expired|been revoked)/.test(message) ? 'Your sign-in has ended. Sign in again.' : sentence(message))
-}
-
 /** @returns {Promise<string>} a link, or a file's text */
 function prompt() {
   showView('sign-in')
   const file = field('#file'), link = field('#link')
   file.value = link.value = ''
-  find('#provider').onclick = () => goToProvider().catch(tellWhyNot)
   find('#choose').onclick = () => file.click()
   return new Promise(resolve => {
     /** @param {FileList | null | undefined} files */

@@ -4,7 +4,6 @@
 import { isRemembered, remember } from './account.js'
 import { ask, Failure } from './client.js'
 import { field, find, say, showView, sleep } from './dom.js'
-import { usesProvider } from './provider.js'
 import { book, plans, restart } from './orders.js'
 import { condition } from './words.js'
 
@@ -17,7 +16,6 @@ export function showHome(own, left) {
   say('#home-trouble', own.unreachableSites ? `There was no answer from ${own.unreachableSites.join(', ')}. If a desktop is missing here, reload this page later.` : '')
   const box = field('#remember-later')
   box.checked = isRemembered()
-  find('label:has(#remember-later)').hidden = usesProvider() // which remembers people itself
   box.onchange = () => remember(box.checked)
   find('#desktops').replaceChildren(...own.desktops.map(({ name }) => {
     const card = /** @type {HTMLElement} */ (find('li', /** @type {HTMLTemplateElement} */ (find('#desktop')).content).cloneNode(true))

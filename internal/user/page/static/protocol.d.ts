@@ -24,11 +24,6 @@ export interface Own { desktops: { name: string, user: string }[], sites: string
 export interface Methods {
   /** Takes a link, a client file's text or a token, and gives the token. */
   signIn: [string, string]
-  hasProvider: [null, boolean]
-  /** Takes the address to come back to. */
-  goToProvider: [string, { address: string, pending: string }]
-  /** Kept is what was pending, if there is a query from the provider, and otherwise the latest state. Posts SignInNews to the port. */
-  takeSignIn: [{ kept: string, query: string, port: MessagePort }, null]
   /** Posts each Happening to the port until it is sent null. Dead are the sessions of tabs that have closed. */
   visit: [{ desktop: string, port: MessagePort, dead: string[] }, null]
   ListOwnDesktops: [{}, Own]
@@ -40,8 +35,6 @@ export interface Methods {
 
 /** The code is one of Connect's. The answer with ID 0 says that the worker has started. */
 export interface Answer { id: number, result: any, failure?: { code: string, message: string } | null }
-
-export type SignInNews = { state: string } | { ended: { code: string, message: string } }
 
 export type Happening =
   | { kind: 'located' | 'measured' | 'requested', site: string, ms: number }
