@@ -31,7 +31,8 @@ kernel=linux-image-cloud-amd64
 packages=("$kernel" systemd-sysv udev dbus ifupdown isc-dhcp-client iproute2 procps e2fsprogs fdisk
   qemu-guest-agent util-linux-extra cloud-init cloud-guest-utils libnss-myhostname openssh-server sudo ca-certificates curl "${@:2}")
 ! $desktop || packages+=(shim-signed grub-efi-amd64-signed xserver-xorg-core xserver-xorg-input-libinput lightdm lightdm-gtk-greeter
-  xfce4 xfce4-terminal mousepad firefox-esr fonts-dejavu-core adwaita-icon-theme librsvg2-common dbus-x11 libpam-systemd x11-xserver-utils
+  xfce4 xfce4-terminal mousepad firefox-esr fonts-dejavu-core fonts-noto-cjk fonts-noto-color-emoji
+  adwaita-icon-theme librsvg2-common dbus-x11 libpam-systemd x11-xserver-utils
   polkitd spice-vdagent xrdp xorgxrdp xauth fuse3 systemd-timesyncd unattended-upgrades)
 mmdebstrap --variant=apt --include="${packages[*]}" "$suite" "$root" "${sources[@]}"
 
