@@ -1375,7 +1375,7 @@ paths:
       tags:
         - driftdesk.v1.DriftdeskService
       summary: ListOwnDesktops
-      description: Lists the desktops that a user's token opens, or fails with PERMISSION_DENIED if there are none.
+      description: Lists the desktops that a user's token opens, or fails with PERMISSION_DENIED if there are none, or FAILED_PRECONDITION if they may be at a lost site.
       operationId: driftdesk.v1.DriftdeskService.ListOwnDesktops
       parameters:
         - name: Connect-Protocol-Version
@@ -6088,7 +6088,7 @@ components:
           items:
             $ref: '#/components/schemas/driftdesk.v1.Desktop'
           title: desktops
-          description: With only their names, users and epochs.
+          description: With only their names and users.
         unreachableSites:
           type: array
           items:
@@ -6099,7 +6099,11 @@ components:
           items:
             type: string
           title: sites
-          description: All that the cluster has.
+          description: All that the cluster has, but for lost ones.
+        issued:
+          type: boolean
+          title: issued
+          description: Some site's record of a user has the token. Nodes tell each other this, to know a user whose desktop is lost from a stranger.
       title: ListOwnDesktopsResponse
       additionalProperties: false
     driftdesk.v1.ListSettingsRequest:
@@ -8868,10 +8872,6 @@ components:
           title: endorsement
           format: byte
           description: As in IssueTokenRequest.
-        signedIn:
-          type: boolean
-          title: signed_in
-          description: It is a sign-in at the cluster's provider, which gives way to other tokens, and which no other desktop inherits.
         doubted:
           type: boolean
           title: doubted

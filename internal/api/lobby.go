@@ -7,11 +7,8 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/driftdesk/driftdesk/internal/api/client"
-	"github.com/driftdesk/driftdesk/internal/base/cork"
 	"github.com/driftdesk/driftdesk/internal/base/places"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
@@ -116,9 +113,9 @@ func (l seatingListener) Accept() (net.Conn, error) {
 
 type seatedConn struct {
 	net.Conn
-	seat      *seat
-	read      int
-	pinged    atomic.Bool // so it is silent only if its client has gone
+	seat *seat
+	read int
+	pings
 	closed    <-chan struct{}
 	interrupt func()
 }
@@ -132,11 +129,7 @@ func (c *seatedConn) Read(p []byte) (n int, err error) {
 			return 0, errors.New("the connection has sent too much with no good token")
 		}
 	}
-	if c.pinged.Load() {
-		n, err = client.ReadUnlessSilent(cork.Unwrap(c.Conn), p, clientGoneAfter)
-	} else {
-		n, err = c.Conn.Read(p)
-	}
+	n, err = c.readFrom(c.Conn, p)
 	c.read += n
 	return n, err
 }

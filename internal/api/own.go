@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -34,7 +35,7 @@ func newRollCalls() rollCalls {
 	return rollCalls{places.New[string](eachWaits, mostWaits), rate.NewLimiter(rollCallsEachSecond, rollCallsEachSecond)}
 }
 
-func (s *server) ListOwnDesktops(ctx context.Context, q *apiv1.ListOwnDesktopsRequest) (*apiv1.ListOwnDesktopsResponse, error) {
+func (s *server) ListOwnDesktops(ctx context.Context, _ *apiv1.ListOwnDesktopsRequest) (*apiv1.ListOwnDesktopsResponse, error) {
 	c := callerOf(ctx)
 	if !c.isUser() {
 		return nil, errorf(connect.CodeFailedPrecondition, "this is an operator's token, and only a user's has desktops of its own")
@@ -43,7 +44,7 @@ func (s *server) ListOwnDesktops(ctx context.Context, q *apiv1.ListOwnDesktopsRe
 		return nil, err
 	}
 	if c.fromNode {
-		return s.opened(ctx, c.id)
+		return s.openedHere(ctx, c.id)
 	}
 	ctx, evict := context.WithCancel(context.WithoutCancel(ctx)) // hanging up must not free its place
 	defer evict()
@@ -52,47 +53,53 @@ func (s *server) ListOwnDesktops(ctx context.Context, q *apiv1.ListOwnDesktopsRe
 	if !ok || s.rollCalls.pace.Wait(ctx) != nil {
 		return nil, tryAnother(connect.NewError(connect.CodeUnavailable, errCrowdedRollCall))
 	}
-	began, sites := time.Now(), s.sites()
-	answer := &apiv1.ListOwnDesktopsResponse{Sites: texts(sites)}
-	answer.Desktops, answer.UnreachableSites = censusOf(sites, &apiv1.ListDesktopsRequest{NamesOnly: true},
-		func(sites []cluster.Site, _ *apiv1.ListDesktopsRequest) ([]*apiv1.Desktop, []string) {
-			return collect(ctx, sites, unlessDown(s, func(ctx context.Context, site cluster.Site) (_ []*apiv1.Desktop, err error) {
-				if has, err := s.poll(ctx, site, directory.Poll{}); err != nil || has.None {
-					return nil, err
-				}
-				var found *apiv1.ListOwnDesktopsResponse
-				if site == s.self.Site() {
-					found, err = s.opened(ctx, c.id)
-				} else {
-					found, err = listAt(ctx, s, site, peer.ListOwnDesktops, q)
-				}
-				return found.GetDesktops(), err
-			}))
-		})
+	began := time.Now()
+	answer := s.rollCall(ctx, c.id)
 	if len(answer.GetDesktops()) > 0 {
 		return answer, prove(ctx, c.id)
 	}
 	if err := pause(ctx, refuseAfter-time.Since(began), nil); err != nil || len(answer.GetUnreachableSites()) > 0 {
 		return nil, unavailable("this token opens no desktop at the sites that can be reached, and some cannot")
 	}
+	if lost := without(s.Roster.Sites(), answer.GetSites()); answer.GetIssued() && len(lost) > 0 {
+		return nil, errorf(connect.CodeFailedPrecondition, "this token opens no desktop now: if yours was at %s, which has been lost, it is back once an operator has recovered it", enumerate(texts(lost)))
+	}
 	return nil, errorf(connect.CodePermissionDenied, "this token opens no desktop")
 }
 
-func censusOf(sites []cluster.Site, q *apiv1.ListDesktopsRequest, ask func([]cluster.Site, *apiv1.ListDesktopsRequest) ([]*apiv1.Desktop, []string)) ([]*apiv1.Desktop, []string) {
-	return census(sites, q, func(sites []cluster.Site, q *apiv1.ListDesktopsRequest) *apiv1.ListDesktopsResponse {
-		desktops, unreachable := ask(sites, q)
-		return &apiv1.ListDesktopsResponse{Desktops: desktops, UnreachableSites: unreachable}
+// rollCall asks every site what a token opens.
+func (s *server) rollCall(ctx context.Context, id pki.TokenID) *apiv1.ListOwnDesktopsResponse {
+	ask := func(ctx context.Context, site cluster.Site) ([]*apiv1.ListOwnDesktopsResponse, error) {
+		var found *apiv1.ListOwnDesktopsResponse
+		has, err := s.poll(ctx, site, directory.Poll{Token: id})
+		switch {
+		case err != nil || has.None:
+		case site == s.self.Site():
+			found, err = s.openedHere(ctx, id)
+		default:
+			found, err = listAt(ctx, s, site, peer.ListOwnDesktops, new(apiv1.ListOwnDesktopsRequest))
+		}
+		return []*apiv1.ListOwnDesktopsResponse{found}, err
+	}
+	sites := s.sites()
+	all := &apiv1.ListOwnDesktopsResponse{Sites: texts(sites)}
+	all.Desktops, all.UnreachableSites = census(sites, &apiv1.ListDesktopsRequest{NamesOnly: true}, func(sites []cluster.Site, _ *apiv1.ListDesktopsRequest) *apiv1.ListDesktopsResponse {
+		answers, unreachable := collect(ctx, sites, unlessDown(s, ask))
+		round := &apiv1.ListDesktopsResponse{UnreachableSites: unreachable}
+		for _, answer := range answers {
+			round.Desktops, all.Issued = slices.Concat(round.GetDesktops(), answer.GetDesktops()), all.GetIssued() || answer.GetIssued()
+		}
+		return round
 	})
+	return all
 }
 
-// opened lists the desktops of this site that a token opens.
-func (s *server) opened(ctx context.Context, id pki.TokenID) (*apiv1.ListOwnDesktopsResponse, error) {
+func (s *server) openedHere(ctx context.Context, id pki.TokenID) (*apiv1.ListOwnDesktopsResponse, error) {
 	answer := new(apiv1.ListOwnDesktopsResponse)
 	return answer, s.readLatest(ctx, func(state *ledger.State) {
-		for _, d := range state.Desktops {
-			if d.InUse() && d.Standing(id) == ledger.Welcome {
-				answer.Desktops = append(answer.Desktops, &apiv1.Desktop{Name: d.Name, User: d.User, Epoch: uint64(d.Epoch)})
-			}
+		answer.Issued = state.Records(id)
+		for _, opened := range state.OpenedBy(id) {
+			answer.Desktops = append(answer.Desktops, &apiv1.Desktop{Name: opened.Name, User: opened.User})
 		}
 	})
 }

@@ -61,7 +61,7 @@ func (l *innerListener) serve(ctx context.Context, from netip.AddrPort, stream n
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	select {
-	case l.conns <- &innerConn{stream, net.TCPAddrFromAddrPort(from), seatsOf(ctx), cancel}:
+	case l.conns <- &innerConn{Conn: stream, from: net.TCPAddrFromAddrPort(from), seats: seatsOf(ctx), close: cancel}:
 		<-ctx.Done()
 	case <-ctx.Done():
 	}
@@ -82,10 +82,13 @@ func (l *innerListener) Addr() net.Addr { return innerAddress{} }
 // An innerConn has the address and the seats of its WebSocket.
 type innerConn struct {
 	net.Conn
+	pings
 	from  net.Addr
 	seats []*seat
 	close context.CancelFunc
 }
+
+func (c *innerConn) Read(p []byte) (int, error) { return c.readFrom(c.Conn, p) }
 
 func (c *innerConn) LocalAddr() net.Addr  { return innerAddress{} }
 func (c *innerConn) RemoteAddr() net.Addr { return c.from }

@@ -47,7 +47,7 @@ func (s *server) IssueToken(ctx context.Context, q *apiv1.IssueTokenRequest) (*a
 	}
 	for _, d := range desktops { // so that a refusal leaves the token on none of them
 		others := slices.DeleteFunc(d.GetTokens(), func(t *apiv1.Token) bool {
-			return t.GetState() != apiv1.TokenState_TOKEN_STATE_LIVE || t.GetSignedIn() || t.GetId() == q.GetTokenId()
+			return t.GetState() != apiv1.TokenState_TOKEN_STATE_LIVE || t.GetId() == q.GetTokenId()
 		})
 		if len(others) >= ledger.MaxTokens {
 			return nil, fmt.Errorf("desktop %s %w", d.GetName(), ledger.ErrTooManyTokens)

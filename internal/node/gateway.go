@@ -90,3 +90,11 @@ func predecessor(d *ledger.Desktop, self cluster.Node) cluster.Node {
 	}
 	return ""
 }
+
+// trouble says why a desktop that has a process does not run, if it does not.
+func trouble(d *ledger.Desktop) string {
+	if cause := d.HeldUp(); cause != "" {
+		return "its disk requests wait for " + cause
+	}
+	return d.GuestTrouble()
+}

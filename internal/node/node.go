@@ -377,6 +377,7 @@ func (n *node) changed(d *ledger.Desktop) {
 		n.stock.Want(d.Spec.Layers)
 	}
 	n.mail.gateway.Leaving(d.Name, heir(d, n.cfg.Name))
+	n.mail.gateway.Troubled(d.Name, trouble(d))
 	n.mail.gateway.Arriving(d.Name, predecessor(d, n.cfg.Name))
 	n.mail.link.SetSlowPort(n.site.Agent.State().SlowPort(n.cfg.Name))
 	n.mail.gateway.Sleeping(d.Name, n.sleepers.Changed(d))

@@ -27,6 +27,15 @@ var needs = map[string]turn.Need{
 	"TestALinuxGuestMovesWithItsConsoleAndItsScreen": {Cores: 6, Length: 3 * time.Minute},
 	"TestAGuestsOwnServicesLastThroughTwentyMoves":   {Cores: 6, Length: 3 * time.Minute},
 
+	// Each has a browser beside its cluster, and all but the first two an emulated guest.
+	"TestThePageSignsInOnlyWhomItShould":                      {Cores: 3},
+	"TestThePageWakesASleeperAndKeepsItAwake":                 {Cores: 3},
+	"TestThePageTakesFastTypingThroughMovesAndAGatewaysCrash": {Cores: 6, Length: time.Minute},
+	"TestThePageSizesTheScreenAndSharesTheClipboard":          {Cores: 4},
+	"TestThePageSaysWhyADesktopIsStillAndRestartsIt":          {Cores: 4, Length: time.Minute},
+	"TestThePageTellsAUserWhoIsKeptOutWhy":                    {Cores: 4, Length: time.Minute},
+	"TestConnectNeedsNoUDP":                                   {Cores: 2.5, Length: time.Minute},
+
 	// These faults leave a freeze little slack.
 	"TestAFaultAtEveryStepOfACutover":                             {Cores: 2.5, Length: 45 * time.Second},
 	"TestSilentDropsAndOneWayCutsAtEachStage":                     {Cores: 2.5, Length: 45 * time.Second},

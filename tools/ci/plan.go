@@ -34,7 +34,7 @@ var (
 	plodding = []string{"./internal/lab/day", "./internal/control/consensus"}
 
 	// The scripts of tsc's projects have JSDoc types.
-	scripts = []string{"internal/guest/standin/apps/web", "internal/api/console"}
+	scripts = []string{"internal/guest/standin/apps/web", "internal/api/console", "internal/user/page"}
 
 	// These are another test's child, or a measurement that runs on request. Any other skip would pass for a check that was made.
 	maySkip = regexp.MustCompile(`\.(TestChild|TestNetemIsExact|TestMeasure\w+)$`)
@@ -101,6 +101,7 @@ func (w workshop) checks(simulations []string) []lane {
 	lanes := []lane{
 		{command("go", "mod", "tidy", "-diff")},
 		{command("go", "vet", "-tags", "external", "./...")},
+		{command("env", "GOOS=js", "GOARCH=wasm", "go", "vet", "./cmd/driftdesk", "./internal/user/page")},
 		{command("golangci-lint", "run", "--allow-parallel-runners")},
 		{goTest("other long tests", long, without(simulations, sim)...)},
 		{goTest("2,000 seeds", long, sim, "-run", "^TestSeeds$", "-seeds", "2000")},

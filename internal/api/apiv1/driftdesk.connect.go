@@ -368,7 +368,7 @@ type DriftdeskServiceClient interface {
 	StayAwake(context.Context, *StayAwakeRequest) (*StayAwakeResponse, error)
 	// Says after how much idleness a desktop goes to sleep by itself.
 	SetSleepAfter(context.Context, *SetSleepAfterRequest) (*SetSleepAfterResponse, error)
-	// Lists the desktops that a user's token opens, or fails with PERMISSION_DENIED if there are none.
+	// Lists the desktops that a user's token opens, or fails with PERMISSION_DENIED if there are none, or FAILED_PRECONDITION if they may be at a lost site.
 	ListOwnDesktops(context.Context, *ListOwnDesktopsRequest) (*ListOwnDesktopsResponse, error)
 	// Changes a stopped desktop's memory or CPUs, or grows its disk.
 	SetHardware(context.Context, *SetHardwareRequest) (*SetHardwareResponse, error)
@@ -1969,7 +1969,7 @@ type DriftdeskServiceHandler interface {
 	StayAwake(context.Context, *StayAwakeRequest) (*StayAwakeResponse, error)
 	// Says after how much idleness a desktop goes to sleep by itself.
 	SetSleepAfter(context.Context, *SetSleepAfterRequest) (*SetSleepAfterResponse, error)
-	// Lists the desktops that a user's token opens, or fails with PERMISSION_DENIED if there are none.
+	// Lists the desktops that a user's token opens, or fails with PERMISSION_DENIED if there are none, or FAILED_PRECONDITION if they may be at a lost site.
 	ListOwnDesktops(context.Context, *ListOwnDesktopsRequest) (*ListOwnDesktopsResponse, error)
 	// Changes a stopped desktop's memory or CPUs, or grows its disk.
 	SetHardware(context.Context, *SetHardwareRequest) (*SetHardwareResponse, error)

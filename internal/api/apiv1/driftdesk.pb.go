@@ -3171,8 +3171,6 @@ type Token struct {
 	UserGeneration uint64 `protobuf:"varint,8,opt,name=user_generation,json=userGeneration,proto3" json:"user_generation,omitempty"`
 	// As in IssueTokenRequest.
 	Endorsement []byte `protobuf:"bytes,12,opt,name=endorsement,proto3" json:"endorsement,omitempty"`
-	// It is a sign-in at the cluster's provider, which gives way to other tokens, and which no other desktop inherits.
-	SignedIn bool `protobuf:"varint,13,opt,name=signed_in,json=signedIn,proto3" json:"signed_in,omitempty"`
 	// A site that lists it has been restored, and may have forgotten its revocation. It is handed on to no further desktop meanwhile.
 	Doubted       bool `protobuf:"varint,370,opt,name=doubted,proto3" json:"doubted,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3270,13 +3268,6 @@ func (x *Token) GetEndorsement() []byte {
 		return x.Endorsement
 	}
 	return nil
-}
-
-func (x *Token) GetSignedIn() bool {
-	if x != nil {
-		return x.SignedIn
-	}
-	return false
 }
 
 func (x *Token) GetDoubted() bool {
@@ -9975,11 +9966,13 @@ func (*ListOwnDesktopsRequest) Descriptor() ([]byte, []int) {
 
 type ListOwnDesktopsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// With only their names, users and epochs.
+	// With only their names and users.
 	Desktops         []*Desktop `protobuf:"bytes,1,rep,name=desktops,proto3" json:"desktops,omitempty"`
 	UnreachableSites []string   `protobuf:"bytes,2,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
-	// All that the cluster has.
-	Sites         []string `protobuf:"bytes,3,rep,name=sites,proto3" json:"sites,omitempty"`
+	// All that the cluster has, but for lost ones.
+	Sites []string `protobuf:"bytes,3,rep,name=sites,proto3" json:"sites,omitempty"`
+	// Some site's record of a user has the token. Nodes tell each other this, to know a user whose desktop is lost from a stranger.
+	Issued        bool `protobuf:"varint,4,opt,name=issued,proto3" json:"issued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -10033,6 +10026,13 @@ func (x *ListOwnDesktopsResponse) GetSites() []string {
 		return x.Sites
 	}
 	return nil
+}
+
+func (x *ListOwnDesktopsResponse) GetIssued() bool {
+	if x != nil {
+		return x.Issued
+	}
+	return false
 }
 
 type StopDesktopRequest struct {
@@ -18919,7 +18919,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x03Pin\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x120\n" +
-	"\x05since\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\x81\x03\n" +
+	"\x05since\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\xe4\x02\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12.\n" +
@@ -18929,8 +18929,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\aexpires\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12\x1a\n" +
 	"\bdesktops\x18\a \x03(\tR\bdesktops\x12'\n" +
 	"\x0fuser_generation\x18\b \x01(\x04R\x0euserGeneration\x12 \n" +
-	"\vendorsement\x18\f \x01(\fR\vendorsement\x12\x1b\n" +
-	"\tsigned_in\x18\r \x01(\bR\bsignedIn\x12\x19\n" +
+	"\vendorsement\x18\f \x01(\fR\vendorsement\x12\x19\n" +
 	"\adoubted\x18\xf2\x02 \x01(\bR\adoubted\"\xdf\x01\n" +
 	"\x05Stall\x120\n" +
 	"\x05ended\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05ended\x121\n" +
@@ -19523,11 +19522,12 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"H\n" +
 	"\x15SetSleepAfterResponse\x12/\n" +
 	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"\x18\n" +
-	"\x16ListOwnDesktopsRequest\"\x8f\x01\n" +
+	"\x16ListOwnDesktopsRequest\"\xa7\x01\n" +
 	"\x17ListOwnDesktopsResponse\x121\n" +
 	"\bdesktops\x18\x01 \x03(\v2\x15.driftdesk.v1.DesktopR\bdesktops\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x12\x14\n" +
-	"\x05sites\x18\x03 \x03(\tR\x05sites\"\x87\x01\n" +
+	"\x05sites\x18\x03 \x03(\tR\x05sites\x12\x16\n" +
+	"\x06issued\x18\x04 \x01(\bR\x06issued\"\x87\x01\n" +
 	"\x12StopDesktopRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x123\n" +

@@ -14,14 +14,18 @@ import (
 // Whatever goes on asking about one desktop must use it.
 func (c *Client) Again(ctx context.Context, first *apiv1.GetDesktopResponse) (*apiv1.GetDesktopResponse, error) {
 	name := first.GetDesktop().GetName()
-	now, err := c.GetDesktop(context.WithValue(ctx, onlyAsking{}, true), &apiv1.GetDesktopRequest{Name: name})
+	now, err := c.GetDesktop(OnlyAsking(ctx), &apiv1.GetDesktopRequest{Name: name})
 	if err == nil && idOf(now) != idOf(first) {
 		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("desktop %s has been erased, and the name now belongs to another desktop", name))
 	}
 	return now, err
 }
 
-// onlyAsking marks the context of a call that is not repeated while its user is kept out, since it wants to know just that.
+// OnlyAsking marks the context of a call that is not repeated while its user is kept out, since it wants to know just that.
+func OnlyAsking(ctx context.Context) context.Context {
+	return context.WithValue(ctx, onlyAsking{}, true)
+}
+
 type onlyAsking struct{}
 
 // KeptOut reports whether an error says that the desktop's site answers, and lets no user in for now.

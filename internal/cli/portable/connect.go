@@ -31,22 +31,28 @@ var errConnectStopped = errors.New("“driftdesk connect” was stopped")
 
 func newConnectCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "connect NAME --listen HOST:PORT",
+		Use:   "connect [NAME] --listen HOST:PORT",
 		Short: "Reach a desktop's service from this machine, and have the desktop follow you",
 		Long: `Serve one of a desktop's services, or a TCP port of a virtual machine, on this machine to any TCP client,
-and print the address. Runs until Ctrl-C.
+and print the address. Runs until Ctrl-C. A user who has one desktop need not name it.
 
 Connections go through the nearest site, and a user's desktop is asked to move there. They last
 through moves, and through changes of this machine's network. What happens is told on standard error.
 
 The address is open only to you, and not to other users of this machine.`,
-		Example: `  driftdesk connect carol --client carol.toml --listen 127.0.0.1:2222 --port 22
+		Example: `  driftdesk connect --client carol.toml --listen 127.0.0.1:5900
+  driftdesk connect carol --client carol.toml --listen 127.0.0.1:2222 --port 22
   driftdesk connect alice --client alice.toml --listen 127.0.0.1:8080
   driftdesk connect alice --client alice.toml --listen 127.0.0.1:6379 --service kv`,
-		Args: Takes("NAME"),
+		Args: func(cmd *cobra.Command, args []string) error {
+			if len(args) == 0 {
+				return nil
+			}
+			return Takes("NAME")(cmd, args)
+		},
 	}
 	load, address := ClientFlag(cmd), RequiredFlag(cmd, "listen", "a loopback `HOST:PORT`, or a unix socket's path")
-	service := cmd.Flags().String("service", "web", "the `SERVICE` on the desktop: "+services)
+	service := cmd.Flags().String("service", "", "the `SERVICE` on the desktop: "+services+" (default vnc, or web for a stand-in)")
 	port := cmd.Flags().Uint16("port", 0, "a TCP `PORT` in a qemu guest, in place of a service")
 	cmd.MarkFlagsMutuallyExclusive("port", "service")
 	cmd.Flags().Bool("follow", true, "ask for the desktop to move to the nearest site; with an operator's client file, only if this is given")
@@ -59,13 +65,16 @@ The address is open only to you, and not to other users of this machine.`,
 		defer listener.Close()
 		teller := &follow.Teller{W: cmd.ErrOrStderr()}
 		session, err := follow.Open(cmd.Context(), follow.Config{Desktop: desktop, Settings: settings, Interval: *interval, Stay: !follows(cmd, settings.Token), Notify: teller.Tell})
-		if err != nil {
+		if errors.Is(err, follow.ErrWhich) {
+			return Exitf(ExitUsage, "%w", err)
+		} else if err != nil {
 			return err
 		}
 		defer session.Close()
 		if *port != 0 {
 			*service, err = follow.Port(*port), tryService(cmd.Context(), session, guestnet.Service, noCard)
 		} else {
+			*service = cmp.Or(*service, screenOf(session.Guest()))
 			err = tryService(cmd.Context(), session, *service, "--service is "+services)
 		}
 		if err != nil {
@@ -87,9 +96,21 @@ The address is open only to you, and not to other users of this machine.`,
 		if err != nil {
 			return err
 		}
-		return tokenTrouble(serve(settings, args[0]))
+		desktop := cmp.Or(args...)
+		if desktop == "" && !pki.IsUserToken(settings.Token) {
+			return Exitf(ExitUsage, "NAME is missing, and an operator has no desktop of their own")
+		}
+		return tokenTrouble(serve(settings, desktop))
 	}
 	return cmd
+}
+
+// screenOf returns the service in which a person works in that kind of guest.
+func screenOf(guest string) string {
+	if guest == "qemu" {
+		return "vnc"
+	}
+	return "web"
 }
 
 // follows is false for an operator unless they ask, since the desktop is somebody else's.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
 const (
@@ -14,10 +15,11 @@ const (
 
 // A poll's messages. Any node answers for its site.
 type (
-	// Poll asks whether a site has a desktop or an erasure of a name.
+	// Poll asks whether a site has a desktop or an erasure of a name, or else whether it knows a user's token.
 	Poll struct {
 		Search uint64
 		Name   string
+		Token  pki.TokenID `cbor:",omitzero"`
 	}
 
 	// Polled answers it. It says nothing unless the ledger is fresh.
@@ -65,5 +67,8 @@ func (d *Directory) polled(from cluster.Node, q Poll) {
 }
 
 func (q Poll) matches(state *ledger.State) bool {
+	if q.Name == "" {
+		return len(state.OpenedBy(q.Token)) > 0 || state.Records(q.Token)
+	}
 	return state.Desktop(q.Name).Presence == ledger.Resident || len(state.ErasuresOf(func(e ledger.Erasure) bool { return e.Name == q.Name })) > 0
 }

@@ -174,7 +174,9 @@ func (g *Gateway) dispatch(from cluster.Node, m relay) {
 	case unvouched:
 		g.challenge(m)
 	case watched:
-		g.tellWatched(from, m)
+		g.passWord(from, m, access.Watched)
+	case troubled:
+		g.passWord(from, m, access.Troubled)
 	case refused:
 		g.cut(m.channel, m.desktop, access.Message{Verb: m.verb, Body: m.body})
 	}

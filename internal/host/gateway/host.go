@@ -32,6 +32,7 @@ type host struct {
 
 	knocks   map[string]func() // of those that sleep
 	heirs    map[string]cluster.Node
+	troubles map[string]string
 	sources  map[string]predecessor
 	passed   map[pass]bool   // since the last sweep
 	labelled map[bearer]bool // likewise
@@ -45,7 +46,7 @@ type pass struct {
 func newHost() host {
 	return host{
 		guests: map[string][]guest.Guest{}, bearers: map[string][]bearer{}, heirs: map[string]cluster.Node{}, knocks: map[string]func(){},
-		sources: map[string]predecessor{}, passed: map[pass]bool{}, labelled: map[bearer]bool{},
+		troubles: map[string]string{}, sources: map[string]predecessor{}, passed: map[pass]bool{}, labelled: map[bearer]bool{},
 	}
 }
 
@@ -149,6 +150,7 @@ func (g *Gateway) deliver(m relay) {
 		if b, due := h.note(m); due {
 			label = b.Packet()
 			g.announceWatchers(m, time.Now())
+			g.announceTrouble(m)
 		}
 	}
 	if farewell || label != nil {

@@ -24,6 +24,7 @@ const (
 	ticketed  // no message, but the start of one that has a ticket
 	leaving   // from a host to a gateway of its site, with the heir's name for its body
 	watched   // from a host, with the body of an access.Watched
+	troubled  // likewise, of an access.Troubled
 )
 
 // A relay is a message between two nodes:
@@ -67,7 +68,7 @@ func decodeRelay(p []byte) (relay, error) {
 		r.Rest = p[1:]
 		ticket = r.Text(access.MaxToken)
 	}
-	m := relay{ticket: ticket, kind: relayKind(r.Number(uint64(watched))), channel: access.ID(r.Number(math.MaxUint64)), desktop: string(r.Text(access.MaxName))}
+	m := relay{ticket: ticket, kind: relayKind(r.Number(uint64(troubled))), channel: access.ID(r.Number(math.MaxUint64)), desktop: string(r.Text(access.MaxName))}
 	switch m.kind {
 	case input:
 		copy(m.token[:], r.Text(len(m.token)))

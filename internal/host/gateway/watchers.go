@@ -45,14 +45,14 @@ func (g *Gateway) announceWatchers(m relay, now time.Time) {
 	}
 }
 
-// tellWatched passes a host's word on to the client.
-func (g *Gateway) tellWatched(from cluster.Node, m relay) {
+// passWord passes a host's word on to the client.
+func (g *Gateway) passWord(from cluster.Node, m relay, verb access.Verb) {
 	g.mu.Lock()
 	l := g.channels[m.channel]
 	current := l != nil && l.stage == open && l.desktop == m.desktop && l.host == from
 	g.mu.Unlock()
 	if current {
-		g.tell(l, access.Message{Verb: access.Watched, Body: m.body})
+		g.tell(l, access.Message{Verb: verb, Body: m.body})
 	}
 }
 
@@ -85,7 +85,7 @@ func (w *watchers) sweep(now time.Time) {
 	w.users.sweep(now)
 }
 
-// lastHeard has, by desktop, those who have been heard within access.WatchedFor.
+// lastHeard has, by desktop, those who have been heard within access.WordHolds.
 type lastHeard[Who comparable] map[string]map[Who]time.Time
 
 func (h lastHeard[Who]) note(desktop string, who Who, now time.Time) {
@@ -97,7 +97,7 @@ func (h lastHeard[Who]) note(desktop string, who Who, now time.Time) {
 
 func (h lastHeard[Who]) sweep(now time.Time) {
 	maps.DeleteFunc(h, func(_ string, heard map[Who]time.Time) bool {
-		maps.DeleteFunc(heard, func(_ Who, at time.Time) bool { return now.Sub(at) > access.WatchedFor })
+		maps.DeleteFunc(heard, func(_ Who, at time.Time) bool { return now.Sub(at) > access.WordHolds })
 		return len(heard) == 0
 	})
 }

@@ -75,3 +75,11 @@ func (a shellAgent) hears(part string) {
 		assert.Contains(c, told, fmt.Sprintf("%x", part))
 	})
 }
+
+// saysMuch is says for a body that goes on with some letters, a multiple of 2 KiB.
+func (a shellAgent) saysMuch(kind uint32, head string, letters int) {
+	const chunk = 2 << 10
+	_, err := a.guest.Run(fmt.Sprintf("echo %x | xxd -r -p >&3; { echo %x | xxd -r -p; head -c %d /dev/zero | tr '\\0' x; } >/tmp/chunk; for i in $(seq %d); do cat /tmp/chunk >&3; done",
+		agentWords(1, uint32(20+len(head)), 1, kind, 0, 0, uint32(len(head)+letters))+head, agentWords(1, chunk), chunk, letters/chunk))
+	require.NoError(a.t, err)
+}

@@ -3,14 +3,17 @@
 package e2e
 
 import (
+	"net/http"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
@@ -46,4 +49,37 @@ func TestAUserListsAndRestartsOnlyTheirOwnDesktops(t *testing.T) {
 	w.must("token", "revoke", "ann")
 	_, err = ann.ListOwnDesktops(w.soon(), new(apiv1.ListOwnDesktopsRequest))
 	require.ErrorContains(t, err, "revoked")
+}
+
+func TestConnectNeedsNoNameAndOutwaitsALostSite(t *testing.T) {
+	w := onLoopback(t)
+	w.give("ann", "anns", north)
+	w.give("bob", "bobs", north)
+	w.give("bob", "spare", north)
+	ann, _ := w.issue("ann", desk)
+	bob, _ := w.issue("bob", desk)
+	stranger := ann
+	stranger.client.Token, _ = pki.NewUserToken(time.Now().Add(time.Hour))
+
+	c := ann.connect("", "--follow=false", "--service", "")
+	c.says("your desktop is anns")
+	page, err := http.Get("http://" + c.address)
+	require.NoError(t, err)
+	page.Body.Close()
+	require.Equal(t, http.StatusOK, page.StatusCode)
+	require.Contains(t, bob.run("connect", "--listen", "127.0.0.1:0").stderr, "name a desktop: you have bobs, spare")
+
+	w.eventually(func(c *assert.CollectT) { // until the sites that keep her tokens have heard of this one
+		for _, site := range []cluster.Site{south, west} {
+			known, err := w.api.ListDesktops(w.t.Context(), &apiv1.ListDesktopsRequest{Site: string(site), User: "ann", WithTokens: true})
+			if err == nil && len(known.GetTokens()) > 0 {
+				return
+			}
+		}
+		c.Errorf("no other site has her token")
+	})
+	w.hit(w.Kill, w.Nodes(north)...)
+	w.must("site", "declare-lost", "north", "--switched-off", "--yes", "--any-plan")
+	require.Contains(t, ann.through(desk).run("connect", "--listen", "127.0.0.1:0").stderr, "if yours was at north, which has been lost, it is back once")
+	require.Regexp(t, "this token opens no desktop\n", stranger.through(desk).run("connect", "--listen", "127.0.0.1:0").stderr)
 }

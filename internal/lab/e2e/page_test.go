@@ -7,141 +7,68 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/chromedp/chromedp"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/driftdesk/driftdesk/internal/base/cluster"
-	"github.com/driftdesk/driftdesk/internal/lab/testbed"
-	"github.com/driftdesk/driftdesk/internal/net/config"
 )
 
-// buildPage returns the settings of a users' page whose certificate, for the given names, is its own authority.
-func buildPage(t *testing.T, names string) *config.Page {
-	dir := t.TempDir()
-	p := &config.Page{Certificate: filepath.Join(dir, "cert.pem"), Key: filepath.Join(dir, "key.pem"), Files: filepath.Join(dir, "page")}
-	runIn(t, repository, "packaging/build-page.sh", p.Files)
-	runIn(t, dir, "openssl", "req", "-x509", "-newkey", "rsa", "-noenc", "-subj", "/CN=page", "-addext", "subjectAltName="+names, "-out", p.Certificate, "-keyout", p.Key)
-	return p
-}
-
-// signInFile issues a user a token, and returns its file and the link in that.
-func (w *world) signInFile(user string) (path, link string) {
-	path = filepath.Join(w.t.TempDir(), "client.toml")
-	w.must("token", "issue", user, "--out", path)
-	return path, regexp.MustCompile(`https://[^'"]+`).FindString(string(w.read(path)))
-}
-
-// reads waits until the text of an element that is in view matches.
-func (b tab) reads(id, pattern string) {
-	b.t.Helper()
-	b.eventually(func(t *assert.CollectT) { assert.Regexp(t, pattern, b.text(t, id)) })
-}
-
-func (b tab) evaluate(script string) string {
-	b.t.Helper()
-	value, err := chromedp.Run(b.ctx, chromedp.Evaluate[string]("String("+script+")"))
-	require.NoError(b.t, err)
-	return value
-}
-
-func (b tab) push(selector string) {
-	b.evaluate(fmt.Sprintf("document.querySelector(%q).click()", selector))
-}
-
-func TestAUserNeedsOnlyALinkAndABrowser(t *testing.T) {
+func TestThePageSignsInOnlyWhomItShould(t *testing.T) {
 	takeTurn(t)
-	page := buildPage(t, "IP:127.0.0.1")
-	w := emptyWorld(t)
-	g := w.bootLinux(testbed.Options{Sites: threeSites(), Loopback: true, Page: page})
+	w, options := emptyWorld(t), withPage(t)
+	w.raise(options)
 	w.importBase(north)
+	anns := w.give("ann", "anns", north)
 	w.give("bob", "bobs", north)
-	guest := g.login()
-	_, err := guest.Run("({ stty raw; dd bs=1 of=/tmp/typed; } </dev/tty1 &)")
-	require.NoError(t, err)
-	_, link := w.signInFile("ann")
-	browser := startChromium(t, chromedp.IgnoreCertErrors)
+	_, annsLink := w.signInFile("ann")
+	bobsFile, bobsLink := w.signInFile("bob")
+	browser, address := startTrustingChromium(t), options.Page.Address
 
-	b := w.openTab(browser, link)
+	b := w.openTab(browser, annsLink)
 	b.reads("desktops", `^anns\s+Running at north\s+Open[^b]*$`)
-	require.Equal(t, page.Address+"/ 0", b.evaluate("`${location}${document.cookie} ${localStorage.length}`"), "the token is left nowhere")
-	b.push("#desktops a")
-	b.reads("status", "^At north")
-	agent := w.playAgent(guest)
-	agent.hears(agentWords(520, 992)) // the window, less its bar
-	more, stop := b.keepTyping()
-	for _, to := range []cluster.Site{south, west} {
-		more()
-		move(g.desktop, to)
-		b.reads("status", "^At "+string(to))
-	}
-	gateway := func() cluster.Node {
-		return cluster.Node(b.evaluate("document.getElementById('status').title.split(' ').pop()"))
-	}
-	if gateway().Site() == west {
-		move(g.desktop, south)
-	}
-	crashed := gateway()
-	heal := w.hit(w.Kill, crashed)
-	w.eventually(func(c *assert.CollectT) { assert.NotEqual(c, crashed, gateway()) })
-	heal()
-	typed := stop()
-	w.eventually(func(c *assert.CollectT) {
-		arrived, err := guest.Run("cat /tmp/typed")
-		assert.NoError(c, err)
-		assert.Equal(c, strings.TrimSpace(typed), strings.TrimSpace(arrived))
-	})
-
-	agent.says(agentGrab, agentWords(1))
-	agent.says(agentClipboard, agentWords(1)+"out <語>")
-	w.eventually(func(c *assert.CollectT) {
-		b.push("#clipboard-dialog [type=reset]")
-		b.push("[data-do=clipboard]")
-		assert.Equal(c, "out <語>", b.text(c, "clipboard"))
-	})
-	b.evaluate("document.getElementById('clipboard').value = 'in 🚆'")
-	b.push("#clipboard-dialog .primary")
-	agent.hears(agentWords(1, agentGrab))
-	agent.says(agentRequest, agentWords(1))
-	agent.hears("in 🚆")
-
-	b.push("[data-do=book]")
+	b.yields("`${location}${document.cookie} ${localStorage.length}`", address+"/ 0") // the token is left nowhere
+	b.screenshot("home")
+	b.push("#desktops .book")
 	b.reads("book-title", "Where")
-	b.evaluate("document.getElementById('place').value = 'north'")
+	b.fill("place", "south")
+	b.screenshot("book")
 	b.push("#book-dialog .primary")
-	w.eventually(func(c *assert.CollectT) { assert.Len(c, g.show().GetBookings(), 1) })
-	require.Equal(t, "north", g.show().GetBookings()[0].GetSite())
-	require.WithinDuration(t, time.Now().Add(12*time.Hour), g.show().GetBookings()[0].GetBegins().AsTime(), 13*time.Hour)
+	b.reads("desktops", "(Tomorrow|Today): at south") // today, if midnight has just passed
+	booked := anns.show().GetBookings()
+	require.Len(t, booked, 1)
+	require.Equal(t, "south", booked[0].GetSite())
+	require.WithinDuration(t, time.Now().Add(12*time.Hour), booked[0].GetBegins().AsTime(), 13*time.Hour)
+	b.push("#remember-later")
+	b.close()
 
-	b.push("[data-do=restart]")
-	b.push("#restart-dialog .primary")
-	g.console.says("rebooted")
-	_, _ = g.login().Run("(sleep 0.2; poweroff -f) & true") // whose answer may be lost
-	b.reads("notice", "^Shut down at")
-	b.push("#start")
-	b.reads("status", "^At ")
-
-	w.must("token", "revoke", "ann")
-	g.console.quits("revoked")
-	b.reads("sign-in-trouble", "does not open any desktop")
-	file, _ := w.signInFile("bob")
-	require.NoError(t, os.WriteFile(file, []byte("\uFEFF"+strings.ReplaceAll(string(w.read(file)), "\n", "\r\n")), 0o600))
-	b.do(chromedp.SetUploadFiles("#file", []string{file}))
+	b = w.openTab(browser, bobsLink)
 	b.reads("desktops", `^bobs\s+Running`)
+	b.yields("document.getElementById('remember-later').checked", "false")
 	b.push("#desktops a")
 	b.reads("notice", "has no screen")
+	b.close()
+
+	b = w.openTab(browser, address)
+	b.reads("desktops", `^anns\s`) // since she ticked the box, and he did not
+	b.push("#home [data-do=signOut]")
+	b.reads("sign-in", "Paste the sign-in link")
+	b.screenshot("sign-in")
+	w.must("token", "revoke", "ann")
+	b.fill("link", annsLink)
+	b.push("#sign-in .primary")
+	b.reads("sign-in-trouble", "does not open any desktop")
+	require.NoError(t, os.WriteFile(bobsFile, []byte("\uFEFF"+strings.ReplaceAll(string(w.read(bobsFile)), "\n", "\r\n")), 0o600))
+	b.do(chromedp.SetUploadFiles("#file", []string{bobsFile}))
+	b.reads("desktops", `^bobs\s+Running`)
+	b.close()
 
 	other := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
 		fmt.Fprintf(out, `<!doctype html><p id="result"></p><script>
 			const socket = new WebSocket(%q)
 			socket.onopen = socket.onerror = event => result.textContent = event.type
-		</script>`, page.Address+r.URL.Path)
+		</script>`, address+r.URL.Path)
 	}))
 	defer other.Close()
 	for _, path := range []string{"/socket/api", "/socket/gateway"} {

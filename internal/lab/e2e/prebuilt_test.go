@@ -29,6 +29,10 @@ func TestAllThatOtherTestsRunBuilds(t *testing.T) {
 			runIn(t, ".", build(t, archive), "--help")
 		})
 	}
+	t.Run("page", func(t *testing.T) {
+		t.Parallel()
+		require.FileExists(t, filepath.Join(pageFiles(t), "client.wasm.gz"))
+	})
 	t.Run("guests", func(t *testing.T) {
 		t.Parallel()
 		walled, _ := firewall(t)

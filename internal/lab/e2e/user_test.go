@@ -67,7 +67,7 @@ func (s shell) connect(name string, flags ...string) *connector {
 	if !slices.Contains(flags, "--port") {
 		flags = append([]string{"--service", "echo", "--interval", "20ms"}, flags...)
 	}
-	cmd := s.command(ctx, append([]string{"connect", name, "--listen", "127.0.0.1:0"}, flags...)...)
+	cmd := s.command(ctx, slices.Concat([]string{"connect"}, strings.Fields(name), []string{"--listen", "127.0.0.1:0"}, flags)...)
 	cmd.Stdout, cmd.Stderr, cmd.WaitDelay = create(filepath.Join(dir, "stdout")), create(c.stderr), patience
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGINT) }
 	s.t.Cleanup(interrupt)

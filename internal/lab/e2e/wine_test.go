@@ -1,8 +1,11 @@
-//go:build external
+//go:build external && wine
+
+// This needs Debian's wine and binutils, which CI does not install.
 
 package e2e
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/rand"
@@ -10,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,9 +21,6 @@ import (
 )
 
 func TestTheWindowsProgramConnectsThroughAMove(t *testing.T) {
-	if !apart(t) {
-		return
-	}
 	w, folder := onLoopback(t), t.TempDir()
 	w.give("ann@example.com", "anns", north)
 	w.must("token", "issue", "ann@example.com", "--out", filepath.Join(folder, "ann.toml"))
@@ -30,8 +31,8 @@ func TestTheWindowsProgramConnectsThroughAMove(t *testing.T) {
 		return cmd
 	}
 	must := func(name string, args ...string) {
-		said, wait := w.background(tool(t.Context(), name, args...))
-		require.Zero(t, wait(), "%s: %s", name, said())
+		said, err := tool(t.Context(), name, args...).CombinedOutput()
+		require.NoError(t, err, "%s: %s", name, said)
 	}
 	root, err := filepath.Abs(repository)
 	require.NoError(t, err)
@@ -45,8 +46,14 @@ func TestTheWindowsProgramConnectsThroughAMove(t *testing.T) {
 	forward := w.write("forward.def", []byte("EXPORTS\nProcessPrng = advapi32.SystemFunction036\n"))
 	must("ld", "-m", "i386pep", "--shared", "--entry", "0", "-o", "wine/drive_c/windows/system32/bcryptprimitives.dll", forward)
 
-	said, wait := w.background(tool(t.Context(), "wine", "driftdesk.exe", "connect", "anns", "--client", "ann.toml", "--listen", "127.0.0.1:0", "--service", "echo", "--follow=false"))
-	conn, err := net.Dial("tcp", w.awaitText(said, `(?m)^127\S+\n`))
+	connect := tool(t.Context(), "wine", "driftdesk.exe", "connect", "--client", "ann.toml", "--listen", "127.0.0.1:0", "--service", "echo", "--follow=false")
+	connect.Stderr = t.Output()
+	stdout, err := connect.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, connect.Start())
+	address, err := bufio.NewReader(stdout).ReadString('\n')
+	require.NoError(t, err)
+	conn, err := net.Dial("tcp", strings.TrimSpace(address))
 	require.NoError(t, err)
 	defer conn.Close()
 	require.NoError(t, conn.SetDeadline(time.Now().Add(3*patience)))
@@ -54,5 +61,6 @@ func TestTheWindowsProgramConnectsThroughAMove(t *testing.T) {
 	w.must("move", "anns", "south")
 	require.NoError(t, echoed(conn, bytes.Repeat([]byte(rand.Text()), 10_000)))
 	w.must("token", "revoke", "ann@example.com")
-	require.Equal(t, refused, wait())
+	require.Error(t, connect.Wait())
+	require.Equal(t, refused, connect.ProcessState.ExitCode())
 }

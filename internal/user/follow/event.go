@@ -33,6 +33,7 @@ const (
 	Expiring                   // the token ends soon, at Expires
 	Watched                    // Operators are connected to the desktop, or if that is empty, no longer are
 	Unreached                  // Open has yet to reach any node, because of Err, and goes on trying
+	Chosen                     // the Session was given no name, and found this Desktop
 )
 
 // An Event is something that a user might be shown.
@@ -40,6 +41,7 @@ type Event struct {
 	Kind      Kind
 	Site      cluster.Site
 	Gateway   cluster.Node
+	Desktop   string
 	Operators string
 	RoundTrip time.Duration
 	Move      *apiv1.Move
@@ -54,6 +56,8 @@ type Event struct {
 func (e Event) String() string {
 	away := fmt.Sprintf("%d ms away", max(e.RoundTrip.Round(time.Millisecond).Milliseconds(), 1))
 	switch e.Kind {
+	case Chosen:
+		return fmt.Sprintf("your desktop is %s", e.Desktop)
 	case Located:
 		return fmt.Sprintf("the desktop is at %s", e.Site)
 	case Entered:

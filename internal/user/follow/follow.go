@@ -33,7 +33,7 @@ const DefaultInterval = time.Second
 
 // Config says which desktop a Session reaches, and how.
 type Config struct {
-	Desktop  string
+	Desktop  string        // may be empty for a user who has only one
 	Settings config.Client // a user's, or an admin's
 
 	// The ways to the cluster. Dial opens TCP connections to the API, and UDP sockets. The other two are as in gateway.Config.
@@ -55,6 +55,8 @@ type Config struct {
 
 	// Notify, unless it is nil, is given one event at a time, until Close and Serve have returned. It must not block or call Close.
 	Notify func(Event)
+
+	lastSiteFile string
 }
 
 // A Session carries any number of connections to one desktop, and keeps that desktop near. It is safe for concurrent use.
@@ -89,6 +91,7 @@ func Open(ctx context.Context, cfg Config) (_ *Session, err error) {
 			return websock.Dial(ctx, cfg.Dial, cfg.Settings.Authority.APIClientTLS(), address, websock.GatewayPath)
 		}
 	}
+	cfg.lastSiteFile = lastSiteFile(cfg.Settings.Authority, cfg.Desktop)
 	cfg.Settings.API = cfg.addresses()
 	s := &Session{cfg: cfg}
 	s.api = client.New(cfg.Settings, client.WithDialer(s.tellIfUnreached(cfg.Dial)))
@@ -97,6 +100,12 @@ func Open(ctx context.Context, cfg Config) (_ *Session, err error) {
 			s.api.Close()
 		}
 	}()
+	if cfg.Desktop == "" {
+		if cfg.Desktop, err = s.findName(ctx); err != nil {
+			return nil, err
+		}
+		s.cfg.Desktop = cfg.Desktop
+	}
 	found, err := s.api.GetDesktop(ctx, &apiv1.GetDesktopRequest{Name: cfg.Desktop})
 	if err != nil {
 		return nil, err
@@ -163,6 +172,9 @@ const portPrefix = "port "
 
 // Port returns the name by which Dial and Serve reach a TCP port of a virtual machine.
 func Port(port uint16) (service string) { return fmt.Sprint(portPrefix, port) }
+
+// Silence returns how long ago the desktop last answered. A running one does so every second.
+func (s *Session) Silence() time.Duration { return s.gateway.Silence() }
 
 // Done is closed when the Session has been closed, or its token no longer opens the desktop.
 func (s *Session) Done() <-chan struct{} { return s.gateway.Done() }

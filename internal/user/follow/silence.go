@@ -44,8 +44,13 @@ type silence struct {
 
 // listen tells how far away the desktop is, or finds out why it does not answer.
 func (h *driver) listen(ctx context.Context) {
-	s, length := &h.silence, h.gateway.Silence()
+	s, length, trouble := &h.silence, h.gateway.Silence(), h.gateway.Trouble()
 	switch {
+	case length < silentAfter && trouble != "": // something answers for a guest that does not run
+		if s.told != trouble {
+			h.notify(Event{Kind: Silent, Err: errors.New(trouble), Halted: true})
+		}
+		s.told, s.asked = trouble, 0
 	case length < silentAfter:
 		if s.told != "" {
 			h.notify(Event{Kind: Answering})

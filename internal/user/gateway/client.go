@@ -110,6 +110,7 @@ type Client struct {
 	rerouted chan struct{}
 	flushed  chan struct{} // made by Close
 	watchers watchers
+	trouble  trouble
 }
 
 // Open returns once a gateway has accepted the token. The desktop need not be running. ctx bounds only the call.
@@ -222,6 +223,8 @@ func (c *Client) hear(l *gatewayChannel, m access.Message) {
 		c.expect(cluster.Node(m.Name))
 	case m.Verb == access.Watched:
 		c.watchers.note(string(m.Body), clock.Now())
+	case m.Verb == access.Troubled:
+		c.trouble = trouble{string(m.Body), clock.Now()}
 	case m.Verb == access.Carry:
 		if m.Name != "" { // the host's; the gateway's own advice has none
 			l.heardDesktop()
@@ -293,7 +296,7 @@ func (c *Client) Watchers() string {
 func (c *Client) Silence() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return clock.Now().Sub(c.session.Heard())
+	return clock.Now().Sub(c.session.Answered())
 }
 
 // Done is closed when the Client has been closed, or its token refused.

@@ -19,6 +19,6 @@ func (w watchers) note(names string, now clock.Time) {
 }
 
 func (w watchers) at(now clock.Time) (names string) {
-	maps.DeleteFunc(w, func(_ string, named clock.Time) bool { return now.Sub(named) > access.WatchedFor })
+	maps.DeleteFunc(w, func(_ string, named clock.Time) bool { return now.Sub(named) > access.WordHolds })
 	return strings.Join(slices.Sorted(maps.Keys(w)), ", ")
 }

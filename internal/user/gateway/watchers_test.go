@@ -14,6 +14,6 @@ func TestANewHostsVisitorsDoNotHideThoseOfTheLast(t *testing.T) {
 	w.note("ana, cy", 1)
 	w.note("bea", 2)
 	require.Equal(t, "ana, bea, cy", w.at(3))
-	require.Equal(t, "bea", w.at(clock.Time(2).Add(access.WatchedFor)))
-	require.Empty(t, w.at(clock.Time(3).Add(access.WatchedFor)))
+	require.Equal(t, "bea", w.at(clock.Time(2).Add(access.WordHolds)))
+	require.Empty(t, w.at(clock.Time(3).Add(access.WordHolds)))
 }

@@ -16,6 +16,9 @@ import (
 // reopenAfter spaces the connections to a screen that keeps hanging up.
 const reopenAfter = 300 * time.Millisecond
 
+// lullAfter is twice the time between an idle desktop's answers.
+const lullAfter = 2 * time.Second
+
 // kinds names the events that the page shows.
 var kinds = map[follow.Kind]string{
 	follow.Located: "located", follow.Measured: "measured", follow.Requested: "requested", follow.Watched: "watched",
@@ -38,6 +41,7 @@ func (w *worker) visit(ctx context.Context, request js.Value) error {
 	})
 	if err == nil {
 		defer session.Close()
+		go tellOfLulls(ctx, page, session)
 	}
 	for err == nil {
 		var screen net.Conn
@@ -53,9 +57,19 @@ func (w *worker) visit(ctx context.Context, request js.Value) error {
 	return err
 }
 
+// tellOfLulls says at once that the desktop is late, where the Session takes some seconds to say why.
+func tellOfLulls(ctx context.Context, page *port, session *follow.Session) {
+	for lull := false; clock.Sleep(ctx, lullAfter/8) == nil && session.Err() == nil; {
+		if now := session.Silence() > lullAfter; now != lull {
+			lull = now
+			page.post(message{"kind": "lull", "late": lull})
+		}
+	}
+}
+
 func tell(page *port, e follow.Event) {
 	if kind, shown := kinds[e.Kind]; shown {
-		page.post(message{"kind": kind, "site": string(e.Site), "gateway": string(e.Gateway), "ms": e.RoundTrip.Milliseconds(), "halted": e.Halted, "text": e.Operators})
+		page.post(message{"kind": kind, "site": string(e.Site), "gateway": string(e.Gateway), "ms": e.RoundTrip.Milliseconds(), "text": e.Operators})
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"net"
 	"reflect"
 	"syscall/js"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -18,10 +19,15 @@ import (
 	"github.com/driftdesk/driftdesk/internal/user/gateway"
 )
 
+// askFor is how long a question is repeated. Then the page says why it has no answer, and asks again.
+const askFor = 3 * time.Second
+
 // A worker serves one page.
 type worker struct {
 	settings config.Client
-	api      *client.Client // nil until the user has signed in
+
+	// For orders, and for questions. Both are nil until the user has signed in.
+	api, asks *client.Client
 }
 
 // Run answers the page's requests for as long as the page is open. The settings are the cluster's, in TOML, with no token.
@@ -48,13 +54,15 @@ func (w *worker) serve(ctx context.Context, request js.Value) (result any, err e
 	case "visit":
 		return nil, w.visit(ctx, body)
 	case "ListOwnDesktops":
-		return call(ctx, w.api.ListOwnDesktops, body)
+		return call(ctx, w.asks.ListOwnDesktops, body)
 	case "GetDesktop":
-		return call(ctx, w.api.GetDesktop, body)
+		return call(client.OnlyAsking(ctx), w.asks.GetDesktop, body)
 	case "StartDesktop":
 		return call(ctx, w.api.StartDesktop, body)
 	case "RestartDesktop":
 		return call(ctx, w.api.RestartDesktop, body)
+	case "StayAwake":
+		return call(ctx, w.api.StayAwake, body)
 	case "Book":
 		return call(ctx, w.api.Book, body)
 	default:
@@ -68,6 +76,7 @@ func (w *worker) signIn(text string) (token string, err error) {
 	}
 	w.settings.Token = token
 	w.api = client.New(w.settings, client.WithDialer(dialAPI))
+	w.asks = client.New(w.settings, client.WithDialer(dialAPI), client.WithPatience(askFor))
 	return token, nil
 }
 
@@ -98,6 +107,8 @@ func failure(err error) any {
 	switch {
 	case err == nil:
 		return nil
+	case client.KeptOut(err):
+		return message{"code": "kept_out", "message": client.Message(err)}
 	case errors.Is(err, gateway.ErrRevoked):
 		code = connect.CodePermissionDenied
 	case errors.Is(err, gateway.ErrNoService):

@@ -38,13 +38,14 @@ const (
 
 	Challenge // from the gateway; the nonce that the host wants in the next ticket
 	Watched   // from the gateway; the names of the operators who are connected to the desktop
+	Troubled  // from the gateway; why the desktop does not run
 )
 
 // AwaitedFor is how long a Leaving or an Await holds.
 const AwaitedFor = 5 * time.Second
 
-// WatchedFor is how long a Watched holds.
-const WatchedFor = 3 * time.Second
+// WordHolds is how long a Watched or a Troubled does.
+const WordHolds = 3 * time.Second
 
 // A Message is what a channel carries.
 //
@@ -63,7 +64,7 @@ func (m Message) append(p []byte) []byte {
 
 func decodeMessage(p []byte) (Message, error) {
 	r := field.Reader{Rest: p}
-	m := Message{Verb: Verb(r.Number(uint64(Watched))), Name: string(r.Text(MaxName))}
+	m := Message{Verb: Verb(r.Number(uint64(Troubled))), Name: string(r.Text(MaxName))}
 	m.Body = r.Rest
 	return m, r.Err
 }

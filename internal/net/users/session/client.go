@@ -27,12 +27,13 @@ type Client struct {
 	boot          cluster.Epoch // the latest that has been heard from
 	reboots       int
 	heard, pinged clock.Time
+	answered      clock.Time
 	outgoing      [MaxPacket]byte
 }
 
 // NewClient returns a client that starts opening a session. The ID must be random.
 func NewClient(now clock.Time, id uint64) *Client {
-	c := &Client{header: header{session: id}, ring: make([]byte, stream.MaxWindow), pipes: map[uint64]*Pipe{}, heard: now}
+	c := &Client{header: header{session: id}, ring: make([]byte, stream.MaxWindow), pipes: map[uint64]*Pipe{}, heard: now, answered: now}
 	c.renew(now, nil)
 	return c
 }
@@ -127,8 +128,11 @@ func (c *Client) Receive(now clock.Time, packet []byte) {
 	case h.purpose == refuse:
 		c.Fail(ErrFull)
 	case h.purpose == carry:
+		acked := c.state.Acked
 		c.heard = now
-		c.stream.Receive(now, body, c.take)
+		if c.stream.Receive(now, body, c.take); c.state.Acked > acked || c.stream.Unacked() == 0 {
+			c.answered = now
+		}
 		for _, p := range c.flushing {
 			p.flushing = false
 			p.changed()
@@ -203,7 +207,11 @@ func DismissalOf(id uint64) []byte { return append(FarewellOf(id), dismissed) }
 // Epoch returns the highest epoch that has been heard.
 func (c *Client) Epoch() cluster.Epoch { return c.header.epoch }
 
-// Heard returns when the desktop last answered, which a running one does every second, or else when the Client was made.
+// Answered returns when the desktop last showed that it hears the Client, which a running one does every second, or else when the Client was made.
+// One that hears nothing may go on sending its screen for minutes.
+func (c *Client) Answered() clock.Time { return c.answered }
+
+// Heard returns when the desktop last sent anything, or else when the Client was made.
 func (c *Client) Heard() clock.Time { return c.heard }
 
 // Reboots returns how many times the desktop has been found to have rebooted. Each but a Rewind comes with a higher epoch.

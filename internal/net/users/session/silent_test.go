@@ -1,6 +1,7 @@
 package session
 
 import (
+	"slices"
 	"testing"
 	"time"
 	"unsafe"
@@ -72,4 +73,25 @@ func TestTheClientsOfADeadMachineKeepNobodyOut(t *testing.T) {
 	r.run(Timeout / 5)
 	_, err := r.dial(r.client(), "echo")
 	openbug.Shows(t, "full-desktop-drops-silent-client", func(t openbug.T) { require.NoError(t, err) })
+}
+
+func TestADesktopThatSendsButHearsNothingHasNotAnswered(t *testing.T) {
+	r := newRig(t, 1, mib)
+	c := r.client()
+	p := r.mustDial(c, "echo")
+	r.run(5 * time.Second)
+	require.Less(t, r.now.Sub(c.Answered()), 2*keepAlive)
+
+	_, err := p.Write([]byte("which it echoes until that is acknowledged"))
+	require.NoError(t, err)
+	r.step(time.Millisecond)
+	r.step(time.Millisecond)
+	for range 1000 {
+		r.flying = slices.DeleteFunc(r.flying, func(d datagram) bool { return !d.outward })
+		r.step(10 * time.Millisecond)
+	}
+	require.Less(t, r.now.Sub(c.Heard()), 3*time.Second)
+	require.Greater(t, r.now.Sub(c.Answered()), 8*time.Second)
+	r.run(5 * time.Second)
+	require.Less(t, r.now.Sub(c.Answered()), 2*keepAlive)
 }

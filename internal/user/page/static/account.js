@@ -3,16 +3,17 @@
 
 import { ask, Failure } from './client.js'
 import { field, find, say, showView, sleep } from './dom.js'
-import { whySignedOut } from './words.js'
+import { whyNotFound, whySignedOut } from './words.js'
 
 const key = 'token', longestFile = 64 << 10
 
-export const isRemembered = () => localStorage.getItem(key) !== null
+/** The tick belongs to one token, so that nobody inherits it from the person before. */
+export const isRemembered = () => localStorage.getItem(key) === sessionStorage.getItem(key)
 
 /** @param {boolean} wanted */
 export function remember(wanted) {
   if (wanted) localStorage.setItem(key, sessionStorage.getItem(key) ?? '')
-  else localStorage.removeItem(key)
+  else if (isRemembered()) localStorage.removeItem(key)
 }
 
 const tabs = new BroadcastChannel('sign out')
@@ -24,7 +25,7 @@ function leave() {
 }
 
 export function signOut() {
-  remember(false)
+  localStorage.removeItem(key)
   tabs.postMessage(null)
   leave()
 }
@@ -41,12 +42,12 @@ export async function signIn() {
       const token = await ask('signIn', offered ?? await prompt())
       sessionStorage.setItem(key, token)
       const own = await list()
-      remember(field('#remember').checked || isRemembered())
+      if (field('#remember').checked) remember(true)
       return own
     } catch (error) {
       const failure = Failure.of(error)
       if (!failure.shutOut) throw failure
-      if (localStorage.getItem(key) === offered) remember(false)
+      if (localStorage.getItem(key) === offered) localStorage.removeItem(key)
       sessionStorage.removeItem(key)
       say('#sign-in-trouble', whySignedOut(failure))
     }
@@ -58,6 +59,7 @@ function prompt() {
   showView('sign-in')
   const file = field('#file'), link = field('#link')
   file.value = link.value = ''
+  field('#remember').checked = false
   find('#choose').onclick = () => file.click()
   return new Promise(resolve => {
     /** @param {FileList | null | undefined} files */
@@ -84,13 +86,15 @@ async function list() {
     find('#waiting-leave').hidden = false
   }, 6000)
   try {
-    for (; ; await sleep(2)) {
+    for (let rest = 1; ; await sleep(rest = Math.min(1.5 * rest, 15))) {
       try {
         return await ask('ListOwnDesktops', {})
       } catch (error) {
         const failure = Failure.of(error)
         if (failure.shutOut) throw failure
-        say('#waiting-text', `This page keeps trying. If your network is fine, tell your help desk: “${failure.message}”.`)
+        clearTimeout(late)
+        find('#waiting-leave').hidden = false
+        say('#waiting-text', whyNotFound(failure))
       }
     }
   } finally {

@@ -27,7 +27,7 @@ export function showView(id, title = '') {
   document.title = title ? `${title} · Driftdesk` : 'Driftdesk'
 }
 
-/** @param {number} seconds */
+/** @param {number} seconds @returns {Promise<undefined>} */
 export const sleep = seconds => new Promise(resolve => setTimeout(resolve, 1000 * seconds))
 
 /**

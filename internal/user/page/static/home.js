@@ -4,8 +4,8 @@
 import { isRemembered, remember } from './account.js'
 import { ask, Failure } from './client.js'
 import { field, find, say, showView, sleep } from './dom.js'
-import { book, plans, restart } from './orders.js'
-import { condition } from './words.js'
+import { book, plans, restart, stayAwake } from './orders.js'
+import { condition, explain, keptOut, wakefulness } from './words.js'
 
 const lookEvery = 3
 
@@ -39,10 +39,17 @@ async function keepCurrent(card, name, sites, left) {
   const look = () => ask('GetDesktop', { name }).then(({ desktop }) => {
     tell(condition(desktop))
     say('.plan', plans(desktop.bookings ?? []), card)
+    say('.wakefulness', wakefulness(desktop), card)
+    const awake = say('.awake', desktop.awakeUntil ? 'Let it sleep' : 'Stay awake tonight', card)
+    awake.hidden = !desktop.sleepAfter || desktop.state.endsWith('STOPPED')
+    awake.onclick = () => stayAwake(name, !desktop.awakeUntil).then(look, error => say('#home-trouble', explain(Failure.of(error))))
     find('.book', card).onclick = () => book(desktop, sites).then(look)
-  }, error => tell(Failure.of(error).shutOut
-    ? { tone: 'off', title: 'Your sign-in no longer opens it', text: 'Reload this page to see what you have.' }
-    : { tone: 'warn', title: 'Out of reach', text: 'Either your network or its site is down. This page keeps trying.' }))
+  }, error => {
+    const failure = Failure.of(error)
+    if (failure.code === 'kept_out') tell(keptOut)
+    else if (failure.shutOut) tell({ tone: 'off', title: 'Your sign-in no longer opens it', text: 'Reload this page to see what you have.' })
+    else tell({ tone: 'warn', title: 'Out of reach', text: 'Either your network or its site is down. This page keeps trying.' })
+  })
   find('.restart', card).onclick = () => restart(name).then(look)
   for (; !left.aborted; await sleep(lookEvery)) {
     if (!document.hidden) await look()

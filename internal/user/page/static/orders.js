@@ -1,5 +1,5 @@
 // @ts-check
-// The dialogs in which a user restarts a desktop, or says where they will be.
+// A user's orders: to restart a desktop, to keep it awake, and where they will be.
 
 import { ask } from './client.js'
 import { confirmed, field, say } from './dom.js'
@@ -17,6 +17,12 @@ export function restart(name) {
   say('#restart-title', `Restart ${name}?`)
   return confirmed('#restart-dialog', () => ask('RestartDesktop', { name }))
 }
+
+/** As for 'driftdesk desktop stay-awake'. */
+const aNight = `${16 * 3600}s`
+
+/** @param {string} name @param {boolean} wanted */
+export const stayAwake = async (name, wanted) => (await ask('StayAwake', { name, length: wanted ? aNight : '0s' })).desktop
 
 /** @returns {Map<string, string>} the names of today and the days to come, by their dates in the user's time zone */
 function days() {

@@ -10,6 +10,8 @@ export interface Desktop {
   trouble?: string
   failsOver?: string
   pin?: {}
+  sleepAfter?: string
+  awakeUntil?: string
   homeSite?: string
   workSite?: string
   moves?: { to: string, state: string }[]
@@ -30,17 +32,18 @@ export interface Methods {
   GetDesktop: [{ name: string }, { desktop: Desktop }]
   StartDesktop: [{ name: string }, {}]
   RestartDesktop: [{ name: string }, {}]
+  StayAwake: [{ name: string, length: string }, { desktop: Desktop }]
   Book: [{ name: string, timeZone: string, bookings: Booking[] }, {}]
 }
 
-/** The code is one of Connect's. The answer with ID 0 says that the worker has started. */
+/** The code is one of Connect's, or kept_out. The answer with ID 0 says that the worker has started. */
 export interface Answer { id: number, result: any, failure?: { code: string, message: string } | null }
 
 export type Happening =
   | { kind: 'located' | 'measured' | 'requested', site: string, ms: number }
   | { kind: 'refused', site: string }
-  | { kind: 'silent', halted: boolean }
-  | { kind: 'answering' | 'rebooted' }
+  | { kind: 'lull', late: boolean }
+  | { kind: 'silent' | 'answering' | 'rebooted' }
   | { kind: 'routed', gateway: string }
   | { kind: 'session' | 'watched', text: string }
   /** A new connection to the screen. Its port carries bytes both ways, and then null. */

@@ -6,7 +6,7 @@ import { confirmed, field, find } from './dom.js'
 import { released } from './modifiers.js'
 
 /** As vdagent.MaxText. */
-const longestClipboard = 100 << 10
+const longestClipboard = 96 << 10
 
 const backspace = 0xff08, enter = 0xff0d, insert = 0xff63, control = 0xffe3, unicode = 0x1000000
 
@@ -60,7 +60,7 @@ export function attach(port, tell) {
   own.addEventListener('disconnect', () => { if (viewer === own) viewer = undefined })
   own.addEventListener('clipboard', event => {
     const text = theirs = /** @type {CustomEvent} */ (event).detail.text
-    if (!text) tell(`Only up to ${longestClipboard >> 10} KB of text can be copied out of the desktop.`)
+    if (!text) return tell(`Only up to ${longestClipboard >> 10} KB of text can be copied out of the desktop.`)
     navigator.clipboard.writeText(text).then(() => { ours = text }, () => document.hasFocus() && tell('To take what you copied out of the desktop, open Clipboard.'))
   })
   keys.onpaste = event => {

@@ -3,12 +3,17 @@
 
 import { ask, Failure } from './client.js'
 import { find, say, showView, sleep } from './dom.js'
-import { book, plans, restart } from './orders.js'
+import { book, plans, restart, stayAwake } from './orders.js'
 import * as screen from './screen.js'
 import * as trail from './trail.js'
-import { condition, explain, outOfReach } from './words.js'
+import { condition, explain, keptOut, outOfReach, wakefulness } from './words.js'
 
 /** @typedef {import('./words').Condition} Condition */
+
+/** @type {Condition} */
+const connecting = { tone: 'busy', title: 'Connecting…', text: 'Looking for the site that is nearest to you.' }
+
+const explainAfter = 3
 
 let newsTimer = 0
 
@@ -39,6 +44,7 @@ function notice(reason) {
 
 /** @type {Record<string, Condition | undefined>} by a failure's code */
 const obstacles = {
+  kept_out: keptOut,
   unimplemented: { tone: 'off', title: 'This desktop has no screen', text: 'It is a service. Your help desk can tell you how to reach it.' },
   resource_exhausted: { tone: 'warn', title: 'It is open in too many places', text: 'Close it in another tab or on another device. This page keeps trying.' },
 }
@@ -52,14 +58,17 @@ export function showVisit(name, sites, left) {
   say('#name', name)
   say('#watched', '')
   find('#screen').replaceChildren()
-  notice({ tone: 'busy', title: 'Connecting…', text: 'Looking for the site that is nearest to you.' })
+  notice(connecting)
   keepVisiting(name, left)
+  find('#stay-awake').hidden = true
+  ask('GetDesktop', { name }).then(({ desktop }) => { if (!left.aborted) find('#stay-awake').hidden = !desktop.sleepAfter }, () => {}) // the visit tells of a failure
   /** @type {Record<string, () => Promise<unknown>>} */
   const actions = {
     clipboard: screen.showClipboard,
     fullScreen: screen.toggleFullScreen,
     attention: async () => screen.sendAttention(),
     restart: () => restart(name),
+    stayAwake: async () => announce(wakefulness(await stayAwake(name, true))),
     async start() {
       announce('Starting…')
       await ask('StartDesktop', { name })
@@ -89,11 +98,26 @@ async function keepVisiting(desktop, left) {
   }
 }
 
+/** @param {string} name @returns {Promise<Condition | undefined>} what the cluster gives as the reason for a desktop's silence */
+const diagnose = name => ask('GetDesktop', { name }).then(
+  ({ desktop }) => [condition(desktop)].find(({ runs }) => !runs),
+  error => Failure.of(error).code === 'kept_out' ? keptOut : undefined)
+
 /** @param {string} name @param {Promise<unknown>} ended @param {AbortSignal} left */
 function listener(name, ended, left) {
-  let site = '', heading = '', distance = '', shown = false
+  let site = '', heading = '', distance = '', shown = false, late = false, over = false
   /** @type {object | undefined} the latest word of it */
   let silence
+
+  // Until it has found the desktop, the client tells of nothing.
+  Promise.allSettled([ended]).then(() => { over = true })
+  const searching = () => !site && !over && !left.aborted
+  sleep(explainAfter).then(async () => {
+    for (; searching(); await sleep(explainAfter)) {
+      const reason = await diagnose(name)
+      if (searching()) notice(reason ?? connecting)
+    }
+  })
 
   /** @param {import('./protocol').Happening} event */
   return async event => {
@@ -101,7 +125,6 @@ function listener(name, ended, left) {
       case 'screen':
         await screen.attach(event.port, announce)
         shown = true
-        silence = undefined
         break
       case 'session':
         return trail.note(name, event.text, ended)
@@ -131,15 +154,22 @@ function listener(name, ended, left) {
       case 'answering':
         silence = undefined
         break
+      case 'lull':
+        late = event.late
+        break
       case 'silent': {
         silence = event
-        const reason = event.halted ? await ask('GetDesktop', { name }).then(({ desktop }) => condition(desktop), outOfReach) : outOfReach()
-        if (silence === event && !left.aborted) notice(reason)
+        const known = diagnose(name), current = () => silence === event && !over && !left.aborted
+        const reason = await Promise.race([known, sleep(1)]) // which spares a guess that would stand for a moment
+        if (current()) notice(reason ?? outOfReach())
+        const later = await known
+        if (later && current()) notice(later)
       }
     }
     if (silence || !shown || left.aborted) return
     notice()
-    if (heading) status('busy', `Following you from ${site} to ${heading}…`)
+    if (late) status('warn', outOfReach().title)
+    else if (heading) status('busy', `Following you from ${site} to ${heading}…`)
     else status('good', `At ${site}${distance}`)
   }
 }

@@ -1,7 +1,7 @@
 // @ts-check
 // What the cluster says, put for someone who has never heard of nodes.
 
-/** @typedef {{tone: 'good' | 'busy' | 'warn' | 'off', title: string, text: string, startable?: boolean}} Condition */
+/** @typedef {{tone: 'good' | 'busy' | 'warn' | 'off', title: string, text: string, startable?: boolean, runs?: boolean}} Condition */
 
 /** @param {string} clause */
 export const sentence = clause => clause.charAt(0).toUpperCase() + clause.slice(1).replace(/[.\s]*$/, '.')
@@ -21,17 +21,34 @@ export function whySignedOut(failure) {
   return `Your sign-in ${fate}. Ask your help desk for a new one.`
 }
 
+/** @param {import('./client').Failure} failure of the search for a user's desktops */
+export const whyNotFound = ({ code, message }) => code === 'failed_precondition'
+  ? 'One of Driftdesk’s sites has been lost, and your desktop may have been there. Your sign-in is still good. Ask your help desk to recover the desktop, and this page will show it.'
+  : `This page keeps trying. If your network is fine, tell your help desk: “${message}”.`
+
+/** @type {Condition} */
+export const keptOut = {
+  tone: 'warn',
+  title: 'Its site has been cut off for too long',
+  text: 'Your desktop is safe, but its site lets nobody in until it hears from the others. Your help desk can let people in sooner.',
+}
+
 /** @param {import('./protocol').Desktop} desktop @returns {Condition} */
 export function condition({ state, site, poweredOff, trouble, failsOver, pin, moves }) {
   const move = moves?.at(-1)
   switch (state.replace('DESKTOP_STATE_', '')) {
     case 'RUNNING':
       if (move && !/ARRIVED|SKIPPED|REFUSED|FAILED|CANCELLED|SUPERSEDED/.test(move.state)) {
-        return { tone: 'busy', title: `Moving from ${site} to ${move.to}`, text: 'You can work in it on the way.' }
+        return { tone: 'busy', title: `Moving from ${site} to ${move.to}`, text: 'You can work in it on the way.', runs: true }
       }
-      return { tone: 'good', title: `Running at ${site}`, text: pin ? 'Your help desk is keeping it there, so it will not follow you.' : '' }
+      return { tone: 'good', title: `Running at ${site}`, text: pin ? 'Your help desk is keeping it there, so it will not follow you.' : '', runs: true }
     case 'STARTING':
       return { tone: 'busy', title: `Starting at ${site}`, text: 'This usually takes a few seconds.' }
+    case 'DOZING':
+    case 'ASLEEP':
+      return { tone: 'off', title: `Asleep at ${site}`, text: 'Your programs are as you left them. It wakes when you open it.' }
+    case 'WAKING':
+      return { tone: 'busy', title: `Waking at ${site}`, text: 'This usually takes a few seconds.' }
     case 'STOPPED':
       if (poweredOff) return { tone: 'off', title: `Shut down at ${site}`, text: 'Your files are as you left them.', startable: true }
       return { tone: 'off', title: 'Stopped by your help desk', text: 'Only they can start it again.' }
@@ -42,8 +59,13 @@ export function condition({ state, site, poweredOff, trouble, failsOver, pin, mo
     const time = new Date(failsOver).toLocaleTimeString([], { timeStyle: 'short' })
     return { tone: 'warn', title: `Its computer at ${site} is not answering`, text: `Unless that is back by about ${time}, your desktop restarts on another, with the files that you had saved.` }
   }
-  return { tone: 'warn', title: `Paused at ${site}`, text: trouble ? `${sentence(trouble)} If this lasts, restart it or tell your help desk.` : 'It should go on in a moment.' }
+  if (trouble) return { tone: 'warn', title: `Not answering at ${site}`, text: `${sentence(trouble)} If this lasts, restart it or tell your help desk.` }
+  return { tone: 'warn', title: `Paused at ${site}`, text: 'It should go on in a moment.' }
 }
+
+/** @param {import('./protocol').Desktop} desktop */
+export const wakefulness = ({ awakeUntil }) =>
+  awakeUntil ? `It stays awake until ${new Date(awakeUntil).toLocaleString('en', { weekday: 'long', hour: 'numeric', minute: '2-digit' })}.` : ''
 
 /** @returns {Condition} */
 export const outOfReach = () => ({
