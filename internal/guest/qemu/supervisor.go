@@ -275,6 +275,7 @@ func (v *supervisor) halt() error {
 	if !v.running {
 		return nil
 	}
+	v.users.screen.MayFreeze(time.Now())
 	v.users.screen.Settle()
 	v.users.lan.Settle()
 	if err := v.disk.drain(func() error { defer v.uefi.halt(); return v.qemu.stop() }); err != nil {

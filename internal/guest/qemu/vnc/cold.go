@@ -9,7 +9,10 @@ const coldKeysFor, coldKeyGap = 2 * time.Second, 125 * time.Millisecond
 type coldGuest struct{ until, nextKey time.Time }
 
 // GuestIsCold says that the guest begins to run under a QEMU that has translated none of its code.
-func (r *Relay) GuestIsCold(now time.Time) { r.cold.until = now.Add(coldKeysFor) }
+func (r *Relay) GuestIsCold(now time.Time) {
+	r.cold.until = now.Add(coldKeysFor)
+	r.MayFreeze(now)
+}
 
 // takesKey reports whether a key may go down, and if so counts it.
 func (c *coldGuest) takesKey(now time.Time) bool {

@@ -134,15 +134,18 @@ func (v *viewer) strike(f *feed, sym, position uint32, down bool) (done bool) {
 		v.sendKeys(f, v.tap(k, held, needed)...)
 		return true
 	}
+	events := [][]byte{k.event(down)}
 	if !v.noteModifier(k, sym, down) {
-		if f.held = slices.DeleteFunc(f.held, func(held keyID) bool { return held == k }); down {
+		if f.held = slices.DeleteFunc(f.held, func(held keyID) bool { return held == k }); down && time.Now().Before(v.relay.tapsUntil) {
+			events = append(events, k.event(false)) // and the server ignores the viewer's own release
+		} else if down {
 			f.held = append(f.held[max(len(f.held)-maxHeld, 0):], k)
 		}
 	}
 	if fresh {
 		v.relay.locks.pressed(sym)
 	}
-	v.sendKeys(f, k.event(down))
+	v.sendKeys(f, events...)
 	return true
 }
 

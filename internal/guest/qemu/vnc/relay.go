@@ -50,6 +50,7 @@ type Relay struct {
 
 	typeahead typeahead
 	cold      coldGuest
+	tapsUntil time.Time
 
 	// leaving are the feeds that no viewer needs. Each stays open until the server has read it, since QEMU drops what is unread at a hang-up.
 	// A hang-up also lifts every viewer's keys, so no other feed is sent any until the server has hung up too.
