@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -68,6 +69,11 @@ func TestConnectNeedsNoNameAndOutwaitsALostSite(t *testing.T) {
 	page.Body.Close()
 	require.Equal(t, http.StatusOK, page.StatusCode)
 	require.Contains(t, bob.run("connect", "--listen", "127.0.0.1:0").stderr, "name a desktop: you have bobs, spare")
+
+	wake := w.hit(w.Pause, slices.Concat(w.Nodes(south), w.Nodes(west))...)
+	ann.through("north/1").connect("", "--follow=false").dial() // at a site that is cut off
+	wake()
+	w.whole()
 
 	w.eventually(func(c *assert.CollectT) { // until the sites that keep her tokens have heard of this one
 		for _, site := range []cluster.Site{south, west} {
