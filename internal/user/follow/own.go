@@ -20,7 +20,7 @@ func (s *Session) Guest() string { return s.first.GetDesktop().GetGuest() }
 // findName returns that of the user's only desktop at the sites that answer.
 func (s *Session) findName(ctx context.Context) (string, error) {
 	own, err := s.api.ListOwnDesktops(ctx, new(apiv1.ListOwnDesktopsRequest))
-	if connect.CodeOf(err) == connect.CodeUnimplemented {
+	if connect.CodeOf(err) == connect.CodePermissionDenied && strings.Contains(err.Error(), "call is for operators") { // as a node of 7abad894 says of any that it does not know
 		return "", fmt.Errorf("%w: the cluster cannot list yours until it has been upgraded", ErrWhich)
 	} else if err != nil {
 		return "", err
