@@ -166,7 +166,7 @@ func (u *typist) work(browser, layout, link, authority string) {
 	defer u.photograph("end")
 	// A person would see when the button and then the screen are there.
 	require.Eventually(t, func() bool {
-		u.do("xdotool", "mousemove", "375", "251", "click", "1", "sleep", "2", "key", "x", "Return")
+		u.do("xdotool", "mousemove", "375", "278", "click", "1", "sleep", "2", "key", "x", "Return")
 		return typed() != ""
 	}, 3*patience, time.Second)
 	u.do("xdotool", "type", "--args", "1", "ready", "key", "Return")

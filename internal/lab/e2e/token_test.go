@@ -91,7 +91,7 @@ func everyProcedureRefuses(w *world) {
 	defer web.CloseIdleConnections()
 
 	service := apiv1.File_driftdesk_v1_driftdesk_proto.Services().Get(0)
-	answers := make(chan [2]string)
+	answers := make(chan [3]string)
 	for i := range service.Methods().Len() {
 		for _, token := range []string{user.client.Token, invented} {
 			method, kind := service.Methods().Get(i), "application/json"
@@ -112,12 +112,17 @@ func everyProcedureRefuses(w *world) {
 					answer, _ = io.ReadAll(response.Body) // a short one fails the test
 					response.Body.Close()
 				}
-				answers <- [2]string{string(method.Name()), string(answer)}
+				answers <- [3]string{string(method.Name()), string(answer), token}
 			}()
 		}
 	}
 	for range 2 * service.Methods().Len() {
 		answer := <-answers
+		if answer[0] == "ListOwnDesktops" && answer[2] != invented { // which names no desktop
+			require.Contains(w.t, answer[1], `"anns"`)
+			require.NotContains(w.t, answer[1], "bobs")
+			continue
+		}
 		require.Contains(w.t, answer[1], `"permission_denied"`, answer[0])
 		require.NotRegexp(w.t, "north|south|west", answer[1], answer[0])
 	}
