@@ -14,6 +14,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -80,7 +81,7 @@ func TestAUserWithOnlyALinkTypesThroughMovesAt80ms(t *testing.T) {
 	require.NoError(t, err)
 	u.env = append(u.env, "DISPLAY=:"+strings.TrimSpace(number))
 	u.launch("openbox")
-	for _, name := range strings.Fields(*trialCases) {
+	for name := range strings.FieldsSeq(*trialCases) {
 		t.Run(name, func(t *testing.T) {
 			own := *s
 			own.desktop = &desktop{world: &world{w.stage, t}, name: s.name}
@@ -139,7 +140,7 @@ func (u *typist) photograph(name string) {
 // open has a browser with a new profile, which trusts the authority, open the link.
 func (u *typist) open(browser, link, authority string) {
 	home := u.t.TempDir()
-	u.env = append(u.env[:len(u.env):len(u.env)], "HOME="+home)
+	u.env = append(slices.Clip(u.env), "HOME="+home)
 	profile := filepath.Join(home, ".pki/nssdb")
 	require.NoError(u.t, os.MkdirAll(profile, 0o700))
 	runIn(u.t, home, "certutil", "-N", "--empty-password", "-d", profile)

@@ -14,6 +14,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -36,7 +37,7 @@ func TestTheWindowsProgramConnectsThroughAMove(t *testing.T) {
 	}
 	root, err := filepath.Abs(repository)
 	require.NoError(t, err)
-	must("go", "build", "-C", root, "-o", filepath.Join(folder, "driftdesk.exe"), "./cmd/driftdesk")
+	must("go", "build", "-C", root, "-o", folder, "./cmd/driftdesk", "./internal/lab/e2e/testdata/netcat")
 	t.Cleanup(func() {
 		_ = tool(context.Background(), "wineserver", "--kill").Run() // of this prefix alone, which may have ended
 		_ = tool(context.Background(), "wineserver", "--wait").Run()
@@ -53,9 +54,20 @@ func TestTheWindowsProgramConnectsThroughAMove(t *testing.T) {
 	require.NoError(t, connect.Start())
 	address, err := bufio.NewReader(stdout).ReadString('\n')
 	require.NoError(t, err)
-	conn, err := net.Dial("tcp", strings.TrimSpace(address))
+	address = strings.TrimSpace(address)
+	stranger, err := net.Dial("tcp", address) // of no Windows user's
 	require.NoError(t, err)
+	defer stranger.Close()
+	require.NoError(t, stranger.SetDeadline(time.Now().Add(patience)))
+	_, err = stranger.Read(make([]byte, 1))
+	require.ErrorIs(t, err, syscall.ECONNRESET)
+
+	conn, theirs := net.Pipe()
 	defer conn.Close()
+	client := tool(t.Context(), "wine", "netcat.exe", address)
+	client.Stdin, client.Stdout, client.Stderr, client.WaitDelay = theirs, theirs, t.Output(), poll
+	require.NoError(t, client.Start())
+	t.Cleanup(func() { _ = client.Wait() }) // it has been reset
 	require.NoError(t, conn.SetDeadline(time.Now().Add(3*patience)))
 	w.works(conn)
 	w.must("move", "anns", "south")

@@ -4,14 +4,14 @@ package local
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
+
+	"github.com/driftdesk/driftdesk/internal/user/local/owned"
 )
 
-// listenOnLoopback refuses, since only Linux is asked whose a connection is.
-func listenOnLoopback(context.Context, string, func(error)) (net.Listener, error) {
-	return nil, errors.New("keeping other users from a loopback port needs Linux")
+func listenOnLoopback(ctx context.Context, address string, refused func(error)) (net.Listener, error) {
+	return owned.Listen(ctx, address, refused)
 }
 
 // listenPrivately refuses, since only on Linux can a socket's file be private from its first moment.
