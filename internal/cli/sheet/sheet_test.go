@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
@@ -157,4 +158,13 @@ func TestACellHasAnyNumberOfSSHKeys(t *testing.T) {
 	require.Equal(t, []string{key + " one\n" + key + " two", ""}, []string{rows[0].SSHKeys, rows[1].SSHKeys})
 	_, err = Read(strings.NewReader("name,public key\na,"+key[:40]), Options{Required: []Column{Name}})
 	require.ErrorContains(t, err, "line 2: column ssh key")
+}
+
+func TestAnEmptyCellOfSleepAfterIsNotNever(t *testing.T) {
+	rows := read(t, "name,home,work,Sleep After\nann,a,b,30 min\nbob,a,b,Never\ncy,a,b,\n")
+	require.Equal(t, []*time.Duration{new(30 * time.Minute), new(time.Duration), nil}, []*time.Duration{rows[0].SleepAfter, rows[1].SleepAfter, rows[2].SleepAfter})
+	for _, cell := range []string{"30", "yes", "31d", "5ms"} {
+		_, err := Read(strings.NewReader("name,home,work,sleep after\nann,a,b,"+cell), desktops)
+		require.ErrorContains(t, err, "line 2: column sleep after", cell)
+	}
 }

@@ -2,6 +2,7 @@ package sleep
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -17,10 +18,10 @@ import (
 // Desktops are looked at every minute of the day, within these bounds.
 const shortestLook, longestLook = 100 * time.Millisecond, time.Second
 
-// A guest is busy while it uses more than busyShare of a core, over a quarter of its sleep_after or longestWindow.
+// A guest is busy while it uses more than busyShare of a core, over a quarter of its sleep_after within these bounds. Its figure may be a second old.
 const (
-	busyShare     = 0.2
-	longestWindow = time.Minute
+	busyShare                     = 0.2
+	shortestWindow, longestWindow = 2 * time.Second, time.Minute
 )
 
 // mostDozes keeps desktops running, rather than paused, while they wait for their turn to be saved.
@@ -33,6 +34,7 @@ type watch struct {
 
 	sampled time.Time
 	worked  time.Duration // by then
+	calm    bool          // in the window that ended then
 }
 
 // Run has desktops sleep, wake for their patch windows and be loaded ahead, until ctx ends.
@@ -64,7 +66,8 @@ func (s *Sleepers) review(now time.Time, hosted []*ledger.Desktop, watches map[s
 		case d.Asleep():
 			if at := routine.WakesAt(now, d.BootedAt); !at.IsZero() && !now.Before(at) && d.Save.At.Before(at) {
 				s.ask(d.Name, ledger.Rouse{Name: d.Name, Why: "for its patch window"})
-			} else if from, until := routine.LoadedAhead(now, s.cfg.Scale); !now.Before(from) && now.Before(until) && d.Pending() == nil {
+			}
+			if from, until := routine.LoadedAhead(now, s.cfg.Scale); !now.Before(from) && now.Before(until) {
 				expected = append(expected, d)
 			}
 		case d.Started && !d.Stopped:
@@ -91,31 +94,33 @@ func (s *Sleepers) vigil(now time.Time, d *ledger.Desktop, w *watch) policy.Vigi
 	present := s.cfg.Presence.Of(now, d)
 	v := policy.Vigil{After: policy.DayTime(d.SleepAfter), Until: d.AwakeUntil, Booted: d.BootedAt}
 	v.Busy = present.Connected || s.cfg.HasFlows(d.Name) || s.cfg.DiskIsOpen(d.Name)
-	if window := min(s.cfg.Scale.Clock(v.After)/4, longestWindow); now.Sub(w.sampled) >= window {
-		v.Busy = w.sample(now, s.worked(d.Name)) || v.Busy
+	if window := min(max(s.cfg.Scale.Clock(v.After)/4, shortestWindow), longestWindow); now.Sub(w.sampled) >= window {
+		w.sample(now, func() (time.Duration, error) { return s.worked(d.Name) })
 	}
 	if v.Busy {
 		w.since = now
 	}
-	if v.Since, v.Busy = w.since, v.Busy || present.Unsure; d.Doze.Failed.After(v.Since) {
+	if v.Since, v.Busy = w.since, v.Busy || present.Unsure || !w.calm; d.Doze.Failed.After(v.Since) {
 		v.Since = d.Doze.Failed
 	}
 	return v
 }
 
-// sample reports whether the guest has been busy since the last.
-func (w *watch) sample(now time.Time, worked time.Duration) bool {
-	busy := !w.sampled.IsZero() && float64(worked-w.worked) > busyShare*float64(now.Sub(w.sampled))
+// sample ends a window. A guest that cannot say how much it has worked, as one whose process is of the last release, counts as busy.
+func (w *watch) sample(now time.Time, read func() (time.Duration, error)) {
+	worked, err := read()
+	first := w.sampled.IsZero()
+	if w.calm = !first && err == nil && float64(worked-w.worked) <= busyShare*float64(now.Sub(w.sampled)); !w.calm && !first {
+		w.since = now
+	}
 	w.sampled, w.worked = now, worked
-	return busy
 }
 
-// worked returns the processor time that a desktop's process has had, or zero if it has just ended.
-func (s *Sleepers) worked(name string) (worked time.Duration) {
+// worked returns the processor time that a desktop's process has had.
+func (s *Sleepers) worked(name string) (time.Duration, error) {
 	var m *machine.Machine
-	s.site.At(loop.Low).Do(func() { m, _ = s.site.Agent.Hosting(name).Machine.(*machine.Machine) })
-	if m != nil {
-		worked, _ = m.Worked()
+	if s.site.At(loop.Low).Do(func() { m, _ = s.site.Agent.Hosting(name).Machine.(*machine.Machine) }); m == nil {
+		return 0, errors.New("it has no process")
 	}
-	return worked
+	return m.Worked()
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -109,14 +110,24 @@ func TestAnIdleDesktopSleepsAndItsUsersConnectionWakesIt(t *testing.T) {
 	user.fails(refused, "desktop", "stay-awake", other.name)
 	bob, _ := w.issue("bob", desk)
 	require.Contains(t, bob.must("desktop", "stay-awake", other.name), "bobs sleeps once idle for 1s, but not before")
-	w.give("cy", "cys", north).savedAt(north)
+	third := w.give("cy", "cys", north)
+	third.savedAt(north)
 	require.Equal(t, apiv1.DesktopState_DESKTOP_STATE_RUNNING, other.show().GetState())
 	bob.must("desktop", "stay-awake", other.name, "--cancel")
-	other.savedAt(north)
+	host := cluster.Node(other.savedAt(north).GetHost())
 
+	w.expectAtSouth(third.name)
+	soon := time.Now().Add(10 * time.Minute)
+	_, err := w.api.SetCommute(w.soon(), &apiv1.SetCommuteRequest{
+		Name: other.name, HomeSite: string(north), WorkSite: string(north), LeavesHome: durationpb.New(soon.Sub(soon.Truncate(24*time.Hour)).Truncate(time.Minute) + time.Second),
+	})
+	require.NoError(t, err)
+	w.eventually(func(c *assert.CollectT) { assert.Contains(c, w.log(host), "loaded a sleeper ahead of its user") })
 	w.must("desktop", "expect-reboot", other.name, "--at", "1s")
 	w.eventually(func(c *assert.CollectT) {
 		assert.Equal(c, apiv1.DesktopState_DESKTOP_STATE_RUNNING, other.show().GetState())
 	})
 	require.Equal(t, 1, strings.Count(w.must("events", "--site", "north"), "for its patch window"))
+	require.Contains(t, w.log(host), "desktop=bobs ahead=true")
+	require.Equal(t, apiv1.MoveKind_MOVE_KIND_AHEAD, third.savedAt(south).GetMoves()[0].GetKind())
 }

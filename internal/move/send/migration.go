@@ -200,7 +200,9 @@ func (m *migration) want() {
 func (m *migration) round() error {
 	t, ctx := m.transfer, m.transfer.session.Context()
 	t.sender.source.Hurry(t.loading)
-	m.want()
+	if m.want(); t.bringsSave && t.loading && t.plan.lacking == 0 && m.awaited() != nil {
+		return m.awaitSave()
+	}
 	defer t.keepNeedTrue(t.session.Context(), t.sender.mirror.Scanned(), t.sender.source.Scan)()
 	t.sender.tracker.round(t.plan.lacking)
 	if err := t.sendRound(ctx, policy.Round{Short: m.policy.Short()}); err != nil {
@@ -228,6 +230,18 @@ func (m *migration) round() error {
 	case <-ctx.Done():
 	}
 	return context.Cause(ctx)
+}
+
+// awaitSave waits for the destination to store a sleeper's memory. Nothing changes meanwhile, so no round is needed.
+func (m *migration) awaitSave() error {
+	t := m.transfer
+	t.sender.tracker.update(func(p *Progress) { p.BytesLeft, p.Reason = 0, "its memory is being saved on two nodes there" })
+	defer t.sender.tracker.update(func(p *Progress) { p.Reason = "" })
+	select {
+	case <-t.session.Loaded():
+	case <-t.session.Context().Done():
+	}
+	return context.Cause(t.session.Context())
 }
 
 // observe tells the policy of the plan.

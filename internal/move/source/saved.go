@@ -31,7 +31,7 @@ func (s *Source) openSaved() error {
 	if err != nil {
 		return err
 	}
-	tree := pages.Tree()
+	tree := pages.Tree().Clone() // so that further clones do not write to it
 	if tree.Root() != s.Record.Save.Memory {
 		end()
 		return errors.New("the desktop is no longer asleep")

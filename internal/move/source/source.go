@@ -200,6 +200,9 @@ func (s *Source) Scan(hurry bool) (now protocol.Trees, err error) {
 		}
 	} else if s.Asleep() {
 		now[protocol.Memory] = s.saved.tree.Clone()
+		if m := s.shadow.memory.Load(); m != nil && !hurry {
+			m.Share(now[protocol.Memory])
+		}
 	}
 	if hurry {
 		return now, nil
