@@ -46,7 +46,9 @@ func (d *desktop) followSleep() {
 			d.w.failf("Z1: the save of %s is not of its last memory", d.name)
 		}
 	case z.saved == 0:
-	case z.saved != d.memory || rec.WokeAt.After(wall(d.stoppedAt)):
+	case z.saved != d.memory: // from a backup
+		z.saved = 0
+	case rec.WokeAt.After(wall(d.stoppedAt)):
 		z.saved, z.woken = 0, rec.Epoch
 		z.wakings++
 	default:

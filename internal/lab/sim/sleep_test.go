@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
 	"github.com/driftdesk/driftdesk/internal/control/consensus"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -251,4 +252,37 @@ func TestASleepersMemoryIsHeldForIt(t *testing.T) {
 		s.wakes("a")
 		s.neverRebooted()
 	})
+}
+
+func TestASaveFromABackupDoesNotWakeOnceItsDesktopHasGoneOn(t *testing.T) {
+	for name, c := range map[string]struct {
+		then  func(stage)
+		part  string
+		boots int
+	}{
+		"at another site": {func(s stage) { s.tour("b") }, dataDir, 1},
+		"on a later disk": {func(stage) {}, ledgerFile, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s stage) {
+				s.sleeps()
+				s.rest()
+				backups := s.backups()
+				s.wakes("a")
+				c.then(s)
+				s.rest()
+				s.stormy, s.doubtful = true, true
+				s.powerCut("a", func(n *node) {
+					s.copyBack(n.fs, backups[n], c.part)
+					s.copyBack(n.fs, backups[n], savesDir)
+				})
+				s.listings = map[cluster.Site]listing{}
+				s.run(soon)
+				s.order(&order{site: "a", command: ledger.Rouse{Name: s.d.name}}).done = true // it may be refused for good
+				s.until("it runs", restWithin, func() bool { return s.d.running() != nil })
+				s.keepsWriting(2 * soon)
+				require.Equal(s, c.boots, s.d.boots)
+			})
+		})
+	}
 }
