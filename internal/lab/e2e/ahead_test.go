@@ -8,30 +8,11 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/types/known/durationpb"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
-	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/user/gateway"
 )
-
-// expectAtSouth says that a desktop's user lives at north, and has booked south for a day on which they leave in three hours.
-func (w *world) expectAtSouth(name string) {
-	now := time.Now()
-	timeOfDay := func(in time.Duration) *durationpb.Duration {
-		return durationpb.New(now.Add(in).Sub(now.Add(in).Truncate(24 * time.Hour)))
-	}
-	_, err := w.api.SetCommute(w.soon(), &apiv1.SetCommuteRequest{
-		Name: name, HomeSite: string(north), WorkSite: string(south), LeavesHome: timeOfDay(3 * time.Hour), LeavesWork: timeOfDay(12 * time.Hour),
-	})
-	require.NoError(w.t, err)
-	_, err = w.api.Book(w.soon(), &apiv1.BookRequest{Name: name, Bookings: []*apiv1.Booking{{
-		Date: now.Add(7 * time.Hour).UTC().Format(time.DateOnly), Begins: timestamppb.New(now.Add(-5 * time.Hour)), Ends: timestamppb.New(now.Add(19 * time.Hour)),
-	}}})
-	require.NoError(w.t, err)
-}
 
 // sit connects a user to the desktop of their name through a site, and asks for no move.
 func (w *world) sit(user string, at cluster.Site) (leave func()) {
