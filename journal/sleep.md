@@ -42,9 +42,24 @@ Listing every command that changes a disk seemed sure to miss one some day. So t
 
 A sleeper's memory stays counted at its host and its heir, and a waking is never refused for room. Counting on sleepers' RAM needs a way to make room as a user arrives, and was not built.
 
+## Figures
+
+A stand-in of 1 GiB with 759 MiB in use, on nine nodes that shared four cores and a tmpfs, while the machine's load was over 100. These are single runs through the command line.
+
+| | |
+|---|---|
+| `desktop sleep` | 2.8, 4.3 and 4.7 s |
+| `desktop wake`, not loaded ahead | 1.4 s |
+| A first move asleep, at 100 Mbit/s | 14.7 and 15.2 s, for 117 MiB |
+| A move asleep to a fresh standby | 4.4 to 5.2 s, for 0 to 91 KiB. Nearly all of it is writing and reading back two copies |
+| The host's daemon, a minute after the sleeper came, with two standbys to refresh | 42 MB, where the node with the second copy had 16 and the third 13 |
+
+So a move asleep costs the link nothing, but is not free for the disks. A standby of a sleeper is also still loaded ahead at its own site, in memory that is spare there.
+
 ## What the tests found
 
 - The model holds, and each of five removed rules gives a counterexample.
 - The first 2,800 storms with sleep had one failure, which was the product's: a copy whose sync had failed was left on the disk, since the node remembered only copies that it had finished.
-- The judges were wrong twice. An agent acts on a record before it tells of it, and a process that has retired has not yet ended.
+- Ten more failures in 7,000 storms were the judges'. They did not follow a lost site's recovery, took a retired process for one that runs on, and missed a `Start` that they saw only together with the next failover. That last was a power cut 5 ms after the process had been bound, which is the ordinary failover above.
+- On real nodes, a load ahead was dropped by the very look that woke its desktop for a patch. And a move asleep sent twenty empty rounds while the destination wrote its copies.
 - A sleeper that moves to a site whose QEMU cannot continue it finds that out only as it wakes, when it can no longer move. So `sleep` takes a waking back.

@@ -107,6 +107,9 @@ func (c Sleep) apply(t *txn) error {
 			d.renew(t.Index)
 			return nil
 		}
+		if m := d.Pending(); m != nil && m.Kind.Unasked() && c.Idle == 0 {
+			d.end(t.now, Cancelled, "it was told to sleep")
+		}
 		if err := t.ErrIfSleepless(d); err != nil {
 			return err
 		}

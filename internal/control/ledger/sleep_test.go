@@ -125,6 +125,15 @@ func TestAHostsWordThatADesktopIsIdleGivesWayToItsUser(t *testing.T) {
 	require.True(t, f.ann().Dozing())
 }
 
+func TestAnOrderToSleepEndsAMoveAheadAndNoOther(t *testing.T) {
+	f := goingAhead(t)
+	f.do(Sleep{Name: "ann"})
+	require.True(t, f.ann().Dozing())
+	f.do(RequestMove{Name: "ann", ID: "m", To: "b"})
+	require.False(t, f.ann().Dozing())
+	require.ErrorIs(t, f.try(Sleep{Name: "ann"}), ErrCannotSleep)
+}
+
 func TestASiteRefusesASleeperWhoseSaveItLacksOnTwoNodes(t *testing.T) {
 	f := annsFixture(t)
 	f.Version = Version6

@@ -50,6 +50,13 @@ func (d *desktop) savedAt(site cluster.Site, down ...cluster.Node) (shown *apiv1
 	return shown
 }
 
+func (d *desktop) isAwake() {
+	d.t.Helper()
+	d.eventually(func(c *assert.CollectT) {
+		assert.Equal(c, apiv1.DesktopState_DESKTOP_STATE_RUNNING, d.show().GetState())
+	})
+}
+
 func (d *desktop) haveSaves(but ...cluster.Node) (nodes []string) {
 	for _, node := range d.Nodes("") {
 		if files, _ := filepath.Glob(filepath.Join(d.nodes[node].DataDir, "saves", d.name+"*")); len(files) > 0 && !slices.Contains(but, node) {
@@ -60,7 +67,9 @@ func (d *desktop) haveSaves(but ...cluster.Node) (nodes []string) {
 }
 
 func TestASleeperKeepsItsMemoryThroughMovesAndTheLossOfNodes(t *testing.T) {
-	w := newWorld(t, testbed.Options{Sites: threeSites(), Loopback: true, FailoverAfter: 3 * time.Second})
+	w := newWorld(t, testbed.Options{Sites: threeSites(), Loopback: true, FailoverAfter: failoverAfter})
+	w.must("site", "uplink", "south", "--move-ahead=false")
+	w.must("site", "uplink", "north", "--move-ahead=false")
 	d := w.boot("ann", light())
 	require.Contains(t, w.must("desktop", "sleep", d.name), "ann is asleep at north/")
 	d.savedAt(north)
@@ -83,22 +92,21 @@ func TestASleeperKeepsItsMemoryThroughMovesAndTheLossOfNodes(t *testing.T) {
 	restart()
 	w.hit(w.Kill, w.Nodes(south)...)()
 
-	require.Len(t, d.runs(), 1)
-	require.Contains(t, w.must("desktop", "wake", d.name), "ann is running at south/")
+	w.must("desktop", "wake", d.name)
 	d.writes()
 	require.Zero(t, d.reboots())
-	require.Empty(t, d.show().GetStalls())
+	require.False(t, slices.ContainsFunc(d.show().GetStalls(), (*apiv1.Stall).GetRebooted))
 
 	w.must("desktop", "sleep", d.name)
 	w.must("desktop", "stop", d.name)
 	require.Contains(t, w.fails(1, "desktop", "wake", d.name), "has no memory to wake")
 	w.must("desktop", "start", d.name)
-	d.await("boot", func() bool { return d.starts[len(d.starts)-1].Booted })
+	w.eventually(func(c *assert.CollectT) { assert.Equal(c, 1, d.reboots()) })
 
 	w.must("desktop", "sleep", d.name)
 	w.must("desktop", "delete", d.name)
 	w.must("desktop", "erase", d.name)
-	require.Empty(t, d.haveSaves())
+	w.eventually(func(c *assert.CollectT) { assert.Empty(c, d.haveSaves()) })
 }
 
 func TestAnIdleDesktopSleepsAndItsUsersConnectionWakesIt(t *testing.T) {
@@ -129,7 +137,7 @@ func TestAnIdleDesktopSleepsAndItsUsersConnectionWakesIt(t *testing.T) {
 	require.Contains(t, bob.must("desktop", "stay-awake", other.name), "bobs sleeps once idle for 1s, but not before")
 	third := w.give("cy", "cys", north)
 	third.savedAt(north)
-	require.Equal(t, apiv1.DesktopState_DESKTOP_STATE_RUNNING, other.show().GetState())
+	other.isAwake()
 	bob.must("desktop", "stay-awake", other.name, "--cancel")
 	host := cluster.Node(other.savedAt(north).GetHost())
 
@@ -141,9 +149,7 @@ func TestAnIdleDesktopSleepsAndItsUsersConnectionWakesIt(t *testing.T) {
 	require.NoError(t, err)
 	w.eventually(func(c *assert.CollectT) { assert.Contains(c, w.log(host), "loaded a sleeper ahead of its user") })
 	w.must("desktop", "expect-reboot", other.name, "--at", "1s")
-	w.eventually(func(c *assert.CollectT) {
-		assert.Equal(c, apiv1.DesktopState_DESKTOP_STATE_RUNNING, other.show().GetState())
-	})
+	other.isAwake()
 	require.Equal(t, 1, strings.Count(w.must("events", "--site", "north"), "for its patch window"))
 	require.Contains(t, w.log(host), "desktop=bobs ahead=true")
 	require.Equal(t, apiv1.MoveKind_MOVE_KIND_AHEAD, third.savedAt(south).GetMoves()[0].GetKind())

@@ -26,7 +26,8 @@ type slumber struct {
 	dozed   bool          // since its last process was seen to run, so that its stop has no bound
 	saved   uint64        // the memory that must come back, whatever becomes of any process or of one disk
 	voided  uint64        // the last that must never run again
-	woken   cluster.Epoch // whose Start has voided the save
+	latest  cluster.Epoch // in which the save has been seen
+	woken   cluster.Epoch // that, once a Start has voided the save; a failover may be seen with it
 	wakings int
 }
 
@@ -42,14 +43,14 @@ func (d *desktop) followSleep() {
 	z.dozed = z.dozed || rec.Doze.Epoch == d.epoch && rec.Doze.Failed.After(wall(d.stoppedAt)) || rec.Dozing() || rec.Save != nil
 	switch {
 	case rec.Save != nil && !rec.Dozing():
-		if z.saved = memoryOf(rec.Save.Memory); z.saved != d.memory && !d.w.doubtful {
+		if z.saved, z.latest = memoryOf(rec.Save.Memory), rec.Epoch; z.saved != d.memory && !d.w.doubtful {
 			d.w.failf("Z1: the save of %s is not of its last memory", d.name)
 		}
 	case z.saved == 0:
 	case z.saved != d.memory: // from a backup
 		z.saved = 0
 	case rec.WokeAt.After(wall(d.stoppedAt)):
-		z.saved, z.woken = 0, rec.Epoch
+		z.saved, z.woken = 0, z.latest
 		z.wakings++
 	default:
 		if d.last != nil && !d.shutDown() && !d.atRisk && !d.w.doubtful && !d.w.savesAtRisk {
