@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 
 	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -13,6 +14,20 @@ func (n *node) boot(ctx context.Context, d *ledger.Desktop, done func(guest.Cont
 	var m *machine.Machine
 	var err error
 	n.site.Go(func() { m, err = n.makeProcess(ctx, d) }, func() { done(m, err) })
+}
+
+func (n *node) restart(ctx context.Context, name string, start func()) {
+	n.site.Go(func() { n.boots.Restart(ctx, name, func() { n.site.Do(start) }) }, func() {})
+}
+
+// noteBoot keeps the cohort in step with a desktop's record.
+func (n *node) noteBoot(d *ledger.Desktop) {
+	here := d.InUse() && d.Save == nil && !d.Stopped && !d.Crowded && slices.Contains(d.Copies(), n.cfg.Name)
+	if here && !d.Started {
+		n.cohort.Waits(d.Name, pace.Waiter{Host: string(d.Host.Node), Order: d.Term.Index})
+	} else {
+		n.cohort.Left(d.Name, here)
+	}
 }
 
 // makeProcess takes its turn only once it has the image, whose fetch may be long.

@@ -74,6 +74,7 @@ type node struct {
 	started  time.Time
 	disk     *metrics.Disk
 	boots    *pace.Boots
+	cohort   *pace.Cohort
 	reserve  *reserve.Reserve
 
 	served     clock.Time // when the last daemon left the adopted desktops, until that is recorded
@@ -106,7 +107,8 @@ func Run(ctx context.Context, cfg config.Node, log *slog.Logger, hook Hook) erro
 }
 
 func runOnce(ctx context.Context, cfg config.Node, log *slog.Logger, hook Hook) (err error) {
-	n := &node{cfg: cfg, log: log, hook: hook, started: time.Now(), boots: pace.NewBoots(pace.Bursts), disk: metrics.NewDisk(vfs.OS)}
+	n := &node{cfg: cfg, log: log, hook: hook, started: time.Now(), cohort: pace.NewCohort(string(cfg.Name)), disk: metrics.NewDisk(vfs.OS)}
+	n.boots = pace.NewBoots(pace.Bursts, n.cohort)
 	defer func() { n.endGuestsIfOut(err) }()
 	if err := n.loadIdentity(); err != nil {
 		return err
@@ -319,6 +321,7 @@ func (n *node) open(ctx context.Context) error {
 		SpillFS: vfs.Unsynced, SpillDir: filepath.Join(n.cfg.RunDir, "spills"), MarkDir: filepath.Join(n.cfg.RunDir, "marks"), LeaseFile: filepath.Join(n.cfg.RunDir, "leases"),
 		Intact: n.witness.intact, Adopted: adopted, Stragglers: n.machines.Stragglers(), Send: n.mail.send, Changed: n.changed, Failed: n.fail, Saves: n.sleepers,
 		Boot:    func(d *ledger.Desktop, done func(guest.Control, error)) { n.boot(ctx, d, done) },
+		Restart: func(name string, start func()) { n.restart(ctx, name, start) }, Storing: n.cohort.Store,
 		PutBack: n.witness.putBack, Served: n.hasServed(), Admitted: n.admitted, Rest: pace.RestAfter, Remaining: n.remaining, Stuck: n.stuck, Lull: n.cfg.Lull(), Schedule: n.schedule, Ship: n.ship, ScrubEvery: time.Duration(n.cfg.ScrubEvery),
 		Erase:     func(e ledger.Erasure) error { return n.erase(ctx, e) },
 		Stays:     func(d *ledger.Desktop) error { return n.mover.ErrIfStays(d) },
@@ -381,6 +384,7 @@ func (n *node) changed(d *ledger.Desktop) {
 	n.mail.gateway.Arriving(d.Name, predecessor(d, n.cfg.Name))
 	n.mail.link.SetSlowPort(n.site.Agent.State().SlowPort(n.cfg.Name))
 	n.mail.gateway.Sleeping(d.Name, n.sleepers.Changed(d))
+	n.noteBoot(d)
 	n.mover.Changed(d)
 	n.shelf.Changed(n.site.Agent.State(), d)
 }

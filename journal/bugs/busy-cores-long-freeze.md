@@ -29,3 +29,5 @@ Before those three pauses, the hosts' wakeups had been 10 to 25 ms late on avera
 
 Daemons now wait for the hook only as an attempt begins, and for a desktop on which a test has set a trap. Before that, `TestACrowdOfRequestsArrivesAndRebootsNobody` failed in CI, and on six cores had a freeze of 604 ms.
 Its 480 clients run in the process that answers the hook.
+
+[One queue for all of a daemon's work](../one-queue.md) did not change this: the waits are the whole daemon's.

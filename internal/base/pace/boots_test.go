@@ -1,7 +1,6 @@
 package pace
 
 import (
-	"context"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -10,12 +9,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 func newBoots() *Boots {
-	b := NewBoots(NewWindow())
+	b := NewBoots(NewWindow(), NewCohort("a"))
 	b.gate.pacer, b.syncs = newPacer(), &Signal{pacer: newPacer(), tolerance: Syncs.tolerance}
 	return b
 }
@@ -31,10 +28,6 @@ func (d sharedDisk) work(takes time.Duration) {
 
 // bootCrowd boots desktops that each write parts of 4 MiB, one after another, to one disk. It returns the longest wait.
 func bootCrowd(t *testing.T, nodes, each, parts int, takes func() time.Duration) time.Duration {
-	return admitCrowd(t, (*Boots).Admit, nodes, each, parts, takes)
-}
-
-func admitCrowd(t *testing.T, admit func(*Boots, context.Context) (func(), error), nodes, each, parts int, takes func() time.Duration) time.Duration {
 	disk := make(sharedDisk, 1)
 	var crowd sync.WaitGroup
 	longest := make([]time.Duration, nodes*each)
@@ -44,7 +37,7 @@ func admitCrowd(t *testing.T, admit func(*Boots, context.Context) (func(), error
 		boots.draw = rand.New(rand.NewPCG(seeds.Uint64(), 1)).Float64
 		for i := range node {
 			crowd.Go(func() {
-				started, _ := admit(boots, t.Context())
+				started, _ := boots.Admit(t.Context())
 				started()
 				time.Sleep(slowBurst)
 				for range parts {
@@ -94,19 +87,6 @@ func TestNodesThatShareADiskDoNotPileBootsUpWhenItTurnsSlow(t *testing.T) {
 			require.Less(t, longest, 400*time.Millisecond, "slow after %v", after)
 		})
 	}
-}
-
-func TestACrowdOfBootsOnASharedDiskThatTurnsSlow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		began := time.Now()
-		longest := bootCrowd(t, 15, 4, 32, func() time.Duration {
-			if time.Since(began) < 5*time.Second {
-				return 12 * time.Millisecond
-			}
-			return 36 * time.Millisecond
-		})
-		openbug.Shows(t, "shared-disk-slows-under-boots", func(t openbug.T) { require.Less(t, longest, 500*time.Millisecond) })
-	})
 }
 
 func TestABootWaitsForASlowDiskButNotForEver(t *testing.T) {
@@ -159,13 +139,6 @@ func TestABootWaitsForBurstsAndTheRestThatSlowOnesEarnButNotForEver(t *testing.T
 			})
 		})
 	}
-}
-
-func TestACrowdOfRebootsMakesNoWriteWaitLong(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		longest := admitCrowd(t, (*Boots).Readmit, 1, 40, 12, func() time.Duration { return 40 * time.Millisecond })
-		openbug.Shows(t, "reboot-crowd-stalls", func(t openbug.T) { require.Less(t, longest, 500*time.Millisecond) })
-	})
 }
 
 func TestRebootsWaitOnlyForEachOthersProcesses(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
@@ -19,12 +20,16 @@ type commit struct {
 	changes []change
 	size    int // of all that awaits this sync
 	sync    bool
+	began   clock.Time
 
 	// promised means that a desktop's write may be acknowledged after the sync.
 	promised bool
 
 	// awaited means that a running desktop or a cutover waits for it.
 	awaited bool
+
+	// written is the bytes of a desktop's own writes among all that awaits this sync, as the desktop counts them.
+	written int64
 
 	// What is durable, before it and then after.
 	stamp store.Stamp
@@ -39,6 +44,9 @@ type commit struct {
 func (c *commit) run(r *Replica) {
 	if c.awaited {
 		defer vfs.Await(r.cfg.FS, r.cfg.Dir)()
+	}
+	if c.sync && c.written > largeWrite && r.cfg.Storing != nil {
+		defer r.cfg.Storing(r.cfg.Desktop, c.written)()
 	}
 	if c.reopen {
 		if c.err = c.open(r); c.err != nil {

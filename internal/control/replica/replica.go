@@ -31,6 +31,12 @@ const (
 	awaitMore   = 5 * time.Millisecond // before a sync that was put off for the rest of a write
 	retryDisk   = 250 * time.Millisecond
 
+	// A guest's requests come moments apart. If the first had a slow sync to itself, the others would wait for that and then for their own.
+	// So the sync of a large write waits for more, for this part of what the last one took. Its bytes are on their way to the disk meanwhile.
+	largeWrite  = 256 << 10
+	gatherPart  = 4
+	mostGathers = 25 * time.Millisecond
+
 	// unreadableTries is how often in a row a store may be unreadable as it is opened, while it is dispensable.
 	unreadableTries = 12
 )
@@ -61,6 +67,9 @@ type Config struct {
 	// Running reports whether the desktop runs at this site, and Cutover whether it has an attempt open here.
 	// The commits that those wait for go ahead of reboots', repairs' and standbys'.
 	Running, Cutover func() bool
+
+	// Storing, unless it is nil, is told off the loop of each commit of a desktop's writes.
+	Storing func(desktop string, bytes int64) (end func())
 
 	// Hosted means that this node runs the desktop, or is about to, so that the replica opens without a sync.
 	Hosted bool
@@ -114,6 +123,7 @@ type Replica struct {
 	queue    []change // not yet durable; a worker has a few while busy
 	stored   int      // how many of them the store has been given by commits that did not sync
 	syncs    uint64
+	took     time.Duration // the last commit that synced a large write
 	busy     bool
 	tidying  bool
 	err      error // why the store must be opened again
@@ -276,17 +286,30 @@ func (r *Replica) commit() {
 	}
 	job := commit{changes: r.queue[r.stored:n:n], size: size, first: r.tree == nil, reopen: r.tree == nil || r.err != nil, staged: r.queue[:r.staged]}
 	job.stamp, job.tree, job.lazy = r.stamp, r.tree, job.first && r.cfg.Hosted
-	job.sync = job.reopen || size >= maxCommit || slices.ContainsFunc(job.changes, func(c change) bool { return !c.more })
 	job.promised = slices.ContainsFunc(r.queue[:n], func(c change) bool { return c.position != nil && !r.cfg.Feeds(c.position.Term) })
+	for i := 0; job.promised && i < n; i++ {
+		job.written += int64(len(r.queue[i].blocks)) * page.Size
+	}
+	gathers := job.written > largeWrite && r.Waiting() < r.gathering()
+	job.sync = job.reopen || size >= maxCommit || slices.ContainsFunc(job.changes, func(c change) bool { return !c.more && (!gathers || len(c.blocks) == 0) })
+	job.began = r.cfg.Loop.Now()
 	job.awaited = job.promised && r.cfg.Running() || r.cfg.Cutover()
 	r.busy = true
 	r.cfg.Loop.Go(func() { job.run(r) }, func() { r.committed(&job) })
 }
 
+// gathering returns how long the sync of a large write waits for more.
+func (r *Replica) gathering() time.Duration {
+	if r.took/gatherPart < awaitMore || r.cfg.Cutover() {
+		return 0
+	}
+	return min(r.took/gatherPart, mostGathers)
+}
+
 // putOff leaves changes in the store without a sync, until more come or it is clear that none will.
 func (r *Replica) putOff(count int) {
 	if syncs := r.syncs; r.stored == 0 {
-		r.cfg.Loop.After(awaitMore, func() {
+		r.cfg.Loop.After(max(awaitMore, r.gathering()), func() {
 			if r.syncs == syncs {
 				r.enqueue(change{})
 			}
@@ -302,7 +325,9 @@ func (r *Replica) committed(job *commit) {
 		return
 	}
 	group := r.queue[:r.stored+len(job.changes)]
-	r.stored, r.syncs = 0, r.syncs+1
+	if r.stored, r.syncs = 0, r.syncs+1; job.written > largeWrite {
+		r.took = r.cfg.Loop.Now().Sub(job.began)
+	}
 	if job.err != nil && r.err == nil {
 		r.cfg.Log.Error("cannot write a replica", "error", job.err)
 	}

@@ -122,7 +122,7 @@ func (d *desktop) openReplica(dir, spillDir, markPath string) *replica.Replica {
 		Loop: d.agent.cfg.Loop, Log: d.log, Send: d.agent.Send, Copies: &d.agent.copying, Tidying: &d.agent.tidying, Changed: d.reconcile, Frozen: d.sealedOff,
 		Spills: &d.agent.spills, SpillDir: spillDir, MarkPath: markPath,
 		Running: func() bool { return d.record.Started }, Cutover: func() bool { return d.record.Attempt != nil },
-		Unlist: d.unlist, Dispensable: d.dispensable, Spared: d.spared,
+		Storing: d.agent.cfg.Storing, Unlist: d.unlist, Dispensable: d.dispensable, Spared: d.spared,
 		Hosted:  d.record.HostedBy(d.agent.cfg.Self) || d.record.Attempt.Inbound() && d.record.Attempt.To == d.agent.cfg.Self.Node,
 		Marked:  d.marked(),
 		Excuses: func() bool { return !d.othersLive() },
