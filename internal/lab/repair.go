@@ -18,7 +18,7 @@ const (
 )
 
 // awaitRepair waits until every node of the sites that the last fault hit sees its site whole, and
-// each of their desktops has run again: a host's replica is not back until its failover has ended.
+// each of their desktops has run again or sleeps: a host's replica is not back until its failover has ended.
 // A site that never gets there has broken a promise.
 func (r *run) awaitRepair(ctx context.Context) {
 	sites := r.faults.unrepaired
@@ -39,7 +39,7 @@ func (r *run) awaitRepair(ctx context.Context) {
 		}
 	}
 	for _, d := range r.existing() {
-		if slices.Contains(sites, d.where()) && d.await(waiting, d.history.Running) != nil && ctx.Err() == nil {
+		if slices.Contains(sites, d.where()) && d.await(waiting, func() bool { return d.history.Running() || d.mayBeAsleep() }) != nil && ctx.Err() == nil {
 			r.notRepaired(d.Name + " does not run")
 			return
 		}

@@ -67,7 +67,8 @@ func (f *fake) carryAsleep(g *fakeGuest, m *apiv1.Move) (asleep bool) {
 func TestASleepersDay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		text := strings.NewReplacer(`habit = "daily"`, `habit = "daily", sleep_after = "30m"`, "churn_idle", "churn_on_waking.memory_percent = 5\nchurn_idle").Replace(commuter)
-		result, f := playFake(t, text+"office = 'b'\ntravel = '1h'\nbreaks = 1\nbreak_length = '45m'", 0)
+		result, f := playFake(t, text+"office = 'b'\ntravel = '1h'\nbreaks = 1\nbreak_length = '45m'\n"+
+			"[[event]]\nkind = 'kill'\ntarget = 'a/2'\nat = '22h'\nfor = '1h'", 0)
 		require.NoError(t, result.Err())
 		require.Equal(t, 3, result.Checked.WakingsCompared, "in the morning, after the break, and to read back")
 

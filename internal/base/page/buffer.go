@@ -3,6 +3,7 @@ package page
 import (
 	"math/bits"
 	"sync"
+	"unsafe"
 
 	"github.com/driftdesk/driftdesk/internal/base/idle"
 )
@@ -13,8 +14,8 @@ var (
 	large [24]idle.Pool[[]byte]
 )
 
-// Borrow returns room for count pages, which may hold anything. Fresh memory
-// costs a fault for each page, which is more than hashing it does.
+// Borrow returns room for count pages, which may hold anything, and begins on a page as direct I/O needs.
+// Fresh memory costs a fault for each page, which is more than hashing it does.
 func Borrow(count int) []byte {
 	class := bits.Len(uint(max(count, 1) - 1))
 	var buf *[]byte
@@ -30,7 +31,10 @@ func Borrow(count int) []byte {
 }
 
 // Return gives back what Borrow returned, once nothing refers to it. Leaving that out does no harm.
+// It takes the end of such a buffer too.
 func Return(buf []byte) {
+	odd := int(-uintptr(unsafe.Pointer(unsafe.SliceData(buf))) % Size)
+	buf = buf[min(odd, cap(buf)):cap(buf)]
 	switch class := bits.Len(uint(cap(buf)/Size)) - 1; {
 	case class >= len(small):
 		large[class].Put(&buf)

@@ -29,8 +29,8 @@ type reader struct {
 type replica struct {
 	node  cluster.Node
 	open  func() (*table, error)
-	file  file        // once it is open
-	fault atomic.Bool // it has lacked a page
+	file  file                  // once it is open
+	fault atomic.Pointer[error] // why it has lacked a page
 }
 
 // openReader tries this node's copy first. The reader lasts until ctx ends, and must be closed.
@@ -49,8 +49,8 @@ func (s *Store) openReader(ctx context.Context, k Key, from []cluster.Node) (*re
 				c.file.Close()
 			}
 		}
-		if r.tree != nil && r.copies[0].fault.Load() {
-			s.cfg.Log.Warn("part of a desktop's saved memory cannot be read on this node", "desktop", k.Name)
+		if fault := r.copies[0].fault.Load(); fault != nil {
+			s.cfg.Log.Warn("part of a desktop's saved memory cannot be read on this node", "desktop", k.Name, "error", *fault)
 		}
 	}
 	if err := r.findTree(); err != nil {
@@ -182,7 +182,7 @@ func (b *batch) unpack(dst func(i int) []byte) error {
 			return nil
 		}
 		if c := b.copies[b.next-1]; c.file != nil {
-			c.fault.Store(true)
+			c.fault.Store(new(b.failed[b.next-1]))
 		}
 		if b.next == len(b.copies) {
 			return b.failed.err()
