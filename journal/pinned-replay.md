@@ -52,3 +52,5 @@ The second founder's join can look like the restart of a whole site, which in ve
 
 bd0bd81's archive would not open at first. Its folders name their cluster, and its replicas carry an imprint that tells a copy from the original. Both guards were right: an unpacked archive is a restored backup under strange keys.
 The test now renews those two files. Before that it passed or failed by whether it looked for alarms before the failover had raised one.
+
+An archive of protocol version 6 did not open at first either, for the same reason: the data folder itself had gained an imprint, so its sites suspended their tokens as after a restore. That was right too. The test renews that file as well, and `TestTheFormatsOfThisSourceOpenAsAnArchive` now records and opens an archive in every run.

@@ -10,3 +10,5 @@
 reported as having lost its memory on the way. To sync the date four times a second would come within 500 ms, at eight times the syncs on every idle disk. Neither was built.
 
 **Test.** `TestARebootAfterAPowerCutIsListedWithBoundsThatHold` in `internal/lab/sim`.
+
+**Later.** A reboot that a leader had seen begin was listed from the node's last heartbeat, and so up to 0.3 s too long, in one simulated play of a hundred. It is now dated half a period later. Exact bounds were turned down, since every reboot would then be listed as a range.
