@@ -15,7 +15,7 @@
 | 8 s with no answer or knock | | 66 to 119, and once 4,387 |
 | 8 s with no answer or datagram, which was kept | 60 to 80 | |
 
-**A cut of only the way out** was left open at first, since such a node goes on hearing gossip, and the rules that would find it in 8 s cost too much. A node now also knocks once no knock has been answered for 30 s. The alarm so takes half a minute, where the open bug's test had asked for 10 s. That cut stops no user of an idle node.
+**A cut of only the way out** was left open at first, since such a node goes on hearing gossip, and the rules that would find it in 8 s cost too much. A node now also knocks once no knock has been answered for 30 s. The alarm so takes half a minute, where the bug's test asks for 10 s, so the bug stays open. That cut stops no user of an idle node.
 
 Measuring this showed that the limit was already being passed. The window of 17 s held eight standbys' demands three times, beside the leases between sites, which came later than the table above. One packet in three was a demand or its grant, one gossip, and one a lease.
 
@@ -28,4 +28,4 @@ Measuring this showed that the limit was already being passed. The window of 17 
 
 The price is that a new scheduler hears of a waiting standby, and an old one forgets a dead one, up to 8 s later.
 
-**Tests.** `TestANodeThatSendsNothingFindsThatItHasLostItsWAN` and `TestANodeThatSendsNothingFindsThatItHasLostOnlyItsWayOut`.
+**Tests.** `TestANodeThatSendsNothingFindsThatItHasLostItsWAN` and `TestANodeThatHasLongHadNoAnswerFindsThatItHasLostItsWayOut`, and for what is open, `TestANodeThatSendsNothingFindsThatItHasLostOnlyItsWayOut`.

@@ -24,24 +24,38 @@ func TestANodeThatSendsNothingFindsThatItHasLostItsWAN(t *testing.T) {
 	}, patience, 20*time.Millisecond)
 }
 
-func TestANodeThatSendsNothingFindsThatItHasLostOnlyItsWayOut(t *testing.T) {
-	t.Parallel()
+// cutOnlyOutwards returns a node that still hears gossip, and a look at whether it has found that it has no way out.
+func cutOnlyOutwards(t *testing.T) (idle *testNode, found func() bool) {
 	bed := newTestbed(t, "a", "b")
 	for _, node := range []cluster.Node{"a/2", "b/2", "b/3"} {
 		bed.start(node)
 	}
-	idle := bed.start("a/1", bed.cutFrom("b/1"), bed.cutFrom("b/2"), bed.cutFrom("b/3"))
+	idle = bed.start("a/1", bed.cutFrom("b/1"), bed.cutFrom("b/2"), bed.cutFrom("b/3"))
 	gossip := bed.start("b/1")
 	p, err := gossip.peer("a/1")
 	require.NoError(t, err)
 	p.way.finder.Heard(gossip.now().Add(time.Hour)) // so that, like gossip, its datagrams bring no knock
 	repeat(gossip, idle, Datagram, "gossip")
-	idle.wanAnswered.Store(int64(idle.now().Add(-unansweredWAN)))
-	require.Eventually(t, func() bool {
+	return idle, func() bool {
 		gossip.Send("a/1", Datagram, []byte("gossip"))
 		idle.SoundWAN()
 		return len(idle.Detoured(0)) > 0
-	}, patience, 200*time.Millisecond)
+	}
+}
+
+func TestANodeThatHasLongHadNoAnswerFindsThatItHasLostItsWayOut(t *testing.T) {
+	t.Parallel()
+	idle, found := cutOnlyOutwards(t)
+	idle.wanAnswered.Store(int64(idle.now().Add(-unansweredWAN)))
+	require.Eventually(t, found, patience, 200*time.Millisecond)
+}
+
+func TestANodeThatSendsNothingFindsThatItHasLostOnlyItsWayOut(t *testing.T) {
+	t.Parallel()
+	_, found := cutOnlyOutwards(t)
+	openbug.Shows(t, "idle-wan-cut-no-alarm", func(t openbug.T) {
+		require.Eventually(t, found, quietWAN+2*time.Second, 200*time.Millisecond)
+	})
 }
 
 func TestTwoNodesThatHaveBothLostTheirWANReachEachOther(t *testing.T) {
