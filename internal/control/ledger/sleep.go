@@ -120,20 +120,24 @@ func (c Sleep) apply(t *txn) error {
 
 // ErrIfSleepless says why a resident cannot go to sleep now, if it cannot.
 func (s *State) ErrIfSleepless(d *Desktop) error {
-	var why string
+	if why := s.whySleepless(d); why != "" {
+		return fmt.Errorf("desktop %s %w: %s", d.Name, ErrCannotSleep, why)
+	}
+	return nil
+}
+
+func (s *State) whySleepless(d *Desktop) string {
 	switch {
 	case d.Stopped || !d.Started || d.Revoked:
-		why = "it is not running"
+		return "it is not running"
 	case d.Pending() != nil || d.Attempt != nil:
-		why = "it is moving"
+		return "it is moving"
 	case s.MayBeStale(d):
-		why = "its site waits for word from others"
+		return "its site waits for word from others"
 	case len(s.Bedsides(d)) < SaveCopies:
-		why = "no second node is up to keep its memory"
-	default:
-		return nil
+		return "no second node is up to keep its memory"
 	}
-	return fmt.Errorf("desktop %s %w: %s", d.Name, ErrCannotSleep, why)
+	return ""
 }
 
 // Saved is a host's word that it has a verified copy of the memory of a doze, whose process and disk have been still since before it was read.
@@ -228,8 +232,8 @@ func (t *txn) followSleep(old, d *Desktop) {
 	case !d.Dozing():
 	case d.Presence != Resident || d.Epoch != d.Doze.Epoch || d.Revoked:
 		t.endDoze(d, "it was stopped or rebooted first")
-	case t.ErrIfSleepless(d) != nil:
-		t.endDoze(d, t.ErrIfSleepless(d).Error())
+	case t.whySleepless(d) != "":
+		t.endDoze(d, t.whySleepless(d))
 	case len(d.Bed.Holders) >= SaveCopies && d.Save != nil:
 		t.note(Event{Action: "desktop.asleep", Subject: d.Name})
 		d.Doze, d.Stopped = Doze{}, true
