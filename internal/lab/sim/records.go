@@ -14,7 +14,8 @@ func brokenPart(d *ledger.Desktop) string {
 		return "Staffing"
 	case d.Crowded && (d.Presence != ledger.Resident || d.Stopped) || d.Overlap > d.Highest || d.RollingBack() && (!d.Stopped || d.Attempt != nil):
 		return "Run"
-	case d.Dozing() && (d.Stopped || d.Attempt != nil) || d.Save != nil && (d.Save.Memory != d.Bed.Root || !d.InUse() || d.RollingBack()):
+	case d.Dozing() && (d.Stopped || d.Attempt != nil) || d.Save != nil && (d.Save.Memory != d.Bed.Root || !d.InUse() || d.RollingBack()),
+		d.Save != nil && !d.Dozing() && len(d.Bed.Holders) < ledger.SaveCopies:
 		return "Run"
 	case d.Forfeited && d.Rot == store.RotError{} || d.Salvaged > d.Highest:
 		return "Integrity"
