@@ -42,6 +42,7 @@ type Descent struct {
 	learnt *Tree
 	open   []question // in the order that they will be asked
 	asked  int        // how many of open the last Next returned
+	ahead  []Branch   // what NextAhead returned besides
 }
 
 // A question is a branch whose remote hash is known, and whose children are not.
@@ -62,12 +63,8 @@ func NewDescent(guess *Tree, remoteRoot page.Hash) *Descent {
 // Next returns up to limit branches to ask about, or none once the descent has
 // finished. Until they are answered, it returns the same ones again.
 func (d *Descent) Next(limit int) []Branch {
-	d.asked = min(limit, len(d.open))
-	branches := make([]Branch, d.asked)
-	for i := range branches {
-		branches[i] = d.open[i].branch
-	}
-	return branches
+	d.asked, d.ahead = min(limit, len(d.open)), nil
+	return d.questioned()
 }
 
 // Answer takes the children of the branches that the last Next returned.

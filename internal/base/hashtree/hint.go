@@ -12,11 +12,12 @@ import (
 // hintSize is the bytes of a hash that a hint has. One that matches by chance is found out by the branch's own hash.
 const hintSize = 4
 
-// Hints returns those of the children of the branches that the last Next returned.
+// Hints returns those of the children of the branches that the last Next or NextAhead returned.
 func (d *Descent) Hints() []byte {
-	hints := make([]byte, 0, d.asked*Fanout*hintSize)
-	for _, q := range d.open[:d.asked] {
-		for _, h := range d.guess.find(q.branch).hashes {
+	branches := d.questioned()
+	hints := make([]byte, 0, len(branches)*Fanout*hintSize)
+	for _, b := range branches {
+		for _, h := range d.guess.find(b).hashes {
 			hints = append(hints, h[:hintSize]...)
 		}
 	}
@@ -41,11 +42,12 @@ func Abridge(children []page.Hash, hints []byte) (others []page.Hash, matched []
 
 // AnswerAbridged is Answer for what Abridge returned. It also fails if a hint has matched by chance: then ask again without any.
 func (d *Descent) AnswerAbridged(others []page.Hash, matched []byte) error {
-	children := make([]page.Hash, 0, d.asked*Fanout)
+	branches := d.questioned()
+	children := make([]page.Hash, 0, len(branches)*Fanout)
 	var guessed node
-	for i := range min(d.asked*Fanout, 8*len(matched)) {
+	for i := range min(len(branches)*Fanout, 8*len(matched)) {
 		if i%Fanout == 0 {
-			guessed = d.guess.find(d.open[i/Fanout].branch)
+			guessed = d.guess.find(branches[i/Fanout])
 		}
 		if matched[i/8]&(1<<(i%8)) != 0 {
 			children = append(children, guessed.hashes[i%Fanout])
@@ -53,5 +55,5 @@ func (d *Descent) AnswerAbridged(others []page.Hash, matched []byte) error {
 			children, others = append(children, others[0]), others[1:]
 		}
 	}
-	return d.Answer(append(children, others...))
+	return d.answerAhead(append(children, others...))
 }

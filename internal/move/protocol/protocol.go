@@ -48,6 +48,7 @@ type (
 		Sample Sample `cbor:",omitempty"`
 
 		Standbys []cluster.Site `cbor:",omitempty"` // as in the History of handoff.Prepare
+		Keepers  []cluster.Node `cbor:",omitempty"` // that last kept the desktop's copies at other sites, for its next host to try first
 	}
 
 	// Peek asks what a hello would find, and changes nothing. It is answered with peekReply, redirect or refusal. No step may follow.

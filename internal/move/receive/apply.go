@@ -282,7 +282,7 @@ func (in *intake) seal(ctx context.Context, s protocol.Seal) (settled <-chan boo
 	image.Settled = func(moved bool) {
 		if moved && !in.local {
 			in.overlay.Store().KeepFormer(left[protocol.Disk].Clone())
-			in.arrivals(in.name, s.Epoch, in.from, left)
+			in.arrivals(in.name, s.Epoch, in.from, left, in.hello.Keepers)
 		}
 		result <- moved
 	}

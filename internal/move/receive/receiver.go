@@ -36,7 +36,7 @@ const (
 // A Receiver keeps the copies that other nodes send.
 type Receiver struct {
 	move.Config
-	arrivals func(name string, epoch cluster.Epoch, from cluster.Node, left protocol.Trees)
+	arrivals func(name string, epoch cluster.Epoch, from cluster.Node, left protocol.Trees, keepers []cluster.Node)
 	inbound  atomic.Int32 // moves for which a process is held
 	feeds    *semaphore.Weighted
 	spare    chan struct{} // places for steps, besides each session's own
@@ -47,7 +47,7 @@ type Receiver struct {
 }
 
 // Listen starts to take streams. It tells arrivals what the source of each arriving desktop was left holding.
-func Listen(cfg move.Config, arrivals func(name string, epoch cluster.Epoch, from cluster.Node, left protocol.Trees)) *Receiver {
+func Listen(cfg move.Config, arrivals func(name string, epoch cluster.Epoch, from cluster.Node, left protocol.Trees, keepers []cluster.Node)) *Receiver {
 	r := &Receiver{Config: cfg, arrivals: arrivals, feeds: semaphore.NewWeighted(mostFeeding), active: map[string]*intake{}}
 	r.spare = make(chan struct{}, 2*runtime.GOMAXPROCS(0))
 	r.preloads = preload.NewCache(cfg)

@@ -84,13 +84,14 @@ func (m *migration) run(ctx, turn context.Context) error {
 func (m *migration) connect(ctx, turn context.Context) (release func(), err error) {
 	t, s := m.transfer, m.transfer.sender
 	known, yielded := s.mirror.Known(), s.yielded.Load()
-	if release = func() {}; known || !s.mover.inquiries.Allow() {
-		m.want()
-	} else {
+	inquires := !known && s.mover.inquiries.Allow()
+	if release = func() {}; inquires {
 		t.want(m.policy.Need(policy.InquiryBytes))
+	} else {
+		m.want()
 	}
 	var early chan struct{}
-	if known && !yielded && policy.OpensEarly(t.plan.bytes()+t.plan.later, t.capacity()) {
+	if !yielded && (inquires || known && policy.OpensEarly(t.plan.bytes()+t.plan.later, t.capacity())) {
 		early = s.mover.early
 	}
 	select {

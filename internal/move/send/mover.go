@@ -86,12 +86,15 @@ type origin struct {
 	epoch cluster.Epoch
 	node  cluster.Node
 	trees protocol.Trees
+
+	keepers []cluster.Node // as that node knew them
 }
 
 // A desktop is the sending side of one, for one epoch.
 type desktop struct {
 	source  *source.Source
 	cover   *cover
+	keepers keepers
 	ctx     context.Context
 	cancel  context.CancelFunc
 	working sync.WaitGroup // those who use the source
@@ -149,11 +152,11 @@ func (m *Mover) Close() {
 	m.running.Wait()
 }
 
-// Arrived notes what the site that a desktop has just come from was left holding.
-func (m *Mover) Arrived(name string, epoch cluster.Epoch, from cluster.Node, left protocol.Trees) {
+// Arrived notes what the site that a desktop has just come from was left holding, and which nodes it knew to keep other copies.
+func (m *Mover) Arrived(name string, epoch cluster.Epoch, from cluster.Node, left protocol.Trees, keepers []cluster.Node) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.origins[name], m.lastArrival = origin{epoch, from, left}, time.Now()
+	m.origins[name], m.lastArrival = origin{epoch, from, left, keepers}, time.Now()
 }
 
 // rushed reports whether the node is short of cores or disk while desktops are moving to it or from it.
@@ -202,7 +205,11 @@ func (m *Mover) Changed(record *ledger.Desktop) {
 	if d == nil && len(goals) == 0 && !covered || m.ctx.Err() != nil {
 		return
 	}
-	if d = m.desktop(record); covered {
+	if d = m.desktop(record); from.epoch == record.Epoch && from.node != "" {
+		d.keepers.note(from.keepers...)
+		d.keepers.note(from.node)
+	}
+	if covered {
 		d.cover.aim(state, record, goals)
 	}
 	for to, s := range d.senders {

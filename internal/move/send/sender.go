@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/chans"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -27,6 +28,7 @@ type sender struct {
 	mover   *Mover
 	source  *source.Source
 	cover   *cover
+	keepers *keepers
 	to      target
 	log     *slog.Logger
 	ctx     context.Context
@@ -70,9 +72,13 @@ type sender struct {
 
 func newSender(m *Mover, d *desktop, to target, g goal, left origin) *sender {
 	record := d.source.Record
+	var keeper cluster.Node
+	if to.node == "" && to.site != m.cfg.Self.Site() {
+		keeper = d.keepers.among(m.cfg.Roster.Nodes(to.site))
+	}
 	s := &sender{
-		mover: m, source: d.source, cover: d.cover, to: to, log: m.cfg.Log.With("desktop", record.Name, "to", to.site), changed: make(chan struct{}, 1),
-		route:   m.streams.Route(to.site, to.node, left.node),
+		mover: m, source: d.source, cover: d.cover, keepers: &d.keepers, to: to, log: m.cfg.Log.With("desktop", record.Name, "to", to.site), changed: make(chan struct{}, 1),
+		route:   m.streams.Route(to.site, to.node, keeper),
 		created: time.Now(), refresh: policy.Refresh{Scale: m.cfg.Scale, Memory: record.Spec.MemoryBytes},
 		goal: g, withdraw: func() {}, replan: func() {},
 	}

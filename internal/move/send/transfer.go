@@ -163,6 +163,8 @@ func (t *transfer) connect(ctx, turn context.Context, load bool) (exact bool, er
 	hello.Session, hello.Load, hello.Choosy, hello.Ahead = rand.Uint64(), load, t.goal.choosy, t.goal.ahead
 	if s.mirror.Local() {
 		hello.Sample = s.source.Sample()
+	} else if !hello.DiskOnly {
+		hello.Keepers = s.keepers.all()
 	}
 	lasting, cancel := context.WithCancel(s.mover.ctx)
 	t.detach = context.AfterFunc(ctx, cancel)
@@ -178,6 +180,9 @@ func (t *transfer) connect(ctx, turn context.Context, load bool) (exact bool, er
 	s.inSession.Store(true)
 	t.session, t.id, t.loading, t.replicas = opened, hello.Session, load, welcome.Replicas
 	t.takesDense, t.choosy = welcome.Dense, hello.Choosy
+	if keeper, _ := s.route.Keeper(); !s.mirror.Local() { // which has just answered
+		s.keepers.note(keeper)
+	}
 	s.cover.welcomed(s.to, welcome.Bare)
 	s.mirror.TakeOffer(ctx, opened.Offers)
 	if t.ahead = welcome.Ahead; hello.Ahead && !t.ahead {
@@ -186,7 +191,11 @@ func (t *transfer) connect(ctx, turn context.Context, load bool) (exact bool, er
 	if t.bringsSave = hello.Save != page.Absent && !s.mirror.Local(); t.bringsSave && !welcome.Saves {
 		return false, protocol.Refuse("moving a desktop that is asleep %v %s: wake it first", ledger.ErrTooNew, s.to.site)
 	}
-	if exact, err = s.mirror.Correct(turn, welcome.Roots, opened.Learn); errors.Is(err, errReplan) {
+	learn := opened.Learn
+	if t.goal.move != "" {
+		learn = opened.LearnSoon
+	}
+	if exact, err = s.mirror.Correct(turn, welcome.Roots, learn); errors.Is(err, errReplan) {
 		err = context.Canceled // a session cannot go on with a mirror that may be wrong
 	}
 	if err == nil && t.goal.first {

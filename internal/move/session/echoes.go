@@ -11,6 +11,7 @@ type echoes struct {
 	awaited []echo // oldest first
 	last    time.Duration
 	heard   bool
+	waiter  chan struct{} // closed once heard is set; nil if nobody waits for that
 }
 
 type echo struct {
@@ -43,6 +44,25 @@ func (e *echoes) hear(seq uint64, now time.Time) {
 	defer e.mu.Unlock()
 	for ; len(e.awaited) > 0 && e.awaited[0].seq <= seq; e.awaited = e.awaited[1:] {
 		e.last, e.heard = now.Sub(e.awaited[0].due), true
+	}
+	e.wake()
+}
+
+// first returns a channel that is closed once any sprint of the run has been answered.
+func (e *echoes) first() <-chan struct{} {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.waiter == nil {
+		e.waiter = make(chan struct{})
+	}
+	defer e.wake()
+	return e.waiter
+}
+
+func (e *echoes) wake() {
+	if e.heard && e.waiter != nil {
+		close(e.waiter)
+		e.waiter = nil
 	}
 }
 

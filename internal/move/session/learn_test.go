@@ -22,7 +22,7 @@ func TestLearningWithoutAGrantEndsWithItsCallerOrItsSession(t *testing.T) {
 	end(cause)
 	for _, c := range []struct{ caller, session context.Context }{{ended, t.Context()}, {t.Context(), ended}} {
 		s := &Session{ctx: c.session, flow: flow}
-		_, err := s.Learn(c.caller, protocol.Memory, hashtree.New(1<<16), page.Hash{1})
+		_, err := s.Learn(c.caller, protocol.Trees{protocol.Memory: hashtree.New(1 << 16)}, [protocol.Volumes]page.Hash{protocol.Memory: {1}})
 		require.ErrorIs(t, err, cause)
 	}
 }

@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/chans"
-	"github.com/driftdesk/driftdesk/internal/base/clock"
-	"github.com/driftdesk/driftdesk/internal/base/hashtree"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/move/protocol"
 	"github.com/driftdesk/driftdesk/internal/net/uplink"
@@ -237,6 +235,9 @@ func (s *Session) Expect(seq uint64, due time.Time, resend func()) {
 // Echo returns the latest round trip of an expected answer, or the wait for one that is later still, and whether any has come.
 func (s *Session) Echo() (trip time.Duration, answered bool) { return s.echoes.trip(time.Now()) }
 
+// Answered returns a channel that is closed once Echo reports an answer.
+func (s *Session) Answered() <-chan struct{} { return s.echoes.first() }
+
 // CatchUp queues the skipped steps, or just the numbers of those that the receiver has applied by their turn.
 func (s *Session) CatchUp() error {
 	for len(s.skipped) > 0 {
@@ -360,9 +361,18 @@ func (s *Session) await(ctx context.Context, ok func() bool) error {
 
 // ask sends a frame outside the schedule, and returns its answer. Every step must have been written.
 func (s *Session) ask(frame any) (any, error) {
+	s.tell(frame)
+	return s.answer()
+}
+
+func (s *Session) tell(frame any) {
 	if _, err := s.stream.Write(protocol.Frames.Frame(frame)); err != nil {
 		s.cancel(fmt.Errorf("write to %s: %w", s.stream.to, err))
 	}
+}
+
+// answer returns that to the oldest frame which has had none.
+func (s *Session) answer() (any, error) {
 	defer s.flow.Stall(false)
 	for {
 		select {
@@ -376,36 +386,4 @@ func (s *Session) ask(frame any) (any, error) {
 			return nil, context.Cause(s.ctx)
 		}
 	}
-}
-
-// Learn returns the receiver's tree of a volume. It costs little where that is like the guess, and nothing if it is the guess.
-// The answers come the other way, but they keep to the flow's rate, and so wait for its turn. Only such a wait ends with ctx.
-func (s *Session) Learn(ctx context.Context, v protocol.Volume, guess *hashtree.Tree, root page.Hash) (*hashtree.Tree, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	defer context.AfterFunc(s.ctx, func() { cancel(context.Cause(s.ctx)) })()
-	descent, hinting := hashtree.NewDescent(guess, root), true
-	for branches := descent.Next(protocol.MaxBranches); len(branches) > 0; branches = descent.Next(protocol.MaxBranches) {
-		status, err := s.flow.Await(ctx)
-		if err != nil {
-			return nil, err
-		}
-		asked, q := time.Now(), protocol.Describe{Volume: v, Branches: branches}
-		if hinting {
-			q.Hints = descent.Hints()
-		}
-		answer, err := s.ask(q)
-		d, ok := answer.(protocol.Described)
-		if !ok {
-			return nil, protocol.Unexpected(answer, err)
-		}
-		if err = descent.AnswerAbridged(d.Children, d.Matched); err != nil && hinting {
-			err, hinting = nil, false
-		}
-		onLink := policy.OnLink(int64(max(len(q.Hints), len(d.Children)*len(page.Hash{}))), status.Rate)
-		if err := cmp.Or(err, clock.Sleep(s.ctx, onLink-time.Since(asked))); err != nil {
-			return nil, err
-		}
-	}
-	return descent.Tree(), nil
 }

@@ -105,12 +105,12 @@ func (m *Mirror) LackingOf(v protocol.Volume) []page.Number {
 	return slices.Collect(hashtree.Diff(m.ours[v], m.theirs.trees[v]))
 }
 
-// A Learner returns a receiver's tree, at a cost that depends on how far that is from a guess.
-type Learner func(ctx context.Context, v protocol.Volume, guess *hashtree.Tree, root page.Hash) (*hashtree.Tree, error)
+// A Learner returns a receiver's tree of each volume that has a guess, at a cost that depends on how far it is from that.
+type Learner func(ctx context.Context, guesses protocol.Trees, roots [protocol.Volumes]page.Hash) (protocol.Trees, error)
 
 // Correct makes the mirror exact, given the receiver's roots, and reports whether it already was.
 func (m *Mirror) Correct(ctx context.Context, roots [protocol.Volumes]page.Hash, learn Learner) (exact bool, err error) {
-	exact = m.known
+	var guesses protocol.Trees
 	for v := range protocol.Volumes {
 		if !m.Covers(v) || m.theirs.trees[v].Root() == roots[v] {
 			continue
@@ -120,12 +120,18 @@ func (m *Mirror) Correct(ctx context.Context, roots [protocol.Volumes]page.Hash,
 				return false, err
 			}
 		}
-		tree, err := learn(ctx, v, m.guess(v), roots[v])
-		if err != nil {
-			return false, err
+		guesses[v] = m.guess(v)
+	}
+	learnt, err := learn(ctx, guesses, roots)
+	if err != nil {
+		return false, err
+	}
+	exact = m.known
+	for v := range protocol.Volumes {
+		if learnt[v] != nil {
+			m.theirs.adopt(v, learnt[v])
+			exact = false
 		}
-		m.theirs.adopt(v, tree)
-		exact = false
 	}
 	m.known = true
 	return exact, nil
