@@ -72,6 +72,9 @@ type sprints struct {
 	calm    bool          // the path allowed a lull as the last one left
 	before  time.Duration // the work of the last, if the next follows at once
 
+	sent  time.Time // the last that was not spared
+	spare bool      // the last one was as Move.Spares says
+
 	warns, warned bool // the last one was as Move.Warns says, and any was
 
 	prepared bool // both sites had opened the attempt as the last one left
@@ -145,7 +148,7 @@ func (m *Move) sprint(now time.Time, prepared bool, waited time.Duration) Action
 		m.phase, *s = Sprinting, sprints{began: now}
 	}
 	s.prepared = prepared
-	s.calm = prepared && m.calm(waited)
+	s.calm = prepared && m.Loaded && m.calm(waited)
 	due := s.calm && m.lull(waited) && (s.warns || m.spent(s.before))
 	if s.warns = due && !s.warned && m.Near(); s.warns {
 		s.warned = true
@@ -156,8 +159,16 @@ func (m *Move) sprint(now time.Time, prepared bool, waited time.Duration) Action
 	if s.before = 0; s.calm {
 		s.before = m.work()
 	}
+	recent := now.Sub(s.sent) < staleTrips*m.Path.MinRTT
+	if s.spare = recent && !s.calm && !m.Near() && m.work() <= triflingWork && m.queue()+slightWork <= lullBar; !s.spare {
+		s.sent = now
+	}
 	return SendSprint
 }
+
+// Spares reports whether the sprint that Next has asked for may be left out. The move waits for something else, the
+// path has lately been clear, and what has changed would hardly lengthen the last delta. Sprinted is called all the same.
+func (m *Move) Spares() bool { return m.sprints.spare }
 
 // Warns reports whether the sprint that Next has asked for could have been the pause. It gives two nodes that are Near the time to put bulk work aside.
 func (m *Move) Warns() bool { return m.sprints.warns }

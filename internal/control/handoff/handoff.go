@@ -43,9 +43,9 @@ const (
 	MinLease = time.Second
 
 	// A message is repeated quickly while the freeze can still be kept short, and slowly after.
-	quickRepeat   = 10 * time.Millisecond
-	prepareRepeat = 40 * time.Millisecond
-	slowRepeat    = 100 * time.Millisecond
+	// PREPARE is always slow: no desktop is paused for it, and it carries a history of kilobytes.
+	quickRepeat = 10 * time.Millisecond
+	slowRepeat  = 100 * time.Millisecond
 
 	// datingRepeat is the most by which a stop of the source's daemon lengthens the freeze that is reported.
 	datingRepeat = 50 * time.Millisecond

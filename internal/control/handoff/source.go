@@ -182,7 +182,7 @@ func (s *Source) Tick(now clock.Time) clock.Time {
 		}[s.phase])
 		return Never
 	case s.phase == preparing:
-		if s.repeat.due(now, prepareRepeat) {
+		if s.repeat.due(now, slowRepeat) {
 			s.port.Send(s.to, s.prepare)
 		}
 		return min(s.repeat.next, s.deadline+1)

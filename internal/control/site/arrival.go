@@ -190,6 +190,16 @@ func (d *desktop) destination(epoch cluster.Epoch) *handoff.Destination {
 	return nil
 }
 
+// tellsMoved reports whether to answer a RELEASE with MOVED now. A round trip of them is still on its way when the attempt closes, and no freeze waits for the answer.
+func (d *desktop) tellsMoved() bool {
+	now := d.agent.now()
+	if d.toldMoved != 0 && now.Sub(d.toldMoved) < handoff.OpenDeadline {
+		return false
+	}
+	d.toldMoved = now
+	return true
+}
+
 // arrived reports whether ownership has passed to this node in an attempt that its ledger has yet to close.
 func (d *desktop) arrived() bool {
 	v, a := d.arrival, d.record.Attempt

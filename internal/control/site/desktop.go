@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/base/page"
@@ -39,6 +40,7 @@ type desktop struct {
 	departure *Departure
 	arrival   *arrival
 	asked     request
+	toldMoved clock.Time
 	rebuffs   rebuffs
 
 	enlisted    bool // among the agent's lessees
@@ -223,13 +225,13 @@ func (d *desktop) peers() []replica.Peer {
 // attempted takes a message for one of this node's parties to an attempt.
 func (a *Agent) attempted(from cluster.Member, msg handoff.Message) {
 	id := msg.Attempt()
+	d := a.desktops[id.Desktop]
 	if _, ok := msg.(handoff.Release); ok && from.Node.Site() != a.site() {
 		// Peers cast no vote in a closed attempt, so a source that still waits for one gets the verdict instead.
-		if _, settled := a.ledger.Desktop(id.Desktop).Verdict(id.Epoch); settled {
+		if moved, settled := a.ledger.Desktop(id.Desktop).Verdict(id.Epoch); settled && (!moved || d == nil || d.tellsMoved()) {
 			a.inquired(from.Node, handoff.Inquiry{ID: id})
 		}
 	}
-	d := a.desktops[id.Desktop]
 	if d == nil {
 		return
 	}

@@ -19,15 +19,18 @@ import (
 
 // A migration is the part of a transfer that moves the desktop. It carries out what its policy.Move says.
 type migration struct {
-	transfer *transfer
-	policy   policy.Move
-	attempt  *attempt      // nil between attempts
-	gone     time.Time     // when the datagrams so far will have left
-	busy     time.Duration // with the last sprint
-	scan     time.Duration // that the last took
-	sealed   machine.Seal  // at the last pause
-	checked  bool          // it reads all of the memory
-	checker  *checker      // while it is driven
+	transfer  *transfer
+	policy    policy.Move
+	attempt   *attempt      // nil between attempts
+	gone      time.Time     // when the datagrams so far will have left
+	prepared  bool          // it was open at both sites when the policy was last asked
+	encoding  time.Duration // of the last sprint that was sent
+	busy      time.Duration // with that, and with the scan since
+	scan      time.Duration // that the last took
+	loadBegan time.Time     // about when the receiver was asked to load a small memory
+	sealed    machine.Seal  // at the last pause
+	checked   bool          // it reads all of the memory
+	checker   *checker      // while it is driven
 }
 
 // run returns nil once the desktop has moved. While it waits for a session, it returns errReplan if turn ends or the next look comes.
@@ -149,6 +152,7 @@ func (m *migration) drive(ctx context.Context) error {
 
 func (m *migration) act(stopGauge func()) error {
 	prepared := m.attempt != nil && chans.Closed(m.attempt.prepared)
+	m.prepared = prepared
 	if m.attempt != nil && chans.Closed(m.attempt.live.Done()) {
 		return nil
 	}
@@ -273,6 +277,10 @@ func (m *migration) outlook(path policy.Path) policy.Outlook {
 		At: t.plan.made, Pages: t.plan.lacking, Bytes: t.plan.bytes() + t.plan.spliced + t.plan.later, Path: path, Link: t.flow.Status(), Busy: m.busy,
 		Loaded: m.awaited() == nil,
 		Early:  !t.loading, Scan: m.scan, Queued: t.flow.Queued().Total(),
+	}
+	if guest := t.sender.source.Guest(); t.loading && !o.Loaded && !m.rehearses() && guest.Emulator() == nil && !t.sender.mirror.Local() {
+		m.loadBegan = cmp.Or(m.loadBegan, time.Now().Add(-path.MinRTT))
+		o.Loading = time.Since(m.loadBegan)
 	}
 	o.Echo, o.Answered = t.session.Echo()
 	return o

@@ -23,15 +23,43 @@ func (m *migration) sprint() error {
 	t := m.transfer
 	t.sender.source.Hurry(true)
 	m.want()
-	t.sender.tracker.round(t.plan.lacking)
-	began := time.Now()
-	if err := m.sendSprint(); err != nil {
-		return err
+	if !m.policy.Spares() {
+		t.sender.tracker.round(t.plan.lacking)
+		began := time.Now()
+		if err := m.sendSprint(); err != nil {
+			return err
+		}
+		m.encoding = time.Since(began)
 	}
-	if m.busy = time.Since(began); m.policy.Near() {
+	if m.busy = m.encoding; m.policy.Near() {
 		t.session.Linger(policy.AnswerBy(time.Now()))
 	}
-	return clock.Sleep(t.session.Context(), time.Until(m.policy.Sprinted(time.Now(), m.gone, m.busy)))
+	return m.restUntil(m.policy.Sprinted(time.Now(), m.gone, m.busy))
+}
+
+// restUntil waits for the time of the next sprint, or until something has come that the pause was waiting for.
+func (m *migration) restUntil(next time.Time) error {
+	session := m.transfer.session
+	ctx := session.Context()
+	if err := clock.Sleep(ctx, time.Until(m.gone.Add(-m.busy))); err != nil {
+		return err
+	}
+	var awaited <-chan struct{}
+	switch a := m.attempt; {
+	case a == nil:
+	case !m.prepared:
+		awaited = a.prepared
+	case !m.policy.Loaded && !m.rehearses():
+		awaited = session.Loaded()
+	case !m.policy.Answered:
+		awaited = session.Answered()
+	}
+	select {
+	case <-time.After(time.Until(next)):
+	case <-awaited:
+	case <-ctx.Done():
+	}
+	return context.Cause(ctx)
 }
 
 func (m *migration) sendSprint() error {
