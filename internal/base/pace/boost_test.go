@@ -50,7 +50,7 @@ func TestABoostReachesEveryThreadAndNoChild(t *testing.T) {
 	end()
 
 	boostProcess(true)
-	require.Equal(t, longestRest, process.rest(0), "bulk work waits")
+	require.Equal(t, longestRest, process.rest(0, 1), "bulk work waits")
 	child := exec.Command("sleep", "60")
 	child.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	require.NoError(t, child.Start())
@@ -60,6 +60,6 @@ func TestABoostReachesEveryThreadAndNoChild(t *testing.T) {
 	end = Urgent()
 	boostProcess(false)
 	end()
-	require.Zero(t, process.rest(0))
+	require.Zero(t, process.rest(0, 1))
 	require.Equal(t, []int{usualNice, usualNice}, []int{nice(), niceOf(os.Getpid())})
 }

@@ -32,6 +32,8 @@ const (
 	// longestRest is well within the time for which a sender waits to hear from its receiver.
 	longestRest = 3 * time.Second
 
+	awaitedParts = 16
+
 	// A signal's usual wait is the shortest of the last one or two periods of this length.
 	usualOver = 10 * time.Second
 )
@@ -64,17 +66,22 @@ func Share() float64 { return process.allowed() }
 type Piece struct {
 	pacer *pacer
 	began time.Time
+	parts int // of the share
 }
 
 // Begin starts a piece.
 func Begin() Piece { return process.begin() }
 
+// BeginAwaited is Begin for work that a user waits for. The share stays what it is, but such a piece has awaitedParts of it
+// for each part of another's. Beside a dead node, a move would otherwise wait for as long as a crowd of repairs takes.
+func BeginAwaited() Piece { return process.beginWith(awaitedParts) }
+
 // End rests, if desktops have lately had to wait or there is a Hush. The caller should hold no lock that they need.
 func (p Piece) End() {
-	defer p.pacer.count(-1)
+	defer p.pacer.count(-1, -p.parts)
 	ended := time.Now()
 	for p.pacer.sitOut(); ; {
-		left := p.pacer.rest(ended.Sub(p.began)) - time.Since(ended)
+		left := p.pacer.rest(ended.Sub(p.began), p.parts) - time.Since(ended)
 		if left <= 0 {
 			return
 		}
@@ -91,33 +98,36 @@ type pacer struct {
 
 	mu      sync.Mutex
 	workers int       // pieces that have not ended, resting or not
+	parts   int       // that those have together
 	share   float64   // as of cut
 	cut     time.Time // zero if there has been none
 	hushes  []context.Context
 }
 
-func (p *pacer) begin() Piece {
-	p.count(1)
-	return Piece{p, time.Now()}
+func (p *pacer) begin() Piece { return p.beginWith(1) }
+
+func (p *pacer) beginWith(parts int) Piece {
+	p.count(1, parts)
+	return Piece{p, time.Now(), parts}
 }
 
-func (p *pacer) count(workers int) {
+func (p *pacer) count(workers, parts int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.workers += workers
+	p.workers, p.parts = p.workers+workers, p.parts+parts
 }
 
-func (p *pacer) rest(took time.Duration) time.Duration {
+func (p *pacer) rest(took time.Duration, parts int) time.Duration {
 	if p.held.Load() {
 		return longestRest
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return min(restFor(took, p.workers, p.shareNow()), longestRest)
+	return min(restFor(took, p.parts, float64(parts)*p.shareNow()), longestRest)
 }
 
-func restFor(took time.Duration, workers int, share float64) time.Duration {
-	return time.Duration(max(float64(workers)/share-1, 0) * float64(took))
+func restFor(took time.Duration, parts int, share float64) time.Duration {
+	return time.Duration(max(float64(parts)/share-1, 0) * float64(took))
 }
 
 // restAfter is for work that has the share to itself. Its rest is not looked at again, and so ends before the share has changed much.

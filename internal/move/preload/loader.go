@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -39,6 +40,7 @@ type Loader struct {
 	booted guest.Accelerator
 	ctx    context.Context
 	cancel context.CancelFunc
+	idle   atomic.Bool   // a Cache has it, so no move waits for it
 	done   chan struct{} // of the latest pass, which has the fields below until then
 
 	machine *machine.Machine
@@ -101,7 +103,11 @@ func (l *Loader) catchUp(from Copy) error {
 	numbers := slices.Collect(hashtree.Diff(wanted, l.put))
 	hashes := make([]page.Hash, len(numbers))
 	err := parallel.Chunks(len(numbers), loadChunk, func(first, end int) error {
-		defer pace.Begin().End()
+		begin := pace.BeginAwaited
+		if l.idle.Load() {
+			begin = pace.Begin
+		}
+		defer begin().End()
 		if err := l.ctx.Err(); err != nil {
 			return err
 		}
