@@ -170,6 +170,7 @@ func (d *desktop) arrive(to *site, asked clock.Time, bytes float64) {
 	w := d.world
 	d.state.advance(w.now)
 	d.state.copies = slices.DeleteFunc(d.state.copies, func(r *replica) bool { return r.site == to })
+	d.state.loseBases(d.whole.memory)
 	d.state.copyAt(d.site, bulk{})
 	d.state.forget()
 	d.cover.arrived(d.site, w.wallOf(asked))

@@ -30,6 +30,9 @@ type sender struct {
 	step      timer // the session's opening, or the round's end
 }
 
+// learningTrips is the round trips in which a new host dials a standby that it has never sent to, and learns what that holds.
+const learningTrips = 5
+
 type session uint8
 
 const (
@@ -96,7 +99,11 @@ func (s *sender) proceed() {
 		if s.connected = w.now.Add(f.roundTrip()); s.prospect != nil {
 			s.refresh.Opened()
 		}
-		s.pass(greeting, f.roundTrip()+ledgerTime)
+		trips := time.Duration(1)
+		if r := s.replica; r != nil && r.unknown {
+			trips, r.unknown = trips+learningTrips, false
+		}
+		s.pass(greeting, trips*f.roundTrip()+ledgerTime)
 	case f.rate == 0:
 		s.step.stop()
 	case s.session == greeted:

@@ -26,6 +26,7 @@ func newStandIn(w *world, number int, d *scenario.Desktop, size, screenKbit floa
 	s := &standIn{home: w.sites[d.Home], size: size, screenKbit: screenKbit, recurring: map[*scenario.Churn]int{}}
 	s.profile = s.sized(d.Profile)
 	s.desktop = w.addDesktop(number, s.home, s.profile.MemoryBytes(), s.firstVisit(), poolsOf(s.profile)[:overlayPool+1])
+	s.state.scatters = true
 	s.behave(d.Profile)
 	return s
 }

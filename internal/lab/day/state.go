@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
@@ -60,14 +61,18 @@ type state struct {
 	// overwrites says that a page of the memoryPool that is replaced takes with it all else that a copy lacked of that page.
 	// That is a few percent in a day, which phases leave out, and half of what a copy lacks after some weeks.
 	overwrites bool
+
+	// scatters says that the touchPool has a stand-in's small writes.
+	scatters bool
 }
 
 // A replica is what one site holds.
 type replica struct {
-	site  *site
-	held  bool        // something has reached it
-	still float64     // bytes that it lacks of what does not change, such as all of a first visit
-	holds []byHistory // of each pool
+	site    *site
+	held    bool        // something has reached it
+	unknown bool        // to the host, which must first ask what that is
+	still   float64     // bytes that it lacks of what does not change, such as all of a first visit
+	holds   []byHistory // of each pool
 
 	// Parts of still: memory that has never been copied, and what a boot and a patch brought.
 	memory, boot, patch float64
@@ -171,6 +176,20 @@ func (s *state) forget() {
 		for _, r := range s.copies {
 			r.holds[i] = byHistory{r.holds[i].sum()}
 		}
+	}
+}
+
+// loseBases follows a move. The new host has never seen what the copies at third sites hold, so it
+// cannot send them small differences: each page that has been touched since goes whole, of a memory that takes so many bytes.
+func (s *state) loseBases(memory float64) {
+	if !s.scatters {
+		return
+	}
+	p := &s.pools[touchPool]
+	for _, r := range s.copies {
+		small := p.lack(&r.holds[touchPool], everyHistory)
+		whole := small + positive(memory-r.memory-r.boot)*-math.Expm1(-small/p.perPage*page.Size/p.size)
+		r.still, r.memory, r.holds[touchPool], r.unknown = r.still+whole, r.memory+whole, p.bytes, r.held
 	}
 }
 
