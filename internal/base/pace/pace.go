@@ -72,9 +72,14 @@ type Piece struct {
 // Begin starts a piece.
 func Begin() Piece { return process.begin() }
 
-// BeginAwaited is Begin for work that a user waits for. The share stays what it is, but such a piece has awaitedParts of it
+// BeginFor is Begin for work that a user may be waiting for. The share stays what it is, but an awaited piece has awaitedParts of it
 // for each part of another's. Beside a dead node, a move would otherwise wait for as long as a crowd of repairs takes.
-func BeginAwaited() Piece { return process.beginWith(awaitedParts) }
+func BeginFor(awaited bool) Piece {
+	if awaited {
+		return process.beginWith(awaitedParts)
+	}
+	return Begin()
+}
 
 // End rests, if desktops have lately had to wait or there is a Hush. The caller should hold no lock that they need.
 func (p Piece) End() {

@@ -3,6 +3,7 @@ package machine
 import (
 	"bytes"
 
+	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/parallel"
 )
@@ -10,14 +11,17 @@ import (
 const fillChunk = 256 // pages that one core takes at a time
 
 // Settle hashes all the memory of a guest that has never run, and takes it as clean.
-func (m *Machine) Settle() error {
+func (m *Machine) Settle() error { return m.SettleIn(pace.Begin) }
+
+// SettleIn is Settle in pieces that the caller begins.
+func (m *Machine) SettleIn(begin func() pace.Piece) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.tree = nil
 	if err := m.Tracker().Reset(); err != nil {
 		return err
 	}
-	tree, err := m.sweep(m.Memory())
+	tree, err := m.sweep(m.Memory(), begin)
 	if err == nil {
 		m.publish(tree)
 	}

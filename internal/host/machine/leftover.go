@@ -62,7 +62,7 @@ func (l *Leftovers) swap(desktop string, next *leftover) *leftover {
 
 // Pour fills an empty guest with those of the wanted pages that its desktop's leftover had when it was audited, and frees that.
 // It returns their hashes as of then, which only Settle can confirm.
-func (l *Leftovers) Pour(ctx context.Context, into *Machine, wanted *hashtree.Tree) (*hashtree.Tree, error) {
+func (l *Leftovers) Pour(ctx context.Context, into *Machine, wanted *hashtree.Tree, begin func() pace.Piece) (*hashtree.Tree, error) {
 	left := l.swap(into.Config().Desktop, nil)
 	defer left.free()
 	if left == nil || left.desktopID != into.Config().DesktopID || left.audited.Pages() != wanted.Pages() {
@@ -73,7 +73,7 @@ func (l *Leftovers) Pour(ctx context.Context, into *Machine, wanted *hashtree.Tr
 		poured.Set(n, page.Absent)
 	}
 	return poured, parallel.Chunks(poured.Pages(), pourChunk, func(from, to int) error {
-		defer pace.Begin().End()
+		defer begin().End()
 		if err := ctx.Err(); err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/guest"
@@ -47,7 +48,7 @@ func TestALeftoverGivesOnlyItsOwnDesktopOnlyThePagesThatAreWanted(t *testing.T) 
 			if c.grown {
 				size++
 			}
-			poured, err := pool.Leftovers.Pour(t.Context(), next, (&model{1: 7, 2: 7, 3: 9, 5: 9}).tree(size))
+			poured, err := pool.Leftovers.Pour(t.Context(), next, (&model{1: 7, 2: 7, 3: 9, 5: 9}).tree(size), pace.Begin)
 			require.NoError(t, err)
 			require.Empty(t, pool.Leftovers.Desktops())
 			require.NoError(t, next.Settle())

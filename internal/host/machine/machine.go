@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
+	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/parallel"
 	"github.com/driftdesk/driftdesk/internal/guest"
@@ -57,7 +58,7 @@ func (m *Machine) Scan() (*hashtree.Tree, error) {
 	switch {
 	case err != nil:
 	case tree == nil:
-		tree, err = m.sweep(m.Tracker())
+		tree, err = m.sweep(m.Tracker(), pace.Begin)
 	default:
 		hashes := make([]page.Hash, len(dirty))
 		err = parallel.Chunks(len(dirty), hashChunk, func(from, to int) error { return m.hash(dirty[from:to], hashes[from:to], m.Tracker().Visit) })

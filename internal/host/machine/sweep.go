@@ -19,14 +19,14 @@ type reader interface {
 }
 
 // Audit hashes the whole memory as it is, trusting no tracker, no fingerprint and no earlier hash.
-func (m *Machine) Audit() (*hashtree.Tree, error) { return m.sweep(m.Memory()) }
+func (m *Machine) Audit() (*hashtree.Tree, error) { return m.sweep(m.Memory(), pace.Begin) }
 
 // sweep hashes the whole memory.
-func (m *Machine) sweep(r reader) (*hashtree.Tree, error) {
+func (m *Machine) sweep(r reader, begin func() pace.Piece) (*hashtree.Tree, error) {
 	var setting sync.Mutex
 	tree := hashtree.New(m.Memory().Pages())
 	return tree, parallel.Chunks(tree.Pages(), sweepChunk, func(from, to int) error {
-		defer pace.Begin().End()
+		defer begin().End()
 		first, h := page.Number(from), m.newHasher()
 		var found [sweepChunk]page.Hash
 		err := m.visitData(r, first, to-from, func(n page.Number, content []byte) { h.add(found[:], int(n-first), n, content) })

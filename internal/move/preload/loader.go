@@ -36,11 +36,12 @@ type Copy interface {
 // A Loader puts a standby's memory into a held process, while steps go on changing the standby. A nil one has not begun.
 // It has one owner at a time: a Cache, or a receiver's session.
 type Loader struct {
+	Awaited atomic.Bool // by a user, whose move it is for
+
 	spec   ledger.Spec
 	booted guest.Accelerator
 	ctx    context.Context
 	cancel context.CancelFunc
-	idle   atomic.Bool   // a Cache has it, so no move waits for it
 	done   chan struct{} // of the latest pass, which has the fields below until then
 
 	machine *machine.Machine
@@ -65,7 +66,7 @@ func NewLoader(cfg move.Config, name string, spec ledger.Spec, booted guest.Acce
 		}
 		defer loads.Release(1)
 		took.Lap("wait")
-		if l.put, err = cfg.Machines.Leftovers.Pour(l.ctx, l.machine, from.Tree()); err != nil {
+		if l.put, err = cfg.Machines.Leftovers.Pour(l.ctx, l.machine, from.Tree(), l.begin); err != nil {
 			return err
 		}
 		poured := l.put.Len()
@@ -75,7 +76,7 @@ func NewLoader(cfg move.Config, name string, spec ledger.Spec, booted guest.Acce
 		}
 		took.Lap("fill")
 		cfg.Checking(l.machine)
-		err = l.machine.Settle()
+		err = l.machine.SettleIn(l.begin)
 		if took.Lap("hash"); err == nil && poured > 0 { // the leftover's process may have written after its audit
 			l.put = l.machine.Tree()
 			err = l.catchUp(from)
@@ -86,6 +87,8 @@ func NewLoader(cfg move.Config, name string, spec ledger.Spec, booted guest.Acce
 	})
 	return l
 }
+
+func (l *Loader) begin() pace.Piece { return pace.BeginFor(l.Awaited.Load()) }
 
 // pass does work in the background. The pass before must have ended.
 func (l *Loader) pass(work func() error) {
@@ -103,11 +106,7 @@ func (l *Loader) catchUp(from Copy) error {
 	numbers := slices.Collect(hashtree.Diff(wanted, l.put))
 	hashes := make([]page.Hash, len(numbers))
 	err := parallel.Chunks(len(numbers), loadChunk, func(first, end int) error {
-		begin := pace.BeginAwaited
-		if l.idle.Load() {
-			begin = pace.Begin
-		}
-		defer begin().End()
+		defer l.begin().End()
 		if err := l.ctx.Err(); err != nil {
 			return err
 		}

@@ -162,7 +162,6 @@ func (p *Cache) refresh(d *ledger.Desktop) error {
 	switch l, root := p.loaders[d.Name], from.Tree().Root(); {
 	case l == nil && root != page.Absent:
 		p.loaders[d.Name] = NewLoader(p.Config, d.Name, d.Spec, likely, from)
-		p.loaders[d.Name].idle.Store(true)
 	case l != nil && l.err == nil && l.put.Root() != root:
 		l.pass(func() error { return l.catchUp(from) })
 	}
@@ -187,6 +186,5 @@ func (p *Cache) take(name string, spec ledger.Spec) *Loader {
 		return nil
 	}
 	delete(p.loaders, name)
-	l.idle.Store(false)
 	return l
 }

@@ -84,9 +84,10 @@ func (in *intake) applyBeside(ctx context.Context, st protocol.Step, frame []byt
 	}
 	before, answered := in.pipeline.answered, make(chan struct{})
 	in.pipeline.answered = answered
+	awaited := in.awaited()
 	in.workers.Go(func() {
 		defer close(answered)
-		piece := pace.Begin()
+		piece := pace.BeginFor(awaited)
 		in.effort.begin()
 		batches.Wait()
 		in.effort.rest()
@@ -162,7 +163,7 @@ func (in *intake) applyAlone(ctx context.Context, st protocol.Step) error {
 				return err
 			}
 		}
-		defer pace.Begin().End()
+		defer pace.BeginFor(in.awaited() || st.Load && !in.hello.Ahead).End()
 	}
 	if st.Load {
 		in.load()

@@ -82,7 +82,11 @@ func (in *intake) load() {
 	if in.loader = in.preloads.Take(in.name, in.hello.Spec, in.hello.Accelerator); in.loader == nil {
 		in.loader = preload.NewLoader(in.Config, in.name, in.hello.Spec, in.hello.Accelerator, in.stored())
 	}
+	in.loader.Awaited.Store(in.awaited())
 }
+
+// awaited reports whether the session is that of a move which somebody has asked for, and which is near its end.
+func (in *intake) awaited() bool { return in.counted && !in.hello.Ahead }
 
 // isFast reports whether a step has come by a link that outruns zstd.
 func isFast(st protocol.Step) bool {

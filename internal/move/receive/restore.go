@@ -77,6 +77,7 @@ func (in *intake) reload(ctx context.Context) error {
 	}
 	in.loader.Discard()
 	in.loader = preload.NewLoader(in.Config, in.name, in.hello.Spec, in.hello.Accelerator, in.stored())
+	in.loader.Awaited.Store(in.awaited())
 	if err := in.awaitLoad(ctx); err != nil || !in.local {
 		return err
 	}

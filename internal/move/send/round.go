@@ -86,8 +86,9 @@ func (t *transfer) sendRound(ctx context.Context, round policy.Round) error {
 
 // sendBatch does the part of the work that must be done in order, and leaves the encoding to another goroutine.
 func (t *transfer) sendBatch(r *reader) error {
+	awaited := t.goal.move != "" && !t.goal.ahead && t.loading // its user has little more to wait for
 	if r.paced {
-		defer pace.Begin().End()
+		defer pace.BeginFor(awaited).End()
 	}
 	b := r.next()
 	if b.err != nil {
@@ -134,7 +135,7 @@ func (t *transfer) sendBatch(r *reader) error {
 	}
 	return send(func(seq uint64) []byte {
 		if r.paced {
-			defer pace.Begin().End()
+			defer pace.BeginFor(awaited).End()
 		}
 		st := protocol.Step{Seq: seq, Load: load, Batches: s.mover.encoder.batches(b, effort)}
 		frame := st.Frame()
