@@ -278,12 +278,19 @@ func (m *migration) outlook(path policy.Path) policy.Outlook {
 		Loaded: m.awaited() == nil,
 		Early:  !t.loading, Scan: m.scan, Queued: t.flow.Queued().Total(),
 	}
-	if guest := t.sender.source.Guest(); t.loading && !o.Loaded && !m.rehearses() && guest.Emulator() == nil && !t.sender.mirror.Local() {
+	if t.loading && !o.Loaded && m.loadsQuickly() {
 		m.loadBegan = cmp.Or(m.loadBegan, time.Now().Add(-path.MinRTT))
 		o.Loading = time.Since(m.loadBegan)
 	}
 	o.Echo, o.Answered = t.session.Echo()
 	return o
+}
+
+// loadsQuickly reports whether a receiver at another site should take only a moment to load the memory. An emulator takes longer to start.
+func (m *migration) loadsQuickly() bool {
+	s := m.transfer.sender
+	guest := s.source.Guest()
+	return guest != nil && guest.Small() && guest.Emulator() == nil && !s.mirror.Local()
 }
 
 // whole returns what a plain copy of the desktop would send.
