@@ -329,9 +329,6 @@ const (
 	// No sprint is sent for less work than this, until the last is staleTrips round trips old. Even an empty one has 5 kB of parity.
 	triflingWork, staleTrips = time.Millisecond, 2
 
-	// quickLoad is how long a small memory may take to load before its receiver counts as strained, and an attempt waits for it.
-	quickLoad = 250 * time.Millisecond
-
 	// checkpointEvery weighs the moment for which a checkpoint stops the desktop against what the screen may have changed since.
 	checkpointEvery = 500 * time.Millisecond
 

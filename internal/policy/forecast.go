@@ -18,9 +18,6 @@ type Outlook struct {
 	Path   Path
 	Link   Status
 
-	// Loading is how long ago the receiver was asked to load a memory that takes it only a moment. It is zero for any other.
-	Loading time.Duration
-
 	// Echo is the round trip of the latest sprint, or the wait for an answer that is later still.
 	// Answered says that a sprint has been, so that nothing on the stream is still to be applied.
 	Echo     time.Duration
@@ -134,11 +131,8 @@ func FreezeOnceConverged(pages, bytes int64, path Path, link Status) time.Durati
 // So large a sprint has many steps, and the link carries one while the next is encoded.
 func (f *forecast) nearlyFits() bool {
 	sprint := max(OnLink(f.Bytes, f.Link.Capacity), time.Duration(f.Pages)*pageWork)
-	return (f.Loaded || f.loadsSoon()) && f.Link.Rate > 0 && f.Path.MinRTT+fixedWork < readyBudget && fixedWork+f.queue()+sprint <= readyBudget
+	return f.Loaded && f.Link.Rate > 0 && f.Path.MinRTT+fixedWork < readyBudget && fixedWork+f.queue()+sprint <= readyBudget
 }
-
-// loadsSoon reports whether the load should end while an attempt is being opened, so that the two can overlap.
-func (f *forecast) loadsSoon() bool { return f.Loading > 0 && f.Loading < f.Path.MinRTT+quickLoad }
 
 // Probes reports whether a round that has no pages should send an empty step. Its round trip leaves no room
 // for a pause, and the stream measures that only by what it carries.
@@ -159,7 +153,7 @@ func (f *forecast) calm(waited time.Duration) bool {
 
 // lull reports whether a pause now would be short enough, having waited so long for a good moment.
 func (f *forecast) lull(waited time.Duration) bool {
-	return f.Loaded && f.ready() <= readyBudget && f.extra() <= bar(waited)
+	return f.ready() <= readyBudget && f.extra() <= bar(waited)
 }
 
 // Near reports whether the receiver is so near, on so fast a link, that a freeze is nearly all work.

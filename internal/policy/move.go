@@ -148,7 +148,7 @@ func (m *Move) sprint(now time.Time, prepared bool, waited time.Duration) Action
 		m.phase, *s = Sprinting, sprints{began: now}
 	}
 	s.prepared = prepared
-	s.calm = prepared && m.Loaded && m.calm(waited)
+	s.calm = prepared && m.calm(waited)
 	due := s.calm && m.lull(waited) && (s.warns || m.spent(s.before))
 	if s.warns = due && !s.warned && m.Near(); s.warns {
 		s.warned = true

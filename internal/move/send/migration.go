@@ -19,18 +19,17 @@ import (
 
 // A migration is the part of a transfer that moves the desktop. It carries out what its policy.Move says.
 type migration struct {
-	transfer  *transfer
-	policy    policy.Move
-	attempt   *attempt      // nil between attempts
-	gone      time.Time     // when the datagrams so far will have left
-	prepared  bool          // it was open at both sites when the policy was last asked
-	encoding  time.Duration // of the last sprint that was sent
-	busy      time.Duration // with that, and with the scan since
-	scan      time.Duration // that the last took
-	loadBegan time.Time     // about when the receiver was asked to load a small memory
-	sealed    machine.Seal  // at the last pause
-	checked   bool          // it reads all of the memory
-	checker   *checker      // while it is driven
+	transfer *transfer
+	policy   policy.Move
+	attempt  *attempt      // nil between attempts
+	gone     time.Time     // when the datagrams so far will have left
+	prepared bool          // it was open at both sites when the policy was last asked
+	encoding time.Duration // of the last sprint that was sent
+	busy     time.Duration // with that, and with the scan since
+	scan     time.Duration // that the last took
+	sealed   machine.Seal  // at the last pause
+	checked  bool          // it reads all of the memory
+	checker  *checker      // while it is driven
 }
 
 // run returns nil once the desktop has moved. While it waits for a session, it returns errReplan if turn ends or the next look comes.
@@ -278,19 +277,8 @@ func (m *migration) outlook(path policy.Path) policy.Outlook {
 		Loaded: m.awaited() == nil,
 		Early:  !t.loading, Scan: m.scan, Queued: t.flow.Queued().Total(),
 	}
-	if t.loading && !o.Loaded && m.loadsQuickly() {
-		m.loadBegan = cmp.Or(m.loadBegan, time.Now().Add(-path.MinRTT))
-		o.Loading = time.Since(m.loadBegan)
-	}
 	o.Echo, o.Answered = t.session.Echo()
 	return o
-}
-
-// loadsQuickly reports whether a receiver at another site should take only a moment to load the memory. An emulator takes longer to start.
-func (m *migration) loadsQuickly() bool {
-	s := m.transfer.sender
-	guest := s.source.Guest()
-	return guest != nil && guest.Small() && guest.Emulator() == nil && !s.mirror.Local()
 }
 
 // whole returns what a plain copy of the desktop would send.

@@ -49,8 +49,6 @@ func (m *migration) restUntil(next time.Time) error {
 	case a == nil:
 	case !m.prepared:
 		awaited = a.prepared
-	case !m.policy.Loaded && !m.rehearses():
-		awaited = session.Loaded()
 	case !m.policy.Answered:
 		awaited = session.Answered()
 	}
