@@ -48,6 +48,19 @@ The second is of a machine whose disk stayed quick, with two `dd`s for a neighbo
 | That, and gathering | 135, 172, 182, 121 | 17, 22, 21, 17 |
 | That, and sitting out | 142, 174, 125, 134 | 17, 21, 20, 18 |
 
+## What it costs
+
+These ran in turn on four cores and a tmpfs, of a machine with a load of about 150, so they can show only a large loss.
+
+| Two runs each | Before | After |
+|---|---|---|
+| A tenth of northlake.toml's desktops, on 15 nodes, had booted after, s | 18.1, 20.3 | 18.3, 20.5 |
+| `experiments/fleet/failover.toml`: the longest of some 284 reboots, s | **14.7**, 5.8 | 5.7, 5.9 |
+| Its longest wait for a disk, ms | **9,219**, 499 | 357, **503** |
+| Its violations | **1,350**, 0 | 0, **1** |
+
+I put the first run's stall down to that load, and did not trace it or the wait of 503 ms.
+
 ## What failed
 
 - **Sitting out** had a site rest for 16 times what a commit took over 50 ms, for the sake of other sites on its disk. The table shows no gain. In the model it raised the longest wait from 180 to 252 ms, and left the disk idle for up to a fifth of the time.
