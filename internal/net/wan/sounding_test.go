@@ -52,7 +52,8 @@ func TestANodeThatHasLongHadNoAnswerFindsThatItHasLostItsWayOut(t *testing.T) {
 
 func TestANodeThatSendsNothingFindsThatItHasLostOnlyItsWayOut(t *testing.T) {
 	t.Parallel()
-	_, found := cutOnlyOutwards(t)
+	idle, found := cutOnlyOutwards(t)
+	idle.wanAnswered.Store(int64(idle.now())) // a node that has just started knocks at once
 	openbug.Shows(t, "idle-wan-cut-no-alarm", func(t openbug.T) {
 		require.Eventually(t, found, quietWAN+2*time.Second, 200*time.Millisecond)
 	})
