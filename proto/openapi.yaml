@@ -5626,6 +5626,18 @@ components:
           type: boolean
           title: with_tokens
           description: Adds the tokens in the sites' records of the user, or of all users.
+        brief:
+          type: boolean
+          title: brief
+          description: |-
+            Leaves out all but each desktop's name, state, site, host, epoch, memory, image, user, guest, pin, trouble and pending move.
+             That is far quicker among many sites, and one that gives no sign of life is named within a second.
+        names:
+          type: array
+          items:
+            type: string
+          title: names
+          description: For nodes. If there are any, only the desktops of these names.
       title: ListDesktopsRequest
       additionalProperties: false
     driftdesk.v1.ListDesktopsResponse:

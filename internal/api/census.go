@@ -42,7 +42,11 @@ func (s *server) listUser(ctx context.Context, sites []cluster.Site, user string
 
 func (s *server) listAs(ctx context.Context, sites []cluster.Site, q *apiv1.ListDesktopsRequest) *apiv1.ListDesktopsResponse {
 	all := new(apiv1.ListDesktopsResponse)
-	all.Desktops, all.UnreachableSites = census(sites, q, func(sites []cluster.Site, q *apiv1.ListDesktopsRequest) *apiv1.ListDesktopsResponse {
+	merge := census
+	if q.GetBrief() {
+		merge = briefCensus
+	}
+	all.Desktops, all.UnreachableSites = merge(sites, q, func(sites []cluster.Site, q *apiv1.ListDesktopsRequest) *apiv1.ListDesktopsResponse {
 		round := s.listOnce(ctx, sites, q)
 		all.Tokens = tokensOf(nil, slices.Concat(all.GetTokens(), round.GetTokens())...)
 		if all.UserSites == nil { // those of the first round, so that the next shows any desktop which has only just left one
@@ -56,7 +60,7 @@ func (s *server) listAs(ctx context.Context, sites []cluster.Site, q *apiv1.List
 
 // listOnce joins the sites' lists as they are.
 func (s *server) listOnce(ctx context.Context, sites []cluster.Site, q *apiv1.ListDesktopsRequest) *apiv1.ListDesktopsResponse {
-	answers, unreachable := collect(ctx, sites, func(ctx context.Context, site cluster.Site) (_ []*apiv1.ListDesktopsResponse, err error) {
+	ask := func(ctx context.Context, site cluster.Site) (_ []*apiv1.ListDesktopsResponse, err error) {
 		q, answer := proto.CloneOf(q), new(apiv1.ListDesktopsResponse)
 		if q.Site = string(site); site != s.self.Site() {
 			answer, err = listAt(ctx, s, site, peer.ListDesktops, q)
@@ -68,7 +72,11 @@ func (s *server) listOnce(ctx context.Context, sites []cluster.Site, q *apiv1.Li
 			answer.Departed = s.leavers(q)
 		}
 		return []*apiv1.ListDesktopsResponse{answer}, err
-	})
+	}
+	if q.GetBrief() {
+		ask = unlessDown(s, ask)
+	}
+	answers, unreachable := collect(ctx, sites, ask)
 	all := &apiv1.ListDesktopsResponse{UnreachableSites: unreachable}
 	for _, answer := range answers {
 		all.Desktops, all.Tokens = append(all.Desktops, answer.GetDesktops()...), append(all.Tokens, answer.GetTokens()...)
@@ -114,10 +122,7 @@ func census(sites []cluster.Site, q *apiv1.ListDesktopsRequest, ask func([]clust
 	if desktops = latest(round(q)); len(sites) < 2 {
 		return desktops, unreachable
 	}
-	missing := func(d *apiv1.Desktop) bool {
-		_, found := slices.BinarySearchFunc(desktops, d.GetName(), func(d *apiv1.Desktop, name string) int { return cmp.Compare(d.GetName(), name) })
-		return !found
-	}
+	missing := func(d *apiv1.Desktop) bool { return !isListed(desktops, d.GetName()) }
 	var named []*apiv1.Desktop
 	names := proto.CloneOf(q)
 	if names.NamesOnly = true; q.GetUser() != "" || q.GetNamesOnly() { // which is no longer than that
@@ -178,10 +183,10 @@ func matcher(q *apiv1.ListDesktopsRequest) func(wanted, name string) bool {
 }
 
 func (s *server) leavers(q *apiv1.ListDesktopsRequest) (left []*apiv1.Desktop) {
-	matches := matcher(q)
+	wanted := wantedBy(q)
 	s.Site.Do(func() {
 		for _, d := range s.Site.Agent.State().Leavers {
-			if matches(q.GetUser(), d.User) && matches(q.GetName(), d.Name) {
+			if wanted(d.Name, d.User) {
 				left = append(left, &apiv1.Desktop{Name: d.Name, User: d.User, Site: string(d.To), Epoch: uint64(d.Epoch)})
 			}
 		}
@@ -190,13 +195,13 @@ func (s *server) leavers(q *apiv1.ListDesktopsRequest) (left []*apiv1.Desktop) {
 }
 
 func (s *server) residents(ctx context.Context, q *apiv1.ListDesktopsRequest) ([]*apiv1.Desktop, error) {
-	matches, stuck := matcher(q), !q.GetNamesOnly() && !q.GetWithTokens() && s.ledgerStuck(ctx)
+	wanted, stuck := wantedBy(q), !q.GetNamesOnly() && !q.GetWithTokens() && s.ledgerStuck(ctx)
 	var views []view
 	var desktops []*apiv1.Desktop
 	err := s.readLatest(ctx, func(state *ledger.State) {
 		for _, d := range state.Desktops {
 			switch listed := d.InUse() || q.GetWithDeleted() && d.Presence == ledger.Resident; {
-			case !listed || !matches(q.GetUser(), d.User) || !matches(q.GetName(), d.Name):
+			case !listed || !wanted(d.Name, d.User):
 			case q.GetNamesOnly():
 				desktops = append(desktops, &apiv1.Desktop{Name: d.Name, User: d.User, Epoch: uint64(d.Epoch)})
 			default:
@@ -204,14 +209,18 @@ func (s *server) residents(ctx context.Context, q *apiv1.ListDesktopsRequest) ([
 			}
 		}
 		for name, claim := range state.Claims { // a search for twins must find a desktop that is about to exist
-			if q.GetAnyCase() && q.GetNamesOnly() && matches(q.GetUser(), claim.User) && matches(q.GetName(), name) {
+			if q.GetAnyCase() && q.GetNamesOnly() && wanted(name, claim.User) {
 				desktops = append(desktops, &apiv1.Desktop{Name: name, User: claim.User})
 			}
 		}
 	})
+	describe := s.describe
+	if q.GetBrief() {
+		describe = s.describeBriefly
+	}
 	for _, v := range views {
 		v.stuck = stuck
-		desktops = append(desktops, s.describe(v))
+		desktops = append(desktops, describe(v))
 	}
 	return desktops, err
 }

@@ -85,7 +85,7 @@ func newDesktopListCommand() *cobra.Command {
 	}
 	site, user, output := siteFilter(cmd), userFilter(cmd), jsonFlag(cmd)
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, _ []string) error {
-		list, err := api.ListDesktops(cmd.Context(), &apiv1.ListDesktopsRequest{Site: *site, User: *user})
+		list, err := api.ListDesktops(cmd.Context(), &apiv1.ListDesktopsRequest{Site: *site, User: *user, Brief: !cmd.Flags().Changed("json")})
 		if err != nil {
 			return err
 		}

@@ -9143,7 +9143,12 @@ type ListDesktopsRequest struct {
 	// Matches user and name in any letter case.
 	AnyCase bool `protobuf:"varint,13,opt,name=any_case,json=anyCase,proto3" json:"any_case,omitempty"`
 	// Adds the tokens in the sites' records of the user, or of all users.
-	WithTokens    bool `protobuf:"varint,14,opt,name=with_tokens,json=withTokens,proto3" json:"with_tokens,omitempty"`
+	WithTokens bool `protobuf:"varint,14,opt,name=with_tokens,json=withTokens,proto3" json:"with_tokens,omitempty"`
+	// Leaves out all but each desktop's name, state, site, host, epoch, memory, image, user, guest, pin, trouble and pending move.
+	// That is far quicker among many sites, and one that gives no sign of life is named within a second.
+	Brief bool `protobuf:"varint,491,opt,name=brief,proto3" json:"brief,omitempty"`
+	// For nodes. If there are any, only the desktops of these names.
+	Names         []string `protobuf:"bytes,492,rep,name=names,proto3" json:"names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -9225,6 +9230,20 @@ func (x *ListDesktopsRequest) GetWithTokens() bool {
 		return x.WithTokens
 	}
 	return false
+}
+
+func (x *ListDesktopsRequest) GetBrief() bool {
+	if x != nil {
+		return x.Brief
+	}
+	return false
+}
+
+func (x *ListDesktopsRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
 }
 
 type ListDesktopsResponse struct {
@@ -19461,7 +19480,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x10HoldNameResponse\"`\n" +
 	"\x15CreateDesktopResponse\x12/\n" +
 	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\x12\x16\n" +
-	"\x06notice\x18\x02 \x01(\tR\x06notice\"\xcf\x01\n" +
+	"\x06notice\x18\x02 \x01(\tR\x06notice\"\xfd\x01\n" +
 	"\x13ListDesktopsRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1d\n" +
@@ -19472,7 +19491,9 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04name\x18\f \x01(\tR\x04name\x12\x19\n" +
 	"\bany_case\x18\r \x01(\bR\aanyCase\x12\x1f\n" +
 	"\vwith_tokens\x18\x0e \x01(\bR\n" +
-	"withTokens\"\xb3\x04\n" +
+	"withTokens\x12\x15\n" +
+	"\x05brief\x18\xeb\x03 \x01(\bR\x05brief\x12\x15\n" +
+	"\x05names\x18\xec\x03 \x03(\tR\x05names\"\xb3\x04\n" +
 	"\x14ListDesktopsResponse\x121\n" +
 	"\bdesktops\x18\x01 \x03(\v2\x15.driftdesk.v1.DesktopR\bdesktops\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x12+\n" +
