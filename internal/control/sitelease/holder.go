@@ -53,7 +53,8 @@ type Holder struct {
 	turn    int
 	urged   bool // by a neighbour that is wanting
 	wanting bool // a copy has waited for a renewal since the last round
-	inTouch int  // the rounds in a row in which this node held most sites' leases
+	spacing
+	inTouch int // the rounds in a row in which this node held most sites' leases
 
 	strangers map[cluster.Site][]cluster.Site // of each grantor; a site that has come to know another does not forget it
 	heeding   []cluster.Site                  // found since the last round, for the ledger
@@ -88,19 +89,20 @@ func (h *Holder) ask() {
 	if leader == self || h.wanting || h.urged {
 		part = leaderPart
 	}
-	others, lacking, ask := 0, h.wanting, Ask{r.nonce, h.wanting}
+	others := slices.DeleteFunc(slices.Clone(h.node.Roster.Sites()), func(site cluster.Site) bool { return site == h.node.Site() || h.node.State().LostSites[site] })
+	lacking, ask, contenders := h.wanting, Ask{Nonce: r.nonce, Renew: h.wanting}, h.node.State().Contenders()
 	h.wanting, h.urged = false, false
-	for _, site := range h.node.Roster.Sites() {
-		if site == h.node.Site() || h.node.State().LostSites[site] {
-			continue
-		}
-		if others++; !h.fresh(site, part) || h.unnoted(site) || h.behind[site] {
-			h.node.SendSite(site, h.turn, directory.AmILost{Nonce: r.nonce, For: self, Confirm: h.confirmed[site], Off: h.node.State().Contenders()})
+	h.space(others)
+	for _, site := range others {
+		news := len(contenders) > 0 && h.node.Now() >= h.due(site, part).Add(-h.slackOf(site)) // any site may have the word that one is off
+		if !h.fresh(site, part) || news || h.unnoted(site) || h.behind[site] {
+			h.node.SendSite(site, h.turn, directory.AmILost{Nonce: r.nonce, For: self, Confirm: h.confirmed[site], Off: contenders})
 		}
 		lacking = lacking || !h.fresh(site, othersPart)
 	}
+	ask.Recent = !lacking && h.slack > 0 && h.Asking() > recentFor
 	for _, n := range h.node.Roster.Nodes(h.node.Site()) {
-		if n != self && (others > 0 && (lacking || n == leader) || h.node.State().SiteLeases.Waived) {
+		if n != self && (len(others) > 0 && (lacking || n == leader) || h.node.State().SiteLeases.Waived) {
 			h.node.Send(n, ask)
 		}
 	}
@@ -131,7 +133,7 @@ func (h *Holder) fresh(site cluster.Site, part time.Duration) bool {
 // due returns when a part of a site's lease has gone.
 func (h *Holder) due(site cluster.Site, part time.Duration) clock.Time {
 	renewed := h.renewed[site]
-	return renewed.Add(min(h.ends[site].Sub(renewed), pacedAs) / part)
+	return renewed.Add(min(h.ends[site].Sub(renewed), pacedAs)/part + h.slackOf(site))
 }
 
 // Receive takes the answers to this node's questions, and its neighbours' questions. It ignores any other message.
@@ -163,23 +165,23 @@ func (h *Holder) Receive(from cluster.Node, msg any) {
 		}
 	case Ask:
 		h.urged = h.urged || local && msg.Renew
-		if held := h.held(msg.Nonce); local && (len(held.Left) > 0 || held.Word != nil) {
+		if held := h.held(msg); local && (len(held.Left) > 0 || held.Word != nil) {
 			h.node.Send(from, held)
 		}
 	}
 }
 
 // held returns the answer to a neighbour's Ask.
-func (h *Holder) held(nonce uint64) Held {
+func (h *Holder) held(q Ask) Held {
 	type lengths = map[cluster.Site]time.Duration
 	now := h.node.Now()
-	held := Held{nonce, lengths{}, lengths{}, lengths{}, map[cluster.Site][]cluster.Site{}, nil}
+	held := Held{q.Nonce, lengths{}, lengths{}, lengths{}, map[cluster.Site][]cluster.Site{}, nil}
 	if h.word != nil {
 		held.Word = new(now.Sub(*h.word))
 	}
 	for site, end := range h.ends {
 		strangers := h.strangers[site]
-		if end <= now || len(strangers) > 0 && h.node.State().Version < ledger.Version6 {
+		if end <= now || q.Recent && now.Sub(h.renewed[site]) > recentFor || len(strangers) > 0 && h.node.State().Version < ledger.Version6 {
 			continue
 		}
 		held.Left[site], held.Told[site], held.Age[site] = end.Sub(now), max(h.told[site].Sub(now), 0), now.Sub(h.renewed[site])

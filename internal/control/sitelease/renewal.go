@@ -37,7 +37,7 @@ func (h *Holder) Waning() (silent []cluster.Site, left time.Duration) {
 	now, state := h.node.Now(), h.node.State()
 	rivals, ends := state.Rivals(ledger.Except(state.SiteLeases.Heeding, state.SiteLeases.Off...)), map[cluster.Site]clock.Time{}
 	for _, site := range h.others(state.SiteLeases.Running) {
-		if ends[site] = h.ends[site]; ends[site] > now && now.Sub(h.renewed[site]) < silentAfter {
+		if ends[site] = h.ends[site]; ends[site] > now && h.unheardFor(site) < silentAfter {
 			ends[site] = forever
 		} else if slices.Contains(rivals, site) {
 			silent = append(silent, site)

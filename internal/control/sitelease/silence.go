@@ -22,9 +22,9 @@ func (h *Holder) noteSilences() {
 	at := slices.Index(sites, state.Site)
 	ours := true
 	for _, site := range slices.Backward(slices.Concat(sites[at+1:], sites[:max(at, 0)])) {
-		renewed, heard := h.renewed[site]
+		_, heard := h.renewed[site]
 		noted := slices.Contains(state.Silent, site)
-		if heard && h.node.Now().Sub(renewed) < silentAfter-silentRounds*askEvery {
+		if heard && h.unheardFor(site) < silentAfter-silentRounds*askEvery {
 			if ours = false; noted {
 				port.ProposeOnce(h.node, ledger.NoteSilence{Site: site, End: true}, nil)
 			}

@@ -23,6 +23,8 @@ type (
 	Ask struct {
 		Nonce uint64
 		Renew bool `cbor:",omitempty"` // a copy waits, so renew them as the leader would
+
+		Recent bool `cbor:",omitempty"` // only those that have just been granted
 	}
 
 	// Held answers, with what is left of the lease from each site.
