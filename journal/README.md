@@ -143,6 +143,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [cuts-tested](cuts-tested.md) | That lease and the rules for orders, tested from the manual |
 | [waivers](waivers.md) | Why two true words ran a desktop twice, and the word that ends that |
 | [outliving-a-restart](outliving-a-restart.md) | Whose word a restarted site may take, and which waits after a power cut can end |
+| [planned-restarts](planned-restarts.md) | Where a daemon's restart spent its time, and the successor that reads first |
 | [assumptions](assumptions.md) | Eight bugs that no design removes, checked again |
 | [logbooks](logbooks.md) | Telling disks that went back from a power cut |
 | [off-site-copies](off-site-copies.md) | A copy of every disk at another site |
@@ -164,6 +165,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [fingerprints](fingerprints.md) | Hashing each page once |
 | [leftovers](leftovers.md) | Keeping the memory that a desktop leaves |
 | [resting-cost](resting-cost.md) | What daemons spend on memory that has not changed |
+| [flat-costs](flat-costs.md) | An idle node's costs among 10, 40 and 100 sites, and a list in one round |
 | [fast-path-account](fast-path-account.md) | Where a fast move's core-seconds go |
 | [empty-moves](empty-moves.md) | What a move costs when it has nothing to send |
 | [heirs-copy](heirs-copy.md) | Draining from the heir's copy |
@@ -413,7 +415,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [cut-upload-looks-complete](bugs/cut-upload-looks-complete.md) | An upload that was cut off looked complete in the guest |
 | [cutover-in-doubt](bugs/cutover-in-doubt.md) | A cutover in doubt pauses its desktop without limit |
 | [cutover-tests-starved](bugs/cutover-tests-starved.md) | The tests of cutovers under faults ran out of cores |
-| [daemon-restart-stalls](bugs/daemon-restart-stalls.md) | A daemon's restart holds its desktops' disks and connections |
+| [daemon-restart-stalls](bugs/daemon-restart-stalls.md) | A daemon's restart held its desktops' disks and connections |
 | [damaged-last-copy-wiped](bugs/damaged-last-copy-wiped.md) | One bad byte had the last copy of a disk deleted |
 | [damaged-standby-folder-stays](bugs/damaged-standby-folder-stays.md) | A folder that nothing needed could stay on a node |
 | [datagram-replayed-after-restart](bugs/datagram-replayed-after-restart.md) | A recorded datagram is accepted once more after a restart |

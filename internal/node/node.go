@@ -60,6 +60,8 @@ import (
 	"github.com/driftdesk/driftdesk/internal/storage/reserve"
 )
 
+const diskSocketName = "disks" // in run_dir
+
 type node struct {
 	cfg      config.Node
 	log      *slog.Logger
@@ -76,6 +78,7 @@ type node struct {
 	boots    *pace.Boots
 	cohort   *pace.Cohort
 	reserve  *reserve.Reserve
+	start    headStart
 
 	served     clock.Time // when the last daemon left the adopted desktops, until that is recorded
 	mail       *mail
@@ -97,8 +100,12 @@ type node struct {
 // The hook may be nil.
 func Run(ctx context.Context, cfg config.Node, log *slog.Logger, hook Hook) error {
 	coarsenTimers()
-	for {
-		err := runOnce(ctx, cfg, log, hook)
+	return runFrom(ctx, cfg, log, hook, headStart{})
+}
+
+func runFrom(ctx context.Context, cfg config.Node, log *slog.Logger, hook Hook, start headStart) error {
+	for ; ; start = (headStart{started: start.started}) {
+		err := runOnce(ctx, cfg, log, hook, start)
 		if !errors.Is(err, errFolderReplaced) && !site.Reincarnates(err) {
 			return err
 		}
@@ -106,8 +113,8 @@ func Run(ctx context.Context, cfg config.Node, log *slog.Logger, hook Hook) erro
 	}
 }
 
-func runOnce(ctx context.Context, cfg config.Node, log *slog.Logger, hook Hook) (err error) {
-	n := &node{cfg: cfg, log: log, hook: hook, started: time.Now(), cohort: pace.NewCohort(string(cfg.Name)), disk: metrics.NewDisk(vfs.OS)}
+func runOnce(ctx context.Context, cfg config.Node, log *slog.Logger, hook Hook, start headStart) (err error) {
+	n := &node{cfg: cfg, log: log, hook: hook, start: start, started: time.Now(), cohort: pace.NewCohort(string(cfg.Name)), disk: metrics.NewDisk(vfs.OS)}
 	n.boots = pace.NewBoots(pace.Bursts, n.cohort)
 	defer func() { n.endGuestsIfOut(err) }()
 	if err := n.loadIdentity(); err != nil {
@@ -155,7 +162,7 @@ func ignoreCancel(err error) error {
 }
 
 func (n *node) run(ctx context.Context) error {
-	diskSocket := filepath.Join(n.cfg.RunDir, "disks")
+	diskSocket := filepath.Join(n.cfg.RunDir, diskSocketName)
 	guests, err := socket.Keep(diskSocket)
 	if err != nil {
 		return err
@@ -247,6 +254,7 @@ func (n *node) run(ctx context.Context) error {
 	g.Go(func() error { return n.maintainer.Run(ctx) })
 	g.Go(func() error { return transfers.Catalog.Run(ctx) })
 	g.Go(func() error { return n.noteAbsences(ctx) })
+	g.Go(func() error { return n.dropPrereads(ctx) })
 	g.Go(func() error { return n.shelf.Run(ctx) })
 	g.Go(func() error { return n.sleepers.Run(ctx) })
 	g.Go(func() error { return pace.Narrow(ctx) })
@@ -280,6 +288,9 @@ func (n *node) run(ctx context.Context) error {
 	if _, err := daemon.SdNotify(true, daemon.SdNotifyReady); err != nil {
 		n.log.Warn("cannot tell systemd that the node has started", "error", err)
 	}
+	if n.start.started != nil {
+		n.start.started()
+	}
 	<-ctx.Done()
 	n.mover.Close()
 	n.fail(nil)
@@ -306,7 +317,9 @@ func (n *node) open(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	library.Limit(n.hasLayerRoom)
+	if library.Limit(n.hasLayerRoom); n.start.layers != nil {
+		library.Inherit(n.start.layers)
+	}
 	self := cluster.Member{Node: n.cfg.Name, Incarnation: n.witness.incarnation}
 	n.mail = &mail{self: self, log: n.log, hook: n.hook}
 	saves, err := n.openSleepers(ctx)
@@ -319,7 +332,7 @@ func (n *node) open(ctx context.Context) error {
 		Self: self, Roster: n.roster, Cluster: n.identity.Trust().Fingerprint().String(), Release: release.Name(), Memory: process.Capacity(int64(n.cfg.Memory), n.cfg.Tracker),
 		Settings: n.cfg.Agreed, Stated: settings.Stated(n.cfg), LeaseMemento: n.leaseMemento(), Rand: rand.New(rand.NewChaCha8(seed)), Log: n.log, FS: n.disk, LedgerFS: n.reserve.FS(n.disk), Dir: n.cfg.DataDir,
 		SpillFS: vfs.Unsynced, SpillDir: filepath.Join(n.cfg.RunDir, "spills"), MarkDir: filepath.Join(n.cfg.RunDir, "marks"), LeaseFile: filepath.Join(n.cfg.RunDir, "leases"),
-		Intact: n.witness.intact, Adopted: adopted, Stragglers: n.machines.Stragglers(), Send: n.mail.send, Changed: n.changed, Failed: n.fail, Saves: n.sleepers,
+		Intact: n.witness.intact, Adopted: adopted, Prereads: n.start.stores, Stragglers: n.machines.Stragglers(), Send: n.mail.send, Changed: n.changed, Failed: n.fail, Saves: n.sleepers,
 		Boot:    func(d *ledger.Desktop, done func(guest.Control, error)) { n.boot(ctx, d, done) },
 		Restart: func(name string, start func()) { n.restart(ctx, name, start) }, Storing: n.cohort.Store,
 		PutBack: n.witness.putBack, Served: n.hasServed(), Admitted: n.admitted, Rest: pace.RestAfter, Remaining: n.remaining, Stuck: n.stuck, Lull: n.cfg.Lull(), Schedule: n.schedule, Ship: n.ship, ScrubEvery: time.Duration(n.cfg.ScrubEvery),

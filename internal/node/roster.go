@@ -10,12 +10,19 @@ import (
 )
 
 // loadIdentity reads the node's keys and its roster.
-func (n *node) loadIdentity() (err error) {
+func (n *node) loadKeys() (err error) {
 	if n.identity, err = pki.LoadIdentity(n.cfg.Identity); err != nil {
 		return fmt.Errorf("read the keys that 'driftdesk init' or 'driftdesk join' makes: %w", err)
 	}
 	if n.identity.Node() != n.cfg.Name {
 		return fmt.Errorf("the keys in %s are those of node %s, not %s", n.cfg.Identity, n.identity.Node(), n.cfg.Name)
+	}
+	return nil
+}
+
+func (n *node) loadIdentity() (err error) {
+	if err := n.loadKeys(); err != nil {
+		return err
 	}
 	if n.book, err = roster.Open(n.cfg.Identity, n.identity.Trust()); err != nil {
 		return err

@@ -42,10 +42,11 @@ var needs = map[string]turn.Need{
 	"TestTheFreezeHoldsWithTheSlowestSyncsAndPathThatArePromised": {Cores: 4},
 	"TestTheFreezeHoldsThroughAFaultWithTheSlowestSyncsAndPath":   {Cores: 4},
 
-	"TestACrowdOfRequestsArrivesAndRebootsNobody":           {Cores: 8},
-	"TestRestartingEveryDaemonOnANewBinaryRebootsNoDesktop": {Cores: 4},
-	"TestAnUpgradeFromTheLastReleaseRebootsNoDesktop":       {Cores: 4},
-	"TestTenSitesAreUpgradedWhileUsersComeAndGo":            {Cores: 4, Length: 150 * time.Second},
+	"TestACrowdOfRequestsArrivesAndRebootsNobody":            {Cores: 8},
+	"TestRestartingEveryDaemonOnANewBinaryRebootsNoDesktop":  {Cores: 4},
+	"TestAnUpgradeFromTheLastReleaseRebootsNoDesktop":        {Cores: 4},
+	"TestAPlannedRestartOrReloadHoldsNoWriteAndNoConnection": {Cores: 4},
+	"TestTenSitesAreUpgradedWhileUsersComeAndGo":             {Cores: 4, Length: 150 * time.Second},
 
 	// These are only long.
 	"./internal/guest/qemu":                                       {Length: 170 * time.Second},

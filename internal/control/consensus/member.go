@@ -125,6 +125,9 @@ type Raft struct {
 
 	// Unbacked marks a barrier's answer from a leader that has started along with most voters, and has yet to join.
 	Unbacked bool `cbor:",omitempty"`
+
+	// Unleased marks a message from a restarted daemon that has yet to get its first lease. It may have no Data.
+	Unleased bool `cbor:",omitempty"`
 }
 
 // A Member is a node's part in the group. Its methods are called on its loop.
@@ -282,6 +285,7 @@ func (m *Member) run(log *logImage) {
 	m.postponeElection()
 	m.cfg.Admitted()
 	m.handleReady()
+	m.announce()
 }
 
 // Leader returns the node that leads, as far as this one knows. Any goroutine may call it.
@@ -324,6 +328,7 @@ func (m *Member) Receive(from cluster.Node, msg any) {
 	switch msg := msg.(type) {
 	case Raft:
 		m.step(from, msg)
+		m.hurry(msg)
 	case Census:
 		m.retire(from, msg)
 		m.answer(from, msg)

@@ -34,6 +34,7 @@ func (m *Member) handleReady() {
 			if m.setLead(ready.Lead); m.lead != raft.None {
 				m.cfg.Log.Info("the ledger has a new leader", "leader", m.Leader())
 				m.cfg.Elected()
+				m.hasten()
 			}
 		}
 		m.barriers = append(m.barriers, ready.ReadStates...)
@@ -161,7 +162,7 @@ func (m *Member) deliver(msg *pb.Message) {
 		return
 	}
 	if to, ok := m.names[msg.GetTo()]; ok {
-		m.cfg.Send(to, Raft{Data: marshal(nil, msg), Unbacked: m.unbacked != 0 && msg.GetType() == pb.MsgReadIndexResp})
+		m.cfg.Send(to, Raft{Data: marshal(nil, msg), Unbacked: m.unbacked != 0 && msg.GetType() == pb.MsgReadIndexResp, Unleased: m.hurried() && msg.GetType() == pb.MsgReadIndex})
 	}
 	if msg.GetType() == pb.MsgSnap {
 		m.raft.ReportSnapshot(msg.GetTo(), raft.SnapshotFinish) // if it is lost, the next probe shows it

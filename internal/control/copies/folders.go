@@ -159,6 +159,15 @@ func (f *Folders) desktopsDir() string { return path.Join(f.cfg.Dir, desktopsFol
 
 func diskDir(dir string) string { return path.Join(dir, "disk") }
 
+// DiskDirs returns the folders of the replicas' stores in a data folder, as DiskDir would.
+func DiskDirs(fs vfs.FS, dataDir string) ([]string, error) {
+	dirs, err := fs.List(path.Join(dataDir, desktopsFolder))
+	for i, folder := range dirs {
+		dirs[i] = diskDir(path.Join(dataDir, desktopsFolder, folder))
+	}
+	return dirs, err
+}
+
 // Dir returns the folder of all that this node stores for a desktop. It is removed with the replica.
 func (f *Folders) Dir(name, id string) string { return path.Join(f.desktopsDir(), Folder(name, id)) }
 

@@ -68,7 +68,7 @@ func (c *commit) open(r *Replica) (err error) {
 	}
 	open := store.Reopen
 	if c.first {
-		open = store.Resume
+		open = r.cfg.Prereads.Resume
 	}
 	s, err := open(r.cfg.FS, r.cfg.Dir, r.cfg.Pages)
 	if err != nil {

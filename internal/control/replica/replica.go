@@ -71,6 +71,11 @@ type Config struct {
 	// Storing, unless it is nil, is told off the loop of each commit of a desktop's writes.
 	Storing func(desktop string, bytes int64) (end func())
 
+	Prereads *store.Prereads // may be nil
+
+	// AwaitTurn calls open, now or later, when the store may be opened.
+	AwaitTurn func(open func())
+
 	// Hosted means that this node runs the desktop, or is about to, so that the replica opens without a sync.
 	Hosted bool
 
@@ -169,8 +174,8 @@ type change struct {
 
 // Open starts to open the replica, creating it if need be.
 func Open(cfg Config) *Replica {
-	r := &Replica{cfg: cfg, repairs: map[page.Number]*repair{}}
-	r.work()
+	r := &Replica{cfg: cfg, repairs: map[page.Number]*repair{}, busy: true}
+	cfg.AwaitTurn(func() { r.busy = false; r.work() })
 	return r
 }
 

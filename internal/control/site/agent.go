@@ -89,6 +89,7 @@ type Agent struct {
 	siteLeases       *sitelease.Holder
 	grantor          *sitelease.Grantor
 	steadiness       steadiness
+	precedence       precedence
 	mismatches       *mismatches
 	matches          *matches
 	outbox           *outbox.Outbox
@@ -248,6 +249,7 @@ func (a *Agent) changed(names []string) {
 		a.member.Joined()
 		a.cfg.Log.Info("joined the site", "incarnation", a.cfg.Self.Incarnation, "adopted", len(a.cfg.Adopted))
 		a.settings.Follow()
+		a.openHostedFirst()
 		a.adopt()
 		a.folders.Start()
 		a.shelf.Start()

@@ -15,6 +15,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/snapshots"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/net/config"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
 // Config says what an Agent works with. Its functions are called on the loop, and must not block.
@@ -54,6 +55,9 @@ type Config struct {
 	// Intact means that an earlier daemon ran in this incarnation, and left Adopted (X2).
 	Intact  bool
 	Adopted []guest.Control
+
+	// Prereads, unless it is nil, has what was read of the replicas while that daemon ran.
+	Prereads *store.Prereads
 
 	// Stragglers are those that it also left, and that have yet to answer. See AdoptLate.
 	Stragglers Stragglers

@@ -122,7 +122,7 @@ func (d *desktop) openReplica(dir, spillDir, markPath string) *replica.Replica {
 	return replica.Open(replica.Config{
 		Desktop: d.name, Pages: page.Count(d.record.Spec.DiskBytes), FS: d.agent.cfg.FS, Dir: dir,
 		Loop: d.agent.cfg.Loop, Log: d.log, Send: d.agent.Send, Copies: &d.agent.copying, Tidying: &d.agent.tidying, Changed: d.reconcile, Frozen: d.sealedOff,
-		Spills: &d.agent.spills, SpillDir: spillDir, MarkPath: markPath,
+		Spills: &d.agent.spills, SpillDir: spillDir, MarkPath: markPath, Prereads: d.agent.cfg.Prereads, AwaitTurn: d.awaitTurn,
 		Running: func() bool { return d.record.Started }, Cutover: func() bool { return d.record.Attempt != nil },
 		Storing: d.agent.cfg.Storing, Unlist: d.unlist, Dispensable: d.dispensable, Spared: d.spared,
 		Hosted:  d.record.HostedBy(d.agent.cfg.Self) || d.record.Attempt.Inbound() && d.record.Attempt.To == d.agent.cfg.Self.Node,

@@ -4,6 +4,7 @@ package socket
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -34,6 +35,31 @@ func Dial(ctx context.Context, path string) (conn *net.UnixConn, err error) {
 		return err
 	})
 	return conn, err
+}
+
+// Owner returns the process that listens at path, which must be this user's.
+func Owner(ctx context.Context, path string) (*os.Process, error) {
+	conn, err := Dial(ctx, path)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	var peer *unix.Ucred
+	failed := raw.Control(func(fd uintptr) { peer, err = unix.GetsockoptUcred(int(fd), unix.SOL_SOCKET, unix.SO_PEERCRED) })
+	if err := errors.Join(failed, err); err != nil {
+		return nil, err
+	}
+	if peer.Pid == 0 {
+		return nil, fmt.Errorf("socket %s belongs to a process in another PID namespace", path)
+	}
+	if int(peer.Uid) != os.Getuid() {
+		return nil, fmt.Errorf("socket %s belongs to a process of user %d, and this is user %d", path, peer.Uid, os.Getuid())
+	}
+	return os.FindProcess(int(peer.Pid))
 }
 
 // withShortPath names path through a descriptor of its folder.

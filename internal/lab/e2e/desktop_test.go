@@ -66,6 +66,7 @@ type desktop struct {
 	attempt cluster.Epoch // the latest that has come to a step
 	hook    func(step) order
 	came    func(pid int) // a process, which has yet to answer its daemon
+	listen  func(probe.Event)
 }
 
 // A start is the beginning of a run.
@@ -108,7 +109,9 @@ func (w *world) idle(name string) *desktop {
 func (d *desktop) hear(p probe.Process, e probe.Event) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.history.Add(p, e)
+	if d.history.Add(p, e); d.listen != nil {
+		d.listen(e)
+	}
 	switch {
 	case e.Kind == probe.Came && d.came != nil:
 		d.came(p.PID)

@@ -58,13 +58,6 @@ func TestWritesGoOnWithTwoSoundReplicasOnceTheSpillsAreFull(t *testing.T) {
 	})
 }
 
-func TestAPlannedRestartOfADaemonHoldsNoWrite(t *testing.T) {
-	waitsIn(t, "daemon-restart-stalls", func(s stage) time.Duration {
-		s.after(time.Second, s.node("a/1").crashDaemon().heal)
-		return s.longestWait(soon)
-	})
-}
-
 func TestADesktopLeavesAPortThatHoldsItsWritesWithinSeconds(t *testing.T) {
 	left := false
 	require.NoError(t, staged(config{sites: []int{3, 3}, failoverAfter: time.Minute}, func(s stage) {

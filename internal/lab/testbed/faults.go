@@ -95,6 +95,11 @@ func (c *Cluster) StopDaemon(name cluster.Node) (Undo, error) {
 	return c.fault(name, ordering(stopDaemon), nil)
 }
 
+// ReloadDaemon replaces a node's daemon by 'node reload'. That is over by the time that it returns.
+func (c *Cluster) ReloadDaemon(name cluster.Node) (Undo, error) {
+	return c.fault(name, ordering(reloadDaemon), nil)
+}
+
 // PauseDaemon stops a node's daemon, and leaves its desktops running.
 func (c *Cluster) PauseDaemon(name cluster.Node) (Undo, error) {
 	return c.fault(name, ordering(pauseDaemon), ordering(resume))

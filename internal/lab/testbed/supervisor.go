@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -33,6 +34,7 @@ const (
 	halt    // kill every process
 	measure // the daemon
 	brake   // its syncs
+	reloadDaemon
 )
 
 type order struct {
@@ -109,6 +111,8 @@ func (s *supervisor) obey(o order) error {
 		return s.endDaemon(unix.SIGKILL)
 	case stopDaemon:
 		return s.endDaemon(unix.SIGTERM)
+	case reloadDaemon:
+		return s.reloadDaemon()
 	case pauseDaemon:
 		if s.daemon != 0 {
 			s.stopped = append(s.stopped, s.daemon)
@@ -158,6 +162,17 @@ func (s *supervisor) startDaemon() error {
 	}
 	s.daemon = cmd.Process.Pid
 	return cmd.Process.Release()
+}
+
+// reloadDaemon does as 'systemctl reload'. The new daemon is an orphan, and so becomes this process's child.
+func (s *supervisor) reloadDaemon() error {
+	cmd := exec.Command(s.machine.Command[0], append(slices.Clone(s.machine.Command[1:]), "reload")...)
+	cmd.Env, cmd.Stderr = s.machine.Env, os.Stderr
+	said, err := cmd.Output()
+	if err == nil {
+		_, err = fmt.Sscanf(string(said), "the daemon is now process %d", &s.daemon)
+	}
+	return err
 }
 
 // endDaemon returns once the daemon's sockets and locks are free.

@@ -104,12 +104,27 @@ func OpenLibrary(dir string, shared ...string) (*Library, error) {
 			return nil, err
 		}
 	}
+	return ViewLibrary(dir, shared...)
+}
+
+// ViewLibrary is OpenLibrary that changes nothing, for a folder that another process still has.
+func ViewLibrary(dir string, shared ...string) (*Library, error) {
 	for _, folder := range shared {
 		if _, err := os.ReadDir(folder); err != nil {
 			return nil, fmt.Errorf("shared layers: %w", err)
 		}
 	}
 	return &Library{sync: (*os.File).Sync, dir: dir, dirs: append([]string{dir}, shared...), handles: map[page.Hash]*handle{}}, nil
+}
+
+// Inherit takes over the files that a view has opened, before the library is used. As always, one that has changed is opened again.
+func (l *Library) Inherit(view *Library) {
+	for name, h := range view.handles {
+		if file := h.file.Load(); file != nil && l.Has(name) {
+			l.handle(name).file.Store(file)
+		}
+	}
+	clear(view.handles)
 }
 
 // Has reports whether there is a file for the layer, good or not.

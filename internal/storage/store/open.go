@@ -17,16 +17,18 @@ import (
 // pages. All that the store then shows is durable. A store may be open only once
 // at a time, unless it has been halted.
 func Open(fs vfs.FS, dir string, pages int) (*Store, error) {
-	return open(fs, dir, pages, true, record.Open)
+	return open(fs, dir, pages, true, record.Open, nil)
 }
 
 // Resume is Open for a replica, which has a tag. What the store shows may be durable only after its first Sync.
-func Resume(fs vfs.FS, dir string, pages int) (*Store, error) {
+func Resume(fs vfs.FS, dir string, pages int) (*Store, error) { return resume(fs, dir, pages, nil) }
+
+func resume(fs vfs.FS, dir string, pages int, read *preread) (*Store, error) {
 	tags, err := checkTags(fs, dir)
 	if err != nil {
 		return nil, err
 	}
-	s, err := open(fs, dir, pages, len(tags) == 0, record.Resume)
+	s, err := open(fs, dir, pages, len(tags) == 0, record.Resume, read)
 	if err == nil && len(tags) != 1 {
 		retag(fs, dir, tags)
 	}
@@ -35,21 +37,21 @@ func Resume(fs vfs.FS, dir string, pages int) (*Store, error) {
 
 // Reopen is Open for a store that has existed, so that one which is missing is damaged.
 func Reopen(fs vfs.FS, dir string, pages int) (*Store, error) {
-	return open(fs, dir, pages, false, record.Open)
+	return open(fs, dir, pages, false, record.Open, nil)
 }
 
-func open(fs vfs.FS, dir string, pages int, create bool, newest opener) (*Store, error) {
+func open(fs vfs.FS, dir string, pages int, create bool, newest opener, read *preread) (*Store, error) {
 	if pages < 0 || pages > hashtree.MaxPages {
 		return nil, fmt.Errorf("open store %s: cannot hold %d pages; the limit is %d", dir, pages, hashtree.MaxPages)
 	}
 	s := &Store{fs: fs, dir: filepath.Clean(dir), pages: pages, sizes: defaultSizes, open: map[serial]*segment{}, index: newIndex(pages), staged: map[page.Number]stagedBlock{}}
-	if err := s.load(create, newest); err != nil {
+	if err := s.load(create, newest, read); err != nil {
 		return nil, errors.Join(fmt.Errorf("open store %s: %w", dir, err), s.Close())
 	}
 	return s, nil
 }
 
-func (s *Store) load(create bool, newest opener) error {
+func (s *Store) load(create bool, newest opener, read *preread) error {
 	names, err := s.fs.List(s.dir)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
@@ -60,7 +62,7 @@ func (s *Store) load(create bool, newest opener) error {
 		}
 		names = []string{span{firstSegment, firstSegment}.name()}
 	}
-	covered, err := s.loadSegments(names, newest)
+	covered, err := s.loadSegments(names, newest, read)
 	if err == nil && s.newest().needs > s.newest().last { // a crash came between the seal and the next one's name
 		err = s.startSegment()
 	}
@@ -82,7 +84,7 @@ func (s *Store) load(create bool, newest opener) error {
 type opener func(fs vfs.FS, path string, visit func(record.Record) error) (*record.Log, error)
 
 // loadSegments reads the segments that make up the store, and returns those that a rewrite has replaced.
-func (s *Store) loadSegments(names []string, open opener) (covered []span, _ error) {
+func (s *Store) loadSegments(names []string, open opener, read *preread) (covered []span, _ error) {
 	spans, covered, err := widest(spansOf(names))
 	if err == nil {
 		err = s.checkCovered(spans, covered)
@@ -90,8 +92,12 @@ func (s *Store) loadSegments(names []string, open opener) (covered []span, _ err
 	if err != nil {
 		return nil, err
 	}
+	loaded, err := s.loadPreread(read, spans)
+	if err != nil {
+		return nil, err
+	}
 	newest := spans[len(spans)-1]
-	for _, sealed := range spans[:len(spans)-1] {
+	for _, sealed := range spans[loaded : len(spans)-1] {
 		if err := s.loadSealed(sealed, newest.last); err != nil {
 			return nil, err
 		}
@@ -102,13 +108,21 @@ func (s *Store) loadSegments(names []string, open opener) (covered []span, _ err
 	return covered, s.checkBases()
 }
 
-func (s *Store) loadSealed(name span, newest segmentID) (err error) {
-	seg := s.newSegment(name)
+func (s *Store) openSealed(name span) (seg *segment, err error) {
+	seg = s.newSegment(name)
 	if seg.Log, err = record.OpenSealed(s.fs, name.path(s.dir)); err != nil {
-		return err
+		return nil, err
 	}
 	s.adopt(seg)
 	s.segments = append(s.segments, seg)
+	return seg, nil
+}
+
+func (s *Store) loadSealed(name span, newest segmentID) error {
+	seg, err := s.openSealed(name)
+	if err != nil {
+		return err
+	}
 	h, err := seg.summary()
 	if err == nil {
 		err = s.check(h, newest)

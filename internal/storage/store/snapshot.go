@@ -69,7 +69,7 @@ func OpenSnapshot(fs vfs.FS, dir string, pages int, end int64) (*Store, error) {
 	if err == nil {
 		_, err = s.loadSegments(names, func(fs vfs.FS, path string, visit func(record.Record) error) (*record.Log, error) {
 			return record.OpenPrefix(fs, path, end, visit)
-		})
+		}, nil)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open snapshot %s: %w", dir, err), s.Close())
