@@ -45,3 +45,16 @@ Other callers keep both rounds and their patience, since tokens and erasures res
 | One round | 259 |
 | `BenchmarkListOf50000Desktops`: the command, and the node's answer to it | 287 |
 
+`experiments/fleet/hundred.toml` has 100 sites of real daemons, up to 80 ms apart, with one cut off. It has 5,000 desktops, since 50,000 did not fit in my share of the machine.
+`operate.py` ran each command four times, two seconds apart, so connections between nodes were used again. The daemons were at idle priority, under a load of 430 to 570.
+
+| Seconds | Quickest | Slowest |
+|---|---|---|
+| `status` | 0.47 | 0.82 |
+| `desktop list` | 0.48 | 0.53 |
+| The same with a13456c3's command, which asks for the full list, twice | 4.40 | 4.41 |
+| A search | 0.51 | 0.62 |
+| `rush report` | 0.39 | 0.69 |
+| The console's first page | 0.51 | 0.76 |
+
+Only the list's answer grows much with desktops. The benchmarks above would add 0.3 to 0.5 s at 50,000, which is about the whole second. That has not been run.
