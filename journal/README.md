@@ -207,6 +207,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [single-sign-on](single-sign-on.md) | Single sign-on with no central service |
 | [users-page](users-page.md) | A desktop in a browser, and a way in without UDP |
 | [trying-the-browser](trying-the-browser.md) | Trying the browser, sign-in and `connect` as a new user |
+| [bringing-the-page-back](bringing-the-page-back.md) | The page under newer rules, its faults mended, and 80 moves at 80 ms |
 
 ## Operating a cluster
 
@@ -394,6 +395,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [connect-hangs-after-declare-lost](bugs/connect-hangs-after-declare-lost.md) | connect hung once its desktop had resumed in an old epoch |
 | [connect-keeps-old-gateways](bugs/connect-keeps-old-gateways.md) | connect never learned of new nodes |
 | [connect-moves-pinned-desktop](bugs/connect-moves-pinned-desktop.md) | `connect` with an admin's file moved a pinned desktop |
+| [connect-needs-linux](bugs/connect-needs-linux.md) | `connect` for Windows and macOS refused every address |
 | [connect-to-stopped-follows-namesake](bugs/connect-to-stopped-follows-namesake.md) | An admin's `connect` that began on a stopped desktop followed the name to another |
 | [console-commands-reordered](bugs/console-commands-reordered.md) | Commands that were sent one after another ran in random order |
 | [console-conns-fill-desktop](bugs/console-conns-fill-desktop.md) | Closed console connections filled a virtual machine |
@@ -585,9 +587,11 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [keep-6m-is-minutes](bugs/keep-6m-is-minutes.md) | `--keep 6m` erased a disk after six minutes |
 | [keep-mine-drops-last-copy](bugs/keep-mine-drops-last-copy.md) | Keep mine and a reload dropped the last copy |
 | [keeper-out-of-reach](bugs/keeper-out-of-reach.md) | A move failed with a false cause if only its standby's keeper was out of reach |
+| [key-repeats-at-a-move](bugs/key-repeats-at-a-move.md) | A key was doubled at a move |
 | [named-snapshots-fill-disk](bugs/named-snapshots-fill-disk.md) | Named snapshots could fill a disk |
 | [outvoted-node-takes-move](bugs/outvoted-node-takes-move.md) | A node that held its desktops still took a move |
 | [placement-ignores-uefi](bugs/placement-ignores-uefi.md) | Placement ignored a missing swtpm or firmware |
+| [sending-counts-as-answering](bugs/sending-counts-as-answering.md) | A user who was kept out of a virtual machine was never told |
 | [snapshots-hidden-by-older-site](bugs/snapshots-hidden-by-older-site.md) | Snapshots could not be read while their desktop was at a site of 7abad894 |
 | [stopped-site-looks-healthy](bugs/stopped-site-looks-healthy.md) | No metric showed that a site kept its users out |
 | [kept-out-user-told-unreachable](bugs/kept-out-user-told-unreachable.md) | A user who was kept out was told that the cluster could not be reached |
