@@ -16,6 +16,7 @@ type backlog struct {
 	// As for lanes, on a link of this rate. Those that are held are counted at their peers.
 	total       int64
 	able, ready int64
+	sessionless int64 // the able flows that need no session. The others are counted at their ends
 }
 
 func (b *backlog) insert(e *entry) {
@@ -52,6 +53,11 @@ func (b *backlog) count(e *entry, sign int64) {
 	able, short := e.able(b.total), e.short(b.total)
 	if able {
 		b.able += sign
+	}
+	if able && e.Session {
+		e.end.able, e.end.ableWeight = e.end.able+sign, e.end.ableWeight+sign*e.weight()
+	} else if able {
+		b.sessionless += sign
 	}
 	if short && able {
 		b.ready += sign

@@ -53,6 +53,7 @@ func TestABacklogsSumsAreThoseOfItsFlows(t *testing.T) {
 			b.policy.Rate = rapid.SampledFrom([]int64{10, 100, 1000}).Draw(t, "mbit") * Mbit
 			b.after(rapid.SampledFrom([]time.Duration{activeRepeat, 5 * time.Second}).Draw(t, "gap"), batch...)
 			want, held := backlog{flows: b.ahead.flows, awake: b.ahead.awake, total: b.ahead.total}, map[cluster.Site]int64{}
+			ableAt, weightAt := map[cluster.Node]int64{}, map[cluster.Node]int64{}
 			for _, e := range b.flows {
 				listed := !e.Done && e.Class == AheadClass
 				require.Equal(t, listed, slices.Contains(want.flows, queuedAs(e)))
@@ -65,6 +66,8 @@ func TestABacklogsSumsAreThoseOfItsFlows(t *testing.T) {
 				}
 				if e.able(want.total) {
 					want.able++
+					ableAt[e.To]++
+					weightAt[e.To] += e.weight()
 				}
 				if e.short(want.total) && e.able(want.total) {
 					want.ready++
@@ -76,6 +79,9 @@ func TestABacklogsSumsAreThoseOfItsFlows(t *testing.T) {
 			require.True(t, slices.IsSortedFunc(want.flows, lastFirst) && slices.IsSortedFunc(want.awake, lastFirst))
 			for site, p := range b.peers {
 				require.Equal(t, held[site], p.heldAhead)
+			}
+			for node, n := range b.ends {
+				require.Equal(t, [2]int64{ableAt[node], weightAt[node]}, [2]int64{n.able, n.ableWeight})
 			}
 		}
 	})

@@ -107,7 +107,7 @@ type Demand struct {
 }
 
 // sane reports whether the demand's figures can be shared out and added up.
-func (d Demand) sane() bool {
+func (d *Demand) sane() bool {
 	amount := func(n int64) bool { return n >= 0 && n < 1<<48 }
 	return amount(d.Bytes) && amount(d.Sent) && amount(d.Floor) && amount(d.Screen) && d.Limit >= 0 && d.Worth >= 0 && d.Waited >= 0 && d.Class < classes &&
 		(d.Sample == nil || amount(d.Sample.Delivered))

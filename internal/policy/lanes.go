@@ -27,15 +27,12 @@ type lanes struct {
 // countLanes also counts, at each peer, the short moves that it has offered nothing.
 func (p *plan) countLanes() {
 	l := &p.lanes
-	note := func(e *entry) {
-		if l.able++; takeSession(e.end.wanted.in(p.seq), e) {
-			l.atOnce++
-		}
-	}
 	for _, e := range p.waiting {
 		able := e.able(l.total)
 		if able {
-			note(e)
+			if l.able++; takeSession(e.end.wanted.in(p.seq), e) {
+				l.atOnce++
+			}
 		}
 		if short := e.short(l.total); short && able {
 			l.ready++
@@ -47,13 +44,15 @@ func (p *plan) countLanes() {
 		return
 	}
 	p.ahead.judge(l.total)
-	all := l.able + p.ahead.able
-	for i := 0; l.able < all && l.atOnce < mostLanes; i++ {
-		if e := p.ahead.awake.at(i); e.able(l.total) {
-			note(e)
+	l.able, l.atOnce = l.able+p.ahead.able, l.atOnce+p.ahead.sessionless
+	for _, n := range p.allEnds {
+		if l.atOnce >= mostLanes {
+			break
+		}
+		if free := mostSessions - *n.wanted.in(p.seq); free > 0 && n.able > 0 { // each is taken to weigh their mean
+			l.atOnce += min(n.able, (free*n.able+n.ableWeight-1)/n.ableWeight)
 		}
 	}
-	l.able = all
 }
 
 // lanesOf returns half of the queue that a flow is in. That includes the flows that wait on its own route, since both ends may be holding them for it.

@@ -32,6 +32,7 @@ type Schedule struct {
 	attended []*entry // that hold a grant, or are owed an answer
 	peers    map[cluster.Site]*peer
 	ends     map[cluster.Node]*end
+	allEnds  []*end
 	scratch  scratch
 	swamped  bool // see swampedAfter
 	swept    clock.Time
@@ -55,7 +56,10 @@ type (
 		called, heldMoves tally
 		heldAhead         int64
 	}
-	end struct{ sessions, wanted tally }
+	end struct {
+		sessions, wanted tally
+		able, ableWeight int64 // the able copies ahead that need a session, and how many of the mostSessions they would take
+	}
 )
 
 // A tally is a count that lasts for one plan.
@@ -102,32 +106,47 @@ type entry struct {
 // Take notes a demand, unless it is out of date or makes no sense.
 func (s *Schedule) Take(now clock.Time, d Demand) {
 	e := s.flows[d.Flow]
-	switch {
-	case !d.sane() || e != nil && d.Seq <= e.Seq:
+	if e == nil {
+		e = NewSeat().entry
+	}
+	s.TakeAt(Seat{e}, now, &d)
+}
+
+// A Seat is one flow's place in one schedule. A Reliable schedule forgets no flow, so its caller may keep the seats, and spare it a search at each demand.
+type Seat struct{ entry *entry }
+
+// NewSeat returns one that has had no demand.
+func NewSeat() Seat { return Seat{&entry{Demand: Demand{Done: true}}} }
+
+// TakeAt is Take for the flow that has the seat.
+func (s *Schedule) TakeAt(seat Seat, now clock.Time, d *Demand) {
+	e := seat.entry
+	switch known := e.peer != nil; {
+	case !d.sane() || known && d.Seq <= e.Seq:
 		return
-	case e == nil:
-		if e = (&entry{Demand: Demand{Done: true}}); s.flows == nil {
+	case !known:
+		if s.flows == nil {
 			s.flows = map[FlowID]*entry{}
 		}
 		s.flows[d.Flow] = e
 	case d.Sent != e.Sent: // but not at first, or a new scheduler would count all that the flow has ever sent
 		s.count(now, traffic{d.Class, d.Flow.Node.Site()}, d.Sent-e.Sent)
 	}
-	parked := s.parks(&d, e.grant)
+	parked := s.parks(d, e.grant)
 	e.heard, e.asked = now, !d.Done && !parked
 	switch same := d.Done == e.Done && d.Class == e.Class && d.Worth == e.Worth && d.Spare == e.Spare; {
 	case !same:
 		s.unlist(e)
-		s.update(e, &d)
+		s.update(e, d)
 		e.parked = parked
 		s.list(e)
 	case !d.Done && d.Class == AheadClass:
 		s.ahead.count(e, -1)
-		s.update(e, &d)
+		s.update(e, d)
 		s.ahead.count(e, 1)
 		s.ahead.park(e, parked)
 	default:
-		s.update(e, &d)
+		s.update(e, d)
 	}
 	if d.Done {
 		e.grant = Grant{}
@@ -142,7 +161,9 @@ func (s *Schedule) parks(d *Demand, offer Grant) bool {
 
 func (s *Schedule) update(e *entry, d *Demand) {
 	if e.peer == nil || d.Peer != e.Peer || d.node() != e.node() {
-		e.peer, e.end = lookUp(&s.peers, d.Peer), lookUp(&s.ends, d.node())
+		if e.peer, e.end = lookUp(&s.peers, d.Peer), lookUp(&s.ends, d.node()); len(s.ends) > len(s.allEnds) {
+			s.allEnds = append(s.allEnds, e.end)
+		}
 	}
 	e.Demand = *d
 }
@@ -206,7 +227,7 @@ func (s *Schedule) expire(now clock.Time) {
 		}
 	}
 	if s.Idle() {
-		s.peers, s.ends = nil, nil
+		s.peers, s.ends, s.allEnds = nil, nil, nil
 	}
 }
 
