@@ -2,7 +2,9 @@ package cli
 
 import (
 	"fmt"
+	"io"
 	"runtime/debug"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -42,6 +44,7 @@ links are byte counts. It shows who would be on time, and checks no promise. See
 		if o.Days < 1 || o.Commuters <= 0 || o.Churn <= 0 {
 			return nil, exitf(exitUsage, "--days, --commuters and --churn must be above zero")
 		}
+		o.Progress = showProgress(cmd.ErrOrStderr())
 		defer debug.SetGCPercent(debug.SetGCPercent(400)) // the collector holds up all of a run's cores
 		result, err := day.Run(cmd.Context(), s, o)
 		if err != nil {
@@ -49,4 +52,18 @@ links are byte counts. It shows who would be on time, and checks no promise. See
 		}
 		return result, nil
 	})
+}
+
+// progressEvery is how often a long simulation says how far it has come.
+const progressEvery = 30 * time.Second
+
+func showProgress(out io.Writer) func(played, length time.Duration) {
+	began := time.Now()
+	shown := began
+	return func(played, length time.Duration) {
+		if time.Since(shown) >= progressEvery {
+			shown = time.Now()
+			fmt.Fprintf(out, "Played %.0f%% of the calendar in %v\n", 100*min(played.Seconds()/length.Seconds(), 1), shown.Sub(began).Round(time.Second))
+		}
+	}
 }

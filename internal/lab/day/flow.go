@@ -29,6 +29,7 @@ type flow struct {
 	claim    policy.Claim
 	from, to *site
 	meters   [2]*meter // up, then down
+	seats    [2]policy.Seat
 	open     bool
 	ahead    bool // it is a copy ahead
 	touched  bool

@@ -52,6 +52,7 @@ func newMonth(s *scenario.Scenario, size float64, o Options, result *report.Repo
 	m.began, m.outages = m.now, newOutages(m)
 	var step time.Duration
 	if step, m.terse = o.pace(t); step > 0 {
+		useHugePages(len(t.People) * bytesAPerson)
 		m.stepper = newStepper(m.world, t, step)
 	}
 	for _, site := range m.inOrder {
@@ -101,7 +102,9 @@ func (m *month) play(ctx context.Context) error {
 			if err := context.Cause(ctx); err != nil {
 				return fmt.Errorf("stopped on day %d: %w", day, err)
 			}
-			m.takeCensus()
+			if m.takeCensus(); m.options.Progress != nil {
+				m.options.Progress(m.elapsed(), t.Length)
+			}
 			next := min(midnight, m.elapsed()+m.scale.Clock(policy.Minute))
 			if m.elapsed() < t.Length {
 				next = min(next, t.Length)

@@ -22,6 +22,7 @@ type network struct {
 
 func (w *world) newFlow(from, to *site, ends [2]int, changed func()) *flow {
 	f := &flow{from: from, to: to, changed: changed, meters: [2]*meter{w.meterOf(&from.up), w.meterOf(&to.down)}}
+	f.seats = [2]policy.Seat{policy.NewSeat(), policy.NewSeat()}
 	number := len(w.flows)
 	if w.shard != nil {
 		number = number*shards + w.shard.index
@@ -72,36 +73,36 @@ func (w *world) tell(f *flow, done bool) {
 	if both {
 		f.told = f.left
 	}
-	post := func(to *direction, end *flowEnd, d *policy.Demand) {
-		if both || end.misled(d.Limit) {
-			w.post(to, d, end.hears(d, f.wants))
+	post := func(to *direction, way int, d *policy.Demand) {
+		if end := &f.ends[way]; both || end.misled(d.Limit) {
+			w.post(to, f.seats[way], d, end.hears(d, f.wants))
 		}
 	}
-	post(&f.from.up, &f.ends[0], &up)
-	post(&f.to.down, &f.ends[1], &down)
+	post(&f.from.up, 0, &up)
+	post(&f.to.down, 1, &down)
 	f.wants = false
 }
 
 // post gives a scheduler a demand, if there is one, and has it plan.
-func (w *world) post(d *direction, demand *policy.Demand, u urgency) {
+func (w *world) post(d *direction, seat policy.Seat, demand *policy.Demand, u urgency) {
 	if w.shard != nil {
-		w.shard.send(d, demand, u)
+		w.shard.send(d, seat, demand, u)
 		return
 	}
 	if demand != nil {
-		d.schedule.Take(w.now, *demand)
+		d.schedule.TakeAt(seat, w.now, demand)
 	}
 	switch {
 	case d.stale:
 	case u == planNow || !w.terse:
 		d.stale, w.stale = true, append(w.stale, d)
-	case u == planSoon && d.soon.events == nil:
-		d.soon.set(w, planWithin, func() { w.post(d, nil, planNow) })
+	case u == planSoon && !d.soon.running():
+		d.soon.set(w, planWithin, func() { w.post(d, policy.Seat{}, nil, planNow) })
 	}
 }
 
 // replan has a direction planned again, though no demand has changed.
-func (w *world) replan(d *direction) { w.post(d, nil, planSoon) }
+func (w *world) replan(d *direction) { w.post(d, policy.Seat{}, nil, planSoon) }
 
 // settle exchanges demands and grants until nobody has news, and then tells each flow whose rate has changed.
 // A shard leaves that to its next step.

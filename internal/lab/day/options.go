@@ -54,6 +54,9 @@ type Options struct {
 
 	// Step, unless it is nil, says how often a calendar's schedulers plan. At zero they hear every demand and plan at each, as for phases.
 	Step *time.Duration
+
+	// Progress, unless it is nil, is called at least once for each minute of a calendar. The last moves may take a run past its length.
+	Progress func(played, length time.Duration)
 }
 
 func (o Options) check(s *scenario.Scenario) error {

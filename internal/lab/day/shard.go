@@ -100,8 +100,8 @@ func (f *flow) spend(d time.Duration) time.Duration {
 	return d
 }
 
-func (s *shard) send(to *direction, demand *policy.Demand, u urgency) {
-	l := letter{to: to, urgency: u}
+func (s *shard) send(to *direction, seat policy.Seat, demand *policy.Demand, u urgency) {
+	l := letter{to: to, seat: seat, urgency: u}
 	if demand != nil {
 		l.demand = *demand
 	}

@@ -3,8 +3,11 @@ package day
 import (
 	"cmp"
 	"maps"
+	"runtime"
 	"slices"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/driftdesk/driftdesk/internal/lab/calendar"
 	"github.com/driftdesk/driftdesk/internal/policy"
@@ -35,8 +38,19 @@ type desk struct {
 // A letter is a flow's demand, or with none asks only for a plan.
 type letter struct {
 	to      *direction
+	seat    policy.Seat
 	demand  policy.Demand
 	urgency urgency
+}
+
+// bytesAPerson is about the heap that a run comes to, for each of its people.
+const bytesAPerson = 64 << 10
+
+// useHugePages has the heap's next bytes lie on huge pages. A step reads desktops all over it, so that saves a fifth of the time.
+// Go has no setting for this, but the advice stays with a range that it uses again.
+func useHugePages(bytes int) {
+	_ = unix.Madvise(make([]byte, bytes), unix.MADV_HUGEPAGE) // a refusal costs only time
+	runtime.GC()
 }
 
 func newStepper(w *world, t *calendar.Timeline, step time.Duration) *stepper {
@@ -93,7 +107,7 @@ func (s *stepper) plan(index int) {
 		for i := range letters {
 			l := &letters[i]
 			if l.demand.Seq != 0 {
-				l.to.schedule.Take(now, l.demand)
+				l.to.schedule.TakeAt(l.seat, now, &l.demand)
 			}
 			if l.urgency == planNow {
 				l.to.due = now

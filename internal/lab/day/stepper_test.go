@@ -53,10 +53,11 @@ func TestTimersFireInOrderUnlessTheyAreStoppedOrSetAgain(t *testing.T) {
 			at    clock.Time
 			timer int
 		}
+		unit := rapid.SampledFrom([]time.Duration{1, time.Second, time.Hour, slots << slotBits}).Draw(t, "unit")
 		var timers [40]timer
 		var want, got []firing
 		for range rapid.IntRange(0, 200).Draw(t, "changes") {
-			i, wait := rapid.IntRange(0, len(timers)-1).Draw(t, "timer"), time.Duration(rapid.IntRange(-5, 20).Draw(t, "wait"))
+			i, wait := rapid.IntRange(0, len(timers)-1).Draw(t, "timer"), time.Duration(rapid.IntRange(-5, 20).Draw(t, "wait"))*unit
 			if want = slices.DeleteFunc(want, func(f firing) bool { return f.timer == i }); wait < 0 {
 				timers[i].stop()
 				continue
@@ -64,7 +65,8 @@ func TestTimersFireInOrderUnlessTheyAreStoppedOrSetAgain(t *testing.T) {
 			timers[i].set(w, wait, func() { got = append(got, firing{w.now, i}) })
 			want = append(want, firing{w.now.Add(wait), i})
 		}
-		w.runUntil(w.now.Add(time.Second), func() bool { return true })
+		w.runUntil(w.now.Add(10*unit), func() bool { return true })
+		w.runUntil(w.now, func() bool { return len(got) == len(want) })
 		slices.SortStableFunc(want, func(a, b firing) int { return int(a.at - b.at) })
 		require.True(t, slices.Equal(want, got), "%v is not %v", got, want)
 	})

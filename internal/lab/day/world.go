@@ -6,6 +6,7 @@
 package day
 
 import (
+	"math"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -44,8 +45,15 @@ func (w *world) after(d time.Duration, do func()) { new(timer).set(w, d, do) }
 
 // runUntil plays the events up to a time, and then any more that it takes for done to hold.
 func (w *world) runUntil(end clock.Time, done func() bool) {
-	for w.settle(); len(w.events) > 0 && (w.events[0].at <= end || !done()); w.settle() {
-		e := w.events[0]
+	for {
+		w.settle()
+		e, ok := w.events.next(end)
+		if !ok && !done() {
+			e, ok = w.events.next(math.MaxInt64)
+		}
+		if !ok {
+			break
+		}
 		e.timer.stop()
 		w.now = e.at
 		e.timer.do()
