@@ -21,11 +21,15 @@ const (
 	// It is held against the copy that is so far back in their queue, since the first are often inquiries and remnants.
 	waitOfATrip, rivalDepth = Hour, Minute
 
-	// A link cannot catch up if its late moves would take swampedAfter, and its useful copies swampedCopies. It stays swamped until the copies would not,
-	// since late moves also dwindle as their users go home. To serve those first would leave tomorrow's standbys stale, and make more users wait.
-	swampedAfter, swampedCopies = 2 * Hour, 12 * Hour
+	// A link cannot catch up if its late moves would take swampedAfter, and either its useful copies swampedCopies or all its moves swampedMoves.
+	// It stays swamped until the copies would not, since late moves also dwindle as their users go home, and until the moves are under swampedAfter.
+	// To serve those first would leave tomorrow's standbys stale, and make more users wait.
+	swampedAfter, swampedCopies, swampedMoves = 2 * Hour, 12 * Hour, 4 * Hour
 
-	// Each late move then has only its bid, at a trip for each swampedWait, and is starved only after that long.
+	// swampedPatience is when a move is starved there. After one day there would always be one, and its part is more than the link has to spare.
+	swampedPatience = 3 * Day
+
+	// Each late move then has only its bid, at a trip for each swampedWait.
 	// One that could be on time must leave room for the better copies to go within swampedRush, since nothing that is put off is made up later.
 	swampedWait, swampedRush = Day, 12 * Minute
 

@@ -64,7 +64,7 @@ func (s *Schedule) rankWaiting(now clock.Time, uplink Uplink, total int64) int {
 		s.outbid(moves, uplink.Scale, rate)
 		patience := starvedAfter
 		if s.swamped {
-			patience = swampedWait
+			patience = swampedPatience
 		}
 		if oldest := slices.MinFunc(moves, compareDue); oldest.rank.standing != timely && oldest.waited > uplink.Scale.Clock(patience) {
 			oldest.rank.standing = starved
@@ -82,7 +82,20 @@ func (s *Schedule) rankWaiting(now clock.Time, uplink Uplink, total int64) int {
 }
 
 func (s *Schedule) farBehind(scale Scale) bool {
-	return s.ahead.usefulBytes > carried(s.capacity.ceiling, scale.Clock(swampedCopies))
+	moves := swampedMoves
+	if s.swamped {
+		moves = swampedAfter
+	}
+	return s.ahead.usefulBytes > carried(s.capacity.ceiling, scale.Clock(swampedCopies)) || s.movesBytes() > carried(s.capacity.ceiling, scale.Clock(moves))
+}
+
+func (s *Schedule) movesBytes() (bytes int64) {
+	for _, e := range s.waiting {
+		if e.Class == MoveClass {
+			bytes += e.Bytes
+		}
+	}
+	return bytes
 }
 
 func compareDue(a, b *entry) int {

@@ -198,10 +198,28 @@ func TestALinkThatCannotCatchUpStillServesTomorrowAndItsSmallerLateMoves(t *test
 	require.EqualValues(t, 0, first(t, demands...))
 	require.EqualValues(t, 51, first(t, append(demands, waiting(51, 500*mib, 3*time.Hour))...))
 	b := newBench(usual)
-	b.after(0, append(demands, waiting(51, firstVisit, 25*time.Hour))...)
+	b.after(0, append(demands, waiting(51, firstVisit, 73*time.Hour))...)
 	require.Equal(t, b.whole()/starvedPart, b.rate(51), "every move arrives in the end")
 	demands[0].Bytes = 25000 * mib
-	require.NotZero(t, first(t, demands...), "a link whose copies are not far behind can make up a bad morning")
+	require.NotZero(t, first(t, demands[:41]...), "a link whose copies are not far behind can make up a bad morning")
+}
+
+func TestHoursOfLateMovesSwampALinkUntilHalfHaveGone(t *testing.T) {
+	b, copies := newBench(usual), demand(0, AheadClass, 25000*mib)
+	copies.Worth = 1.0 / 5000
+	for _, c := range []struct {
+		moves   uint64 // of five minutes each
+		swamped bool
+	}{{40, false}, {60, true}, {30, true}, {20, false}, {40, false}} {
+		demands := []Demand{copies}
+		for flow := range uint64(60) {
+			d := waiting(1+flow, firstVisit, 5*time.Hour)
+			d.Done = flow >= c.moves
+			demands = append(demands, d)
+		}
+		b.after(time.Second, demands...)
+		require.Equal(t, c.swamped, b.rate(0) > b.whole()/2, "the copies go first, beside %d moves", c.moves)
+	}
 }
 
 func TestALinkStaysSwampedUntilItsCopiesHaveNearlyCaughtUp(t *testing.T) {

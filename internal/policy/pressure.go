@@ -36,14 +36,8 @@ func (p *pressure) note(now clock.Time, scale Scale, backlog time.Duration) {
 func (s *Schedule) Pressure() time.Duration { return s.pressure.told }
 
 func (s *Schedule) notePressure(now clock.Time, scale Scale, rate int64) {
-	bytes := s.ahead.usefulBytes
-	for _, e := range s.waiting {
-		if e.Class == MoveClass {
-			bytes += e.Bytes
-		}
-	}
 	p := &s.pressure
-	p.note(now, scale, min(OnLink(bytes, rate), scale.Clock(Day)))
+	p.note(now, scale, min(OnLink(s.ahead.usefulBytes+s.movesBytes(), rate), scale.Clock(Day)))
 	p.told = time.Duration(min(float64(max(p.now, p.usual, scale.Clock(slightPressure)))*pressureRate/float64(rate), float64(never)))
 }
 
