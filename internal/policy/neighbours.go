@@ -14,7 +14,7 @@ const (
 	leastNeighbours = 8                // who work at one site, for it to be a pattern
 	newcomerFor     = daysOfWeek * Day // from its first use, after which a desktop that has not travelled is taken to stay
 
-	guessWorth = 0.5 // of a copy for a desktop whose sheet says the same
+	guessWorth = 0.3 // of a copy for a desktop whose sheet says the same. Nodes cannot tell how often they are right, and more costs regulars if that is seldom
 )
 
 // Neighbours is where most of a site's people work, and their share. It is zero if they have no such site.
