@@ -1,6 +1,7 @@
 package day
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -43,6 +44,8 @@ type outages struct {
 	awaits map[*site][]*site // that a site which has restarted has yet to hear from
 	stops  map[*user]*stop
 	cuts   map[*request]*policy.Retries
+
+	leaseEnds map[*site]clock.Time // of each site that is out of touch
 }
 
 // A stop is a desktop's, by a fault.
@@ -54,7 +57,10 @@ type stop struct {
 }
 
 func newOutages(m *month) outages {
-	return outages{month: m, indexes: map[*calendar.Event]int{}, awaits: map[*site][]*site{}, stops: map[*user]*stop{}, cuts: map[*request]*policy.Retries{}}
+	return outages{
+		month: m, indexes: map[*calendar.Event]int{}, awaits: map[*site][]*site{}, stops: map[*user]*stop{}, cuts: map[*request]*policy.Retries{},
+		leaseEnds: map[*site]clock.Time{},
+	}
 }
 
 func (o *outages) begin(e *calendar.Event) {
@@ -99,6 +105,7 @@ func (o *outages) assess() {
 		}
 	}
 	changed := o.assessSites()
+	o.assessLeases()
 	for _, f := range o.fetches {
 		f.aim()
 	}
@@ -132,7 +139,7 @@ func (o *outages) assessSites() (changed bool) {
 	// A site whose nodes have all restarted cannot tell that from a restore. With no witnesses, it lets nothing leave until every other has answered.
 	// Of three sites, it does not wait for one that was silent before.
 	for _, s := range all {
-		if len(all) < leastWitnessed && !slices.ContainsFunc(s.nodes, func(n cluster.Node) bool { return !o.dead(n) }) {
+		if len(all) < leastWitnessed && o.powerless(s) {
 			o.awaits[s] = slices.DeleteFunc(slices.Clone(all), func(other *site) bool {
 				return len(all) == leastWitnessed-1 && other.silent && s.silenced.Sub(other.silenced) > soleWitnessAfter
 			})
@@ -142,6 +149,11 @@ func (o *outages) assessSites() (changed bool) {
 		changed, s.held = changed || held != s.held, held
 	}
 	return changed
+}
+
+// powerless reports whether all of a site's nodes are dead.
+func (o *outages) powerless(s *site) bool {
+	return !slices.ContainsFunc(s.nodes, func(n cluster.Node) bool { return !o.dead(n) })
 }
 
 func (o *outages) dead(n cluster.Node) bool {
@@ -178,7 +190,7 @@ func (o *outages) liveNode(s *site, number int) int {
 
 // assessDesktop stops a desktop or starts it, and reports whether it has.
 func (o *outages) assessDesktop(u *user) bool {
-	host, paralysis, halt := u.site.nodes[u.host], o.paralysis(u.site), o.stops[u]
+	host, paralysis, halt := u.site.nodes[u.host], cmp.Or(o.paralysis(u.site), o.lapse(u.site)), o.stops[u]
 	if halt != nil && o.down[host] != nil && paralysis == nil && o.now.Sub(halt.since) >= o.timeline.FailoverAfter+bootTime {
 		u.host, halt.lost = o.liveNode(u.site, u.number), true
 		host = u.site.nodes[u.host]
