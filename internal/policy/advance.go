@@ -41,13 +41,13 @@ func (r *Routine) advance(a *attendance, days *expectations, prospects []Prospec
 	}
 	quietSince := later(a.lastUsed(), r.Came)
 	goes := quietSince.Add(a.scale.Clock(SilentFor))
-	var sooner time.Time
+	var sooner, comes time.Time
 	i := slices.IndexFunc(prospects, func(p Prospect) bool { return p.Site != a.Site && chance(p.Site) >= aheadChance })
 	if i >= 0 {
 		lead, leaves := a.lead(), a.time(next.in-float64(daysOff))
 		usually := min(lead, a.scale.Clock(aheadBy))
 		rested := later(goes, quietSince.Add(usually/restPart))
-		if goes = later(rested, leaves.Add(-usually)); !s.Asleep {
+		if goes, comes = later(rested, leaves.Add(-usually)), a.time(next.in); !s.Asleep {
 			sooner = later(rested, leaves.Add(-lead))
 		}
 	} else if ahead {
@@ -57,7 +57,7 @@ func (r *Routine) advance(a *attendance, days *expectations, prospects []Prospec
 		return
 	}
 	p := &prospects[i]
-	p.Chance, p.Goes, p.Sooner = 1, later(goes, a.now), sooner
+	p.Chance, p.Goes, p.Sooner, p.Comes = 1, later(goes, a.now), sooner, comes
 	p.Leaves, p.Burdens = p.Goes, p.Site != a.Site && (!s.Asleep || r.Reboot.Until.After(a.now))
 }
 

@@ -51,7 +51,7 @@ type Status struct {
 	Bytes    int64 // that the flow still has to send
 	Far      bool  // the receiver's uplink is the one that holds it back
 
-	Pressure, Back time.Duration // for a copy ahead: the greater of its two uplinks' pressures, in its own direction and in the other
+	Pressure, Back, Usual time.Duration // for a copy ahead: the greater of what its two uplinks' grants say
 }
 
 // Soon reports whether a move's turn has come or is near, so that it should open its session.
@@ -134,7 +134,7 @@ func (c *Claim) Status(now clock.Time) Status {
 	return Status{
 		Known: true, Rate: min(up.Rate, down.Rate), Capacity: min(up.Capacity, down.Capacity), Ceiling: min(up.Ceiling, down.Ceiling),
 		Place: max(up.Place, down.Place), Wait: max(up.Wait, down.Wait), Bytes: c.told.Bytes,
-		Far: far, Pressure: max(up.Pressure, down.Pressure), Back: max(up.Back, down.Back),
+		Far: far, Pressure: max(up.Pressure, down.Pressure), Back: max(up.Back, down.Back), Usual: max(up.Usual, down.Usual),
 	}
 }
 

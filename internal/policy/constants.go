@@ -81,7 +81,7 @@ const (
 
 	// It goes at most so long before its user, and only once it has been idle for a part of that time.
 	// If that relieves a crowded link, it may go as much as relievingBy before.
-	aheadBy, relievingBy, restPart = 9 * Hour, 12 * Hour, 6
+	aheadBy, relievingBy, restPart = 9 * Hour, Day, 6
 
 	leastHabit    = 2   // trips, since one may have been a visit
 	aheadLackPart = 256 // of its memory, that its standby may still lack as the move is requested

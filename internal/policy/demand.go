@@ -155,6 +155,6 @@ type Grant struct {
 	// Quiet is how much longer than usual the flow may stay silent while it waits. The scheduler tells it when its turn comes.
 	Quiet time.Duration `cbor:",omitempty"`
 
-	// Only a copy ahead is told this direction's Schedule.Pressure, and the other's.
-	Pressure, Back time.Duration `cbor:",omitempty"`
+	// Only a copy ahead is told this direction's Schedule.Pressure, the other's, and this one's on average.
+	Pressure, Back, Usual time.Duration `cbor:",omitempty"`
 }

@@ -120,7 +120,7 @@ func TestADesktopBurdensNoWayBackThatIsWorseOff(t *testing.T) {
 		"nothing changes":        {idle, pressure(20, time.Hour, 0), true, true},
 	} {
 		r := Refresh{Memory: mib}
-		r.Heard(Status{Known: true, Pressure: c.there, Back: c.back})
+		r.Heard(Status{Known: true, Pressure: c.there, Usual: c.there, Back: c.back})
 		r.Heard(Status{})
 		p := commuting().works(0, 22, 1).Plan(night, 1, usual.OnTime, Situation{Free: true, Asleep: c.asleep})[0]
 		require.Equal(t, c.goes, r.GoesAhead(night, p, 0), name)
@@ -132,8 +132,30 @@ func TestADesktopGoesSoonerToRelieveACrowdedWayThere(t *testing.T) {
 	p := commuting().works(0, 22, 1).Plan(evening, 1, usual.OnTime, free)[0]
 	for pressure, goes := range map[time.Duration]bool{10 * time.Minute: false, 3 * time.Hour: true} {
 		r := Refresh{Memory: mib}
-		r.Heard(Status{Known: true, Pressure: pressure, Back: time.Minute})
-		require.Equal(t, goes, r.GoesAhead(evening, p, 0), pressure)
+		r.Heard(Status{Known: true, Pressure: 3 * time.Hour, Usual: pressure, Back: time.Minute})
+		require.Equal(t, goes, r.GoesAhead(evening, p, 0), "usually %v behind", pressure)
+	}
+}
+
+func TestADesktopWaitsTheLessAtWorkTheBusierItsWayBackIs(t *testing.T) {
+	for name, c := range map[string]struct {
+		back, usual time.Duration
+		asleep      bool
+		hour        float64 // at which it goes, for a user who comes at 8
+	}{
+		"idle":                  {back: time.Minute},
+		"busy":                  {back: 10 * time.Minute, hour: 5.5},
+		"busier":                {back: 25 * time.Minute, hour: 7},
+		"nothing changes":       {back: 25 * time.Minute, asleep: true},
+		"it relieves the other": {back: 25 * time.Minute, usual: 3 * time.Hour},
+	} {
+		r, routine := Refresh{Memory: mib}, commuting().works(0, 22, 1)
+		r.Heard(Status{Known: true, Pressure: 3 * time.Hour, Usual: c.usual, Back: c.back})
+		for hour := 0.25; hour < 7.5; hour += 0.5 {
+			now := on(22, hour)
+			p := routine.Plan(now, 1, usual.OnTime, Situation{Free: true, Asleep: c.asleep})[0]
+			require.Equal(t, hour > c.hour, r.GoesAhead(now, p, 0), "%s, at %v", name, hour)
+		}
 	}
 }
 

@@ -56,11 +56,16 @@ type Refresh struct {
 	confirmed time.Time
 	churn     churn
 
-	thereIsWorse, backIsWorse bool // as it last heard
+	// As it last heard.
+	thereIsWorse, backIsWorse bool
+	back                      time.Duration
 }
 
 // Look begins a look at the desktop.
 func (r *Refresh) Look(now time.Time, p Prospect) {
+	if at := r.notBefore(p); at.After(p.Goes) {
+		p.Goes, p.Leaves = at, at
+	}
 	if r.looks++; r.began.IsZero() {
 		r.began = now
 	}

@@ -38,6 +38,9 @@ type Prospect struct {
 	// Sooner, unless it is zero, is when it may go instead if the way there is crowded.
 	Sooner time.Time
 
+	// Comes, unless it is zero, is when its user is expected there after it.
+	Comes time.Time
+
 	// Follows says that its user has set out, so that the move is requested at Goes however much it has to send.
 	Follows bool
 

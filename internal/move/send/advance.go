@@ -22,7 +22,7 @@ const notesApart = 250 * time.Millisecond
 var (
 	errUnsure     = errors.New("its host cannot yet tell whether anybody is connected")
 	errUnexpected = errors.New("its user is no longer expected there")
-	errBurdens    = errors.New("the way back has less room for its changes than the way there")
+	errBurdens    = errors.New("the way back has less room than its changes need")
 )
 
 // ErrIfStays says why a desktop that this node hosts may not go ahead of its user now. It is called on the agent's loop.
@@ -65,7 +65,7 @@ func (m *Mover) Advance(name string) (next policy.Prospect, stays error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if d := m.desktops[name]; d != nil && next.Burdens {
-		if s := d.senders[target{site: next.Site}]; s != nil && s.backIsWorse.Load() {
+		if s := d.senders[target{site: next.Site}]; s != nil && s.heldBack.Load() {
 			stays = cmp.Or(stays, errBurdens)
 		}
 	}
@@ -129,7 +129,8 @@ func (m *Mover) revisit(name string) {
 func (t *transfer) goAhead(lacking int64) {
 	s, cfg := t.sender, t.sender.mover.cfg
 	record := s.source.Record
-	s.backIsWorse.Store(s.refresh.Heard(t.flow.Status()))
+	s.refresh.Heard(t.flow.Status())
+	s.heldBack.Store(s.refresh.HeldBack(time.Now(), s.aimed().prospect))
 	if g := s.aimed(); g.move != "" || !s.refresh.GoesAhead(time.Now(), g.prospect, lacking) {
 		return
 	}

@@ -42,7 +42,7 @@ type sender struct {
 	inSession atomic.Bool
 	yielded   atomic.Bool // its last session, to the off-site copy
 
-	backIsWorse atomic.Bool // as its refresh last heard
+	heldBack atomic.Bool // as its refresh last heard
 
 	// These belong to the sender's goroutine.
 	route   *session.Route
