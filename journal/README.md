@@ -63,6 +63,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [waking-clock](waking-clock.md) | A guest's clock after a sleep |
 | [leaving](leaving.md) | Telling leaving from a break, and moving during the journey |
 | [two-ways](two-ways.md) | Why a move ahead heeds both ways of a link |
+| [crowded-ways](crowded-ways.md) | Links that are nearly full, calendars on which moving ahead lost, and what a workday sends |
 | [first-visits](first-visits.md) | Guessing a new desktop's office, and what that does and does not show |
 | [days-with-copies](days-with-copies.md) | Real days, with off-site copies and snapshots |
 

@@ -73,4 +73,4 @@ Leaving off-site copies out saved 5 of 29 late evenings in an early build, so th
 
 A month takes 130 to 160 s of one busy core. Ten days' profile is flat: schedules take 39%, scans 17%, sorting pages 5% and `Routine.Plan` 4%, and no function has over 7% by itself. The cost is the number of sessions, which is the policy's own, so I changed nothing. Standbys at second offices add about a tenth.
 
-**metro-month.toml has still not been played to its end.** I stopped seed 9201 after 104 minutes of processor time, on three threads that shared five busy cores. Some of that was spinning, and a run does not say how far it has come. It needs a quiet machine.
+**metro-month.toml has still not been played to its end.** I stopped seed 9201 after 104 minutes of processor time, on three threads that shared five busy cores. Some of that was spinning, and a run does not say how far it has come. It needs a quiet machine, and [has since been played on one](month-simulator.md#the-whole-metro).

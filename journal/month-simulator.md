@@ -90,3 +90,26 @@ A day of an eighth of the metro had 99.47% with every demand played, 99.47% in s
 
 Two things were not kept. Confirming a standby less often while it is far from leaving saved 2 to 4%, since a full link makes its sessions rare anyway.
 Looking a half or a third as often at such desktops saved 14% or 21%, and was 0.11 or 0.17 points wrong. What is left of month.toml's time is spread thinly: no function has over 4%.
+
+## The whole metro
+
+On one core its first day took 245 to 270 s, and an eighth of it 15. So a desktop costs about twice as much in the whole.
+
+| Cause | Share of that day | What was done |
+|---|---|---|
+| Counting lanes read a queue of thousands, if few nodes had all the copies that could send | 11%, and a quarter at times | Each node's are counted as they come and go. Real schedulers gain the same. A sorted list of the able flows was tried first, and was walked just as far |
+| Each swap in the heap of timers wrote to a far desktop | 7% | A wheel of slots, and a small heap for the slot that has come |
+| Finding a flow by its name at each demand | 4 to 8% | The simulator keeps each flow's seat |
+| Misses of the address cache | A fifth, in the first six hours | Huge pages |
+
+The rest is flat, and mostly waits for memory. The wheel left rotas.toml's and uneven-links.toml's reports the same to the byte. Lanes are counted as before unless senders' sessions weigh differently, which they never do here.
+On 32 quiet cores the first seven hours take 6.9 s, against 8.7 to 8.9. So the gain is a fifth. **What the earlier tries lacked was a quiet machine:** at a load of 180, three cores gave two, and each step waited for whichever thread had lost its core.
+
+Seed 9401 then took 786 s and 15,900 s of processor time, much of it spinning. Half of that went on the first five days, when thousands of moves wait for their first copies and a tower's plan is a step's longest part. The machine's host also withheld 2,500 s, so it may be quicker than this.
+
+It has 99.26% of 170,392 trips on time, and misses two other goals. 487 desktops never came, and 553 late trips were put down to outages, of which the longest cuts a suburb off for three days.
+Three moves count as away from a connected user. I did not trace them. A stepped run hears of a user up to 1.5 s late, which may be the cause.
+
+## The site lease
+
+A site that has not been in touch with most sites for seven days, or has lost power since it was, now stops its desktops until it is in touch again. None of the shipped calendars comes to that.

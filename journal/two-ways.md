@@ -53,4 +53,4 @@ Twelve hours everywhere would send desktops away before the evening's use on lin
 
 That is evidence, and no proof: an idle link is taken to have room until it has been behind once. month.toml still has fewer trips within a minute than it might, since its evenings queue.
 
-With seed 9102, *narrow* collapses to 4% with moving ahead on or off. Its way out is at nine tenths of its rate on average, and I take it that one bad day tips it over. Without [the rule for a swamped link](swamped-links.md) it is worse still, so that is not the cause.
+With seed 9102, *narrow* collapses to 4% with moving ahead on or off. Its way out is at nine tenths of its rate on average, and I take it that one bad day tips it over. Without [the rule for a swamped link](swamped-links.md) it is worse still, so that is not the cause. [crowded-ways](crowded-ways.md) found it.
