@@ -169,6 +169,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [flat-costs](flat-costs.md) | An idle node's costs among 10, 40 and 100 sites, and a list in one round |
 | [fast-path-account](fast-path-account.md) | Where a fast move's core-seconds go |
 | [empty-moves](empty-moves.md) | What a move costs when it has nothing to send |
+| [wanderers](wanderers.md) | Moves to a site that the desktop has not just come from |
 | [heirs-copy](heirs-copy.md) | Draining from the heir's copy |
 | [idle-daemons](idle-daemons.md) | What a daemon spends on waking up |
 | [last-profile](last-profile.md) | The last profile of the data's path |

@@ -54,3 +54,32 @@ With both directions full, streams get 5.3 to 5.7 MB/s, where 5.8 is possible. O
 **Off-site renewals cost a day of phases what its simulation does not show,** since that leaves them out. In day-crowded.toml with a fifth more commuters, 111 MB of the workday went to desktops that were late anyway, which is about ten trips.
 That file had 79.2% on time while renewals bid early, and 82.0% once they waited three hours, against a simulated 89.1. Both had eight shared cores, and the link was 95 to 99% full through workday and rushes. So the cores no longer bind.
 day-churned.toml had 75.6% on seed 1, where it had 80.9 before off-site copies, and its simulation has 81.7. Twelve of the sixteen extra late trips were in the evening, which fits that cause, but I did not trace them.
+
+## With the core merged
+
+One run was made, of seed 64521, with [the pool](../experiments/pool/README.md) on a disk and the rest on a tmpfs. **It has no score.** I ended it at 19:21 of its day, with 66 desktops still on their way, because the machine was running out of memory.
+It had seven cores of a machine at a load of 140 to 240, and that was too few. Its simulation has 93.1%. What follows is from a trace up to noon.
+
+In the morning 23 moves took over the 7 s that are allowed, where the simulation has no late arrival. In fourteen of them the load of the memory took 11 to 93 s, nearly all after the node's death.
+Downtown's nodes then had a share of about 0.27 for two minutes. A calm load of 128 MiB took 0.5 to 1 s on these cores, where the simulator assumes 0.12.
+
+The run had `awaited-loads.patch`, and showed why that was not enough. It covered only the reading of the standby. A stalled load spent up to 30 s in pouring its leftover, up to 43 s in its hash, and up to 79 s behind two such loads.
+
+Now all three steps, and the last rounds at both ends, count as **awaited** if somebody has asked for the move. An awaited piece has sixteen parts of the share for each part of another's. The patch gave loads a whole share besides the others', which could double the work. This leaves the total as it is.
+
+`experiments/crowd/dead-node.toml` ran on two cores with and without it, side by side, and the cores were swapped for each seed.
+
+| A move's median and longest, s | Seed 64534 | 64535 | 64536 | 64537 |
+|---|---|---|---|---|
+| Equal parts | 6.1, 9.0 | 3.8, 6.9 | 7.2, 11.8 | 12.0, 15.0 |
+| Awaited | 3.0, 6.1 | 6.2, 9.2 | 5.7, 13.2 | 7.6, 11.6 |
+
+That is a gain on three seeds of four, with much noise. No promise was broken after the kill. Two cores are too few for the set-up, in which the two sides had 52 and 32 long waits for a disk.
+Three earlier pairs, with other sizes and a baseline that also opened attempts early, had medians of 3.3, 8.6 and 26.9 s for 3.4, 12.3 and 30.1, and more such waits: 173 for 117. One of those pairs collapsed on both sides.
+**The whole day has not been run with the change.**
+
+### Both directions full
+
+Three first visits each way over 100 Mbit/s took 38.2 s with seed 64541, against 37.3 simulated, which is the 2.3% that was seen before. Nothing was changed.
+The first byte leaves after 0.49 s: 0.19 to size the desktop, and 0.27 for two dials and a redirect. That is about half of the gap, and a queue of moves hides it.
+Between hand-overs the streams had the whole grant. At the first, both directions handed over at once, and the rate that was found fell by up to an eighth for about a second.

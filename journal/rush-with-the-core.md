@@ -47,7 +47,8 @@ Misses are in **bold**. Every goal of `score.py` that is not in the table was me
 The freeze and the CPU are lower in every new run than in any old one. The medians are 69 against 105 ms, and 2,836 against 3,499 s.
 The regulars' waits differ more between seeds than between commits, so these runs show no gain there.
 
-The night's traffic is 270 to 300 MB higher, which adds 10 to 13% to the four shaped phases. My guess is the first off-site copies of the three newcomers, who have no standby elsewhere. I have not traced it.
+The night's traffic is 270 to 300 MB higher, which adds 10 to 13% to the four shaped phases. It is the first off-site copies of the three newcomers, who have no standby elsewhere. The simulator shows it on the same seeds:
+its nights send 833, 819 and 787 MB, and with `--no-offsite-copies` 530, 526 and 533. Each is 15 to 30 MB under the real figure, new and old. The extra bytes pass between the suburbs, and downtown's link carries only 7 MB more.
 
 ## Where the time goes
 
