@@ -146,5 +146,8 @@ func TestThePageWakesASleeperAndKeepsItAwake(t *testing.T) {
 	b.reads("desktops", "Asleep at north")
 	b.push("#desktops a")
 	b.reads("notice", "has no screen") // which only the desktop itself can say
-	require.Equal(t, apiv1.DesktopState_DESKTOP_STATE_RUNNING, anns.show().GetState())
+	// The guest can answer before its node has noted that it runs.
+	w.eventually(func(c *assert.CollectT) {
+		assert.Equal(c, apiv1.DesktopState_DESKTOP_STATE_RUNNING, anns.show().GetState())
+	})
 }

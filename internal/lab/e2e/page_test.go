@@ -41,7 +41,8 @@ func TestThePageSignsInOnlyWhomItShould(t *testing.T) {
 	require.Equal(t, "south", booked[0].GetSite())
 	require.WithinDuration(t, time.Now().Add(12*time.Hour), booked[0].GetBegins().AsTime(), 13*time.Hour)
 	b.push("#remember-later")
-	b.close()
+	away := b
+	away.do(chromedp.Navigate("about:blank"))
 
 	b = w.openTab(browser, bobsLink)
 	b.reads("desktops", `^bobs\s+Running`)
@@ -55,6 +56,9 @@ func TestThePageSignsInOnlyWhomItShould(t *testing.T) {
 	b.push("#home [data-do=signOut]")
 	b.reads("sign-in", "Paste the sign-in link")
 	b.screenshot("sign-in")
+	away.do(chromedp.Navigate(address))
+	away.reads("sign-in", "Paste the sign-in link") // though it was not there to hear her sign out
+	away.close()
 	w.must("token", "revoke", "ann")
 	b.fill("link", annsLink)
 	b.push("#sign-in .primary")

@@ -16,6 +16,10 @@ export function remember(wanted) {
   else if (isRemembered()) localStorage.removeItem(key)
 }
 
+// A tab that is closed, unloaded or at another address hears nothing, and yet keeps its storage. So a token is noted with the last sign-out before it.
+const signedOut = 'signed out'
+const lastSignOut = () => localStorage.getItem(signedOut) ?? ''
+
 const tabs = new BroadcastChannel('sign out')
 tabs.onmessage = leave
 
@@ -26,12 +30,14 @@ function leave() {
 
 export function signOut() {
   localStorage.removeItem(key)
+  localStorage.setItem(signedOut, String(Math.random()))
   tabs.postMessage(null)
   leave()
 }
 
 /** Returns what the user has, once the cluster has taken their token. */
 export async function signIn() {
+  if (sessionStorage.getItem(signedOut) !== lastSignOut()) sessionStorage.clear()
   let offered = sessionStorage.getItem(key) ?? localStorage.getItem(key)
   if (location.hash.startsWith('#token=')) {
     offered = location.href
@@ -41,6 +47,7 @@ export async function signIn() {
     try {
       const token = await ask('signIn', offered ?? await prompt())
       sessionStorage.setItem(key, token)
+      sessionStorage.setItem(signedOut, lastSignOut())
       const own = await list()
       if (field('#remember').checked) remember(true)
       return own

@@ -36,7 +36,13 @@ async function keepCurrent(card, name, sites, left) {
     say('a', startable ? 'Start and open' : 'Open', card)
     find('.restart', card).hidden = tone === 'off'
   }
-  const look = () => ask('GetDesktop', { name }).then(({ desktop }) => {
+  let looks = 0, shown = 0
+  /** @param {number} look @returns {boolean} whether a later one has been answered, as can happen around an order */
+  const overtaken = look => look < (shown = Math.max(shown, look))
+  const look = () => lookFor(++looks)
+  /** @param {number} own @returns {Promise<void>} */
+  const lookFor = own => ask('GetDesktop', { name }).then(({ desktop }) => {
+    if (overtaken(own)) return
     tell(condition(desktop))
     say('.plan', plans(desktop.bookings ?? []), card)
     say('.wakefulness', wakefulness(desktop), card)
@@ -45,6 +51,7 @@ async function keepCurrent(card, name, sites, left) {
     awake.onclick = () => stayAwake(name, !desktop.awakeUntil).then(look, error => say('#home-trouble', explain(Failure.of(error))))
     find('.book', card).onclick = () => book(desktop, sites).then(look)
   }, error => {
+    if (overtaken(own)) return
     const failure = Failure.of(error)
     if (failure.code === 'kept_out') tell(keptOut)
     else if (failure.shutOut) tell({ tone: 'off', title: 'Your sign-in no longer opens it', text: 'Reload this page to see what you have.' })

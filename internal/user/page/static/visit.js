@@ -159,11 +159,17 @@ function listener(name, ended, left) {
         break
       case 'silent': {
         silence = event
-        const known = diagnose(name), current = () => silence === event && !over && !left.aborted
+        let known = diagnose(name)
+        const current = () => silence === event && !over && !left.aborted
         const reason = await Promise.race([known, sleep(1)]) // which spares a guess that would stand for a moment
         if (current()) notice(reason ?? outOfReach())
-        const later = await known
-        if (later && current()) notice(later)
+        while (current()) { // since a question can fail, and the client tells of each reason only once
+          const later = await known
+          if (later && current()) notice(later)
+          await sleep(explainAfter)
+          if (current() && !document.hidden) known = diagnose(name)
+        }
+        return
       }
     }
     if (silence || !shown || left.aborted) return
