@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"bytes"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -31,8 +32,12 @@ func TestMeasureWakingALinuxGuest(t *testing.T) {
 	}
 	takeTurn(t)
 	w, image := emptyWorld(t), filepath.Join(t.TempDir(), "small.raw")
-	w.raise(testbed.Options{Sites: threeSites()[:1], Loopback: true})
-	require.NoError(t, smallguest.Build(t.Context(), image, "/usr/bin/"+emulator))
+	w.raise(testbed.Options{Sites: threeSites(), Loopback: true})
+	for _, node := range w.Nodes(north) { // the world's own folder is in RAM
+		saves := filepath.Join(w.nodes[node].DataDir, "saves")
+		require.NoError(t, errors.Join(os.Remove(saves), os.Symlink(t.TempDir(), saves)))
+	}
+	require.NoError(t, smallguest.Build(t.Context(), image, serverPrograms...))
 	g := w.createFrom(image, "--guest", "qemu", "--memory", "8GiB")
 	shell := g.login()
 	run := func(command string) string {
@@ -53,11 +58,11 @@ func TestMeasureWakingALinuxGuest(t *testing.T) {
 	}
 	t.Logf("awake, the site's daemons have %s", humanize.IBytes(daemons()))
 
-	for round := range 6 {
-		ahead := round >= 3
+	for round := range 4 {
+		ahead := round >= 2
 		if ahead {
-			now := time.Since(time.Now().Truncate(24 * time.Hour))
-			_, err := w.api.SetCommute(w.soon(), &apiv1.SetCommuteRequest{Name: g.name, HomeSite: string(north), LeavesHome: durationpb.New(now.Truncate(time.Minute))})
+			now := durationpb.New(time.Since(time.Now().Truncate(24 * time.Hour)).Truncate(time.Minute))
+			_, err := w.api.SetCommute(w.soon(), &apiv1.SetCommuteRequest{Name: g.name, HomeSite: string(north), WorkSite: string(north), LeavesHome: now})
 			require.NoError(t, err)
 		}
 		g.console.shut(func() {
@@ -66,9 +71,12 @@ func TestMeasureWakingALinuxGuest(t *testing.T) {
 			t.Logf("asleep after %v", time.Since(began))
 			loads := func() int { return strings.Count(w.log(g.host()), "ahead of its user") }
 			if ahead {
-				w.eventually(func(c *assert.CollectT) { assert.Greater(c, loads(), round-3) })
+				w.eventually(func(c *assert.CollectT) { assert.Greater(c, loads(), round-2) })
 			} else {
 				w.eventually(func(c *assert.CollectT) { assert.Empty(c, w.qemus()) })
+				if round == 0 {
+					time.Sleep(45 * time.Second) // in which the daemons give their buffers back
+				}
 				files, _ := filepath.Glob(filepath.Join(w.nodes[g.host()].DataDir, "saves", "*"))
 				info, err := os.Stat(files[0])
 				require.NoError(t, err)
