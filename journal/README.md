@@ -60,6 +60,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [lived-month](lived-month.md) | The month with journeys, breaks and sleep |
 | [sleep](sleep.md) | What a sleeper is to the ledger, where its memory is kept, and how that is voided |
 | [saved-memory](saved-memory.md) | The file that holds a sleeper's memory, and how fast it loads |
+| [sleep-in-the-lab](sleep-in-the-lab.md) | Playing and judging sleepers on real nodes |
 | [waking-clock](waking-clock.md) | A guest's clock after a sleep |
 | [leaving](leaving.md) | Telling leaving from a break, and moving during the journey |
 | [two-ways](two-ways.md) | Why a move ahead heeds both ways of a link |

@@ -37,6 +37,12 @@ The first version asked for one with each stretch, and spent 8 of 17 core-second
 | 32 stretches at a time, never giving up | 9.7, 6.3 |
 | **32 at a time, ahead of the cores** | 7.0, 6.2 |
 
+## With real guests
+
+[performance.md](../docs/performance.md#sleep) has the times. Their saves were read past the page cache of a virtual machine, whose host may have had them in its own. With the machine's load at over 500, one sleep of that guest had not ended after a minute, since saving gives way to desktops.
+
+Debian's Xfce desktop, with UEFI, a TPM and 2 GiB, had a line typed into Mousepad over VNC. It slept, moved to another site, lost its node there, and woke in 1.3 s. The line was on the screen, still unsaved, and could be continued. That was the third try: in the first two my script typed before the editor was ready.
+
 ## Not done
 
 - Each sleep packs and writes all the memory, which is about 2.8 core-seconds for each GB, and each of the three readings that follow takes 1.4 more. A table could refer to the last save's file for unchanged pages.
