@@ -26,7 +26,11 @@ type Line[T comparable] struct {
 	// Places are for any class, and Reserved ones beyond them only for Awaited work, which so never waits for Bulk work to end.
 	Places, Reserved int64
 
+	// Least is how many places Bulk work may have however much else waits, so that it is never starved.
+	Least int64
+
 	taken   int64
+	bulk    int64 // of those taken
 	joined  uint64
 	waiting []waiter[T] // in the order that they will go
 }
@@ -68,10 +72,26 @@ func (l *Line[T]) Reclass(class func(T) Class) Class {
 	return l.waiting[0].class
 }
 
-// Due reports whether there is room for the first waiter.
-func (l *Line[T]) Due() bool {
-	return len(l.waiting) > 0 && l.fits(l.waiting[0].class, l.waiting[0].size)
+// Due reports whether there is room for a waiter.
+func (l *Line[T]) Due() bool { return l.due() >= 0 }
+
+// due returns the index of the waiter who may go, or -1.
+func (l *Line[T]) due() int {
+	if at := l.firstBulk(); at < len(l.waiting) && l.owed(Bulk, l.waiting[at].size) {
+		return at
+	}
+	if len(l.waiting) > 0 && l.fits(l.waiting[0].class, l.waiting[0].size) {
+		return 0
+	}
+	return -1
 }
+
+func (l *Line[T]) firstBulk() int {
+	at, _ := slices.BinarySearchFunc(l.waiting, waiter[T]{class: Bulk}, waiter[T].compare)
+	return at
+}
+
+func (l *Line[T]) owed(class Class, size int64) bool { return class == Bulk && l.bulk+size <= l.Least }
 
 // fits has room for one that is larger than the line, alone.
 func (l *Line[T]) fits(class Class, size int64) bool {
@@ -82,25 +102,35 @@ func (l *Line[T]) fits(class Class, size int64) bool {
 	return l.taken == 0 || l.taken+size <= room
 }
 
-// Next gives the first waiter its places.
+// Next gives the waiter who is due its places.
 func (l *Line[T]) Next() T {
-	w := l.waiting[0]
+	at := l.due()
+	w := l.waiting[at]
+	copy(l.waiting[1:], l.waiting[:at])
 	l.waiting[0] = waiter[T]{}
-	l.waiting, l.taken = l.waiting[1:], l.taken+w.size
+	l.waiting = l.waiting[1:]
+	l.take(w.class, w.size)
 	return w.who
+}
+
+func (l *Line[T]) take(class Class, size int64) {
+	if l.taken += size; class == Bulk {
+		l.bulk += size
+	}
 }
 
 // Try takes places for one who would not have to wait.
 func (l *Line[T]) Try(class Class, size int64) bool {
-	if len(l.waiting) > 0 && l.waiting[0].class <= class || !l.fits(class, size) {
-		return false
+	first := len(l.waiting) == 0 || l.waiting[0].class > class
+	goes := first && l.fits(class, size) || l.owed(class, size) && l.firstBulk() == len(l.waiting)
+	if goes {
+		l.take(class, size)
 	}
-	l.taken += size
-	return true
+	return goes
 }
 
-// Leave gives places back.
-func (l *Line[T]) Leave(size int64) { l.taken -= size }
+// Leave gives back the places that were taken in that class.
+func (l *Line[T]) Leave(class Class, size int64) { l.take(class, -size) }
 
 // Idle reports whether nobody waits or has a place.
 func (l *Line[T]) Idle() bool { return l.taken == 0 && len(l.waiting) == 0 }

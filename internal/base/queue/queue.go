@@ -17,6 +17,11 @@ func New(places, reserved int64) *Queue {
 	return &Queue{line: Line[chan struct{}]{Places: places, Reserved: reserved}}
 }
 
+// NewShared is New for a queue that Awaited work could keep full. Bulk work may have least places even then.
+func NewShared(places, reserved, least int64) *Queue {
+	return &Queue{line: Line[chan struct{}]{Places: places, Reserved: reserved, Least: least}}
+}
+
 // A Request says how some work waits. Its zero value is Awaited, takes one place, and waits and stays for as long as it needs.
 type Request struct {
 	Class Class
@@ -61,7 +66,7 @@ func (q *Queue) Enter(ctx context.Context, r Request) (leave func(), _ error) {
 	}
 	q.change(func() {
 		if !q.line.Quit(turn) {
-			q.line.Leave(r.Size)
+			q.line.Leave(r.Class, r.Size)
 		}
 	})
 	if err != nil {
@@ -99,7 +104,7 @@ func (q *Queue) stay(r Request) (leave func()) {
 	size := r.Size // zero once it has left; mu guards it
 	leave = func() {
 		q.change(func() {
-			q.line.Leave(size)
+			q.line.Leave(r.Class, size)
 			size = 0
 		})
 	}

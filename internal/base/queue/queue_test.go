@@ -41,6 +41,7 @@ func TestWhoGoesWhen(t *testing.T) {
 		awaited, bulk := Request{}, Request{Class: Bulk}
 		require.Equal(t, []int{0, 3, 1, 4, 2}, turns(t, New(1, 0), bulk, bulk, awaited, bulk, awaited), "by class, and then in order")
 		require.Equal(t, []int{0, 2, 0, 1}, turns(t, New(1, 1), bulk, bulk, awaited, awaited), "only awaited work has the reserve")
+		require.Equal(t, []int{0, 2, 0, 1, 3}, turns(t, NewShared(1, 0, 1), awaited, awaited, bulk, bulk, awaited), "bulk work always has its least")
 		require.Equal(t, []int{0, 1, 2}, turns(t, New(2, 0), awaited, Request{Size: 2}, awaited), "a small one does not pass")
 		require.Equal(t, []int{0, 1, 2}, turns(t, New(2, 0), awaited, Request{Size: 3}, awaited), "one that is too large goes alone")
 		require.Equal(t, []int{0, 0}, turns(t, New(1, 0), Request{Stay: job / 2}, awaited), "one that is stuck gives its place up")

@@ -29,9 +29,9 @@ type share struct {
 // reserved is how many calls that somebody waits for may come on top of all.
 const reserved = 16
 
-// NewBound returns a bound on all calls, and on those of each key.
+// NewBound returns a bound on all calls, and on those of each key. Calls that are not awaited together have at least one key's share.
 func NewBound(all, each int64) *Bound {
-	return &Bound{all: queue.New(all, reserved), each: each, shares: map[string]*share{}}
+	return &Bound{all: queue.NewShared(all, reserved, each), each: each, shares: map[string]*share{}}
 }
 
 // spareReads is more than the desktops that a node hosts.

@@ -7,7 +7,9 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -95,5 +97,39 @@ func TestAFolderThatIsAwaitedWaitsBehindNoOthersSyncs(t *testing.T) {
 		defer f.Close()
 		defer Await(fs, dir)()
 		require.NoError(t, f.Sync())
+	})
+}
+
+// A slowFS takes as long for each sync as the promises allow.
+type slowFS struct{ FS }
+
+const slowSync = 50 * time.Millisecond
+
+func (slowFS) SyncDir(string) error {
+	time.Sleep(slowSync)
+	return nil
+}
+
+func TestRebootsGetTheirSyncsThoughRunningDesktopsKeepEveryPlaceBusy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const reboots = 32
+		fs, began := Bounded(slowFS{OS}), time.Now()
+		var running, rebooting sync.WaitGroup
+		defer running.Wait()
+		for i := range 2 * maxSyncs {
+			running.Go(func() {
+				dir := fmt.Sprint("running", i)
+				defer Await(fs, dir)()
+				for time.Since(began) < 20*slowSync {
+					assert.NoError(t, fs.SyncDir(dir))
+				}
+			})
+		}
+		synctest.Wait()
+		for i := range reboots {
+			rebooting.Go(func() { assert.NoError(t, fs.SyncDir(fmt.Sprint(i))) })
+		}
+		rebooting.Wait()
+		require.Equal(t, 2*slowSync, time.Since(began))
 	})
 }

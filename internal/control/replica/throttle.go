@@ -58,16 +58,21 @@ func (t *Throttle) acquire(urgent func() bool, f func(release func())) {
 
 func (t *Throttle) next() {
 	for t.line.Due() {
-		if t.line.Reclass((*piece).class) == queue.Bulk && t.holds() {
+		class := t.line.Reclass((*piece).class)
+		if class == queue.Bulk && t.holds() {
 			t.poll()
 			return
 		}
 		began := t.Loop.Now()
+		release := func() {
+			t.line.Leave(class, 1)
+			t.next()
+		}
 		t.line.Next().run(func() {
 			if t.took = t.Loop.Now().Sub(began); t.Rest == nil {
-				t.release()
+				release()
 			} else {
-				t.Loop.After(t.Rest(t.took), t.release)
+				t.Loop.After(t.Rest(t.took), release)
 			}
 		})
 	}
@@ -94,9 +99,4 @@ func (t *Throttle) poll() {
 			t.next()
 		})
 	}
-}
-
-func (t *Throttle) release() {
-	t.line.Leave(1)
-	t.next()
 }
