@@ -43,6 +43,7 @@ type Cohort struct {
 	mu      sync.Mutex
 	waiting map[string]Waiter
 	young   map[string]*youth
+	reached map[string]uint64 // by host, the highest order that has started
 }
 
 // A Waiter is a desktop that its host is about to boot.
@@ -73,7 +74,7 @@ func (y *youth) fillsDisk() bool {
 
 // NewCohort returns the empty cohort of the named node.
 func NewCohort(self string) *Cohort {
-	return &Cohort{self: self, waiting: map[string]Waiter{}, young: map[string]*youth{}}
+	return &Cohort{self: self, waiting: map[string]Waiter{}, young: map[string]*youth{}, reached: map[string]uint64{}}
 }
 
 // Waits says that a desktop is about to boot.
@@ -87,7 +88,8 @@ func (c *Cohort) Waits(name string, w Waiter) {
 func (c *Cohort) Left(name string, runs bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if _, waited := c.waiting[name]; waited && runs {
+	if w, waited := c.waiting[name]; waited && runs {
+		c.reached[w.Host] = max(c.reached[w.Host], w.Order)
 		c.start(name)
 	}
 	delete(c.waiting, name)
@@ -150,6 +152,7 @@ func (c *Cohort) look() (unknown bool, ahead int) {
 	}
 	first := map[string]uint64{}
 	for _, w := range c.waiting {
+		w.Order = max(w.Order, c.reached[w.Host]) // or one that is stuck would keep its host first for all the others
 		if order, ok := first[w.Host]; !ok || w.Order < order {
 			first[w.Host] = w.Order
 		}

@@ -145,6 +145,28 @@ func TestALoneBootWaitsOnlyForASlotOfEachHostThatIsStuck(t *testing.T) {
 	})
 }
 
+// The oldest of the busy host's desktops waits for its image, say.
+func TestAHostDoesNotKeepTheFirstTurnForADesktopThatItPassesOver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, began := newSite(3, 1), time.Now()
+		s.create("stuck", 0, 0)
+		var all sync.WaitGroup
+		var waited time.Duration
+		for i, host := range []int{0, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0} {
+			s.create(fmt.Sprint(i), host, i+1)
+			all.Go(func() {
+				if s.boot(t, fmt.Sprint(i), host); host == 1 {
+					waited = time.Since(began)
+				}
+				s.write(t, fmt.Sprint(i), host, 8, func() { time.Sleep(2 * quickStore) })
+			})
+			synctest.Wait()
+		}
+		all.Wait()
+		require.Less(t, waited, time.Second, "it is behind two boots at most")
+	})
+}
+
 func TestADesktopThatNeverStopsWritingHoldsOtherHostsOnlyWhileItIsYoung(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, began := newSite(3, 1), time.Now()
