@@ -1,4 +1,6 @@
-# A crowd of reboots made writes wait
+# A crowd of reboots makes writes wait
+
+**Open,** for guests that begin to write over 150 ms after their start, as every virtual machine does, and for crowds with over 30 s of writing. [The second reading](../second-reading-of-sleep-and-the-page.md#the-turn-at-a-reboot) has the figures.
 
 **Found by** a run of 50,000 desktops, which had 195 waits and a freeze of 900 ms from such crowds.
 
@@ -13,4 +15,4 @@ Each that finds the disk free after 150 ms makes room for eight. And the commits
 **Not shown.** The waits of that large run were never reproduced, so only the model shows the cure: its longest wait fell from 1,600 ms to under 500.
 A real guest whose writes begin seconds after its start passes for one that writes little. Reads are still not paced.
 
-**Tests.** `TestACrowdOfRebootsMakesNoWriteWaitLong` and `TestRebootsAreSoonBackWhateverTheyWrite` in `internal/base/pace`, and `TestARebootWaitsForItsTurnAndAsksOnce` in the simulation.
+**Tests.** `TestACrowdOfRebootsMakesNoWriteWaitLong` and `TestRebootsAreSoonBackWhateverTheyWrite` in `internal/base/pace`, and `TestARebootWaitsForItsTurnAndAsksOnce` in the simulation. `TestACrowdOfRebootsThatIsLargeOrWritesLateMakesNoWriteWaitLong` shows what is left.

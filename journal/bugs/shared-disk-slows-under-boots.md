@@ -20,4 +20,4 @@ Three runs of rush-hour.toml at 7b69b9c3 had 36, 3 and 3, and ten of its boots a
 **What is left.** Sites know nothing of each other's boots. So 15 sites on a disk that takes 36 ms for 4 MiB still make a write wait 540 ms. Only a lab has such a disk.
 Spreading each site's first boot by chance would delay every lone boot, and sitting out after slow ones gained nothing.
 
-**Tests.** `TestACrowdOfBootsOnASharedDiskThatTurnsSlow` in `internal/base/pace` holds the cure, and `TestManySitesThatShareASlowDiskBootTogether` shows what is left.
+**Tests.** `TestACrowdOfBootsOnASharedDiskThatTurnsSlow` in `internal/base/pace` holds the cure, and `TestManySitesThatShareASlowDiskBootTogether` shows what is left. So does the first model, whose 15 nodes share no desktop and wait 1,116 ms: `TestACrowdOfBootsOnUnrelatedNodesWhoseSharedDiskTurnsSlow`.

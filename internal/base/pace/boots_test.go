@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 func newBoots() *Boots {
@@ -87,6 +89,20 @@ func TestNodesThatShareADiskDoNotPileBootsUpWhenItTurnsSlow(t *testing.T) {
 			require.Less(t, longest, 400*time.Millisecond, "slow after %v", after)
 		})
 	}
+}
+
+// No two of these nodes have a replica of the same desktop, so they take no turns.
+func TestACrowdOfBootsOnUnrelatedNodesWhoseSharedDiskTurnsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		longest := bootCrowd(t, 15, 4, 32, func() time.Duration {
+			if time.Since(began) < 5*time.Second {
+				return 12 * time.Millisecond
+			}
+			return 36 * time.Millisecond
+		})
+		openbug.Shows(t, "shared-disk-slows-under-boots", func(t openbug.T) { require.Less(t, longest, 500*time.Millisecond) })
+	})
 }
 
 func TestABootWaitsForASlowDiskButNotForEver(t *testing.T) {

@@ -183,6 +183,11 @@ func TestADesktopThatNeverStopsWritingHoldsOtherHostsOnlyWhileItIsYoung(t *testi
 
 // restartCrowd has a node's desktops restart together and write. It returns the longest wait of a write, and when the last started.
 func restartCrowd(t *testing.T, crowd, parts int) (longest, last time.Duration) {
+	return restartGuests(t, crowd, parts, 0)
+}
+
+// restartGuests is restartCrowd for guests that spend some time in their firmware first.
+func restartGuests(t *testing.T, crowd, parts int, firmware time.Duration) (longest, last time.Duration) {
 	s, disk, began := newSite(1, 1), make(sharedDisk, 1), time.Now()
 	waits, starts := make([]time.Duration, crowd), make([]time.Duration, crowd)
 	var all sync.WaitGroup
@@ -190,7 +195,10 @@ func restartCrowd(t *testing.T, crowd, parts int) (longest, last time.Duration) 
 		all.Go(func() {
 			s[0].Restart(t.Context(), fmt.Sprint(i), func() {
 				starts[i] = time.Since(began)
-				all.Go(func() { waits[i] = s.write(t, fmt.Sprint(i), 0, parts, func() { disk.work(40 * time.Millisecond) }) })
+				all.Go(func() {
+					time.Sleep(firmware)
+					waits[i] = s.write(t, fmt.Sprint(i), 0, parts, func() { disk.work(40 * time.Millisecond) })
+				})
 			})
 		})
 	}
@@ -203,6 +211,18 @@ func TestACrowdOfRebootsMakesNoWriteWaitLong(t *testing.T) {
 		longest, _ := restartCrowd(t, 40, 12)
 		require.Less(t, longest, 500*time.Millisecond)
 	})
+}
+
+func TestACrowdOfRebootsThatIsLargeOrWritesLateMakesNoWriteWaitLong(t *testing.T) {
+	for _, c := range []struct {
+		crowd    int
+		firmware time.Duration
+	}{{80, 0}, {40, time.Second}} {
+		synctest.Test(t, func(t *testing.T) {
+			longest, _ := restartGuests(t, c.crowd, 12, c.firmware)
+			openbug.Shows(t, "reboot-crowd-stalls", func(t openbug.T) { require.Less(t, longest, 500*time.Millisecond) })
+		})
+	}
 }
 
 func TestRebootsAreSoonBackWhateverTheyWrite(t *testing.T) {
