@@ -33,7 +33,12 @@ func TestLoadIsSteadyThoughChunksAreFarApart(t *testing.T) {
 			require.Equal(t, map[cluster.Site]int64{"a": load.Classes[MoveClass] + load.Classes[AheadClass], "b": 20_000}, load.From)
 		}
 	}
-	now = now.Add(longestQuiet + 2*time.Second)
+	now = now.Add(10 * time.Second)
+	s.Plan(now, policy)
+	load := s.Load(now, policy)
+	load.Moves, load.Backlog = 0, 0 // one that waits may be silent for longer
+	require.Equal(t, idle, load)
+	now = now.Add(8 * time.Second)
 	s.Plan(now, policy)
 	require.Equal(t, idle, s.Load(now, policy))
 }
