@@ -119,6 +119,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [screens-and-cores](screens-and-cores.md) | Slowing screens when CPU runs out |
 | [crowd-of-creates](crowd-of-creates.md) | A crowd of creates |
 | [one-queue](one-queue.md) | One kind of queue for all work that waits for a disk or for cores |
+| [second-reading-of-sleep-and-the-page](second-reading-of-sleep-and-the-page.md) | Which changed tests had become weaker, and what the turns at boots do not cure |
 | [boots-take-turns](boots-take-turns.md) | Whose the disk waits of first boots were, and their cure |
 | [detours](detours.md) | Going round a cut path |
 | [drain-before-reboot](drain-before-reboot.md) | Why a wait that would end in a reboot first asks for a drain |
