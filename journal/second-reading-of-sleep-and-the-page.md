@@ -10,6 +10,7 @@ The reader wrote none of this work. It covers every test and judge that existed 
 | `TestACrowdOfRebootsMakesNoWriteWaitLong` | Its numbers are the same, and it passes. But its bug left the known issues, and is cured [only near those numbers](#the-turn-at-a-reboot) | The bug is open again, with a test of what is left |
 | `TestWritesOutliveFailedSyncsAndAPowerCut` | A write had 3 s to be acknowledged, and got 33 | The old limit was luck: 4 of 150 seeds miss it, both at a13456c3 and now, and the median is 275 ms in both. `TestWritesSeldomStandStillThoughAllThreeDisksFailSomeSyncs` holds 56 of 64 plays to it |
 | `TestLoadIsSteadyThoughChunksAreFarApart` | Its 10 s became 18, and followed a constant | Rates are held to 10 s again. Only the count of waiting moves needs 18, which is the price of their longer silence, and is now a fixed figure |
+| `TestTimersFireInOrderUnlessTheyAreStoppedOrSetAgain` | It ended with the last timer that should fire, so a later one that had been stopped could fire unseen | It runs past them all again |
 
 ## Tests that are as strict
 
@@ -23,7 +24,10 @@ The reader wrote none of this work. It covers every test and judge that existed 
 | `TestAViewerBeyondTheMostWaitsForItsPictureAndMayType` | It waits for a state, and asserts the same |
 | `TestANodeThatSendsNothingFindsThatItHasLostOnlyItsWayOut` | It has its 10 s, and now starts from the worst moment |
 | `TestListenChecksTheRoster` | Only its address differs |
+| `TestAPlannedRestartOfADaemonHoldsNoWrite` | It crashed the daemon for a second, which is no planned restart and could never meet 500 ms. Its successor has the same limit, and covers the leader and a peer too |
 | The two tests of what a user may call | They admit three new calls by name. An invented token is still refused all three, and a user's list must lack the other's desktop |
+
+`TestALinkThatCannotCatchUpStillServesTomorrowAndItsSmallerLateMoves` follows two rules that were changed on purpose. On a swamped link the oldest move now gets its share after three days, where it did after one, and 50 late moves swamp a link by themselves. It has no fault, and a new test holds the second rule.
 
 Two of the new excuses are wider than they need be, though they touch no older test.
 A doze that ends before its process has paused leaves `dozed` set, so that desktop's next stop has no bound.

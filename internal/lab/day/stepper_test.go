@@ -67,6 +67,7 @@ func TestTimersFireInOrderUnlessTheyAreStoppedOrSetAgain(t *testing.T) {
 		}
 		w.runUntil(w.now.Add(10*unit), func() bool { return true })
 		w.runUntil(w.now, func() bool { return len(got) == len(want) })
+		w.runUntil(w.now.Add(20*unit), func() bool { return true }) // by when any that was stopped would have fired
 		slices.SortStableFunc(want, func(a, b firing) int { return int(a.at - b.at) })
 		require.True(t, slices.Equal(want, got), "%v is not %v", got, want)
 	})
