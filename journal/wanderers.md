@@ -34,7 +34,7 @@ Each row is one run with seed 64511, on five cores of a machine at a load of 50 
 | Simulated, before | 90.2 | 550 | | | | |
 | Simulated, now | 87.5 | 704 | | | | |
 
-So the gap fell from 21 points to 8, of which the nodes gave ten and the simulator three.
+So the gap fell from 21 points to 8, of which the nodes gave ten and the simulator three. Seed 64512, which I had not looked at, is further off: 82.7% against 94.5.
 
 ## What is left
 
