@@ -43,7 +43,7 @@ func TestASiteThatIsRestoredWithItsKeysFromBeforeAnyOtherFindsTheOthers(t *testi
 	var found string
 	f.eventually(func(c *assert.CollectT) {
 		found = f.as(f.admin, "status").stdout
-		assert.Regexp(c, `site north has these desktops too.*only this site's can be used.*: alice|has set aside`, found)
+		assert.Regexp(c, `site north has these desktops too.*(only this|neither) site's can be used.*: alice|has set aside`, found)
 	})
 	if strings.Contains(found, "desktops too") { // the copy booted before the roster came, so it may have writes that the other lacks
 		f.expect(0, "desktop", "choose", "alice", "south")
@@ -52,6 +52,12 @@ func TestASiteThatIsRestoredWithItsKeysFromBeforeAnyOtherFindsTheOthers(t *testi
 		assert.Regexp(c, `has set aside .*alice \(at south\)`, f.as(f.admin, "status").stdout)
 	})
 	require.NotContains(t, f.expect(0, "desktop", "list", "--site", "north"), "alice")
+	if strings.Contains(found, "neither site's") { // each heard of the other before either was held, and a held copy goes on a lease after its twin has gone (N6)
+		f.eventually(func(c *assert.CollectT) {
+			assert.Regexp(c, "alice +running", f.as(f.admin, "desktop", "list", "--site", "south").stdout)
+			assert.NotContains(c, f.as(f.admin, "status").stdout, "ALARM south")
+		})
+	}
 	require.Regexp(t, "alice +running", f.expect(0, "desktop", "list", "--site", "south"))
 	f.expect(0, "site", "confirm", "north", "--restored")
 	require.Zero(t, f.as(f.through("south/1", token), "desktop", "show", "alice").code)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -60,6 +61,32 @@ func TestTwinsThatNoReviewHasFoundWaitForAnOperator(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Each hears that the other is not held. The chosen one then goes on a lease after the other has gone.
+func TestTwinsThatFindEachOtherAtOnceAreBothHeldUntilAnOperatorChooses(t *testing.T) {
+	play(t, func(s stage) {
+		s.twinned("b")
+		var answers []packet
+		release := s.net.listen(func(p packet) bool {
+			l, ok := p.msg.(directory.Located)
+			if ok = ok && l.Stance.Proven != 0; ok {
+				answers = append(answers, p)
+			}
+			return ok
+		})
+		s.command("a", ledger.NoteTwin{Sighting: s.record("b/1").Sighting()})
+		s.until("a has answered too", soon, func() bool {
+			return slices.ContainsFunc(answers, func(p packet) bool { return p.from.Node.Site() == "a" })
+		})
+		release()
+		for _, p := range answers {
+			s.node(p.from.Node).daemon.send(p.to.name, p.msg)
+		}
+		s.until("both are held", soon, func() bool { return len(s.usable()) == 0 })
+		s.disputed("a", "b")
+		s.chooses("b", "a")
+	})
 }
 
 // The standby's site has acted on a deletion that the restore has undone, in an epoch that the desktop has yet to reach again.
