@@ -37,3 +37,14 @@ An ordinary restore costs one more round trip for each desktop that has left. Af
 
 - `site recover` still sets aside a desktop that another site has in a later epoch. Its plan says so beforehand.
 - A ledger in protocol version 5 decides by its old rules until its last node is upgraded, though no new node sends it a date or a move to go by.
+
+## Both copies can be held
+
+The first site's test on real nodes failed once, at idle priority, with both sites saying that neither copy could be used. The logs do not show the order of the entries, so the cause is from reading, and from a script that forces it.
+A site whose own copy is not held asks the twin's site, which records the twin and asks back. If the first site's ledger is slower to commit its hold than the second's is to commit that record, each hears that the other is not held, and both hold.
+
+That loses nothing, and the operator has to choose in either case. The cost is that the good copy stands still until then. N6 and the manual now say so, and the test takes that outcome, in which the chosen copy goes on a lease later.
+With every confrontation made to hold, the test passed 6 of 6 runs by that path. `TestTwinsThatFindEachOtherAtOnceAreBothHeldUntilAnOperatorChooses` forces the order in the simulation.
+
+Not tried: the asked site could record the twin only once the asker has confirmed it, which is the entry that holds the asker's copy. That would close this window, but not the one of two reviews that end together.
+It would also have to spare a desktop that only shares the name, which is never confirmed.
