@@ -111,6 +111,8 @@ A suburb's way out looks crowded when the office holds its copies, so the suburb
 
 ## The regulars' p99.9
 
+month-lived.toml meets its 30 minutes on all five judging seeds, but only by their luck: nothing here changed its tail, and seed 9301 has about 70.
+
 In month.toml about 160 regulars wait over 90 minutes, where the goal allows 34. Nearly all are heavy desktops, on ten evenings. On the two that I traced, the backlog outlasted the last leaver by about 45 and 100 minutes.
 
 | Seed 9302 | On time | p99.9, minutes | Within a minute |

@@ -105,7 +105,7 @@ On one core its first day took 245 to 270 s, and an eighth of it 15. So a deskto
 The rest is flat, and mostly waits for memory. The wheel left rotas.toml's and uneven-links.toml's reports the same to the byte. Lanes are counted as before unless senders' sessions weigh differently, which they never do here.
 On 32 quiet cores the first seven hours take 6.9 s, against 8.7 to 8.9. So the gain is a fifth. **What the earlier tries lacked was a quiet machine:** at a load of 180, three cores gave two, and each step waited for whichever thread had lost its core.
 
-Seed 9401 then took 786 s and 15,900 s of processor time, much of it spinning. Half of that went on the first five days, when thousands of moves wait for their first copies and a tower's plan is a step's longest part. The machine's host also withheld 2,500 s, so it may be quicker than this.
+Seed 9401 then took 786 s and 15,900 s of processor time, much of it spinning. Half of that went on the first five days, when thousands of moves wait for their first copies and a tower's plan is a step's longest part. The machine's host also withheld 2,500 s, so it may be quicker than this. That was before the simulator charged for moves to third sites, which changes the other months by at most 0.06 points.
 
 It has 99.26% of 170,392 trips on time, and misses two other goals. 487 desktops never came, and 553 late trips were put down to outages, of which the longest cuts a suburb off for three days.
 Three moves count as away from a connected user. I did not trace them. A stepped run hears of a user up to 1.5 s late, which may be the cause.
