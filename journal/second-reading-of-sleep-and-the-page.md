@@ -61,3 +61,14 @@ In the model each desktop writes 48 MiB, and the disk takes 40 ms for 4 MiB. The
 
 So it helps only guests that write 2 MiB within 150 ms, which no virtual machine does. A large crowd gets both the delay and the long waits.
 The manual said that a reboot waits while those before it fill the disk. It waits for any young desktop with a replica there, and a burst that takes 10 ms counts as filling, though the promises allow syncs of 50 ms. The manual now says that.
+
+On real nodes, a site of three had 60 quiet stand-ins and syncs of 15 ms. One more desktop booted and wrote 8 MiB a second, and then another host was killed. The runs took turns on four cores of a crowded machine, with data on a tmpfs.
+
+| Its 20 desktops ran again after `failover_after` and | First run | Second |
+|---|---|---|
+| With no turns | 2.7 to 2.8 s | 2.1 to 2.2 s |
+| With them | 2.9 s, and four after 7.0 | 2.3 to 2.4 s, two after 8.0 and three after 12.3 |
+
+With six reboots on each node, or with desktops that each wrote 1 MiB a second, none waited.
+**So the turn at a reboot is not worth its exception to the promise.** Its cost shows on real nodes, and its gain only in the model.
+The turns at other boots have a measured gain. Their cost beside that one writer was 9.7 s for the next create, in three runs of four.
