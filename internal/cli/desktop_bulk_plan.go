@@ -331,6 +331,7 @@ func (s step) apply(ctx context.Context, api *client.Client, same bool, notify f
 		})
 		last = made
 		notify(made.GetNotice())
+		defer func() { err = cmp.Or(err, errIfSleepless(made.GetDesktop(), s.sleepAfter())) }() // once it has its commute
 	case s.halfMade():
 		last, err = api.AssignDesktop(ctx, &apiv1.AssignDesktopRequest{Name: s.Name, User: s.User, SameUser: same, Seen: s.existing.GetRevision()})
 	}

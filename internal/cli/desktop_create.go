@@ -54,6 +54,9 @@ a partition table or a file system only with --guest standin.`,
 			return err
 		}
 		printNotice(cmd, answer)
+		if err := errIfSleepless(answer.GetDesktop(), sleepAfter); err != nil {
+			return err
+		}
 		return output(answer.GetDesktop(), func(w io.Writer) { printState(w, answer.GetDesktop()) })
 	})
 }

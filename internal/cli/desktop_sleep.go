@@ -36,6 +36,14 @@ func newDesktopWakeCommand() *cobra.Command {
 		})
 }
 
+// errIfSleepless notices that a desktop was created without the sleep that was asked for, of which a node of the last release knows nothing.
+func errIfSleepless(made *apiv1.Desktop, after *durationpb.Duration) error {
+	if after.AsDuration() == 0 || made.GetSleepAfter() != nil {
+		return nil
+	}
+	return exitf(exitFailed, "desktop %s is created, but will not sleep: upgrade every node of %s, and then run 'driftdesk desktop set %[1]s --sleep-after TIME'", made.GetName(), made.GetSite())
+}
+
 func sleepAfterFlag(cmd *cobra.Command, into **durationpb.Duration, otherwise string) {
 	cmd.Flags().Func("sleep-after", "go to sleep once idle for a `TIME` such as 30m, or never"+otherwise, func(text string) error {
 		after, err := config.ParseSleepAfter(text)

@@ -208,7 +208,7 @@ func (c Start) apply(t *txn) error {
 		d.Unbootable = nil
 		if d.Save != nil { // its memory goes on from an earlier epoch's
 			if t.root(d); d.Waking() { // Z3
-				t.note(Event{Action: "desktop.woke", Subject: d.Name, Length: max(t.now.Sub(d.Save.At), 0)})
+				t.note(Event{Action: "desktop.woke", Subject: d.Name, Detail: "with its memory", Length: max(t.now.Sub(d.Save.At), 0)})
 				d.Save, d.WokeAt = nil, t.now
 			}
 			return nil

@@ -77,7 +77,7 @@ var All = []Setting{
 	},
 	{
 		Key: "sleep_after", About: "after how much idleness a new desktop goes to sleep",
-		field: func(a *config.Agreed) value { return duration{&a.SleepAfter} },
+		field: func(a *config.Agreed) value { return idleness{duration{&a.SleepAfter}} },
 	},
 	{
 		Key: "snapshots.every", About: "the time between scheduled snapshots", Everywhere: snapshotsTravel,

@@ -136,3 +136,14 @@ func FuzzAValueReadsBackAsItIsWritten(f *testing.F) {
 		require.Equal(t, set, again)
 	})
 }
+
+func TestTheSettingOfSleepMayBeNever(t *testing.T) {
+	s, err := Find("sleep_after")
+	require.NoError(t, err)
+	a, err := s.With(config.DefaultAgreed(), "30m")
+	require.NoError(t, err)
+	require.Equal(t, "30min", s.Text(a))
+	a, err = s.With(a, "never")
+	require.NoError(t, err)
+	require.True(t, s.IsDefault(a))
+}

@@ -16,6 +16,15 @@ type duration struct{ *config.Duration }
 
 func (d duration) String() string { return Span(time.Duration(*d.Duration)) }
 
+// An idleness may be given as "never", as a desktop's own may.
+type idleness struct{ duration }
+
+func (i idleness) UnmarshalText(text []byte) error {
+	after, err := config.ParseSleepAfter(string(text))
+	*i.Duration = config.Duration(after)
+	return err
+}
+
 type retention struct{ *config.Retention }
 
 func (r retention) String() string { return Span(time.Duration(*r.Retention)) }

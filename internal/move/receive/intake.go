@@ -348,7 +348,7 @@ func (in *intake) allowed(placed bool) (err error) {
 		case in.hello.DiskOnly && state.Version < ledger.Version6:
 			err = protocol.Refuse("an off-site copy %v %s", ledger.ErrTooNew, state.Site)
 		case in.bringsSave() && state.ErrIfNoSleep() != nil:
-			err = protocol.Refuse("a desktop that is asleep %v: wake it first", state.ErrIfNoSleep())
+			err = protocol.Refuse("moving a desktop that is asleep %v %s: wake it first", ledger.ErrTooNew, state.Site)
 		case paused != nil:
 			err = protocol.Refusal{Reason: paused.Error(), Held: true}
 		case !placed:
