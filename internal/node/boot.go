@@ -16,10 +16,6 @@ func (n *node) boot(ctx context.Context, d *ledger.Desktop, done func(guest.Cont
 	n.site.Go(func() { m, err = n.makeProcess(ctx, d) }, func() { done(m, err) })
 }
 
-func (n *node) restart(ctx context.Context, name string, start func()) {
-	n.site.Go(func() { n.boots.Restart(ctx, name, func() { n.site.Do(start) }) }, func() {})
-}
-
 // noteBoot keeps the cohort in step with a desktop's record.
 func (n *node) noteBoot(d *ledger.Desktop) {
 	here := d.InUse() && d.Save == nil && !d.Stopped && !d.Crowded && slices.Contains(d.Copies(), n.cfg.Name)

@@ -334,7 +334,7 @@ func (n *node) open(ctx context.Context) error {
 		SpillFS: vfs.Unsynced, SpillDir: filepath.Join(n.cfg.RunDir, "spills"), MarkDir: filepath.Join(n.cfg.RunDir, "marks"), LeaseFile: filepath.Join(n.cfg.RunDir, "leases"),
 		Intact: n.witness.intact, Adopted: adopted, Prereads: n.start.stores, Stragglers: n.machines.Stragglers(), Send: n.mail.send, Changed: n.changed, Failed: n.fail, Saves: n.sleepers,
 		Boot:    func(d *ledger.Desktop, done func(guest.Control, error)) { n.boot(ctx, d, done) },
-		Restart: func(name string, start func()) { n.restart(ctx, name, start) }, Storing: n.cohort.Store,
+		Storing: n.cohort.Store,
 		PutBack: n.witness.putBack, Served: n.hasServed(), Admitted: n.admitted, Rest: pace.RestAfter, Remaining: n.remaining, Stuck: n.stuck, Lull: n.cfg.Lull(), Schedule: n.schedule, Ship: n.ship, ScrubEvery: time.Duration(n.cfg.ScrubEvery),
 		Erase:     func(e ledger.Erasure) error { return n.erase(ctx, e) },
 		Stays:     func(d *ledger.Desktop) error { return n.mover.ErrIfStays(d) },

@@ -30,20 +30,17 @@ const (
 	burstsApart = 2 * slowBurst
 
 	rebootsAtOnce = 8
-
-	// restartWithin is the longest that a desktop stays down so that others need not wait for their disks.
-	restartWithin = 30 * time.Second
 )
 
 // Boots admits a node's boots one at a time, and only as fast as it takes what those before them write.
 // Once they run, nothing can shorten their waits: each is the bytes that all have in flight, over the rate of the disk.
 type Boots struct {
-	gate                         *Gate
-	window                       *Window
-	syncs                        *Signal
-	draw                         func() float64 // from 0 to 1
-	cohort                       *Cohort
-	turn, young, makes, restarts *queue.Queue
+	gate               *Gate
+	window             *Window
+	syncs              *Signal
+	draw               func() float64 // from 0 to 1
+	cohort             *Cohort
+	turn, young, makes *queue.Queue
 
 	// The turn guards these.
 	calmAt  time.Time // when a boot last found the node calm
@@ -54,7 +51,7 @@ type Boots struct {
 func NewBoots(w *Window, c *Cohort) *Boots {
 	return &Boots{
 		gate: NewGate(bootWork), window: w, cohort: c, syncs: Syncs, draw: rand.Float64, turn: queue.New(1, 0),
-		young: queue.New(1, 0), makes: queue.New(rebootsAtOnce, 0), restarts: queue.New(rebootsAtOnce, 0),
+		young: queue.New(1, 0), makes: queue.New(rebootsAtOnce, 0),
 	}
 }
 
@@ -84,31 +81,6 @@ func (b *Boots) Admit(ctx context.Context) (started func(), _ error) {
 // several others' processes are being made. The caller calls made once its own has been, or has failed.
 func (b *Boots) Readmit(ctx context.Context) (made func(), _ error) {
 	return b.makes.Enter(ctx, queue.Request{Stay: StartWithin})
-}
-
-// Restart calls start once such a desktop may run, unless ctx ends. A failover makes all its processes first, and they would start together.
-// It returns when the disk has room for another. Each that finds it so at once makes room for eight,
-// so several hundred that write little take three turns.
-func (b *Boots) Restart(ctx context.Context, name string, start func()) {
-	b.restarts.Resize(func(places int64, idle bool) int64 {
-		if idle {
-			return rebootsAtOnce
-		}
-		return places
-	})
-	leave, err := b.restarts.Enter(ctx, queue.Request{Deadline: time.Now().Add(restartWithin)})
-	if err != nil {
-		return
-	}
-	defer leave()
-	start()
-	filled := b.cohort.settle(ctx, name)
-	b.restarts.Resize(func(places int64, _ bool) int64 {
-		if filled {
-			return rebootsAtOnce
-		}
-		return places + rebootsAtOnce - 1
-	})
 }
 
 // A lag is a wait that was too long.

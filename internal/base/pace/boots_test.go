@@ -1,6 +1,7 @@
 package pace
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -30,6 +31,10 @@ func (d sharedDisk) work(takes time.Duration) {
 
 // bootCrowd boots desktops that each write parts of 4 MiB, one after another, to one disk. It returns the longest wait.
 func bootCrowd(t *testing.T, nodes, each, parts int, takes func() time.Duration) time.Duration {
+	return admitCrowd(t, (*Boots).Admit, nodes, each, parts, takes)
+}
+
+func admitCrowd(t *testing.T, admit func(*Boots, context.Context) (func(), error), nodes, each, parts int, takes func() time.Duration) time.Duration {
 	disk := make(sharedDisk, 1)
 	var crowd sync.WaitGroup
 	longest := make([]time.Duration, nodes*each)
@@ -39,7 +44,7 @@ func bootCrowd(t *testing.T, nodes, each, parts int, takes func() time.Duration)
 		boots.draw = rand.New(rand.NewPCG(seeds.Uint64(), 1)).Float64
 		for i := range node {
 			crowd.Go(func() {
-				started, _ := boots.Admit(t.Context())
+				started, _ := admit(boots, t.Context())
 				started()
 				time.Sleep(slowBurst)
 				for range parts {
@@ -155,6 +160,13 @@ func TestABootWaitsForBurstsAndTheRestThatSlowOnesEarnButNotForEver(t *testing.T
 			})
 		})
 	}
+}
+
+func TestACrowdOfRebootsMakesNoWriteWaitLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		longest := admitCrowd(t, (*Boots).Readmit, 1, 40, 12, func() time.Duration { return 40 * time.Millisecond })
+		openbug.Shows(t, "reboot-crowd-stalls", func(t openbug.T) { require.Less(t, longest, 500*time.Millisecond) })
+	})
 }
 
 func TestRebootsWaitOnlyForEachOthersProcesses(t *testing.T) {

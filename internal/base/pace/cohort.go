@@ -90,14 +90,10 @@ func (c *Cohort) Left(name string, runs bool) {
 	defer c.mu.Unlock()
 	if w, waited := c.waiting[name]; waited && runs {
 		c.reached[w.Host] = max(c.reached[w.Host], w.Order)
-		c.start(name)
+		maps.DeleteFunc(c.young, func(_ string, y *youth) bool { return y.grown() })
+		c.young[name] = &youth{started: time.Now()}
 	}
 	delete(c.waiting, name)
-}
-
-func (c *Cohort) start(name string) {
-	maps.DeleteFunc(c.young, func(_ string, y *youth) bool { return y.grown() })
-	c.young[name] = &youth{started: time.Now()}
 }
 
 // Store says that this node stores a burst of a desktop's writes, until end is called. A desktop has one such call at a time.
@@ -163,20 +159,6 @@ func (c *Cohort) look() (unknown bool, ahead int) {
 		}
 	}
 	return unknown, ahead
-}
-
-// settle waits, from a desktop's start, until it has had time to show and no young desktop fills the disk. It reports whether one did.
-// Its own bursts would not do, since they may still wait behind the others'.
-func (c *Cohort) settle(ctx context.Context, name string) (filled bool) {
-	c.mu.Lock()
-	c.start(name)
-	c.mu.Unlock()
-	ctx, cancel := context.WithTimeout(ctx, youngFor)
-	defer cancel()
-	for wait := showsIn; clock.Sleep(ctx, wait) == nil && c.filled(); wait = lookEvery {
-		filled = true
-	}
-	return filled
 }
 
 func (c *Cohort) filled() bool {

@@ -2,7 +2,7 @@
 //
 // A queue has so many places. Each waiter has a class, and goes ahead of all those of a later class. Within a class
 // they go in the order that they came, so a large one is not passed for ever by small ones.
-// A [Line] is that rule alone, for an event loop. A [Queue] is a line for goroutines, whose waiters also have a context and a deadline.
+// A [Line] is that rule alone, for an event loop. A [Queue] is a line for goroutines, whose waiters also have a context.
 package queue
 
 import (

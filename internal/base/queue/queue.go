@@ -27,9 +27,6 @@ type Request struct {
 	Class Class
 	Size  int64
 
-	// Deadline is when it stops waiting, and goes ahead without a place.
-	Deadline time.Time
-
 	// Stay is how long it keeps its places at most. Work that takes longer most likely waits for something of its own.
 	Stay time.Duration
 
@@ -52,27 +49,17 @@ func (q *Queue) Enter(ctx context.Context, r Request) (leave func(), _ error) {
 	q.line.Join(turn, r.Class, r.Size)
 	q.mu.Unlock()
 
-	var overdue <-chan time.Time
-	if !r.Deadline.IsZero() {
-		overdue = time.After(time.Until(r.Deadline))
-	}
-	var err error
 	select {
 	case <-turn:
 		return q.stay(r), nil
-	case <-overdue:
 	case <-ctx.Done():
-		err = context.Cause(ctx)
 	}
 	q.change(func() {
 		if !q.line.Quit(turn) {
 			q.line.Leave(r.Class, r.Size)
 		}
 	})
-	if err != nil {
-		return nil, err
-	}
-	return func() {}, nil
+	return nil, context.Cause(ctx)
 }
 
 // Try is Enter for work that would not have to wait.
@@ -84,11 +71,6 @@ func (q *Queue) Try(r Request) (leave func(), ok bool) {
 		return nil, false
 	}
 	return q.stay(r), true
-}
-
-// Resize changes the number of places, given whether the queue is idle. Those who have one keep it.
-func (q *Queue) Resize(to func(places int64, idle bool) int64) {
-	q.change(func() { q.line.Places = to(q.line.Places, q.line.Idle()) })
 }
 
 func (q *Queue) change(edit func()) {

@@ -46,8 +46,6 @@ func TestWhoGoesWhen(t *testing.T) {
 		require.Equal(t, []int{0, 1, 2}, turns(t, New(2, 0), awaited, Request{Size: 3}, awaited), "one that is too large goes alone")
 		require.Equal(t, []int{0, 0}, turns(t, New(1, 0), Request{Stay: job / 2}, awaited), "one that is stuck gives its place up")
 		require.Equal(t, []int{0, 1}, turns(t, New(1, 0), Request{Stay: job / 2, Longer: func(time.Duration) bool { return true }}, awaited))
-		due := Request{Class: Bulk, Deadline: time.Now().Add(job * 3 / 2)}
-		require.Equal(t, []int{0, 1, 1, 2}, turns(t, New(1, 0), awaited, awaited, due, awaited), "one that is overdue goes without a place")
 	})
 }
 

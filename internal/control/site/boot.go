@@ -34,8 +34,6 @@ type boot struct {
 	createAt clock.Time // not before
 	trouble  error      // why the last could not be made
 
-	queued, admitted cluster.Epoch // the last that has asked for its turn to restart, and the last to have had it
-
 	failures bootFailures
 }
 
@@ -94,8 +92,6 @@ func (d *desktop) syncBoot() {
 	case d.agent.now() < d.bootAt && d.machine == nil:
 		d.alarm.By(d.bootAt)
 	case needsProcess && rec.Save != nil && !d.mayWake():
-	case needsProcess && rec.Save == nil && rec.Outage.Rebooted && d.admitted != rec.Epoch && d.agent.cfg.Restart != nil:
-		d.awaitRestart()
 	case needsProcess:
 		d.log.Info("booting", "epoch", rec.Epoch, "waking", rec.Save != nil)
 		d.bind(d.blank, rec.Epoch)
@@ -103,18 +99,6 @@ func (d *desktop) syncBoot() {
 		d.failures.began = d.agent.now()
 	default:
 		d.propose(ledger.Start{Name: d.name, Epoch: rec.Epoch, Floor: store.Position{Term: d.opened}})
-	}
-}
-
-func (d *desktop) awaitRestart() {
-	if epoch := d.record.Epoch; d.queued != epoch {
-		d.queued = epoch
-		d.agent.cfg.Restart(d.name, func() {
-			if d.queued == epoch {
-				d.admitted = epoch
-				d.reconcile()
-			}
-		})
 	}
 }
 

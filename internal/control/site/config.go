@@ -73,8 +73,7 @@ type Config struct {
 	// Boot creates a guest, paused, to boot the desktop in. If that has a Save, the guest has its memory, or the error may be saves.ErrGone.
 	Boot func(d *ledger.Desktop, done func(guest.Control, error))
 
-	// Restart, unless it is nil, calls start when a desktop that has lost its process may run in its new one. Storing is replica.Config's.
-	Restart func(name string, start func())
+	// Storing is replica.Config's.
 	Storing func(desktop string, bytes int64) (end func())
 
 	// Erase durably removes what the node holds of a deleted desktop besides its replica. It alone is called off the loop, and again after an error.

@@ -81,7 +81,7 @@ func openDaemon(n *node) (*daemon, error) {
 		SpillFS: n.ram, SpillDir: "spills", MarkDir: "marks", LeaseFile: leaseFile, SpillLimit: w.spillLimit,
 		Remaining: d.remaining, Stays: d.stays, Schedule: w.scheduleFor, ScrubEvery: w.scrubEvery, Speaks: w.speaks, OffsiteLease: w.offsiteLease,
 		Intact: n.witness, Adopted: adopted, Stragglers: n.stragglers,
-		Send: d.send, Boot: d.boot, Restart: w.takeTurn, Saves: saveStore{d}, Changed: d.changed, Failed: d.failed, Erase: d.erase,
+		Send: d.send, Boot: d.boot, Saves: saveStore{d}, Changed: d.changed, Failed: d.failed, Erase: d.erase,
 		PutBack: func() bool { return n.loaded == n.incarnation },
 		Served:  n.hasServed, Admitted: func() { n.witness, n.hasServed = true, true },
 	})
@@ -89,14 +89,6 @@ func openDaemon(n *node) (*daemon, error) {
 		d.agent.State().Speak(n.speaks)
 	}
 	return d, err
-}
-
-func (w *world) takeTurn(name string, start func()) {
-	if w.restart == nil {
-		start()
-	} else {
-		w.restart(name, start)
-	}
 }
 
 func (w *world) speaks(name cluster.Node) int {

@@ -11,19 +11,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
-func TestARebootWaitsForItsTurnAndAsksOnce(t *testing.T) {
-	playOn(t, config{sites: []int{3, 3}, failoverAfter: shortFailover}, *plays, func(s stage) {
-		var turns []func()
-		s.stormy, s.restart = true, func(_ string, start func()) { turns = append(turns, start) }
-		s.runsOn("a", soon).crash()
-		s.until("it asks for its turn", time.Minute, func() bool { return len(turns) > 0 }) // in a storm some processes cannot be made
-		s.staysStopped(soon)
-		require.Len(s, turns, 1)
-		s.node(s.d.record.Host.Node).daemon.post(turns[0])
-		s.runsOn("a", soon)
-	})
-}
-
 func TestLargeWritesThatComeTogetherShareASlowSync(t *testing.T) {
 	play(t, func(s stage) {
 		const sync, apart, requests = 200 * time.Millisecond, 4 * time.Millisecond, 3

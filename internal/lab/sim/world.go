@@ -43,7 +43,6 @@ type config struct {
 
 type world struct {
 	remaining   func(name string) (int64, bool) // what each move says that it has yet to send; may be nil
-	restart     func(name string, start func()) // gives a reboot its turn; nil for at once
 	unchecked   bool                            // no pause has room to read all of the memory, and an operator allows that
 	warmsUp     bool                            // a guest that arrives has to get going
 	longestSave time.Duration                   // for which a move has stopped its guest before the pause
