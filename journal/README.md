@@ -211,6 +211,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [single-sign-on](single-sign-on.md) | Single sign-on with no central service |
 | [users-page](users-page.md) | A desktop in a browser, and a way in without UDP |
 | [trying-the-browser](trying-the-browser.md) | Trying the browser, sign-in and `connect` as a new user |
+| [trying-the-page](trying-the-page.md) | The users' page, tried from the manual |
 | [bringing-the-page-back](bringing-the-page-back.md) | The page under newer rules, its faults mended, and 80 moves at 80 ms |
 
 ## Operating a cluster
@@ -1045,6 +1046,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [wrong-memory-runs-on](bugs/wrong-memory-runs-on.md) | After a missed dirty page the desktop ran on, and a restart could lose the alarm |
 | [wrong-memory-until-audit](bugs/wrong-memory-until-audit.md) | Ownership passed with memory that the tracker had missed |
 | [wrong-mtu-reboots](bugs/wrong-mtu-reboots.md) | A port that dropped only large packets rebooted its desktops |
+| [sign-out-misses-a-tab](bugs/sign-out-misses-a-tab.md) | A tab that was elsewhere stayed signed in |
 | [wrong-reasons](bugs/wrong-reasons.md) | Two reasons named the wrong cause |
 | [yes-outruns-plan](bugs/yes-outruns-plan.md) | `--yes` could give up more than the plan that was read |
 | [yes-unbound-to-plan](bugs/yes-unbound-to-plan.md) | A plan that was read on another machine did not bind `--yes` |
