@@ -10,6 +10,7 @@ The reader wrote none of this work. It covers every test and judge that existed 
 | `TestACrowdOfRebootsMakesNoWriteWaitLong` | Its numbers are the same, and it passes. But its bug left the known issues, and is cured [only near those numbers](#the-turn-at-a-reboot) | The bug is open again, with a test of what is left |
 | `TestWritesOutliveFailedSyncsAndAPowerCut` | A write had 3 s to be acknowledged, and got 33 | The old limit was luck: 4 of 150 seeds miss it, both at a13456c3 and now, and the median is 275 ms in both. `TestWritesSeldomStandStillThoughAllThreeDisksFailSomeSyncs` holds 56 of 64 plays to it |
 | `TestLoadIsSteadyThoughChunksAreFarApart` | Its 10 s became 18, and followed a constant | Rates are held to 10 s again. Only the count of waiting moves needs 18, which is the price of their longer silence, and is now a fixed figure |
+| `TestThePackageWorksOutsideTheCheckout` | The page's return brought back an old line that set `qemu_accel`, so `doctor` no longer ran on the settings that `init` writes | The line has gone again, and the test passes |
 | `TestTimersFireInOrderUnlessTheyAreStoppedOrSetAgain` | It ended with the last timer that should fire, so a later one that had been stopped could fire unseen | It runs past them all again |
 
 ## Tests that are as strict

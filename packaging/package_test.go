@@ -41,7 +41,6 @@ func TestThePackageWorksOutsideTheCheckout(t *testing.T) {
 	require.Empty(t, libraries)
 
 	run(t, dir, binary, "init", "north/1", "--address", "127.0.0.1", "--config", "etc/node.toml", "--data-dir", "data", "--run-dir", "run", "--client", "admin.toml")
-	run(t, dir, "sed", "-i", `1i qemu_accel = "tcg"`, "etc/node.toml")
 	report, _ := exec.CommandContext(t.Context(), binary, "doctor", "--config", filepath.Join(dir, "etc/node.toml")).Output() // this machine may have its faults
 	require.Regexp(t, `ok +layers`, string(report))
 
