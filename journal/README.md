@@ -355,6 +355,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [boot-crowd-stalls-disks](bugs/boot-crowd-stalls-disks.md) | Running desktops waited for their disks while many others booted |
 | [boot-loop-shown-running](bugs/boot-loop-shown-running.md) | A guest that reset without end was shown as running |
 | [both-leaders-off-wan](bugs/both-leaders-off-wan.md) | Two nodes that have both lost their WAN do not reach each other |
+| [both-twins-held](bugs/both-twins-held.md) | Both copies of a desktop can be held |
 | [brief-eio-reboots-desktop](bugs/brief-eio-reboots-desktop.md) | Six seconds of I/O errors at the host rebooted its desktop |
 | [broken-log-pipe-kills-daemon](bugs/broken-log-pipe-kills-daemon.md) | A daemon died when the reader of its log ended |
 | [broken-move-retried-without-limit](bugs/broken-move-retried-without-limit.md) | A move that always broke was retried for ever |

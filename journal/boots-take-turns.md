@@ -66,7 +66,7 @@ I put the first run's stall down to that load, and did not trace it or the wait 
 - **Sitting out** had a site rest for 16 times what a commit took over 50 ms, for the sake of other sites on its disk. The table shows no gain. In the model it raised the longest wait from 180 to 252 ms, and left the disk idle for up to a fifth of the time.
   I think that a rest lets hosts outlast their slots, and then go together.
 - **A fixed youth of 10 s collapses.** In the model, ten sites on a slow disk should wait 360 ms and waited 2,600. A boot outlasted its youth and let the next in, and both then lasted longer. A desktop now stays young for a minute while its commits take over 100 ms.
-- **Judging a reboot by its own bursts.** Those of the fifth to eighth still waited in the window, so they passed for light, and the whole crowd followed. A reboot now goes by all young desktops.
+- **Judging a reboot by its own bursts.** Those of the fifth to eighth still waited in the window, so they passed for light, and the whole crowd followed. A reboot then went by all young desktops, until [its turn was taken out](second-reading-of-sleep-and-the-page.md#the-turn-at-a-reboot).
 - **My first guess was a queue in the daemon,** which is why [the one queue](one-queue.md) came first. No slow write had waited in one.
 
 A lock on the disk that all nodes of a machine share would serve only the lab, and was not tried. Nor was appending the next commit while the last one syncs, which might gain what gathering does without its timer.

@@ -8,7 +8,7 @@ They kept their waiters in channels, semaphores and a slice, and only the thrott
 ## The design
 
 `base/queue` has the rule once, as a `Line` with no lock or clock, so that the control loop and its simulation can use it. A `Queue` is a line for goroutines.
-A waiter has a class, a size, a context, a deadline at which it goes ahead regardless, and a longest stay. `Places` is gone. The other six keep their names and their policies, such as when a boot finds the node calm, and no waiters of their own.
+A waiter has a class, a size, a context and a longest stay. `Places` is gone. The other six keep their names and their policies, such as when a boot finds the node calm, and no waiters of their own.
 
 | Question | Options | Chosen |
 |---|---|---|

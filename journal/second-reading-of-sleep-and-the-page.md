@@ -7,10 +7,11 @@ The reader wrote none of this work. It covers every test and judge that existed 
 | Test | What had changed | What was done |
 |---|---|---|
 | `TestACrowdOfBootsOnASharedDiskThatTurnsSlow` | Its 15 lone nodes became five sites of three. That is truer to rush-hour.toml, and its limit is tighter. But the open bug kept only a milder load, which misses the limit by 40 ms, where the first misses it by 616 | The first load is back, unchanged, as `TestACrowdOfBootsOnUnrelatedNodesWhoseSharedDiskTurnsSlow` |
-| `TestACrowdOfRebootsMakesNoWriteWaitLong` | Its numbers are the same, and it passes. But its bug left the known issues, and is cured [only near those numbers](#the-turn-at-a-reboot) | The bug is open again, with a test of what is left |
+| `TestACrowdOfRebootsMakesNoWriteWaitLong` | Its numbers are the same, and it passes. But its bug left the known issues, and is cured [only near those numbers](#the-turn-at-a-reboot) | The turn has been taken out, so the test is as it was, and the bug is open |
 | `TestWritesOutliveFailedSyncsAndAPowerCut` | A write had 3 s to be acknowledged, and got 33 | The old limit was luck: 4 of 150 seeds miss it, both at a13456c3 and now, and the median is 275 ms in both. `TestWritesSeldomStandStillThoughAllThreeDisksFailSomeSyncs` holds 56 of 64 plays to it |
 | `TestLoadIsSteadyThoughChunksAreFarApart` | Its 10 s became 18, and followed a constant | Rates are held to 10 s again. Only the count of waiting moves needs 18, which is the price of their longer silence, and is now a fixed figure |
 | `TestThePackageWorksOutsideTheCheckout` | The page's return brought back an old line that set `qemu_accel`, so `doctor` no longer ran on the settings that `init` writes | The line has gone again, and the test passes |
+| `TestASiteThatIsRestoredWithItsKeysFromBeforeAnyOtherFindsTheOthers` | It now passes if both twins are held, and the manual was changed to allow that | The race is too rare to hold that test to. It is [an open bug](bugs/both-twins-held.md), with a script that forces it and asserts the earlier promise |
 | `TestTimersFireInOrderUnlessTheyAreStoppedOrSetAgain` | It ended with the last timer that should fire, so a later one that had been stopped could fire unseen | It runs past them all again |
 
 ## Tests that are as strict
@@ -61,7 +62,7 @@ In the model each desktop writes 48 MiB, and the disk takes 40 ms for 4 MiB. The
 | 200 | 50 ms | 8,000 ms | 5,760 ms | 30 s |
 
 So it helps only guests that write 2 MiB within 150 ms, which no virtual machine does. A large crowd gets both the delay and the long waits.
-The manual said that a reboot waits while those before it fill the disk. It waits for any young desktop with a replica there, and a burst that takes 10 ms counts as filling, though the promises allow syncs of 50 ms. The manual now says that.
+The manual said that a reboot waits while those before it fill the disk. It waits for any young desktop with a replica there, and a burst that takes 10 ms counts as filling, though the promises allow syncs of 50 ms.
 
 On real nodes, a site of three had 60 quiet stand-ins and syncs of 15 ms. One more desktop booted and wrote 8 MiB a second, and then another host was killed. The runs took turns on four cores of a crowded machine, with data on a tmpfs.
 
@@ -71,5 +72,5 @@ On real nodes, a site of three had 60 quiet stand-ins and syncs of 15 ms. One mo
 | With them | 2.9 s, and four after 7.0 | 2.3 to 2.4 s, two after 8.0 and three after 12.3 |
 
 With six reboots on each node, or with desktops that each wrote 1 MiB a second, none waited.
-**So the turn at a reboot is not worth its exception to the promise.** Its cost shows on real nodes, and its gain only in the model.
+**So the turn at a reboot is not worth its exception to the promise.** Its cost shows on real nodes, and its gain only in the model. It has been taken out, and `experiments/boots/reboot-turn.patch` keeps it.
 The turns at other boots have a measured gain. Their cost beside that one writer was 9.7 s for the next create, in three runs of four.

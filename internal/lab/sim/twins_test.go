@@ -11,6 +11,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
 	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // restoresBlindly restores site a so that no review sees anything, as in protocol version 2.
@@ -63,26 +64,43 @@ func TestTwinsThatNoReviewHasFoundWaitForAnOperator(t *testing.T) {
 	}
 }
 
-// Each hears that the other is not held. The chosen one then goes on a lease after the other has gone.
+// twinsFindEachOther has each site hear that the other's copy is not held.
+func (s stage) twinsFindEachOther() {
+	s.twinned("b")
+	var answers []packet
+	release := s.net.listen(func(p packet) bool {
+		l, ok := p.msg.(directory.Located)
+		if ok = ok && l.Stance.Proven != 0; ok {
+			answers = append(answers, p)
+		}
+		return ok
+	})
+	s.command("a", ledger.NoteTwin{Sighting: s.record("b/1").Sighting()})
+	s.until("a has answered too", soon, func() bool {
+		return slices.ContainsFunc(answers, func(p packet) bool { return p.from.Node.Site() == "a" })
+	})
+	release()
+	for _, p := range answers {
+		s.node(p.from.Node).daemon.send(p.to.name, p.msg)
+	}
+}
+
+func TestOneOfTwoTwinsThatFindEachOtherAtOnceCanStillBeUsed(t *testing.T) {
+	var usable int
+	require.NoError(t, staged(config{sites: []int{3, 3, 3}, failoverAfter: shortFailover}, func(s stage) {
+		s.twinsFindEachOther()
+		s.run(soon)
+		usable = len(s.usable())
+		s.disputed("a", "b")
+		s.chooses("b", "a")
+	})(0, nil))
+	openbug.Shows(t, "both-twins-held", func(t openbug.T) { require.Equal(t, 1, usable) })
+}
+
+// The chosen one goes on a lease after the other has gone.
 func TestTwinsThatFindEachOtherAtOnceAreBothHeldUntilAnOperatorChooses(t *testing.T) {
 	play(t, func(s stage) {
-		s.twinned("b")
-		var answers []packet
-		release := s.net.listen(func(p packet) bool {
-			l, ok := p.msg.(directory.Located)
-			if ok = ok && l.Stance.Proven != 0; ok {
-				answers = append(answers, p)
-			}
-			return ok
-		})
-		s.command("a", ledger.NoteTwin{Sighting: s.record("b/1").Sighting()})
-		s.until("a has answered too", soon, func() bool {
-			return slices.ContainsFunc(answers, func(p packet) bool { return p.from.Node.Site() == "a" })
-		})
-		release()
-		for _, p := range answers {
-			s.node(p.from.Node).daemon.send(p.to.name, p.msg)
-		}
+		s.twinsFindEachOther()
 		s.until("both are held", soon, func() bool { return len(s.usable()) == 0 })
 		s.disputed("a", "b")
 		s.chooses("b", "a")
