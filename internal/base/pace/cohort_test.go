@@ -14,11 +14,11 @@ import (
 	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
-// A site is nodes that each have a replica of every desktop there.
+// A site is three nodes that each have a replica of every desktop there.
 type site []*Boots
 
-func newSite(nodes int, seed uint64) (s site) {
-	for i := range nodes {
+func newSite(seed uint64) (s site) {
+	for i := range 3 {
 		b := newBoots()
 		b.cohort.self, b.draw = fmt.Sprint(i), rand.New(rand.NewPCG(seed, uint64(i))).Float64
 		s = append(s, b)
@@ -68,7 +68,7 @@ func bootSites(t *testing.T, sites, each, parts int, takes func() time.Duration)
 	disk, longest := make(sharedDisk, 1), make([]time.Duration, sites*3*each)
 	var crowd sync.WaitGroup
 	for n, waits := range slices.Collect(slices.Chunk(longest, 3*each)) {
-		s := newSite(3, uint64(n))
+		s := newSite(uint64(n))
 		for i := range waits {
 			s.create(fmt.Sprint(i), i%3, i)
 		}
@@ -134,7 +134,7 @@ func TestHostsDoNotWaitForEachOthersLightBoots(t *testing.T) {
 func TestALoneBootWaitsOnlyForASlotOfEachHostThatIsStuck(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for stuck, want := range []time.Duration{0, bootSlot, bootSlot} {
-			s, began := newSite(3, 1), time.Now()
+			s, began := newSite(1), time.Now()
 			for i := range stuck {
 				s.create(fmt.Sprint(i), 1, i)
 			}
@@ -148,7 +148,7 @@ func TestALoneBootWaitsOnlyForASlotOfEachHostThatIsStuck(t *testing.T) {
 // The oldest of the busy host's desktops waits for its image, say.
 func TestAHostDoesNotKeepTheFirstTurnForADesktopThatItPassesOver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, began := newSite(3, 1), time.Now()
+		s, began := newSite(1), time.Now()
 		s.create("stuck", 0, 0)
 		var all sync.WaitGroup
 		var waited time.Duration
@@ -169,7 +169,7 @@ func TestAHostDoesNotKeepTheFirstTurnForADesktopThatItPassesOver(t *testing.T) {
 
 func TestADesktopThatNeverStopsWritingHoldsOtherHostsOnlyWhileItIsYoung(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, began := newSite(3, 1), time.Now()
+		s, began := newSite(1), time.Now()
 		s.create("writer", 0, 0)
 		s.create("next", 1, 1)
 		s.boot(t, "writer", 0)
