@@ -74,3 +74,14 @@ On real nodes, a site of three had 60 quiet stand-ins and syncs of 15 ms. One mo
 With six reboots on each node, or with desktops that each wrote 1 MiB a second, none waited.
 **So the turn at a reboot is not worth its exception to the promise.** Its cost shows on real nodes, and its gain only in the model. It has been taken out, and `experiments/boots/reboot-turn.patch` keeps it.
 The turns at other boots have a measured gain. Their cost beside that one writer was 9.7 s for the next create, in three runs of four.
+
+## What the turns cost the tests
+
+A probe in the daemon logged each wait that the turns add, which is what a test's margin has lost. The tests on real nodes were picked by a search for those that boot several desktops and write hard or slow a disk, with the crowds, sheets and upgrades besides. They ran on a crowded machine, with no race detector.
+
+| | Boots | The longest wait for a turn | Reboots, of which none waited | Syncs that gathered | Their deadline |
+|---|---|---|---|---|---|
+| 71 tests on real nodes, which all passed | 316 | 190 ms | 37 | 0 | A minute for a boot, and 4 s after `failover_after` |
+| The audit's random faults | 39 | 85 ms | 5 | 0 | The same |
+
+That audit had four cores of a machine whose load reached 450, and broke its limits on waits. It passed in a run of CI half an hour later.
