@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
@@ -33,13 +34,13 @@ func (s *server) gatherAlarms(ctx context.Context) []alarm.Alarm {
 		}
 	}
 	if ctx.Err() == nil {
-		s.gathered.put(struct{}{}, found.All(), gatheredFor)
+		s.gathered.Put(struct{}{}, found.All(), gatheredFor)
 	}
 	return found.All()
 }
 
 func (s *server) recentlyGathered(ctx context.Context) []alarm.Alarm {
-	if alarms, ok := s.gathered.get(struct{}{}); ok {
+	if alarms, ok := s.gathered.Get(struct{}{}); ok {
 		return alarms
 	}
 	return s.gatherAlarms(ctx)
@@ -58,7 +59,7 @@ func (s *server) meteredAlarms(ctx context.Context) []alarm.Alarm {
 	if status.GetLeader() == string(s.self) {
 		s.stockAlarms(ctx, s.neededLayersOf, &found)
 	}
-	unobtainable := texts(s.Maintainer.Unobtainable())
+	unobtainable := field.Texts(s.Maintainer.Unobtainable())
 	s.Site.Read(func(state *ledger.State) {
 		imageAlarms(state.Images, unobtainable, &found)
 		silentSiteAlarms(state, &found)

@@ -2,8 +2,6 @@ package api
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"syscall"
@@ -16,12 +14,12 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/move/send"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
-	"github.com/driftdesk/driftdesk/internal/storage/image"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -64,21 +62,8 @@ func TestAdmitNeedsATokenWithTheRole(t *testing.T) {
 	}
 }
 
-func TestOnlyWhatMayPassIsUnavailable(t *testing.T) {
-	require.NoError(t, passing(nil))
-	for err, code := range map[error]connect.Code{
-		errors.New("no route to host"):                  connect.CodeUnavailable,
-		fmt.Errorf("desktop is %w", ledger.ErrBusy):     connect.CodeUnavailable,
-		fmt.Errorf("site %w", ledger.ErrFull):           connect.CodeResourceExhausted,
-		fmt.Errorf("boot: %w", new(image.MissingError)): connect.CodeFailedPrecondition,
-		invalid("%w", ledger.ErrBusy):                   connect.CodeInvalidArgument,
-	} {
-		require.Equal(t, code, connect.CodeOf(passing(err)), err)
-	}
-}
-
 func TestABootThatWaitsForRoomIsNoRefusal(t *testing.T) {
-	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(coded(new(server).errNotBooted("d", syscall.ENOSPC))))
+	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(fault.Coded(new(server).errNotBooted("d", syscall.ENOSPC))))
 }
 
 func TestRace(t *testing.T) {
@@ -88,9 +73,9 @@ func TestRace(t *testing.T) {
 			<-ctx.Done()
 			return "", ctx.Err()
 		case "down":
-			return "", unavailable("down")
+			return "", fault.Unavailable("down")
 		case "refuses":
-			return "", invalid("no")
+			return "", fault.Invalid("no")
 		}
 		return node, nil
 	}
@@ -119,25 +104,6 @@ func TestRace(t *testing.T) {
 			}
 		})
 	}
-}
-
-func FuzzParseTarget(f *testing.F) {
-	roster, err := cluster.NewRoster([]cluster.Contact{{Node: "a/1"}, {Node: "a/2"}, {Node: "a/3"}})
-	require.NoError(f, err)
-	for _, seed := range []string{"a", "a/1", "a/", "a/4", "/1", "", "b", "a/1/1"} {
-		f.Add(seed)
-	}
-	f.Fuzz(func(t *testing.T, target string) {
-		site, node, err := parseTarget(roster, target)
-		switch _, isNode := roster.Contact(cluster.Node(target)); {
-		case isNode:
-			require.Equal(t, []any{cluster.Site("a"), cluster.Node(target), nil}, []any{site, node, err})
-		case target == "a":
-			require.Equal(t, []any{cluster.Site("a"), cluster.Node(""), nil}, []any{site, node, err})
-		default:
-			require.Equal(t, connect.CodeNotFound, connect.CodeOf(err))
-		}
-	})
 }
 
 var one, two, three = cluster.Member{Node: "a/1", Incarnation: 1}, cluster.Member{Node: "a/2", Incarnation: 1}, cluster.Member{Node: "a/3", Incarnation: 1}

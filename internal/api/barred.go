@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
@@ -47,7 +48,7 @@ func (s *server) unbarred(c caller) error {
 	if c.Role == "" {
 		return nil
 	} else if _, barred := s.barred()[c.id.Credential()]; barred {
-		return errorf(connect.CodeUnauthenticated, "%w at site %s: it is credential %s of operator %s", pki.ErrRevoked, s.self.Site(), c.id.Credential(), c.Name)
+		return fault.Errorf(connect.CodeUnauthenticated, "%w at site %s: it is credential %s of operator %s", pki.ErrRevoked, s.self.Site(), c.id.Credential(), c.Name)
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/guest/choice"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu"
@@ -19,10 +20,10 @@ const uefiMemory = 1 << 30
 func (s *server) fitBoard(ctx context.Context, spec *ledger.Spec, sized bool) error {
 	settings, err := qemu.ParseSettings(spec.Args)
 	if err != nil {
-		return invalid("%w", err)
+		return fault.Invalid("%w", err)
 	}
 	if slices.ContainsFunc(settings.FormerDiskBytes, func(size int64) bool { return !spec.Private || size >= spec.DiskBytes }) {
-		return invalid("only a copy of a desktop's disk has had former sizes, and those are smaller")
+		return fault.Invalid("only a copy of a desktop's disk has had former sizes, and those are smaller")
 	}
 	var brought bool // the disk ends in the firmware's area already, which no guest may see
 	var needed qemu.Firmware
@@ -53,7 +54,7 @@ func (s *server) fitBoard(ctx context.Context, spec *ledger.Spec, sized bool) er
 		spec.Args = settings.Args()
 	}
 	if spec.DiskBytes > maxDisk {
-		return invalid("image %s leaves no room for the firmware's state", spec.Image)
+		return fault.Invalid("image %s leaves no room for the firmware's state", spec.Image)
 	}
 	return s.errIfTooNew(settings)
 }

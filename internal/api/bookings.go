@@ -9,6 +9,8 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/travel"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -22,7 +24,7 @@ const (
 
 func (s *server) Book(ctx context.Context, q *apiv1.BookRequest) (*apiv1.BookResponse, error) {
 	if n := len(q.GetBookings()); n == 0 || n > 2*travel.MostBookings {
-		return nil, invalid("a call books or cancels from 1 to %d dates, not %d", 2*travel.MostBookings, n)
+		return nil, fault.Invalid("a call books or cancels from 1 to %d dates, not %d", 2*travel.MostBookings, n)
 	}
 	return atDesktop(ctx, s, peer.Book, q, func() (*apiv1.BookResponse, error) {
 		v, err := s.view(q.GetName())
@@ -49,14 +51,14 @@ func parseBookings(q *apiv1.BookRequest, roster *cluster.Roster, commute ledger.
 		switch named := given.GetSite() != ""; {
 		case err != nil:
 		case len(travel.WithoutBooking(dates, b)) < len(dates):
-			err = invalid("%s is given twice", given.GetDate())
+			err = fault.Invalid("%s is given twice", given.GetDate())
 		case named && given.GetHome() || given.GetCancel() && (named || given.GetHome()):
-			err = invalid("the booking for %s may have only one of site, home and cancel", given.GetDate())
+			err = fault.Invalid("the booking for %s may have only one of site, home and cancel", given.GetDate())
 		case named:
-			b.Site, err = parseSite(roster, given.GetSite())
+			b.Site, err = field.ParseSite(roster, given.GetSite())
 		case given.GetHome() || given.GetCancel():
 		case commute.Work == "":
-			err = invalid("desktop %s has no usual office: name a site", c.Name)
+			err = fault.Invalid("desktop %s has no usual office: name a site", c.Name)
 		default:
 			b.Site = commute.Work
 		}
@@ -79,23 +81,23 @@ func parseBookings(q *apiv1.BookRequest, roster *cluster.Roster, commute ledger.
 func parseDate(given *apiv1.Booking, zone string, now time.Time) (b travel.Booking, _ error) {
 	date, err := time.Parse(time.DateOnly, given.GetDate())
 	if err != nil {
-		return b, invalid("%.40q is not a date, such as %s", given.GetDate(), now.Format(time.DateOnly))
+		return b, fault.Invalid("%.40q is not a date, such as %s", given.GetDate(), now.Format(time.DateOnly))
 	}
 	begins, ends := given.GetBegins().AsTime(), given.GetEnds().AsTime()
 	if given.GetBegins() == nil && given.GetEnds() == nil {
 		place, err := time.LoadLocation(zone)
 		if err != nil || zone == "" || place == time.Local {
-			return b, invalid("the dates need a time_zone such as Europe/Berlin, and %.40q is not one", zone)
+			return b, fault.Invalid("the dates need a time_zone such as Europe/Berlin, and %.40q is not one", zone)
 		}
 		begins, ends = travel.Midnights(date, place)
 	}
 	switch {
 	case !ends.After(begins) || ends.Sub(begins) > longestDate || begins.Before(date.Add(-furthestZone)) || ends.After(date.Add(longestDate+furthestZone)):
-		return b, invalid("begins and ends are not the midnights of %s in any time zone", given.GetDate())
+		return b, fault.Invalid("begins and ends are not the midnights of %s in any time zone", given.GetDate())
 	case !ends.After(now):
-		return b, invalid("%s has passed", given.GetDate())
+		return b, fault.Invalid("%s has passed", given.GetDate())
 	case begins.Sub(now) > travel.NoticeWithin:
-		return b, invalid("%s is over a year away", given.GetDate())
+		return b, fault.Invalid("%s is over a year away", given.GetDate())
 	}
 	b = travel.BookingOf("", begins, ends)
 	if ends.Sub(begins) >= shortestDate { // and else one date has many of a lab's days
@@ -121,11 +123,11 @@ func (s *server) ExpectReboot(ctx context.Context, q *apiv1.ExpectRebootRequest)
 	if span := q.GetReboot(); span != nil {
 		switch due = (travel.Reboot{From: span.GetFrom().AsTime(), Until: span.GetUntil().AsTime()}); {
 		case span.GetFrom() == nil || due.Until.Before(due.From) || due.Until.Sub(due.From) > longestRebootSpan:
-			return nil, invalid("a reboot needs a span of time, of a week at most")
+			return nil, fault.Invalid("a reboot needs a span of time, of a week at most")
 		case due.Until.Before(time.Now()):
-			return nil, invalid("the time for the reboot has passed")
+			return nil, fault.Invalid("the time for the reboot has passed")
 		case time.Until(due.From) > travel.NoticeWithin:
-			return nil, invalid("the reboot is over a year away")
+			return nil, fault.Invalid("the reboot is over a year away")
 		}
 	}
 	return atDesktop(ctx, s, peer.ExpectReboot, q, func() (*apiv1.ExpectRebootResponse, error) {
@@ -148,7 +150,7 @@ func parseWeekdays(given *apiv1.Weekdays) (travel.Weekdays, error) {
 	var days []time.Weekday
 	for _, day := range given.GetDays() {
 		if day > uint32(time.Saturday) {
-			return 0, invalid("%d is not a day of the week, from 0 for Sunday to 6", day)
+			return 0, fault.Invalid("%d is not a day of the week, from 0 for Sunday to 6", day)
 		}
 		days = append(days, time.Weekday(day))
 	}

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
@@ -30,7 +31,7 @@ func briefCensus(sites []cluster.Site, q *apiv1.ListDesktopsRequest, ask func([]
 			}
 		}
 		if asked = slices.Compact(slices.Sorted(slices.Values(asked))); len(asked) == 0 || try > maxRecounts {
-			return desktops, append(unreachable, texts(asked)...) // so that the list does not pass for whole
+			return desktops, append(unreachable, field.Texts(asked)...) // so that the list does not pass for whole
 		}
 	}
 }

@@ -10,13 +10,14 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
 func (s *server) ListDesktops(ctx context.Context, q *apiv1.ListDesktopsRequest) (*apiv1.ListDesktopsResponse, error) {
 	sites, err := s.chooseSites(q.GetSite())
-	if err = cmp.Or(err, checkUser(q.GetUser())); err != nil {
+	if err = cmp.Or(err, field.CheckUser(q.GetUser())); err != nil {
 		return nil, err
 	}
 	answer := s.listAs(ctx, sites, q)
@@ -111,7 +112,7 @@ func census(sites []cluster.Site, q *apiv1.ListDesktopsRequest, ask func([]clust
 	var moved []*apiv1.Desktop // since the round before
 	epochs := map[string]uint64{}
 	round := func(q *apiv1.ListDesktopsRequest) []*apiv1.Desktop {
-		answer := ask(without(sites, unreachable), q)
+		answer := ask(field.Without(sites, unreachable), q)
 		unreachable = append(unreachable, answer.GetUnreachableSites()...)
 		moved = slices.DeleteFunc(latest(slices.Clone(answer.GetDeparted())), func(d *apiv1.Desktop) bool { return d.GetEpoch() <= epochs[d.GetName()] })
 		for _, d := range moved {

@@ -7,6 +7,8 @@ import (
 	"fmt"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/copies"
@@ -20,7 +22,7 @@ import (
 // A copy of a silent site's desktop is a new desktop, on a private image that is made of a standby's checkpoint as an import's is of a file.
 
 func (s *server) PlanCopy(ctx context.Context, q *apiv1.PlanCopyRequest) (*apiv1.PlanCopyResponse, error) {
-	if err := cmp.Or(checkName("desktop", q.GetName()), checkName("desktop", q.GetNewName()), s.catchUp(ctx)); err != nil {
+	if err := cmp.Or(field.CheckName("desktop", q.GetName()), field.CheckName("desktop", q.GetNewName()), s.catchUp(ctx)); err != nil {
 		return nil, err
 	}
 	known := s.sightingsAt(ctx, s.lostSites(), []string{q.GetName()})
@@ -30,7 +32,7 @@ func (s *server) PlanCopy(ctx context.Context, q *apiv1.PlanCopyRequest) (*apiv1
 		lost, refusal = recovery.PlanCopy(state, known, q.GetName(), q.GetNewName())
 	})
 	if err := cmp.Or(err, refusal); err != nil {
-		return nil, coded(err)
+		return nil, fault.Coded(err)
 	}
 	return &apiv1.PlanCopyResponse{Desktop: s.planLost(ctx, known, lost)[0]}, nil
 }
@@ -39,13 +41,13 @@ func (s *server) CopyCheckpoint(ctx context.Context, q *apiv1.CopyCheckpointRequ
 	c, name := q.GetCheckpoint(), q.GetImage()
 	root, err := page.ParseHash(c.GetRoot())
 	if err != nil {
-		return nil, invalid("the checkpoint's root: %.200s", err.Error())
+		return nil, fault.Invalid("the checkpoint's root: %.200s", err.Error())
 	}
-	_, node, err := parseTarget(s.Roster, c.GetNode())
-	if err := cmp.Or(checkName("desktop", c.GetDesktop()), checkName("image", name), err); err != nil {
+	_, node, err := field.ParseTarget(s.Roster, c.GetNode())
+	if err := cmp.Or(field.CheckName("desktop", c.GetDesktop()), field.CheckName("image", name), err); err != nil {
 		return nil, err
 	} else if node == "" {
-		return nil, invalid("a checkpoint is on a node, and %s is a site", c.GetNode())
+		return nil, fault.Invalid("a checkpoint is on a node, and %s is a site", c.GetNode())
 	} else if node != s.self {
 		return atNode(ctx, s, cluster.Node(c.GetNode()), peer.CopyCheckpoint, q)
 	}
@@ -122,7 +124,7 @@ func (s *server) imageOfCheckpoint(ctx context.Context, name string, spec ledger
 	if err != nil {
 		return err
 	}
-	if err := s.spread(ctx, &apiv1.StackImageRequest{Name: name, Layers: texts(stack.Layers)}); err != nil {
+	if err := s.spread(ctx, &apiv1.StackImageRequest{Name: name, Layers: field.Texts(stack.Layers)}); err != nil {
 		return err
 	}
 	return s.apply(ctx, ledger.NameImage{Name: name, Image: stack}, name)

@@ -16,7 +16,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/guest/choice"
@@ -38,7 +41,7 @@ func outlasting(ctx context.Context, by time.Duration) (context.Context, context
 
 // CreateDesktop goes to the site asked for, which claims the name, and then to the host, which knows how the boot goes.
 func (s *server) CreateDesktop(ctx context.Context, q *apiv1.CreateDesktopRequest) (*apiv1.CreateDesktopResponse, error) {
-	if err := cmp.Or(checkName("desktop", q.GetName()), checkName("image", q.GetImage()), checkUser(q.GetUser()), checkSleepAfter(q.GetSleepAfter()), settleID(&q.RequestId)); err != nil {
+	if err := cmp.Or(field.CheckName("desktop", q.GetName()), field.CheckName("image", q.GetImage()), field.CheckUser(q.GetUser()), checkSleepAfter(q.GetSleepAfter()), field.SettleID(&q.RequestId)); err != nil {
 		return nil, err
 	}
 	site, err := s.chooseSite(q.GetSite())
@@ -166,7 +169,7 @@ func (s *server) create(ctx context.Context, givenUp func() error, spec ledger.S
 		case err != nil:
 			return false, err
 		case claimed && time.Since(began) > settleWithin:
-			return false, unavailable("desktop %s will be created once site %s has granted its name and site %s has room", name, registrar, s.self.Site())
+			return false, fault.Unavailable("desktop %s will be created once site %s has granted its name and site %s has room", name, registrar, s.self.Site())
 		case claimed:
 			return false, nil
 		case d.Spec.ID != id:
@@ -199,7 +202,7 @@ func (s *server) specify(ctx context.Context, id string, q *apiv1.CreateDesktopR
 			return spec, err
 		}
 		if spec.Guest, spec.Args, err = choice.Choose(content, spec.Args); err != nil {
-			return spec, invalid("image %s %w", spec.Image, err)
+			return spec, fault.Invalid("image %s %w", spec.Image, err)
 		}
 	}
 	if spec.Guest == qemu.Command {
@@ -210,10 +213,10 @@ func (s *server) specify(ctx context.Context, id string, q *apiv1.CreateDesktopR
 	}
 	driver, ok := s.Guests[spec.Guest]
 	if !ok {
-		return spec, invalid("there is no guest %.80q: %s has %s", spec.Guest, s.self, enumerate(slices.Sorted(maps.Keys(s.Guests))))
+		return spec, fault.Invalid("there is no guest %.80q: %s has %s", spec.Guest, s.self, prose.Enumerate(slices.Sorted(maps.Keys(s.Guests))))
 	}
 	if err := driver.Check(guest.Config{ID: id, Desktop: q.GetName(), MemoryBytes: spec.MemoryBytes, Args: spec.Args}); err != nil {
-		return spec, invalid("desktop %s: %w", q.GetName(), err)
+		return spec, fault.Invalid("desktop %s: %w", q.GetName(), err)
 	}
 	return spec, nil
 }

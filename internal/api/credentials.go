@@ -13,6 +13,9 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/roster"
 )
@@ -26,17 +29,17 @@ func (s *server) IssueCredential(ctx context.Context, q *apiv1.IssueCredentialRe
 	by := callerOf(ctx).Name
 	o := pki.Operator{Name: q.GetOperator(), Role: pki.Role(q.GetRole()), Expires: q.GetExpires().AsTime().Truncate(time.Second), Secret: q.GetSecret()}
 	if err := o.Check(); err != nil {
-		return nil, invalid("%w", err)
+		return nil, fault.Invalid("%w", err)
 	}
 	if life := time.Until(o.Expires); life <= 0 || life > maxCredentialLife {
-		return nil, invalid("a credential must expire within two years from now")
+		return nil, fault.Invalid("a credential must expire within two years from now")
 	}
 	if key := q.GetPublicKey(); len(key) > 0 {
 		if copy(o.Holder[:], key); len(key) != len(o.Holder) || !o.Signs() || o.Secret != "" {
-			return nil, invalid("the public key must be an Ed25519 key of %d bytes, and come with no secret", len(o.Holder))
+			return nil, fault.Invalid("the public key must be an Ed25519 key of %d bytes, and come with no secret", len(o.Holder))
 		}
 	} else if len(o.Secret) < minSecret || len(o.Secret) > maxSecret {
-		return nil, invalid("the secret must be %d to %d random letters", minSecret, maxSecret)
+		return nil, fault.Invalid("the secret must be %d to %d random letters", minSecret, maxSecret)
 	}
 	given, err := givenAt(q)
 	if err != nil {
@@ -68,7 +71,7 @@ func (s *server) ListCredentials(context.Context, *apiv1.ListCredentialsRequest)
 func (s *server) RevokeCredentials(ctx context.Context, q *apiv1.RevokeCredentialsRequest) (*apiv1.RevokeCredentialsResponse, error) {
 	by := callerOf(ctx).Name
 	given, err := givenAt(q)
-	if err = cmp.Or(checkName("operator", q.GetOperator()), err); err != nil {
+	if err = cmp.Or(field.CheckName("operator", q.GetOperator()), err); err != nil {
 		return nil, err
 	} else if q.GetHereOnly() {
 		return s.bar(ctx, q)
@@ -104,7 +107,7 @@ func (s *server) describeCredentials(all ...roster.Credential) (described []*api
 // unrevoked refuses an operator whose credential this node knows to be revoked.
 func (s *server) unrevoked(c caller) error {
 	if c.Role != "" && s.Members.View().Revoked[c.id.Credential()] {
-		return errorf(connect.CodeUnauthenticated, "%w: it is credential %s of operator %s", pki.ErrRevoked, c.id.Credential(), c.Name)
+		return fault.Errorf(connect.CodeUnauthenticated, "%w: it is credential %s of operator %s", pki.ErrRevoked, c.id.Credential(), c.Name)
 	}
 	return nil
 }
@@ -116,9 +119,9 @@ func (s *server) untilEnded(ctx context.Context, c caller, body io.Closer) (_ co
 	ctx, cancel := context.WithCancelCause(ctx)
 	var watcher sync.WaitGroup
 	watcher.Go(func() {
-		for stale := s.Members.View().Stale; pause(ctx, barredWithin, stale) == nil; {
+		for stale := s.Members.View().Stale; clock.Pause(ctx, barredWithin, stale) == nil; {
 			stale = s.Members.View().Stale
-			if err := cmp.Or(s.unexpired(c), s.unrevoked(c), s.unbarred(c)); err != nil && pause(ctx, moment, nil) == nil {
+			if err := cmp.Or(s.unexpired(c), s.unrevoked(c), s.unbarred(c)); err != nil && clock.Sleep(ctx, moment) == nil {
 				cancel(err)
 				body.Close()
 			}

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
@@ -57,7 +58,7 @@ func (c *crowd) awaitMove(ctx context.Context) {
 // admit waits for a call's turn, and returns the error of fit, which says why the node can serve no call.
 func (c *crowd) admit(ctx context.Context, fit func() error) error {
 	c.calls.Wait(ctx)
-	if err := fit(); err == nil || c.refusals.Allow() || pause(ctx, holdFor, nil) != nil {
+	if err := fit(); err == nil || c.refusals.Allow() || clock.Sleep(ctx, holdFor) != nil {
 		return err
 	}
 	return fit()

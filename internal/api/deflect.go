@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
 )
 
 // deflect sends the caller on to another node if a call has come to nothing, and this node has no quorum by its end.
@@ -16,7 +17,7 @@ import (
 func (s *server) deflect(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		response, err := next(ctx, request)
-		failed := connect.CodeOf(coded(err)) == connect.CodeUnavailable
+		failed := connect.CodeOf(fault.Coded(err)) == connect.CodeUnavailable
 		if err == nil && !rights[request.Spec().Procedure].anytime {
 			list, isList := response.Any().(interface{ GetUnreachableSites() []string })
 			_, isOrder := request.Any().(client.Order)
@@ -29,6 +30,6 @@ func (s *server) deflect(next connect.UnaryFunc) connect.UnaryFunc {
 		if cut == nil {
 			return response, err
 		}
-		return nil, tryAnother(connect.NewError(connect.CodeUnavailable, errors.New(client.Message(cmp.Or(err, cut)))))
+		return nil, fault.TryAnother(connect.NewError(connect.CodeUnavailable, errors.New(client.Message(cmp.Or(err, cut)))))
 	}
 }

@@ -13,6 +13,9 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -30,7 +33,7 @@ func (s *server) DeleteDesktop(ctx context.Context, q *apiv1.DeleteDesktopReques
 	trash := ledger.Trash{Name: q.GetName(), For: s.keepDeleted()}
 	if keep := q.GetKeep(); keep != nil {
 		if trash.For, trash.Renew = keep.AsDuration(), true; !keep.IsValid() || trash.For < 0 {
-			return nil, invalid("a desktop cannot be kept for %v", trash.For)
+			return nil, fault.Invalid("a desktop cannot be kept for %v", trash.For)
 		}
 	}
 	answer, err := atDesktop(ctx, s, peer.DeleteDesktop, q, func() (*apiv1.DeleteDesktopResponse, error) {
@@ -55,7 +58,7 @@ func (s *server) DeleteDesktop(ctx context.Context, q *apiv1.DeleteDesktopReques
 		if err != nil {
 			return nil, err
 		} else if v.Deletion == nil {
-			return nil, errorf(connect.CodeAborted, "desktop %s was deleted, and has just been restored", trash.Name)
+			return nil, fault.Errorf(connect.CodeAborted, "desktop %s was deleted, and has just been restored", trash.Name)
 		}
 		return &apiv1.DeleteDesktopResponse{Deletion: describeDeletion(v.Deletion), UnreachableSites: s.awaitHeard(ctx, d)}, nil
 	})
@@ -98,7 +101,7 @@ func (s *server) EraseDesktop(ctx context.Context, q *apiv1.EraseDesktopRequest)
 // erasedSince reports whether an order has failed because the desktop that its sender saw has been erased, as by a try whose answer was lost.
 // If the name has another desktop by now, only a repeat is taken so. A first try is late, and its sender must hear that the new one is untouched.
 func (s *server) erasedSince(ctx context.Context, q client.DesktopOrder, err error) bool {
-	if call, ok := connect.CallInfoForHandlerContext(ctx); ok && call.RequestHeader().Get(client.RepeatHeader) != "" && client.Overtaken(coded(err)) {
+	if call, ok := connect.CallInfoForHandlerContext(ctx); ok && call.RequestHeader().Get(client.RepeatHeader) != "" && client.Overtaken(fault.Coded(err)) {
 		id, _, _ := seenDesktop(q)
 		now, err := s.GetDesktop(ctx, &apiv1.GetDesktopRequest{Name: q.GetName(), WithDeleted: true})
 		r, _ := parseRevision(now.GetRevision())
@@ -172,16 +175,16 @@ func (s *server) awaitHeard(ctx context.Context, d *ledger.Desktop) []string {
 	defer cancel()
 	unheard := []cluster.Site{s.self.Site()} // if the daemon is ending
 	look := func() { unheard = s.Site.Agent.State().Unheard(d.Name, d.Spec.ID) }
-	for s.Site.Do(look); len(unheard) > 0 && pause(ctx, lookEvery, nil) == nil; {
+	for s.Site.Do(look); len(unheard) > 0 && clock.Sleep(ctx, lookEvery) == nil; {
 		s.Site.Do(look)
 	}
-	return texts(unheard)
+	return field.Texts(unheard)
 }
 
 // nameKept returns the refusal of a name that a deleted desktop still has, or else nil.
 func (s *server) nameKept(ctx context.Context, name string) error {
-	if _, err := s.GetDesktop(ctx, &apiv1.GetDesktopRequest{Name: name}); connect.CodeOf(coded(err)) == connect.CodeNotFound {
-		return errorf(connect.CodeAlreadyExists, "the name is taken: %s", client.Message(err))
+	if _, err := s.GetDesktop(ctx, &apiv1.GetDesktopRequest{Name: name}); connect.CodeOf(fault.Coded(err)) == connect.CodeNotFound {
+		return fault.Errorf(connect.CodeAlreadyExists, "the name is taken: %s", client.Message(err))
 	}
 	return nil
 }
@@ -242,7 +245,7 @@ func describeDeletion(d *ledger.Deletion) *apiv1.Deletion {
 
 func describeErasure(state *ledger.State, e ledger.Erasure) *apiv1.Erasure {
 	return &apiv1.Erasure{
-		Desktop: e.Name, Site: string(state.Site), Since: timestamppb.New(e.Since), Nodes: texts(e.Nodes), Sites: texts(e.Sites),
-		UnheardSites: texts(state.Unheard(e.Name, e.ID)),
+		Desktop: e.Name, Site: string(state.Site), Since: timestamppb.New(e.Since), Nodes: field.Texts(e.Nodes), Sites: field.Texts(e.Sites),
+		UnheardSites: field.Texts(state.Unheard(e.Name, e.ID)),
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/guest"
@@ -72,13 +73,13 @@ func (v view) replicas() []string {
 	if i := slices.Index(nodes, v.Host.Node); i > 0 {
 		nodes[0], nodes[i] = nodes[i], nodes[0]
 	}
-	return texts(nodes)
+	return field.Texts(nodes)
 }
 
 func (v view) describe(p send.Progress) *apiv1.Desktop {
 	d := &apiv1.Desktop{
 		Name: v.Name, State: v.state(), Site: string(v.Site), Host: string(v.Host.Node), Epoch: uint64(v.Epoch), Replicas: v.replicas(),
-		MemoryBytes: uint64(v.Spec.MemoryBytes), DiskBytes: uint64(v.Spec.DiskBytes), Image: v.Spec.Image, Layers: texts(v.Spec.Layers), Guest: v.Spec.Guest,
+		MemoryBytes: uint64(v.Spec.MemoryBytes), DiskBytes: uint64(v.Spec.DiskBytes), Image: v.Spec.Image, Layers: field.Texts(v.Spec.Layers), Guest: v.Spec.Guest,
 		User: v.User, HomeSite: string(v.Commute.Home), WorkSite: string(v.Commute.Work),
 		LeavesHome: describeTimeOfDay(v.Commute.LeavesHome), LeavesWork: describeTimeOfDay(v.Commute.LeavesWork), Deletion: describeDeletion(v.Deletion),
 		PoweredOff: v.PoweredOff, DiskWaitsFor: v.HeldUp(), Trouble: v.trouble(), HeldForTwin: v.twinned, Pin: describePin(v.Pin), Offsite: v.describeOffsite(),
@@ -146,7 +147,7 @@ func (v view) describeMove(m *ledger.Move, p send.Progress) *apiv1.Move {
 		out.Round, out.Attempts, out.BytesSent = uint32(r.Rounds), uint32(r.Pauses), uint64(r.BytesSent)
 		out.Source, out.Destination = describeChecksums(r.Source), describeChecksums(r.Destination)
 		out.FullyHashed, out.FiguresUnknown = m.Verified, m.FiguresUnknown()
-		out.SourceReplicas, out.DestinationReplicas = texts(r.FromReplicas), texts(r.ToReplicas)
+		out.SourceReplicas, out.DestinationReplicas = field.Texts(r.FromReplicas), field.Texts(r.ToReplicas)
 		out.Rounds, out.WholeBytes, out.LastDeltaBytes = describeRounds(r.Curve), uint64(r.Whole), uint64(r.LastDelta)
 		if out.BytesSaved = uint64(r.Published); r.Freeze > 0 {
 			out.Freeze = durationpb.New(r.Freeze)
@@ -160,7 +161,7 @@ func (v view) describeMove(m *ledger.Move, p send.Progress) *apiv1.Move {
 	out.State, out.Reason = stages[p.Stage], p.Reason
 	out.Round, out.Attempts, out.BytesSent, out.BytesLeft = uint32(p.Round), uint32(p.Pauses), uint64(p.BytesSent), uint64(p.BytesLeft)
 	out.DirtyBytesPerSecond, out.LinkBytesPerSecond = uint64(p.DirtyRate), uint64(p.LinkRate)
-	out.SourceReplicas, out.DestinationReplicas = v.replicas(), texts(p.Destination)
+	out.SourceReplicas, out.DestinationReplicas = v.replicas(), field.Texts(p.Destination)
 	out.Rounds, out.WholeBytes = describeRounds(p.Curve), uint64(p.Whole)
 	if p.Freeze > 0 {
 		out.ForecastFreeze = durationpb.New(p.Freeze)
@@ -175,7 +176,7 @@ func (v view) describeMove(m *ledger.Move, p send.Progress) *apiv1.Move {
 			out.Reason = fmt.Sprintf("site %s has not heard how the cutover ended, so the desktop may already run at %s", v.Site, a.To.Site())
 		}
 		if a.Inbound() {
-			out.DestinationReplicas = texts(ledger.NodesOf(a.Replicas))
+			out.DestinationReplicas = field.Texts(ledger.NodesOf(a.Replicas))
 		} else if len(p.Destination) == 0 {
 			out.DestinationReplicas = []string{string(a.To)}
 		}
@@ -217,5 +218,5 @@ func describeChecksums(c ledger.Checksums) *apiv1.Checksums {
 }
 
 func describeImage(name string, site cluster.Site, image ledger.Image) *apiv1.Image {
-	return &apiv1.Image{Name: name, Site: string(site), Layers: texts(image.Layers), SizeBytes: uint64(image.Size), Pushed: image.Pushed, Private: image.Private}
+	return &apiv1.Image{Name: name, Site: string(site), Layers: field.Texts(image.Layers), SizeBytes: uint64(image.Size), Pushed: image.Pushed, Private: image.Private}
 }

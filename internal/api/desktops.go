@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
@@ -91,7 +92,7 @@ func (s *server) booted(ctx context.Context, name string) (*apiv1.Desktop, error
 
 // errNotBooted is never a refusal, whatever the trouble, since the order has taken effect.
 func (s *server) errNotBooted(name string, trouble error) error {
-	return unavailable("desktop %s cannot boot on %s, which keeps trying: %v", name, s.self, trouble)
+	return fault.Unavailable("desktop %s cannot boot on %s, which keeps trying: %v", name, s.self, trouble)
 }
 
 func (s *server) StopDesktop(ctx context.Context, q *apiv1.StopDesktopRequest) (*apiv1.StopDesktopResponse, error) {

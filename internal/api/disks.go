@@ -11,6 +11,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/tunnel"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -36,7 +37,7 @@ func (s *server) ExportDisk(ctx context.Context, q *apiv1.ExportDiskRequest, out
 	if name, snapshot, ok := strings.Cut(q.GetName(), "@"); ok {
 		return s.exportSnapshot(ctx, name, snapshot, q.GetSince(), out, there)
 	} else if q.GetSince() != "" {
-		return invalid("only a snapshot can be exported as its changes since another: give NAME@SNAPSHOT")
+		return fault.Invalid("only a snapshot can be exported as its changes since another: give NAME@SNAPSHOT")
 	}
 	return s.route(ctx, q.GetName(), func() error { return s.export(ctx, q.GetName(), out) }, there)
 }
@@ -48,7 +49,7 @@ func (s *server) hostedDisk(name string) (view, error) {
 		return v, err
 	}
 	if s.Site.Do(func() { err = s.Site.Agent.State().ErrIfDiskMayBeStale(v.Desktop) }); err != nil {
-		return v, unavailable("the disk of desktop %s cannot be opened yet: %v", name, err)
+		return v, fault.Unavailable("the disk of desktop %s cannot be opened yet: %v", name, err)
 	}
 	return v, nil
 }
@@ -60,7 +61,7 @@ func (s *server) export(ctx context.Context, name string, out *download) error {
 	}
 	device, err := disk.Open(ctx, s.Site, s.Depot, v.Desktop, disk.User{Epoch: func() cluster.Epoch { return v.hosting.Epoch }})
 	if err != nil {
-		return passing(err)
+		return fault.Passing(err)
 	}
 	s.Log.Info("an operator is exporting a disk", "operator", callerOf(ctx).Name, "desktop", name)
 	s.note(ctx, "disk.export", name, "")
@@ -74,9 +75,9 @@ func (s *server) export(ctx context.Context, name string, out *download) error {
 	case err == nil:
 		return nil
 	case errors.Is(err, disk.ErrOutrun):
-		return errorf(connect.CodeFailedPrecondition, "desktop %s %v", name, err)
+		return fault.Errorf(connect.CodeFailedPrecondition, "desktop %s %v", name, err)
 	}
-	return passing(fmt.Errorf("the export of desktop %s broke off: %v", name, err)) //nolint:errorlint // route must not repeat a call that has begun to answer
+	return fault.Passing(fmt.Errorf("the export of desktop %s broke off: %v", name, err)) //nolint:errorlint // route must not repeat a call that has begun to answer
 }
 
 func (s *server) OpenDisk(ctx context.Context, stream *connect.BidiStream[apiv1.OpenDiskRequest, apiv1.OpenDiskResponse]) error {
@@ -109,7 +110,7 @@ func (s *server) attach(ctx context.Context, q *apiv1.OpenDiskRequest, conn tunn
 	}
 	written, err := ledger.ParseBookmark(q.GetBookmark())
 	if err != nil {
-		return invalid("%v", err)
+		return fault.Invalid("%v", err)
 	}
 	_, seen, _ := seenDesktop(q)
 	if v.Discontinued(seen) || v.DoubtedSince(seen, time.Now()) || v.Presence == ledger.Resident && v.Lacks(written) { // its client may have cached writes that a recovery has undone
@@ -117,8 +118,8 @@ func (s *server) attach(ctx context.Context, q *apiv1.OpenDiskRequest, conn tunn
 	}
 	s.Log.Info("an operator opened a disk", "operator", callerOf(ctx).Name, "desktop", name)
 	s.note(ctx, ledger.ActionOpenDisk, name, "")
-	if err := passing(s.AttachDisk(ctx, name, seen, conn, func(b ledger.Bookmark) { conn.SetBookmark(b.String()) })); err != nil {
-		return errorf(connect.CodeOf(err), "%s", client.Message(err)) // unwrapped, so that route never passes on a used connection
+	if err := fault.Passing(s.AttachDisk(ctx, name, seen, conn, func(b ledger.Bookmark) { conn.SetBookmark(b.String()) })); err != nil {
+		return fault.Errorf(connect.CodeOf(err), "%s", client.Message(err)) // unwrapped, so that route never passes on a used connection
 	}
 	return nil
 }

@@ -10,6 +10,8 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/net/roster"
 )
@@ -65,7 +67,7 @@ func unlessDown[T any](s *server, ask func(context.Context, cluster.Site) (T, er
 		defer hailing.Wait()
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
-		down, hailed := unavailable("no node of site %s answers", site), make(chan struct{})
+		down, hailed := fault.Unavailable("no node of site %s answers", site), make(chan struct{})
 		count := sync.OnceFunc(func() { alive.Add(1) })
 		hailing.Go(func() {
 			defer close(hailed)
@@ -76,7 +78,7 @@ func unlessDown[T any](s *server, ask func(context.Context, cluster.Site) (T, er
 			}
 		})
 		if _, known := answerersOf(ctx).Load(site); !known {
-			_ = pause(ctx, chooseWithin, hailed) // if ctx has ended, ask says so
+			_ = clock.Pause(ctx, chooseWithin, hailed) // if ctx has ended, ask says so
 		}
 		answer, err := ask(ctx, site)
 		if err == nil {

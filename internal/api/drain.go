@@ -13,6 +13,8 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -28,9 +30,9 @@ func (s *server) StartDrain(ctx context.Context, q *apiv1.StartDrainRequest) (*a
 	case err != nil:
 		return nil, err
 	case node == ledger.WholeSite && q.GetRemoving():
-		return nil, invalid("only a node can be removed, and %s is a site", site)
+		return nil, fault.Invalid("only a node can be removed, and %s is a site", site)
 	case node != ledger.WholeSite && len(q.GetTo()) > 0:
-		return nil, invalid("a node's desktops stay in its site, so only a site's drain may name others")
+		return nil, fault.Invalid("a node's desktops stay in its site, so only a site's drain may name others")
 	case site != s.self.Site():
 		return atSite(ctx, s, site, noHedge, peer.StartDrain, q)
 	}
@@ -49,14 +51,14 @@ func (s *server) StartDrain(ctx context.Context, q *apiv1.StartDrainRequest) (*a
 	}
 	var lost bool
 	if err = cmp.Or(err, s.read(func(state *ledger.State) { lost = state.LockedOut(node) })); err == nil && !lost {
-		err = errorf(connect.CodeAborted, "the drain of %s was taken back", q.GetTarget())
+		err = fault.Errorf(connect.CodeAborted, "the drain of %s was taken back", q.GetTarget())
 	}
 	return &apiv1.StartDrainResponse{Drain: &apiv1.Drain{Target: q.GetTarget(), Done: true}}, err // a lost node holds nothing that counts
 }
 
 // chooseTarget is chooseSite for a site or a node.
 func (s *server) chooseTarget(target string) (cluster.Site, cluster.Node, error) {
-	site, node, err := parseTarget(s.Roster, target)
+	site, node, err := field.ParseTarget(s.Roster, target)
 	if err == nil {
 		_, err = s.chooseSite(string(site))
 	}
@@ -70,7 +72,7 @@ func (s *server) refuges(ctx context.Context, names []string) (sites []cluster.S
 		if err != nil {
 			return nil, err
 		} else if site == s.self.Site() {
-			return nil, invalid("site %s cannot be drained to itself", site)
+			return nil, fault.Invalid("site %s cannot be drained to itself", site)
 		}
 		sites = append(sites, site)
 	}
@@ -82,7 +84,7 @@ func (s *server) refuges(ctx context.Context, names []string) (sites []cluster.S
 		}
 	}
 	if slices.Sort(sites); len(sites) == 0 {
-		return nil, errorf(connect.CodeFailedPrecondition, "the desktops of %s have nowhere to go: no other site answers and is not being drained", s.self.Site())
+		return nil, fault.Errorf(connect.CodeFailedPrecondition, "the desktops of %s have nowhere to go: no other site answers and is not being drained", s.self.Site())
 	}
 	return slices.Compact(sites), nil
 }
@@ -104,7 +106,7 @@ func (s *server) ListDrains(ctx context.Context, q *apiv1.ListDrainsRequest) (*a
 		s.Site.Read(func(state *ledger.State) {
 			verifying = s.Site.Agent.Vouching()
 			if state.Removing(s.self) && !s.Site.Agent.Copies().AsideIsKnown() {
-				err = errorf(connect.CodeFailedPrecondition, "%s has yet to tell its site which disks it has set aside", s.self)
+				err = fault.Errorf(connect.CodeFailedPrecondition, "%s has yet to tell its site which disks it has set aside", s.self)
 			}
 		})
 		var unsafe int
@@ -186,7 +188,7 @@ func (s *server) describeDrain(state *ledger.State, node cluster.Node, steps []l
 	order, agent := state.Drains[node], s.Site.Agent
 	out := &apiv1.Drain{
 		Target: cmp.Or(string(node), string(state.Site)), Operator: order.By, Since: timestamppb.New(order.Since), Removing: order.Removing,
-		To: texts(order.To), DesktopsAtStart: uint32(order.Desktops), Seat: order.Removing && agent.Votes(node),
+		To: field.Texts(order.To), DesktopsAtStart: uint32(order.Desktops), Seat: order.Removing && agent.Votes(node),
 	}
 	for _, step := range steps {
 		switch state.Burden(step.Desktop, node) {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
@@ -33,6 +34,6 @@ func TestADesktopIsGivenNoTokenThatANodeHasInvented(t *testing.T) {
 	found := &apiv1.ListDesktopsResponse{Tokens: listed(), Desktops: []*apiv1.Desktop{{Tokens: listed()}}}
 	dropInvented(&roster, "ann", found)
 	for _, kept := range [][]*apiv1.Token{found.GetTokens(), found.GetDesktops()[0].GetTokens()} {
-		require.Equal(t, []string{id.String()}, convert(kept, (*apiv1.Token).GetId))
+		require.Equal(t, []string{id.String()}, field.Map(kept, (*apiv1.Token).GetId))
 	}
 }

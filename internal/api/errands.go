@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/base/chans"
 )
 
@@ -23,7 +24,7 @@ func (s *server) newErrands() *errands {
 		if replaceable := len(s.quick(s.self)) == 0 && s.relief(s.neighbours(), 0) != ""; !replaceable && s.current() == nil {
 			return nil
 		}
-		return unavailable("the disk of %s is too slow to take the import", s.self)
+		return fault.Unavailable("the disk of %s is too slow to take the import", s.self)
 	}}
 }
 

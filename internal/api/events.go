@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
@@ -27,12 +28,12 @@ func (s *server) ListEvents(ctx context.Context, q *apiv1.ListEventsRequest) (*a
 		return nil, err
 	}
 	if len(q.GetQuery()) > maxQuery {
-		return nil, invalid("a search has at most %d bytes", maxQuery)
+		return nil, fault.Invalid("a search has at most %d bytes", maxQuery)
 	}
 	if q.GetLimit() == 0 {
 		q.Limit = defaultEvents
 	} else if q.GetLimit() > maxEvents {
-		return nil, invalid("a call lists at most %d events, not %d", maxEvents, q.GetLimit())
+		return nil, fault.Invalid("a call lists at most %d events, not %d", maxEvents, q.GetLimit())
 	}
 	answer := new(apiv1.ListEventsResponse)
 	for i, r := range gather(ctx, sites, answerWithin, unlessDown(s, func(ctx context.Context, site cluster.Site) (*apiv1.ListEventsResponse, error) {

@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/parallel"
 )
@@ -29,7 +30,7 @@ func gather[Name ~string, T any](ctx context.Context, sites []Name, within time.
 		asking.Go(func() {
 			value, err := ask(ctx, site)
 			if errors.Is(err, context.DeadlineExceeded) || connect.CodeOf(err) == connect.CodeDeadlineExceeded {
-				err = unavailable("no node of site %s answered within %v", site, within)
+				err = fault.Unavailable("no node of site %s answered within %v", site, within)
 			}
 			results[i] = result[T]{value, err}
 		})
@@ -48,7 +49,7 @@ func collect[T any](ctx context.Context, sites []cluster.Site, ask func(context.
 func collectOrder[T any](ctx context.Context, sites []cluster.Site, ask func(context.Context, cluster.Site) ([]T, error),
 ) (all []T, unreachable []string, late error) {
 	for i, r := range gather(ctx, sites, answerWithin, ask) {
-		if all = append(all, r.value...); client.Overtaken(coded(r.err)) {
+		if all = append(all, r.value...); client.Overtaken(fault.Coded(r.err)) {
 			late = r.err
 		} else if r.err != nil {
 			unreachable = append(unreachable, string(sites[i]))

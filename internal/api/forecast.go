@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/guest"
 )
@@ -33,7 +34,7 @@ func (s *server) ForecastMove(ctx context.Context, q *apiv1.ForecastMoveRequest)
 		}
 		e, err := s.DryRun(ctx, q.GetName(), site, node)
 		if err != nil {
-			return nil, unavailable("cannot forecast the move to %s: %w", q.GetTo(), err)
+			return nil, fault.Unavailable("cannot forecast the move to %s: %w", q.GetTo(), err)
 		}
 		answer := &apiv1.ForecastMoveResponse{
 			Refusal: e.Refusal, Wait: e.Wait, Host: string(e.Host), StateBytes: uint64(e.State), LackingBytes: uint64(e.Lacking),

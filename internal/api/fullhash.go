@@ -4,15 +4,17 @@ import (
 	"context"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 )
 
 func (s *server) GetFullHash(ctx context.Context, q *apiv1.GetFullHashRequest) (*apiv1.GetFullHashResponse, error) {
-	_, node, err := parseTarget(s.Roster, q.GetNode())
+	_, node, err := field.ParseTarget(s.Roster, q.GetNode())
 	switch {
 	case err != nil:
 		return nil, err
 	case node == "":
-		return nil, invalid("%q is a site, and not the node that the move left", q.GetNode())
+		return nil, fault.Invalid("%q is a site, and not the node that the move left", q.GetNode())
 	case node != s.self:
 		return atNode(ctx, s, node, peer.GetFullHash, q)
 	}

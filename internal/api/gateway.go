@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/control/directory"
@@ -17,7 +18,7 @@ import (
 )
 
 func (s *server) ListGateways(ctx context.Context, q *apiv1.ListGatewaysRequest) (*apiv1.ListGatewaysResponse, error) {
-	if err := checkName("desktop", q.GetName()); err != nil {
+	if err := field.CheckName("desktop", q.GetName()); err != nil {
 		return nil, err
 	}
 	if _, err := s.find(ctx, q.GetName()); err != nil {

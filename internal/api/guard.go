@@ -14,6 +14,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
@@ -196,10 +197,10 @@ func (s *server) guard(next http.Handler) http.Handler {
 func (s *server) unexpired(c caller) error {
 	date := s.Site.Agent.Date()
 	if invitation, err := pki.ParseInvitation(c.token); err == nil && !date.Before(invitation.Expires) {
-		return coded(roster.ErrExpired(invitation))
+		return fault.Coded(roster.ErrExpired(invitation))
 	}
 	if c.Role != "" && c.id.Expired(date) {
-		return coded(c.id.ExpiredError())
+		return fault.Coded(c.id.ExpiredError())
 	}
 	return nil
 }
@@ -224,7 +225,7 @@ func admit(trust *pki.Trust, r *http.Request) (caller, error) {
 	case strings.EqualFold(scheme, "Bearer") && token != "":
 		c, err = identify(trust, token)
 	default:
-		return caller{}, errorf(connect.CodeUnauthenticated, "the call has no bearer token, and no signature")
+		return caller{}, fault.Errorf(connect.CodeUnauthenticated, "the call has no bearer token, and no signature")
 	}
 	right := rights[r.URL.Path]
 	if _, malformed := pki.ParseInvitation(token); right.invited && malformed == nil {
@@ -243,12 +244,12 @@ func authorize(c caller, r *http.Request) (caller, error) {
 	c.address, _, _ = net.SplitHostPort(r.RemoteAddr)
 	switch needed := cmp.Or(right.role, pki.Admin); {
 	case right.invited && c.id != pki.TokenID{}:
-		return caller{}, errorf(connect.CodePermissionDenied, "this call needs a join token")
+		return caller{}, fault.Errorf(connect.CodePermissionDenied, "this call needs a join token")
 	case right.invited:
 	case c.isUser() && !right.users:
-		return caller{}, errorf(connect.CodePermissionDenied, "this call is for operators, and the token is a user's")
+		return caller{}, fault.Errorf(connect.CodePermissionDenied, "this call is for operators, and the token is a user's")
 	case !c.isUser() && !c.Role.Allows(needed):
-		return caller{}, errorf(connect.CodePermissionDenied, "this call needs the role %s, and %s has the role %s", needed, c.Name, c.Role)
+		return caller{}, fault.Errorf(connect.CodePermissionDenied, "this call needs the role %s, and %s has the role %s", needed, c.Name, c.Role)
 	}
 	for _, node := range r.Header.Values(viaHeader) {
 		c.via = append(c.via, cluster.Node(node))

@@ -8,7 +8,9 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
@@ -20,7 +22,7 @@ func (s *server) errIfNoneWouldHear(ctx context.Context, c ledger.SetUser) error
 	if d.User == c.User {
 		return nil
 	} else if why := s.whyNoneWouldHear(ctx, d); why != "" {
-		return errorf(connect.CodeFailedPrecondition, "desktop %s keeps its user, since %s, and the loss of this site would undo a change that no other has recorded; "+
+		return fault.Errorf(connect.CodeFailedPrecondition, "desktop %s keeps its user, since %s, and the loss of this site would undo a change that no other has recorded; "+
 			"to shut the user out meanwhile, see 'driftdesk token revoke'", c.Name, why)
 	}
 	return nil
@@ -36,7 +38,7 @@ func (s *server) errIfUnrecordable(ctx context.Context, q removal, d *ledger.Des
 	if q.GetHereOnly() {
 		return nil
 	} else if why := s.whyNoneWouldHear(ctx, d); why != "" {
-		return errorf(connect.CodeFailedPrecondition, "desktop %s is left as it is, since %s: if this site were lost before another had recorded the order, "+
+		return fault.Errorf(connect.CodeFailedPrecondition, "desktop %s is left as it is, since %s: if this site were lost before another had recorded the order, "+
 			"'desktop recover' would bring the desktop back; to go ahead all the same, add --here-only", d.Name, why)
 	}
 	return nil
@@ -65,13 +67,13 @@ func (s *server) whyNoneWouldHear(ctx context.Context, d *ledger.Desktop) string
 	}), func(r result[bool]) bool { return r.value }) {
 		return ""
 	}
-	return enumerate(sites) + " did not answer"
+	return prose.Enumerate(sites) + " did not answer"
 }
 
 // awaitHandover returns once another site has recorded a desktop's latest change of user, if any must.
 func (s *server) awaitHandover(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, answerWithin,
-		unavailable("desktop %s has its new user here, but no other site has recorded that yet, so the loss of this site would undo it", name))
+		fault.Unavailable("desktop %s has its new user here, but no other site has recorded that yet, so the loss of this site would undo it", name))
 	defer cancel()
 	return s.until(ctx, name, func() (heard bool, _ error) {
 		s.Site.Do(func() { heard = s.Site.Agent.State().HandoverHeard(name) })

@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/show"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -35,7 +36,7 @@ func (s *server) SetHardware(ctx context.Context, q *apiv1.SetHardwareRequest) (
 // hardware returns what a request makes of a desktop, unless that could not boot.
 func (s *server) hardware(d *ledger.Desktop, q *apiv1.SetHardwareRequest) (set ledger.SetHardware, _ error) {
 	if q.GetDiskBytes() > maxDisk {
-		return set, invalid("a disk is at most %s", show.Bytes(maxDisk))
+		return set, fault.Invalid("a disk is at most %s", show.Bytes(maxDisk))
 	}
 	set = ledger.SetHardware{
 		Name: d.Name, Args: d.Spec.Args, MemoryBytes: cmp.Or(int64(min(q.GetMemoryBytes(), math.MaxInt64)), d.Spec.MemoryBytes),
@@ -46,14 +47,14 @@ func (s *server) hardware(d *ledger.Desktop, q *apiv1.SetHardwareRequest) (set l
 	}
 	if settings, err := qemu.ParseSettings(set.Args); q.GetCpus() != 0 || q.Outward != nil || q.GetProcessor() != "" || settings.IsUEFI() {
 		if err != nil || d.Spec.Guest != qemu.Command {
-			return set, invalid("desktop %s is a %s guest, and only a qemu guest has a number of CPUs, a processor or an outward network", d.Name, d.Spec.Guest)
+			return set, fault.Invalid("desktop %s is a %s guest, and only a qemu guest has a number of CPUs, a processor or an outward network", d.Name, d.Spec.Guest)
 		}
 		if settings.CPUs = cmp.Or(int(q.GetCpus()), settings.CPUs); q.Outward != nil {
 			settings.NoOutward = !q.GetOutward()
 		}
 		settings.Processor = cmp.Or(qemu.Processor(q.GetProcessor()), settings.Processor)
 		if err := settings.Grow(d.Spec.DiskBytes, set.DiskBytes); err != nil {
-			return set, invalid("desktop %s: %w", d.Name, err)
+			return set, fault.Invalid("desktop %s: %w", d.Name, err)
 		}
 		if err := s.errIfTooNew(settings); err != nil {
 			return set, err
@@ -63,11 +64,11 @@ func (s *server) hardware(d *ledger.Desktop, q *apiv1.SetHardwareRequest) (set l
 	}
 	driver, ok := s.Guests[d.Spec.Guest]
 	if !ok {
-		return set, unavailable("%s cannot run guests of kind %q", s.self, d.Spec.Guest)
+		return set, fault.Unavailable("%s cannot run guests of kind %q", s.self, d.Spec.Guest)
 	}
 	err := driver.Check(guest.Config{ID: d.Spec.ID, Desktop: d.Name, MemoryBytes: set.MemoryBytes, DiskBytes: set.DiskBytes, Args: set.Args})
 	if bootsElsewhere := errors.Is(err, guest.ErrNoEmulator) && len(guest.Unable(s.Guests)) > 0; err != nil && !bootsElsewhere {
-		return set, invalid("desktop %s: %w", d.Name, err)
+		return set, fault.Invalid("desktop %s: %w", d.Name, err)
 	}
 	var most int64
 	err = s.read(func(state *ledger.State) {
@@ -76,7 +77,7 @@ func (s *server) hardware(d *ledger.Desktop, q *apiv1.SetHardwareRequest) (set l
 		}
 	})
 	if err == nil && set.MemoryBytes > max(most-ledger.Overhead(d.Spec.Guest, set.MemoryBytes), d.Spec.MemoryBytes) {
-		err = errorf(connect.CodeResourceExhausted, "no node of site %s has over %s of memory for desktops and their emulators", s.self.Site(), show.Bytes(uint64(most)))
+		err = fault.Errorf(connect.CodeResourceExhausted, "no node of site %s has over %s of memory for desktops and their emulators", s.self.Site(), show.Bytes(uint64(most)))
 	}
 	return set, err
 }

@@ -11,6 +11,8 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
@@ -32,7 +34,7 @@ func (h *holds) take(q *apiv1.HoldNameRequest) (release func(), _ error) {
 	defer h.mu.Unlock()
 	for _, other := range h.held {
 		if other.GetKind() == q.GetKind() && other.GetName() != q.GetName() && strings.EqualFold(other.GetName(), q.GetName()) {
-			return nil, errorf(connect.CodeAborted, "%s %s differs only in letter case from %s, which another order is making", q.GetKind(), q.GetName(), other.GetName())
+			return nil, fault.Errorf(connect.CodeAborted, "%s %s differs only in letter case from %s, which another order is making", q.GetKind(), q.GetName(), other.GetName())
 		}
 	}
 	h.held = append(h.held, q)
@@ -52,7 +54,7 @@ func (s *server) HoldName(ctx context.Context, q *apiv1.HoldNameRequest, out *co
 	if err := out.Send(new(apiv1.HoldNameResponse)); err != nil {
 		return err
 	}
-	return pause(ctx, maxHold, nil)
+	return clock.Sleep(ctx, maxHold)
 }
 
 // hold keeps a name's other spellings from being held until ctx ends. Like the search for twins, it does without nodes that do not answer.
@@ -61,7 +63,7 @@ func (s *server) hold(ctx context.Context, kind, name string) error {
 	for _, node := range s.holders(strings.ToLower(name)) {
 		err := s.holdAt(ctx, node, &apiv1.HoldNameRequest{Kind: kind, Name: name})
 		if connect.CodeOf(err) == connect.CodeAborted { // the other order may yet fail
-			return unavailable("%s", client.Message(err))
+			return fault.Unavailable("%s", client.Message(err))
 		} else if err == nil || time.Since(began) >= 2*twinsWithin {
 			break
 		}

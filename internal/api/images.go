@@ -9,6 +9,8 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
@@ -53,17 +55,17 @@ func (s *server) resolve(ctx context.Context, name string) (image ledger.Image, 
 			return image, err
 		}
 		if i := slices.IndexFunc(images, func(m *apiv1.Image) bool { return m.GetName() == name }); i >= 0 {
-			layers, err := parseLayers(images[i].GetLayers())
+			layers, err := field.ParseLayers(images[i].GetLayers())
 			return ledger.Image{Layers: layers, Size: int64(images[i].GetSizeBytes()), Private: images[i].GetPrivate()}, err
 		}
 	}
-	return image, errorf(connect.CodeNotFound, "no image is named %s at site %s", name, asked)
+	return image, fault.Errorf(connect.CodeNotFound, "no image is named %s at site %s", name, asked)
 }
 
 // StackImage leaves the site's layers as they are, good or bad, unless this node cannot learn the image's size from its own.
 func (s *server) StackImage(ctx context.Context, q *apiv1.StackImageRequest) (*apiv1.StackImageResponse, error) {
-	layers, err := parseLayers(q.GetLayers())
-	if err = cmp.Or(checkName("image", q.GetName()), err); err != nil {
+	layers, err := field.ParseLayers(q.GetLayers())
+	if err = cmp.Or(field.CheckName("image", q.GetName()), err); err != nil {
 		return nil, err
 	}
 	site, err := s.chooseSite(q.GetSite())
@@ -88,7 +90,7 @@ func (s *server) StackImage(ctx context.Context, q *apiv1.StackImageRequest) (*a
 			importer = via[max(len(via)-1, 0):]
 		}
 		if stack, err = s.Depot.ImageFrom(ctx, layers, importer...); err != nil {
-			return nil, passing(fmt.Errorf("image %s at %s: %w", q.GetName(), s.self, err))
+			return nil, fault.Passing(fmt.Errorf("image %s at %s: %w", q.GetName(), s.self, err))
 		}
 	}
 	image := ledger.Image{Layers: layers, Size: stack.Size()}

@@ -9,6 +9,8 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/storage/image"
@@ -24,15 +26,15 @@ type upload = connect.ClientStream[apiv1.ImportImageRequest]
 // ImportImage names the image only once its layers are on two nodes of the site.
 func (s *server) ImportImage(ctx context.Context, stream *upload) (*apiv1.ImportImageResponse, error) {
 	if !stream.Receive() || stream.Msg().GetHeader() == nil {
-		return nil, cmp.Or(stream.Err(), invalid("an import must begin with its header"))
+		return nil, cmp.Or(stream.Err(), fault.Invalid("an import must begin with its header"))
 	}
 	header := stream.Msg().GetHeader()
 	name, size := header.GetName(), header.GetSizeBytes()
-	if err := checkName("image", name); err != nil {
+	if err := field.CheckName("image", name); err != nil {
 		return nil, err
 	}
 	if size == 0 || size > maxDisk {
-		return nil, invalid("an image has 1 to %d bytes, not %d", maxDisk, size)
+		return nil, fault.Invalid("an image has 1 to %d bytes, not %d", maxDisk, size)
 	}
 	if err := s.bind(ctx, header); err != nil {
 		return nil, err
@@ -59,7 +61,7 @@ func (s *server) ImportImage(ctx context.Context, stream *upload) (*apiv1.Import
 	if stack.Layers = layers; err != nil {
 		return nil, err
 	}
-	if err := s.spread(ctx, &apiv1.StackImageRequest{Name: name, Layers: texts(stack.Layers), Seen: header.GetSeen()}); err != nil {
+	if err := s.spread(ctx, &apiv1.StackImageRequest{Name: name, Layers: field.Texts(stack.Layers), Seen: header.GetSeen()}); err != nil {
 		return nil, err
 	}
 	err = s.nameImage(ctx, header, ledger.NameImage{Name: name, Image: stack})
@@ -93,7 +95,7 @@ func (s *server) store(ctx context.Context, disk *errands, name string, stack le
 			if disk.finally(s.Depot.Hold(layer)); !stack.Private {
 				return nil
 			}
-			return passing(s.Site.Apply(ctx, ledger.BeginUpload{Name: name, Layer: layer}))
+			return fault.Passing(s.Site.Apply(ctx, ledger.BeginUpload{Name: name, Layer: layer}))
 		})
 		return err
 	}); err != nil {
@@ -107,7 +109,7 @@ func (s *server) parent(ctx context.Context, name string, size int64) ([]page.Ha
 	if name == "" {
 		return nil, nil
 	}
-	if err := checkName("parent image", name); err != nil {
+	if err := field.CheckName("parent image", name); err != nil {
 		return nil, err
 	}
 	parent, err := s.resolve(ctx, name)
@@ -117,12 +119,12 @@ func (s *server) parent(ctx context.Context, name string, size int64) ([]page.Ha
 	case parent.Private:
 		return nil, errPrivate(name)
 	case size < parent.Size:
-		return nil, invalid("an image of %d bytes cannot be stacked on %s, which has %d", size, name, parent.Size)
-	case len(parent.Layers) >= maxLayers:
-		return nil, invalid("image %s has %d layers, which is the most that an image may have", name, maxLayers)
+		return nil, fault.Invalid("an image of %d bytes cannot be stacked on %s, which has %d", size, name, parent.Size)
+	case len(parent.Layers) >= field.MaxLayers:
+		return nil, fault.Invalid("image %s has %d layers, which is the most that an image may have", name, field.MaxLayers)
 	}
 	_, err = s.Depot.Image(ctx, parent.Layers)
-	return parent.Layers, passing(err)
+	return parent.Layers, fault.Passing(err)
 }
 
 // receive writes the extents up to the end marker. It checks them itself, to tell the caller's faults from the disk's.
@@ -136,16 +138,16 @@ func receive(stream *upload, size uint64, write func(offset int64, data []byte) 
 		offset, length := extent.GetOffset(), uint64(len(extent.GetData()))
 		switch {
 		case extent == nil:
-			return invalid("only extents and the end may follow an import's header")
+			return fault.Invalid("only extents and the end may follow an import's header")
 		case offset%page.Size != 0 || length%page.Size != 0 || length > maxExtent:
-			return invalid("an extent of %d bytes at offset %d is not whole blocks of %d, up to %d bytes", length, offset, page.Size, maxExtent)
+			return fault.Invalid("an extent of %d bytes at offset %d is not whole blocks of %d, up to %d bytes", length, offset, page.Size, maxExtent)
 		case offset < next || offset > size || length > size-offset:
-			return invalid("an extent of %d bytes at offset %d is not between the one before, which ended at %d, and the image's end at %d", length, offset, next, size)
+			return fault.Invalid("an extent of %d bytes at offset %d is not between the one before, which ended at %d, and the image's end at %d", length, offset, next, size)
 		}
 		if err := write(int64(offset), extent.GetData()); err != nil {
 			return fmt.Errorf("store the layer: %w", err)
 		}
 		next = offset + length
 	}
-	return cmp.Or(stream.Err(), invalid("the import stopped before its end"))
+	return cmp.Or(stream.Err(), fault.Invalid("the import stopped before its end"))
 }

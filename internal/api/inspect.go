@@ -5,13 +5,15 @@ import (
 	"fmt"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/guest/choice"
 	"github.com/driftdesk/driftdesk/internal/storage/image"
 )
 
 func (s *server) InspectImage(ctx context.Context, q *apiv1.InspectImageRequest) (*apiv1.InspectImageResponse, error) {
-	layers, err := parseLayers(q.GetLayers())
+	layers, err := field.ParseLayers(q.GetLayers())
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +51,7 @@ func (s *server) readImage(ctx context.Context, layers []page.Hash, read func(*i
 		err = read(disk)
 	}
 	if err != nil {
-		return passing(fmt.Errorf("read the image at %s, to choose a guest: %w", s.self, err))
+		return fault.Passing(fmt.Errorf("read the image at %s, to choose a guest: %w", s.self, err))
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/memo"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/roster"
@@ -22,7 +23,7 @@ type keying struct {
 	*server
 	begin func(caller)
 	close func()
-	tried memo[pki.TokenID, bool]
+	tried memo.Map[pki.TokenID, bool]
 }
 
 func (s *server) newKeying(ctx context.Context) *keying {
@@ -41,8 +42,8 @@ func (s *server) newKeying(ctx context.Context) *keying {
 func (k *keying) watching(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if c := callerOf(r.Context()); c.Role == pki.Admin && (len(c.via) == 0 || c.sign) && k.Members.View().LacksKey(c.Operator) {
-			if _, lately := k.tried.get(c.id); !lately {
-				k.tried.put(c.id, true, keyEvery)
+			if _, lately := k.tried.Get(c.id); !lately {
+				k.tried.Put(c.id, true, keyEvery)
 				c.via, c.fetch = nil, false
 				k.begin(c)
 			}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/recovery"
 	"github.com/driftdesk/driftdesk/internal/control/snapshots"
@@ -13,15 +14,15 @@ import (
 // planLost describes lost desktops for an operator who is to decide about them, each with its latest snapshot.
 // A snapshot may be later than every checkpoint, and at a site that has no standby, so every node that may answer is asked.
 func (s *server) planLost(ctx context.Context, known recovery.Sightings, lost ...recovery.Lost) []*apiv1.LostDesktop {
-	desktops := convert(lost, describeLost)
+	desktops := field.Map(lost, describeLost)
 	if len(desktops) == 0 {
 		return nil
 	}
 	var nodes []cluster.Node
-	for _, site := range without(s.sites(), texts(slices.Concat(known.At, known.Unreachable, s.lostSites()))) {
+	for _, site := range field.Without(s.sites(), field.Texts(slices.Concat(known.At, known.Unreachable, s.lostSites()))) {
 		nodes = append(nodes, s.Roster.Nodes(site)...)
 	}
-	q, latest := &apiv1.ListCheckpointsRequest{Names: each(desktops, (*apiv1.LostDesktop).GetName)}, map[string]*apiv1.LatestSnapshot{}
+	q, latest := &apiv1.ListCheckpointsRequest{Names: field.Each(desktops, (*apiv1.LostDesktop).GetName)}, map[string]*apiv1.LatestSnapshot{}
 	for _, r := range gather(ctx, nodes, answerWithin/2, func(ctx context.Context, node cluster.Node) (*apiv1.ListCheckpointsResponse, error) {
 		return atNode(ctx, s, node, peer.ListCheckpoints, q)
 	}) {

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
@@ -46,7 +47,7 @@ func (s *server) neededLayersOf(ctx context.Context, node cluster.Node) (*apiv1.
 		return nil, err
 	}
 	held := slices.DeleteFunc(needed, func(layer page.Hash) bool { return slices.Contains(lacked, layer) })
-	return &apiv1.ListLayersResponse{Holdings: []*apiv1.ListLayersResponse_Holding{{Node: string(node), Layers: texts(held)}}}, nil
+	return &apiv1.ListLayersResponse{Holdings: []*apiv1.ListLayersResponse_Holding{{Node: string(node), Layers: field.Texts(held)}}}, nil
 }
 
 func (s *server) layersOf(ctx context.Context, node cluster.Node) (*apiv1.ListLayersResponse, error) {
@@ -76,8 +77,8 @@ func (s *server) awaitLayers(ctx context.Context, node cluster.Node, drain *apiv
 		return nil
 	}
 	obstacle := fmt.Sprintf("%d of the site's layers are on fewer than two of the nodes that stay", len(scarce))
-	if names := imagesWith(images, texts(scarce)); len(names) > 0 {
-		obstacle += ", among them those of " + enumerate(names)
+	if names := imagesWith(images, field.Texts(scarce)); len(names) > 0 {
+		obstacle += ", among them those of " + prose.Enumerate(names)
 	}
 	drain.Done, drain.Obstacles = false, append(drain.Obstacles, obstacle)
 	return nil
@@ -86,7 +87,7 @@ func (s *server) awaitLayers(ctx context.Context, node cluster.Node, drain *apiv
 // imagesWith returns the names of the images that have any of the layers, sorted.
 func imagesWith(images map[string]ledger.Image, layers []string) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(images)), func(name string) bool {
-		return !slices.ContainsFunc(texts(images[name].Layers), func(layer string) bool { return slices.Contains(layers, layer) })
+		return !slices.ContainsFunc(field.Texts(images[name].Layers), func(layer string) bool { return slices.Contains(layers, layer) })
 	})
 }
 
@@ -116,7 +117,7 @@ func (s *server) stockAlarms(ctx context.Context, layersOf func(context.Context,
 		}
 	}
 	for name, under := range desktops {
-		if slices.ContainsFunc(texts(under), func(layer string) bool { return copies[layer]+silent < ledger.LayerCopies }) {
+		if slices.ContainsFunc(field.Texts(under), func(layer string) bool { return copies[layer]+silent < ledger.LayerCopies }) {
 			found.Note(alarm.LayerScarce, "a layer of the disk is on fewer than two nodes that are up (if that lasts, look at their free disk and their logs)", name)
 		}
 	}
@@ -141,7 +142,7 @@ func countCopies(copies map[string]int, stock *apiv1.ListLayersResponse) {
 // weighLastCopies adds to the drain of this site, which has no desktops left, what would be lost if the site were removed.
 // The drain is not done while another site needs a layer that this one may have, or may need it, and two other copies are not known.
 func (s *server) weighLastCopies(ctx context.Context, drain *apiv1.Drain) {
-	others, nodes := without(s.sites(), []string{string(s.self.Site())}), slices.Clone(s.Roster.Nodes(s.self.Site()))
+	others, nodes := field.Without(s.sites(), []string{string(s.self.Site())}), slices.Clone(s.Roster.Nodes(s.self.Site()))
 	s.Site.Read(func(state *ledger.State) { nodes = slices.DeleteFunc(nodes, state.LockedOut) })
 	up := s.upNodes()
 	held := s.holdings(ctx, up)
@@ -160,7 +161,7 @@ func (s *server) weighLastCopies(ctx context.Context, drain *apiv1.Drain) {
 		if silent[others[i]] = r.err != nil; silent[others[i]] && last {
 			obstacle = fmt.Sprintf("site %s does not answer, and may need layers of which this site has the last copies", others[i])
 		} else if images := thinlyHeld(r.value, mayHave, elsewhere); len(images) > 0 {
-			obstacle = fmt.Sprintf("fewer than two nodes of site %s have yet got the layers of %s, which it uses", others[i], enumerate(images))
+			obstacle = fmt.Sprintf("fewer than two nodes of site %s have yet got the layers of %s, which it uses", others[i], prose.Enumerate(images))
 		}
 		if obstacle != "" {
 			drain.Done, drain.Obstacles = false, append(drain.Obstacles, obstacle)
@@ -203,7 +204,7 @@ func (l lastingImages) add(stock *apiv1.ListLayersResponse) {
 
 // needs reports whether an image must be pushed to outlive its site. A private one is a user's disk, whose pushed copies nothing would erase.
 func (l lastingImages) needs(image ledger.Image) bool {
-	return !image.Private && !l.has(texts(image.Layers))
+	return !image.Private && !l.has(field.Texts(image.Layers))
 }
 
 func (l lastingImages) has(layers []string) bool {

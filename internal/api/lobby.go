@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/base/places"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
@@ -178,7 +179,7 @@ func (l *lobby) seating(next http.Handler) http.Handler {
 func prove(ctx context.Context, id pki.TokenID) error {
 	for _, s := range seatsOf(ctx) {
 		if !s.prove(id) {
-			return unavailable("this token has too many calls or connections open at this node")
+			return fault.Unavailable("this token has too many calls or connections open at this node")
 		}
 	}
 	return nil

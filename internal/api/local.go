@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
@@ -23,9 +25,9 @@ func (s *server) read(f func(*ledger.State)) error {
 	}
 	var outdated error
 	if s.Site.Do(func() { outdated = s.Site.Agent.ErrIfOutdated(s.self.Site()) }); outdated != nil {
-		return unavailable("%v", outdated)
+		return fault.Unavailable("%v", outdated)
 	}
-	return unavailable("node %s is not in touch with a majority of its site", s.self)
+	return fault.Unavailable("node %s is not in touch with a majority of its site", s.self)
 }
 
 // readEvenIfOutdated is read for the orders by which such a ledger gets rid of the nodes that hold it back.
@@ -68,7 +70,7 @@ func (s *server) ledgerStuck(ctx context.Context) bool {
 func neverApplied(ctx context.Context, backlog func() (applied, last uint64)) bool {
 	applied, awaited := backlog()
 	for last := awaited; applied < min(awaited, last); applied, last = backlog() { // a new leader may drop some
-		if pause(ctx, lookEvery/10, nil) != nil {
+		if clock.Sleep(ctx, lookEvery/10) != nil {
 			return true
 		}
 	}
@@ -106,7 +108,7 @@ func (s *server) give(ctx context.Context, o ledger.Order) error {
 func (s *server) catchUp(ctx context.Context) error { return s.commit(ctx, ledger.Barrier{}) }
 
 func (s *server) commit(ctx context.Context, c ledger.Command) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, applyWithin, unavailable("the ledger of site %s did not answer within %v", s.self.Site(), applyWithin))
+	ctx, cancel := context.WithTimeoutCause(ctx, applyWithin, fault.Unavailable("the ledger of site %s did not answer within %v", s.self.Site(), applyWithin))
 	defer cancel()
 	return s.Site.Apply(ctx, c)
 }
@@ -123,18 +125,8 @@ func (s *server) untilEvery(ctx context.Context, name string, every func() time.
 		if ok, err := done(); ok || err != nil {
 			return err
 		}
-		if err := pause(ctx, every(), changed); err != nil {
+		if err := clock.Pause(ctx, every(), changed); err != nil {
 			return err
 		}
 	}
-}
-
-// pause waits for d, or until early is closed.
-func pause(ctx context.Context, d time.Duration, early <-chan struct{}) error {
-	select {
-	case <-time.After(d):
-	case <-early:
-	case <-ctx.Done():
-	}
-	return context.Cause(ctx)
 }

@@ -11,6 +11,8 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -43,7 +45,7 @@ func (s *server) GetRevision(ctx context.Context, q *apiv1.GetRevisionRequest) (
 			return revision{at: signer.Now()}.answer(), nil
 		})
 	}
-	return nil, invalid("the call must say what the revision is of")
+	return nil, fault.Invalid("the call must say what the revision is of")
 }
 
 func (r revision) answer() *apiv1.GetRevisionResponse {
@@ -94,13 +96,13 @@ func (s *server) everySiteRevision(ctx context.Context) *apiv1.GetRevisionRespon
 func (s *server) nameRevision(ctx context.Context, q *apiv1.GetRevisionRequest) (*apiv1.GetRevisionResponse, error) {
 	name := q.GetDesktopName()
 	var registrar cluster.Site
-	if err := cmp.Or(checkName("desktop", name), s.forming(s.self.Site())); err != nil {
+	if err := cmp.Or(field.CheckName("desktop", name), s.forming(s.self.Site())); err != nil {
 		return nil, err
 	}
 	s.Site.Do(func() { registrar = cmp.Or(s.Site.Agent.State().Registrar(name), s.self.Site()) })
 	answer, err := s.epochsAt(ctx, registrar, q)
-	if connect.CodeOf(coded(err)) == connect.CodeUnavailable && len(callerOf(ctx).via) == 0 {
-		err = unavailable("desktop %s cannot be created until site %s can grant its name: %s", name, registrar, client.Message(err))
+	if connect.CodeOf(fault.Coded(err)) == connect.CodeUnavailable && len(callerOf(ctx).via) == 0 {
+		err = fault.Unavailable("desktop %s cannot be created until site %s can grant its name: %s", name, registrar, client.Message(err))
 	}
 	return answer, err
 }
@@ -114,7 +116,7 @@ func (s *server) epochsAt(ctx context.Context, registrar cluster.Site, q *apiv1.
 	}
 	return s.countAt(ctx, registrar, q, name, func(state *ledger.State) (uint64, error) {
 		if !state.Grants(name) {
-			return 0, unavailable("it has yet to hear from every other site which names are taken: see 'driftdesk status'")
+			return 0, fault.Unavailable("it has yet to hear from every other site which names are taken: see 'driftdesk status'")
 		}
 		return uint64(state.Desktop(name).Highest), nil
 	})
@@ -123,7 +125,7 @@ func (s *server) epochsAt(ctx context.Context, registrar cluster.Site, q *apiv1.
 // tokensRevision is a time that is no earlier than any of the user's tokens, whatever the clock of the node that issued it.
 // If some site has not answered, that holds only for the desktops that were found, so it names them.
 func (s *server) tokensRevision(ctx context.Context, sites []cluster.Site, user string) (*apiv1.GetRevisionResponse, error) {
-	if err := requireUser(user); err != nil {
+	if err := field.RequireUser(user); err != nil {
 		return nil, err
 	}
 	r := revision{map[string]uint64{}, time.Now()}

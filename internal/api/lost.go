@@ -11,7 +11,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/recovery"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
@@ -21,7 +24,7 @@ import (
 const checkWithin = 1500 * time.Millisecond
 
 func (s *server) DeclareLost(ctx context.Context, q *apiv1.DeclareLostRequest) (*apiv1.DeclareLostResponse, error) {
-	site, node, err := parseTarget(s.Roster, q.GetTarget())
+	site, node, err := field.ParseTarget(s.Roster, q.GetTarget())
 	if emptied := cluster.Site(q.GetTarget()); len(s.Roster.Former(emptied)) > 0 { // some site may have missed the first declaration
 		site, err = emptied, nil
 	}
@@ -29,7 +32,7 @@ func (s *server) DeclareLost(ctx context.Context, q *apiv1.DeclareLostRequest) (
 		return nil, err
 	}
 	if node != "" && q.GetSwitchedOff() {
-		return nil, invalid("only a site is declared switched off, and %s is a node", node)
+		return nil, fault.Invalid("only a site is declared switched off, and %s is a node", node)
 	}
 	passedOn := len(callerOf(ctx).via) > 0
 	declare := func(confirm bool) (*apiv1.DeclareLostResponse, error) {
@@ -71,7 +74,7 @@ func (s *server) DeclareLost(ctx context.Context, q *apiv1.DeclareLostRequest) (
 	}
 	answer.Risks = p.Risks.List()
 	if answer.Desktops = s.planLost(ctx, known, known.Lost()...); len(known.Unreachable) > 0 {
-		answer.Consequences = append(answer.Consequences, fmt.Sprintf("the list of its desktops lacks what only %s knows", enumerate(known.Unreachable)))
+		answer.Consequences = append(answer.Consequences, fmt.Sprintf("the list of its desktops lacks what only %s knows", prose.Enumerate(known.Unreachable)))
 	}
 	if q.GetConfirm() {
 		s.fence(ctx, answer)
@@ -103,7 +106,7 @@ func (s *server) loseNode(ctx context.Context, node cluster.Node, confirm bool, 
 		}
 	})
 	if err := cmp.Or(err, refusal); err != nil {
-		return nil, coded(err)
+		return nil, fault.Coded(err)
 	}
 	if confirm && c != nil {
 		err = s.applyNow(ctx, c, string(node))
@@ -116,7 +119,7 @@ func (s *server) loseSite(ctx context.Context, lost cluster.Site, q *apiv1.Decla
 	var p recovery.Plan
 	s.Site.Do(func() { p, err = recovery.PlanSiteLoss(s.Site.Agent.State(), lost, q.GetSwitchedOff()) })
 	if err != nil && q.GetConfirm() {
-		return nil, coded(err)
+		return nil, fault.Coded(err)
 	}
 	answer := declared(p)
 	others := slices.DeleteFunc(s.sites(), func(site cluster.Site) bool { return site == lost && site != s.self.Site() })
@@ -154,14 +157,14 @@ func (s *server) loseSiteHere(ctx context.Context, lost cluster.Site, q *apiv1.D
 	}
 	began := time.Now()
 	if !done && s.answers(ctx, lost, confirm) {
-		return nil, errorf(connect.CodeFailedPrecondition, "site %s still answers %s; stop its nodes before declaring it lost", lost, s.self)
+		return nil, fault.Errorf(connect.CodeFailedPrecondition, "site %s still answers %s; stop its nodes before declaring it lost", lost, s.self)
 	}
 	var p recovery.Plan
 	known := s.sightingsOf(ctx, stranded, func(*ledger.Desktop) bool { return true })
 	switch err = s.read(func(state *ledger.State) { p = recovery.PlanStranded(state, stranded, lost, known) }); {
 	case err != nil || !confirm || done && (proven || proof == cluster.Proof{}):
 	case ctx.Err() != nil || time.Since(began) > checkWithin+2*answerWithin:
-		err = unavailable("node %s stood still for too long to act on the order", s.self)
+		err = fault.Unavailable("node %s stood still for too long to act on the order", s.self)
 	default:
 		err = s.applyNow(ctx, ledger.LoseSilentSite{Site: lost, Look: look, Proof: proof}, string(lost))
 	}

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/api/rush"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/parallel"
@@ -35,7 +36,7 @@ func (s *server) MeasureRush(ctx context.Context, q *apiv1.MeasureRushRequest) (
 		return s.measureSite(ctx)
 	}
 	sites := s.sites()
-	answer := &apiv1.MeasureRushResponse{Time: timestamppb.Now(), TimeScale: float64(s.Scale), DueWithin: durationpb.New(s.DueWithin()), LostSites: texts(without(s.lostSites(), []string{string(ledger.Nowhere)}))}
+	answer := &apiv1.MeasureRushResponse{Time: timestamppb.Now(), TimeScale: float64(s.Scale), DueWithin: durationpb.New(s.DueWithin()), LostSites: field.Texts(field.Without(s.lostSites(), []string{string(ledger.Nowhere)}))}
 	var history sync.WaitGroup
 	var failed error
 	var lastDay *apiv1.ListMovesResponse
@@ -118,7 +119,7 @@ func (s *server) measure(match func(*ledger.Desktop) bool) (all []*apiv1.Desktop
 		m := &apiv1.DesktopMeasures{
 			Name: v.Name, User: v.User, Epoch: uint64(v.Epoch), Pinned: v.Pin != nil, MayGoAhead: free[v.Name], Routine: wire.Append(nil, v.Travels()),
 			MemoryBytes: uint64(v.Spec.MemoryBytes), WholeBytes: uint64(overlays[v.Name] + v.Spec.MemoryBytes/encodedPart), HotBytes: uint64(leastReturn(v.Moves)),
-			ChurnBytesPerSecond: usage.Churn, StandbySites: texts(standbySites(v.Desktop, lost)), LackingBytes: map[string]uint64{},
+			ChurnBytesPerSecond: usage.Churn, StandbySites: field.Texts(standbySites(v.Desktop, lost)), LackingBytes: map[string]uint64{},
 		}
 		if move := v.Pending(); move != nil && move.To != v.Site {
 			m.MovingTo = string(move.To)

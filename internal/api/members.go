@@ -15,8 +15,11 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/net/roster"
 	"github.com/driftdesk/driftdesk/internal/net/wan"
@@ -34,12 +37,12 @@ func atSigner[Request, Response any](ctx context.Context, s *server, except clus
 		return here(signer)
 	}
 	if callerOf(ctx).sign {
-		return response, unavailable("%w", err)
+		return response, fault.Unavailable("%w", err)
 	}
 	signers := slices.DeleteFunc(s.Members.View().Signers(), func(n cluster.Node) bool { return n == s.self || n == except })
 	const advice = "run 'driftdesk key restore' on a node that can be reached"
 	if len(signers) == 0 {
-		return response, errorf(connect.CodeFailedPrecondition, "no node that could sign this holds the cluster's key: %s, and is to stay", advice)
+		return response, fault.Errorf(connect.CodeFailedPrecondition, "no node that could sign this holds the cluster's key: %s, and is to stay", advice)
 	}
 	// Signers are asked one at a time, so that one request is not signed by two.
 	response, err = race(ctx, signers, noHedge, func(ctx context.Context, node cluster.Node) (Response, error) {
@@ -52,7 +55,7 @@ func atSigner[Request, Response any](ctx context.Context, s *server, except clus
 		return response, err
 	})
 	if connect.CodeOf(err) == connect.CodeUnavailable && !client.IsChallenge(err) {
-		err = unavailable("this needs the cluster's key, which is out of reach at %s (%s): wait, or %s", enumerate(signers), client.Message(err), advice)
+		err = fault.Unavailable("this needs the cluster's key, which is out of reach at %s (%s): wait, or %s", prose.Enumerate(signers), client.Message(err), advice)
 	}
 	return response, err
 }
@@ -78,10 +81,10 @@ func (s *server) ListMembers(context.Context, *apiv1.ListMembersRequest) (*apiv1
 func (s *server) InviteNode(ctx context.Context, q *apiv1.InviteNodeRequest) (*apiv1.InviteNodeResponse, error) {
 	node, life, by := cluster.Node(q.GetNode()), q.GetLife().AsDuration(), callerOf(ctx).Name
 	if err := cluster.CheckNode(node); err != nil {
-		return nil, invalid("%w", err)
+		return nil, fault.Invalid("%w", err)
 	}
 	if life < time.Second || life > maxInvitationLife {
-		return nil, invalid("a join token lasts from a second to a week, not %v", life)
+		return nil, fault.Invalid("a join token lasts from a second to a week, not %v", life)
 	}
 	if s.siteLost(node.Site()) {
 		return nil, fmt.Errorf("site %s was %w, and its name cannot be used again", node.Site(), ledger.ErrLost)
@@ -107,16 +110,16 @@ func (s *server) JoinCluster(ctx context.Context, q *apiv1.JoinClusterRequest) (
 	c := callerOf(ctx)
 	a := roster.Applicant{Contact: cluster.Contact{Address: q.GetAddress(), API: q.GetApi()}, TLSKey: q.GetTlsKey()}
 	if copy(a.DatagramKey[:], q.GetDatagramKey()); len(q.GetDatagramKey()) != len(a.DatagramKey) {
-		return nil, invalid("the datagram key must be %d bytes", len(a.DatagramKey))
+		return nil, fault.Invalid("the datagram key must be %d bytes", len(a.DatagramKey))
 	}
 	var reached int // clients go by that, and take it for the whole cluster's for good
 	s.Site.Read(func(state *ledger.State) { reached = state.Version })
 	if theirs := int(q.GetProtocol()); !wan.Compatible(wan.Version, theirs) || theirs < reached {
-		return nil, errorf(connect.CodeFailedPrecondition, "the new node speaks protocol version %d, and %s speaks %d: %w", theirs, s.self, wan.Version, wan.ErrVersion)
+		return nil, fault.Errorf(connect.CodeFailedPrecondition, "the new node speaks protocol version %d, and %s speaks %d: %w", theirs, s.self, wan.Version, wan.ErrVersion)
 	}
 	signer, err := s.Members.Signer()
 	if err != nil {
-		return nil, errorf(connect.CodeFailedPrecondition, "%w any more: restore it there, or make a new token", err)
+		return nil, fault.Errorf(connect.CodeFailedPrecondition, "%w any more: restore it there, or make a new token", err)
 	}
 	grant, err := signer.Enrol(c.token, a)
 	if err != nil {
@@ -130,7 +133,7 @@ func (s *server) JoinCluster(ctx context.Context, q *apiv1.JoinClusterRequest) (
 func (s *server) ReaddressNode(ctx context.Context, q *apiv1.ReaddressNodeRequest) (*apiv1.ReaddressNodeResponse, error) {
 	c, by := cluster.Contact{Node: cluster.Node(q.GetNode()), Address: q.GetAddress(), API: q.GetApi()}, callerOf(ctx).Name
 	if err := roster.CheckContact(c); err != nil {
-		return nil, invalid("%w", err)
+		return nil, fault.Invalid("%w", err)
 	}
 	given, err := givenAt(q)
 	if err != nil {
@@ -150,11 +153,11 @@ func (s *server) ReaddressNode(ctx context.Context, q *apiv1.ReaddressNodeReques
 func (s *server) ExpelNode(ctx context.Context, q *apiv1.ExpelNodeRequest) (*apiv1.ExpelNodeResponse, error) {
 	node, by := cluster.Node(q.GetNode()), callerOf(ctx).Name
 	if err := cluster.CheckNode(node); err != nil {
-		return nil, invalid("%w", err)
+		return nil, fault.Invalid("%w", err)
 	}
 	// Other sites would wait for ever for the word of a site that has no node.
 	if slices.Equal(s.Roster.Nodes(node.Site()), []cluster.Node{node}) && !callerOf(ctx).sign && !s.siteLost(node.Site()) {
-		return nil, errorf(connect.CodeFailedPrecondition, "%s is the last node of its site: run 'driftdesk site declare-lost %s' first", node, node.Site())
+		return nil, fault.Errorf(connect.CodeFailedPrecondition, "%s is the last node of its site: run 'driftdesk site declare-lost %s' first", node, node.Site())
 	}
 	return atSigner(ctx, s, node, peer.ExpelNode, q, func(signer roster.Signer) (*apiv1.ExpelNodeResponse, error) {
 		if q.GetOnlyIfEmptied() && !s.Members.View().Removed(node) {
@@ -208,7 +211,7 @@ func (s *server) spreadRoster(ctx context.Context) []string {
 	unheard := s.Members.Spread(ctx, slow, isLost)
 	cancel()
 	asking.Wait()
-	return texts(unheard)
+	return field.Texts(unheard)
 }
 
 // errIfNotEmptied refuses the last step of a removal that is not done, or has been taken back.
@@ -228,7 +231,7 @@ func (s *server) errIfNotEmptied(ctx context.Context, node cluster.Node) error {
 			return nil
 		case d.GetRemoving():
 			left := fmt.Sprintf("it has %d desktops, %d replicas and %d standbys", d.GetDesktops(), d.GetReplicas(), d.GetStandbys())
-			return errorf(connect.CodeFailedPrecondition, "the removal of node %s is not done: %s", node, strings.Join(append([]string{left}, d.GetObstacles()...), "; "))
+			return fault.Errorf(connect.CodeFailedPrecondition, "the removal of node %s is not done: %s", node, strings.Join(append([]string{left}, d.GetObstacles()...), "; "))
 		}
 	}
 	return fmt.Errorf("node %s %w: its removal has been taken back", node, ledger.ErrOvertaken)
@@ -248,7 +251,7 @@ func (s *server) forming(site cluster.Site) error {
 	if len(nodes) == 0 {
 		return nil
 	}
-	return errorf(connect.CodeFailedPrecondition, "site %s is still forming: it has %d of the %d nodes it needs, and 'driftdesk invite %[1]s/NAME' adds one", site, len(nodes), cluster.MinNodes)
+	return fault.Errorf(connect.CodeFailedPrecondition, "site %s is still forming: it has %d of the %d nodes it needs, and 'driftdesk invite %[1]s/NAME' adds one", site, len(nodes), cluster.MinNodes)
 }
 
 // formingSites describes the sites that are forming, or only the one that is named.

@@ -12,6 +12,8 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/api/rush"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -31,7 +33,7 @@ const (
 func (s *server) ListMoves(ctx context.Context, q *apiv1.ListMovesRequest) (*apiv1.ListMovesResponse, error) {
 	switch {
 	case q.GetLimit() > maxMoves:
-		return nil, invalid("a call lists at most %d moves, not %d", maxMoves, q.GetLimit())
+		return nil, fault.Invalid("a call lists at most %d moves, not %d", maxMoves, q.GetLimit())
 	case q.GetThisNode():
 		return s.movesSentHere(q), nil
 	case q.GetThisSite():
@@ -65,10 +67,10 @@ func (s *server) ReportRush(ctx context.Context, q *apiv1.ReportRushRequest) (*a
 // movesEverywhere joins the sites' answers. The traffic has an entry for each site that answered, since either end of a move may have limited it.
 func (s *server) movesEverywhere(ctx context.Context, q *apiv1.ListMovesRequest) (*apiv1.ListMovesResponse, map[string][]*apiv1.Traffic, error) {
 	if q.GetSince() != nil && q.GetUntil() != nil && !q.GetSince().AsTime().Before(q.GetUntil().AsTime()) {
-		return nil, nil, invalid("the time to start from is not before the time to end at")
+		return nil, nil, fault.Invalid("the time to start from is not before the time to end at")
 	}
 	if q.GetSite() != "" {
-		if _, err := parseSite(s.Roster, q.GetSite()); err != nil {
+		if _, err := field.ParseSite(s.Roster, q.GetSite()); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -91,7 +93,7 @@ func (s *server) movesEverywhere(ctx context.Context, q *apiv1.ListMovesRequest)
 	}
 	all.Moves = rush.Distinct(all.GetMoves())
 	if !q.GetInFlight() {
-		s.Site.Do(func() { all.LostSites = texts(s.Site.Agent.State().LostSince(q.GetSince().AsTime())) })
+		s.Site.Do(func() { all.LostSites = field.Texts(s.Site.Agent.State().LostSince(q.GetSince().AsTime())) })
 	}
 	return all, traffic, nil
 }

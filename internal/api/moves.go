@@ -13,6 +13,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu"
@@ -30,13 +32,13 @@ func (v view) reportWithin() time.Duration {
 }
 
 func (s *server) RequestMove(ctx context.Context, q *apiv1.RequestMoveRequest) (*apiv1.RequestMoveResponse, error) {
-	if err := settleID(&q.Id); err != nil {
+	if err := field.SettleID(&q.Id); err != nil {
 		return nil, err
 	}
 	if callerOf(ctx).isUser() && strings.Contains(q.GetTo(), "/") {
-		return nil, errorf(connect.CodePermissionDenied, "only an operator may choose a node: name a site")
+		return nil, fault.Errorf(connect.CodePermissionDenied, "only an operator may choose a node: name a site")
 	}
-	site, node, err := parseTarget(s.Roster, q.GetTo())
+	site, node, err := field.ParseTarget(s.Roster, q.GetTo())
 	if err != nil {
 		return nil, err
 	}
@@ -64,7 +66,7 @@ func (s *server) RequestMove(ctx context.Context, q *apiv1.RequestMoveRequest) (
 			return nil, err
 		}
 		if m.To != site || m.ToNode != node {
-			return nil, errorf(connect.CodeAlreadyExists, "desktop %s already has a move %q, to somewhere else", v.Name, m.ID)
+			return nil, fault.Errorf(connect.CodeAlreadyExists, "desktop %s already has a move %q, to somewhere else", v.Name, m.ID)
 		}
 		return &apiv1.RequestMoveResponse{Move: v.describeMove(m, s.progress(v))}, nil
 	})
@@ -84,11 +86,11 @@ func (s *server) move(ctx context.Context, name, id string) (v view, m *ledger.M
 	case m != nil:
 		return v, m, nil
 	case id == "":
-		return v, nil, errorf(connect.CodeNotFound, "desktop %s has never been asked to move", name)
+		return v, nil, fault.Errorf(connect.CodeNotFound, "desktop %s has never been asked to move", name)
 	case v.Attempt != nil: // the desktop may have arrived, and taken the request there
 		return v, nil, fmt.Errorf("desktop %s is %w", name, ledger.ErrBusy)
 	}
-	return v, nil, errorf(connect.CodeNotFound, "desktop %s has no move %.128q among its latest", name, id)
+	return v, nil, fault.Errorf(connect.CodeNotFound, "desktop %s has no move %.128q among its latest", name, id)
 }
 
 func (s *server) WatchMove(ctx context.Context, q *apiv1.WatchMoveRequest, stream *connect.ServerStream[apiv1.WatchMoveResponse]) error {

@@ -2,14 +2,16 @@ package api
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
@@ -18,8 +20,6 @@ import (
 // deleted or taken away, or they are removed. While any desktop does, the name means that user. Otherwise it means a newcomer,
 // whose generation is above all that the name has had, unless the operator asks for its last user.
 // If the only such desktop is out of sight, it may have been deleted, or its user have left. Then the operator must say who is meant.
-
-var errWhichUser = errors.New("nothing shows who has that name now: add --same-user if it is that person, or --new-user if they have left")
 
 // namesakes is what the sites know of all the users who have had one name.
 type namesakes struct {
@@ -38,10 +38,10 @@ type namesakes struct {
 
 // namesakes does not wait for the sites that are known to be silent.
 func (s *server) namesakes(ctx context.Context, user string, silent ...string) namesakes {
-	found := s.listUser(ctx, without(s.sites(), silent), user)
+	found := s.listUser(ctx, field.Without(s.sites(), silent), user)
 	found.UnreachableSites = append(found.UnreachableSites, silent...)
 	unsigned := dropInvented(s.Roster, user, found)
-	n := namesakesIn(found, user, texts(s.lostSites()), time.Now())
+	n := namesakesIn(found, user, field.Texts(s.lostSites()), time.Now())
 	n.unsigned = unsigned
 	return n
 }
@@ -72,7 +72,7 @@ func (n namesakes) kept() bool { return len(n.unseen) > 0 || len(n.keepers()) > 
 // last returns the generation of the name's last user.
 func (n namesakes) last() uint64 {
 	if keepers := n.keepers(); len(keepers) > 0 {
-		return slices.Max(each(keepers, (*apiv1.Desktop).GetUserGeneration))
+		return slices.Max(field.Each(keepers, (*apiv1.Desktop).GetUserGeneration))
 	}
 	return n.latest
 }
@@ -110,7 +110,7 @@ func (n namesakes) assign(d *ledger.Desktop, same bool) (ledger.SetUser, error) 
 	}
 	switch {
 	case !same && !theirs && len(n.unseen) > 0 && len(n.keepers()) == 0:
-		return c, fmt.Errorf("user %s was last heard to have a desktop at %s, which is silent or lost, so %w", n.user, enumerate(n.unseen), errWhichUser)
+		return c, fmt.Errorf("user %s was last heard to have a desktop at %s, which is silent or lost, so %w", n.user, prose.Enumerate(n.unseen), fault.ErrWhichUser)
 	case !n.kept() && !same && !theirs:
 		c.Generation = n.next
 	case d.User == n.user && d.Generation == last && !d.Lapsed:
@@ -181,7 +181,7 @@ func (n namesakes) liveTokens(generations ...uint64) []*apiv1.Token {
 
 // withKeepers returns some sites and those of the keepers, sorted.
 func (n namesakes) withKeepers(some []string) (sites []cluster.Site) {
-	for _, site := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(some, each(n.keepers(), (*apiv1.Desktop).GetSite))))) {
+	for _, site := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(some, field.Each(n.keepers(), (*apiv1.Desktop).GetSite))))) {
 		sites = append(sites, cluster.Site(site))
 	}
 	return sites

@@ -14,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
@@ -66,13 +68,13 @@ func (w *town) do(site cluster.Site, c ledger.Command) {
 	w.ledgers[site].Resubmit()
 }
 
-func (w *town) sites() []cluster.Site { return without(townSites, w.lost) }
+func (w *town) sites() []cluster.Site { return field.Without(townSites, w.lost) }
 
 func (w *town) record(name string) *ledger.Desktop { return w.ledgers[w.homes[name]].Desktop(name) }
 
 func (w *town) deliver() {
-	for _, from := range without(w.sites(), []string{string(w.silent)}) {
-		for _, to := range without(w.sites(), []string{string(w.silent)}) {
+	for _, from := range field.Without(w.sites(), []string{string(w.silent)}) {
+		for _, to := range field.Without(w.sites(), []string{string(w.silent)}) {
 			l := w.ledgers[from]
 			if owed := slices.Clone(l.Revoked.Owed[to]); len(owed) > 0 {
 				w.do(to, ledger.Revoke{Revocations: owed})
@@ -162,7 +164,7 @@ func (s *story) assign(name string, same bool) {
 // asks reports whether the operator is asked who is meant.
 func (s *story) asks(name string) bool {
 	_, err := s.namesakes().assign(s.record(name), false)
-	return errors.Is(err, errWhichUser)
+	return errors.Is(err, fault.ErrWhichUser)
 }
 
 // give is assign by an operator who answers that question either way.
@@ -298,7 +300,7 @@ func TestANewcomerCanTurnOutToBeTheUserBefore(t *testing.T) {
 	for same, want := range map[bool][]pki.TokenID{false: nil, true: {second}} {
 		c, err := found.assign(d, same)
 		require.NoError(t, err)
-		require.ElementsMatch(t, want, each(c.Tokens, func(t ledger.Token) pki.TokenID { return t.ID }))
+		require.ElementsMatch(t, want, field.Each(c.Tokens, func(t ledger.Token) pki.TokenID { return t.ID }))
 	}
 }
 
@@ -368,7 +370,7 @@ func TestADesktopHasItsUserFromItsFirstEntry(t *testing.T) {
 func TestADeletedDesktopIsNotListedInALaterEpoch(t *testing.T) {
 	s := newStory(t, 0)
 	s.create("desk", "a")
-	registrar := s.ledgers[without(s.ledgers["a"].Registrars("desk"), []string{"a"})[0]]
+	registrar := s.ledgers[field.Without(s.ledgers["a"].Registrars("desk"), []string{"a"})[0]]
 	listedAfter := func(c ledger.Command) bool {
 		s.do("a", c)
 		s.deliver()

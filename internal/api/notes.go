@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/base/wire"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -35,7 +36,7 @@ type Notes struct {
 // note records something that the caller has done.
 func (s *server) note(ctx context.Context, action, subject, detail string) {
 	stored := s.Notes.Add(ledger.Event{By: ledger.Actor{Name: callerOf(ctx).Name}, Action: action, Subject: subject, Detail: detail})
-	_ = pause(ctx, storeWithin, stored) // the change has been made either way
+	_ = clock.Pause(ctx, storeWithin, stored) // the change has been made either way
 }
 
 // Add does not wait. It returns a channel that is closed once the event is stored.

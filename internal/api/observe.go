@@ -11,6 +11,8 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -145,7 +147,7 @@ func (s *server) WatchSites(ctx context.Context, _ *apiv1.WatchSitesRequest, str
 	var observers sync.WaitGroup
 	defer observers.Wait()
 	who := callerOf(ctx)
-	ctx, cancel := context.WithDeadlineCause(ctx, who.Expires, errorf(connect.CodeUnauthenticated, "the token of %s has expired", who.Name))
+	ctx, cancel := context.WithDeadlineCause(ctx, who.Expires, fault.Errorf(connect.CodeUnauthenticated, "the token of %s has expired", who.Name))
 	defer cancel()
 	heard := make(chan *apiv1.ObserveSiteResponse)
 	due := map[cluster.Site]time.Time{} // when to ask again, which is never while a site is being asked
@@ -165,7 +167,7 @@ func (s *server) WatchSites(ctx context.Context, _ *apiv1.WatchSitesRequest, str
 				})
 			}
 		}
-		news := &apiv1.WatchSitesResponse{Node: string(s.self), Operator: who.Name, Role: string(who.Role), Sites: texts(sites)}
+		news := &apiv1.WatchSitesResponse{Node: string(s.self), Operator: who.Name, Role: string(who.Role), Sites: field.Texts(sites)}
 		for collecting := true; collecting; {
 			select {
 			case o := <-heard:

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
@@ -96,10 +97,10 @@ func describeOrder(c ledger.Command) ledger.Event {
 	case ledger.Revoke:
 		return event("token.revoke", "")
 	case ledger.BarCredentials:
-		return event("operator.revoke", "at this site only: "+enumerate(slices.Sorted(maps.Keys(c.Credentials))))
+		return event("operator.revoke", "at this site only: "+prose.Enumerate(slices.Sorted(maps.Keys(c.Credentials))))
 	case ledger.StartDrain:
 		if len(c.To) > 0 {
-			return event("drain.start", "to "+strings.Join(texts(c.To), ", "))
+			return event("drain.start", "to "+strings.Join(field.Texts(c.To), ", "))
 		}
 		return event("drain.start", prose.Either(c.Removing, "to remove it", ""))
 	case ledger.SetUplink:

@@ -12,6 +12,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/base/page"
@@ -37,25 +39,25 @@ func (s *server) ListLostDesktops(ctx context.Context, q *apiv1.ListLostDesktops
 		return nil, err
 	}
 	lost := s.lostSites()
-	answer := &apiv1.ListLostDesktopsResponse{LostSites: texts(lost)}
+	answer := &apiv1.ListLostDesktopsResponse{LostSites: field.Texts(lost)}
 	s.Site.Do(func() { answer.Refusal = s.fenceRefusal() })
 	if site := cluster.Site(q.GetSite()); slices.Contains(lost, site) {
 		lost = []cluster.Site{site}
 	} else if site != "" {
-		_, err := parseSite(s.Roster, q.GetSite())
+		_, err := field.ParseSite(s.Roster, q.GetSite())
 		if err == nil && q.GetAsIfLost() {
 			known := s.sightingsAt(ctx, []cluster.Site{site}, nil)
 			theirs := slices.DeleteFunc(known.Lost(), func(d recovery.Lost) bool { return d.Site != site })
-			answer.Desktops, answer.UnreachableSites = convert(theirs, describeLost), texts(known.Unreachable)
+			answer.Desktops, answer.UnreachableSites = field.Map(theirs, describeLost), field.Texts(known.Unreachable)
 			return answer, nil
 		} else if err == nil && slices.Contains(lost, ledger.Nowhere) {
-			err = errorf(connect.CodeFailedPrecondition, "site %s has not been declared lost; for the desktops that a ledger has forgotten, leave --site out", site)
+			err = fault.Errorf(connect.CodeFailedPrecondition, "site %s has not been declared lost; for the desktops that a ledger has forgotten, leave --site out", site)
 		}
-		return nil, cmp.Or(err, errorf(connect.CodeFailedPrecondition, "site %s has not been declared lost: %s", site, recovery.Ways(string(site), recovery.DeclareAndWait)))
+		return nil, cmp.Or(err, fault.Errorf(connect.CodeFailedPrecondition, "site %s has not been declared lost: %s", site, recovery.Ways(string(site), recovery.DeclareAndWait)))
 	}
 	if len(lost) > 0 {
 		known := s.sightingsAt(ctx, lost, nil)
-		answer.Desktops, answer.UnreachableSites = s.planLost(ctx, known, known.Lost()...), texts(known.Unreachable)
+		answer.Desktops, answer.UnreachableSites = s.planLost(ctx, known, known.Lost()...), field.Texts(known.Unreachable)
 		s.noteLackedLayers(ctx, answer.GetDesktops())
 	}
 	return answer, nil
@@ -84,11 +86,11 @@ func (s *server) errIfRecoverable(ctx context.Context, name string) error {
 	if refusal, ok := errors.AsType[*recovery.RefusalError](err); ok && !refusal.Unheard {
 		return connect.NewError(connect.CodeAlreadyExists, err)
 	} else if err != nil || len(known.Lost()) == 0 {
-		return coded(err)
+		return fault.Coded(err)
 	}
 	keepers, err := s.snapshotKeepers(ctx, name, known.Lost()[0].ID)
 	if len(keepers) > 0 {
-		return errorf(connect.CodeAlreadyExists, "the name is taken: desktop %s was lost, and has snapshots at %s: see 'driftdesk snapshot list %[1]s', "+
+		return fault.Errorf(connect.CodeAlreadyExists, "the name is taken: desktop %s was lost, and has snapshots at %s: see 'driftdesk snapshot list %[1]s', "+
 			"clone or export any that you want, and then run 'driftdesk desktop recover %[1]s --discard'", name, prose.Enumerate(keepers))
 	}
 	return err
@@ -99,7 +101,7 @@ func (s *server) snapshotKeepers(ctx context.Context, name, id string) ([]cluste
 	return loop.Await(ctx, s.Site.Real, func(done func([]cluster.Site, error)) {
 		s.Site.Agent.Snapshots().Keepers(snapshots.Desktop{Name: name, ID: id}, func(keepers, silent []cluster.Site) {
 			if len(silent) > 0 {
-				done(nil, unavailable("%s, which did not answer, may have snapshots of desktop %s", prose.Enumerate(silent), name))
+				done(nil, fault.Unavailable("%s, which did not answer, may have snapshots of desktop %s", prose.Enumerate(silent), name))
 			} else {
 				done(keepers, nil)
 			}
@@ -112,25 +114,25 @@ func (s *server) snapshotKeepers(ctx context.Context, name, id string) ([]cluste
 func (s *server) RecoverDesktop(ctx context.Context, q *apiv1.RecoverDesktopRequest) (answer *apiv1.RecoverDesktopResponse, err error) {
 	d := q.GetDesktop()
 	if d.GetSite() != string(ledger.Nowhere) {
-		err = checkName("site", d.GetSite())
+		err = field.CheckName("site", d.GetSite())
 	}
-	if err := cmp.Or(checkName("desktop", d.GetName()), err); err != nil {
+	if err := cmp.Or(field.CheckName("desktop", d.GetName()), err); err != nil {
 		return nil, err
 	}
 	if err := cmp.Or(s.catchUp(ctx), s.errIfLostMayRun(ctx, recoveryWaits)); err != nil {
-		return nil, coded(err)
+		return nil, fault.Coded(err)
 	}
 	switch {
 	case q.GetDiscard():
 		return s.discardAtKeeper(ctx, q)
 	case len(d.GetCheckpoints()) == 0:
-		return nil, errorf(connect.CodeFailedPrecondition, "desktop %s has no checkpoint to be recovered from", d.GetName())
+		return nil, fault.Errorf(connect.CodeFailedPrecondition, "desktop %s has no checkpoint to be recovered from", d.GetName())
 	case d.GetCheckpoints()[0].GetEarlierUser() != "" && !q.GetOtherUser():
 		c := d.GetCheckpoints()[0]
-		return nil, errorf(connect.CodeFailedPrecondition, "desktop %s would give %s the files of its earlier user %s: add --other-user to allow that, or boot a copy that is nobody's with --as",
+		return nil, fault.Errorf(connect.CodeFailedPrecondition, "desktop %s would give %s the files of its earlier user %s: add --other-user to allow that, or boot a copy that is nobody's with --as",
 			d.GetName(), c.GetUser(), c.GetEarlierUser())
 	}
-	if answer, err = s.recoverFromAny(ctx, q, true); connect.CodeOf(coded(err)) == connect.CodeDataLoss && !q.GetOnlySound() {
+	if answer, err = s.recoverFromAny(ctx, q, true); connect.CodeOf(fault.Coded(err)) == connect.CodeDataLoss && !q.GetOnlySound() {
 		return s.recoverFromAny(ctx, q, false) // a rotten block is a lesser loss than the desktop
 	}
 	return answer, err
@@ -151,7 +153,7 @@ func (s *server) recoverFromAny(ctx context.Context, q *apiv1.RecoverDesktopRequ
 			one.Desktop.Checkpoints, one.OnlySound = []*apiv1.Checkpoint{c}, onlySound
 			answer, err = atNode(ctx, s, node, peer.RecoverDesktop, one)
 		}
-		if code := connect.CodeOf(coded(err)); err == nil || code != connect.CodeDataLoss && code != connect.CodeUnavailable {
+		if code := connect.CodeOf(fault.Coded(err)); err == nil || code != connect.CodeDataLoss && code != connect.CodeUnavailable {
 			return answer, err
 		} else if code == connect.CodeUnavailable {
 			away = err
@@ -163,11 +165,11 @@ func (s *server) recoverFromAny(ctx context.Context, q *apiv1.RecoverDesktopRequ
 func (s *server) recoverHere(ctx context.Context, lost *apiv1.LostDesktop, c *apiv1.Checkpoint, onlySound bool) (*apiv1.RecoverDesktopResponse, error) {
 	root, err := page.ParseHash(c.GetRoot())
 	if err != nil {
-		return nil, invalid("the checkpoint's root: %.200s", err.Error())
+		return nil, fault.Invalid("the checkpoint's root: %.200s", err.Error())
 	}
 	d, err := s.decide(ctx, lost, false, func() (ledger.Recover, error) {
-		if layers := s.Site.Record(lost.GetName()).Spec.Layers; !s.Maintainer.Holds(layers) && len(s.missingImages(ctx, []*apiv1.Image{{Layers: texts(layers)}}, nil)) > 0 {
-			return ledger.Recover{}, errorf(connect.CodeFailedPrecondition, "desktop %s could not boot, since no node that answers has all the layers under its disk: "+
+		if layers := s.Site.Record(lost.GetName()).Spec.Layers; !s.Maintainer.Holds(layers) && len(s.missingImages(ctx, []*apiv1.Image{{Layers: field.Texts(layers)}}, nil)) > 0 {
+			return ledger.Recover{}, fault.Errorf(connect.CodeFailedPrecondition, "desktop %s could not boot, since no node that answers has all the layers under its disk: "+
 				"start a node that has them, or import the same disk again as an image", lost.GetName())
 		}
 		var adopt ledger.Adopt
@@ -201,14 +203,14 @@ func (s *server) discardAtKeeper(ctx context.Context, q *apiv1.RecoverDesktopReq
 	d := proto.CloneOf(q.GetDesktop())
 	keepers, err := s.snapshotKeepers(ctx, d.GetName(), d.GetId())
 	able := d.GetStandbySites()
-	if d.StandbySites = slices.Concat(able, texts(keepers)); len(able) == 0 {
-		able = texts(keepers)
+	if d.StandbySites = slices.Concat(able, field.Texts(keepers)); len(able) == 0 {
+		able = field.Texts(keepers)
 	}
 	switch {
 	case err != nil:
 		return nil, err
 	case len(able) == 0:
-		return nil, errorf(connect.CodeFailedPrecondition, "desktop %s has no standby, and its name is free already", d.GetName())
+		return nil, fault.Errorf(connect.CodeFailedPrecondition, "desktop %s has no standby, and its name is free already", d.GetName())
 	case slices.Contains(able, string(s.self.Site())):
 		return new(apiv1.RecoverDesktopResponse), s.discard(ctx, d)
 	}
@@ -231,7 +233,7 @@ func (s *server) discard(ctx context.Context, lost *apiv1.LostDesktop) error {
 }
 
 func errDecided(name string) error {
-	return errorf(connect.CodeFailedPrecondition, "desktop %s is no longer lost: it has moved on, or another order has recovered or discarded it", name)
+	return fault.Errorf(connect.CodeFailedPrecondition, "desktop %s is no longer lost: it has moved on, or another order has recovered or discarded it", name)
 }
 
 // decide records the command that prepare returns, unless a repeat of the call has. It returns the record
@@ -242,7 +244,7 @@ func (s *server) decide(ctx context.Context, lost *apiv1.LostDesktop, discard bo
 		return nil, err
 	}
 	if d = s.Site.Record(name); d.Recovery != nil && d.Recovery.Discard != discard {
-		return nil, errorf(connect.CodeFailedPrecondition, "desktop %s is already being %s", name, prose.Either(discard, "recovered", "discarded"))
+		return nil, fault.Errorf(connect.CodeFailedPrecondition, "desktop %s is already being %s", name, prose.Either(discard, "recovered", "discarded"))
 	} else if d.Recovery == nil && d.Presence == ledger.Away {
 		c, err := prepare()
 		c.Recovery.KeepFor = s.keepDeleted()
@@ -261,7 +263,7 @@ func (s *server) decide(ctx context.Context, lost *apiv1.LostDesktop, discard bo
 	began := time.Now()
 	err := s.until(ctx, name, func() (bool, error) {
 		if d = s.Site.Record(name); d.Recovery != nil && time.Since(began) > settleWithin {
-			return false, passing(fmt.Errorf("desktop %s will be %s once its name's registrar agrees, for which every site must have heard of the loss, and waited out its lease: see 'driftdesk status'",
+			return false, fault.Passing(fmt.Errorf("desktop %s will be %s once its name's registrar agrees, for which every site must have heard of the loss, and waited out its lease: see 'driftdesk status'",
 				name, prose.Either(discard, "discarded", "recovered")))
 		}
 		return d.Recovery == nil && (len(d.Tell) == 0 || time.Since(began) > eraseWithin), nil

@@ -11,8 +11,12 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/places"
+	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
@@ -38,7 +42,7 @@ func newRollCalls() rollCalls {
 func (s *server) ListOwnDesktops(ctx context.Context, _ *apiv1.ListOwnDesktopsRequest) (*apiv1.ListOwnDesktopsResponse, error) {
 	c := callerOf(ctx)
 	if !c.isUser() {
-		return nil, errorf(connect.CodeFailedPrecondition, "this is an operator's token, and only a user's has desktops of its own")
+		return nil, fault.Errorf(connect.CodeFailedPrecondition, "this is an operator's token, and only a user's has desktops of its own")
 	}
 	if err := s.checkToken(ctx, "", 0); err != nil {
 		return nil, err
@@ -51,20 +55,20 @@ func (s *server) ListOwnDesktops(ctx context.Context, _ *apiv1.ListOwnDesktopsRe
 	leave, ok := s.rollCalls.line.Take(places.Neighbourhood(net.JoinHostPort(c.address, "0")), evict)
 	defer leave()
 	if !ok || s.rollCalls.pace.Wait(ctx) != nil {
-		return nil, tryAnother(connect.NewError(connect.CodeUnavailable, errCrowdedRollCall))
+		return nil, fault.TryAnother(connect.NewError(connect.CodeUnavailable, errCrowdedRollCall))
 	}
 	began := time.Now()
 	answer := s.rollCall(ctx, c.id)
 	if len(answer.GetDesktops()) > 0 {
 		return answer, prove(ctx, c.id)
 	}
-	if err := pause(ctx, refuseAfter-time.Since(began), nil); err != nil || len(answer.GetUnreachableSites()) > 0 {
-		return nil, unavailable("this token opens no desktop at the sites that can be reached, and some cannot")
+	if err := clock.Sleep(ctx, refuseAfter-time.Since(began)); err != nil || len(answer.GetUnreachableSites()) > 0 {
+		return nil, fault.Unavailable("this token opens no desktop at the sites that can be reached, and some cannot")
 	}
-	if lost := without(s.Roster.Sites(), answer.GetSites()); answer.GetIssued() && len(lost) > 0 {
-		return nil, errorf(connect.CodeFailedPrecondition, "this token opens no desktop now: if yours was at %s, which has been lost, it is back once an operator has recovered it", enumerate(texts(lost)))
+	if lost := field.Without(s.Roster.Sites(), answer.GetSites()); answer.GetIssued() && len(lost) > 0 {
+		return nil, fault.Errorf(connect.CodeFailedPrecondition, "this token opens no desktop now: if yours was at %s, which has been lost, it is back once an operator has recovered it", prose.Enumerate(field.Texts(lost)))
 	}
-	return nil, errorf(connect.CodePermissionDenied, "this token opens no desktop")
+	return nil, fault.Errorf(connect.CodePermissionDenied, "this token opens no desktop")
 }
 
 // rollCall asks every site what a token opens.
@@ -82,7 +86,7 @@ func (s *server) rollCall(ctx context.Context, id pki.TokenID) *apiv1.ListOwnDes
 		return []*apiv1.ListOwnDesktopsResponse{found}, err
 	}
 	sites := s.sites()
-	all := &apiv1.ListOwnDesktopsResponse{Sites: texts(sites)}
+	all := &apiv1.ListOwnDesktopsResponse{Sites: field.Texts(sites)}
 	all.Desktops, all.UnreachableSites = census(sites, &apiv1.ListDesktopsRequest{NamesOnly: true}, func(sites []cluster.Site, _ *apiv1.ListDesktopsRequest) *apiv1.ListDesktopsResponse {
 		answers, unreachable := collect(ctx, sites, unlessDown(s, ask))
 		round := &apiv1.ListDesktopsResponse{UnreachableSites: unreachable}

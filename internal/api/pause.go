@@ -11,7 +11,10 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
@@ -46,10 +49,10 @@ func (s *server) PauseMoves(ctx context.Context, q *apiv1.PauseMovesRequest) (*a
 		announcers := append(slices.Clone(reached), s.self.Site())
 		slices.Sort(announcers)
 		if owing, _, _ := record(slices.Compact(announcers), unreachable); len(owing) == 0 {
-			return nil, unavailable("no site has confirmed that it will pass the order on to %s", enumerate(unreachable))
+			return nil, fault.Unavailable("no site has confirmed that it will pass the order on to %s", prose.Enumerate(unreachable))
 		}
 	}
-	return &apiv1.PauseMovesResponse{Sites: texts(reached), UnreachableSites: unreachable}, late
+	return &apiv1.PauseMovesResponse{Sites: field.Texts(reached), UnreachableSites: unreachable}, late
 }
 
 func (s *server) RecordPause(ctx context.Context, q *apiv1.RecordPauseRequest) (*apiv1.RecordPauseResponse, error) {
@@ -62,7 +65,7 @@ func (s *server) RecordPause(ctx context.Context, q *apiv1.RecordPauseRequest) (
 	}
 	order := ledger.SetPause{Direct: true, Pause: ledger.Pause{On: q.GetPaused(), By: callerOf(ctx).Name, Reason: q.GetReason(), Issued: q.GetIssued().AsTime()}}
 	if time.Since(order.Pause.Issued).Abs() > maxSkew {
-		return nil, invalid("the order's time is more than %v from the clock of %s", maxSkew, s.self)
+		return nil, fault.Invalid("the order's time is more than %v from the clock of %s", maxSkew, s.self)
 	}
 	if q.GetSeen() == "" { // it comes from the release before, and is judged by its time
 		q.Seen = revision{at: order.Pause.Issued}.String()
@@ -75,9 +78,9 @@ func (s *server) RecordPause(ctx context.Context, q *apiv1.RecordPauseRequest) (
 	order.Sites = slices.DeleteFunc(s.sites(), func(site cluster.Site) bool { return !slices.Contains(q.GetForSites(), string(site)) })
 	order.Pause.Warrant = callerOf(ctx).warrant(q)
 	if callerOf(ctx).signed != nil && slices.ContainsFunc(order.Sites, func(site cluster.Site) bool { return !order.Pause.Warranted(site, s.Roster, time.Now()) }) {
-		return nil, invalid("the order's signature is for another site or an earlier date: if your clock is behind, pass on the revision that GetRevision gives")
+		return nil, fault.Invalid("the order's signature is for another site or an earlier date: if your clock is behind, pass on the revision that GetRevision gives")
 	}
-	return &apiv1.RecordPauseResponse{}, s.set(ctx, q, order, enumerate(order.Sites))
+	return &apiv1.RecordPauseResponse{}, s.set(ctx, q, order, prose.Enumerate(order.Sites))
 }
 
 // pauseKey begins the keys of a revision that stand for pauses and resumes. No site's name has a colon.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/recovery"
 )
@@ -34,7 +35,7 @@ type consent interface {
 func errIfUnaccepted(p *recovery.Plan, q consent, named recovery.Risks) error {
 	switch read := q.GetAcceptedRisks(); {
 	case q.GetAnyPlan() && len(read) > 0:
-		return invalid("give either accepted_risks or any_plan, and not both")
+		return fault.Invalid("give either accepted_risks or any_plan, and not both")
 	case len(read) > 0 && !slices.Equal(read, client.Unread):
 		return errIfWorse(p, recovery.RisksOf(read))
 	case q.GetAnyPlan() || p.Risks.Within(named):
@@ -44,7 +45,7 @@ func errIfUnaccepted(p *recovery.Plan, q consent, named recovery.Risks) error {
 }
 
 func refusePlan(p *recovery.Plan, why error) error {
-	return detailed(connect.CodeFailedPrecondition, fmt.Errorf("%w, so nothing was done; to accept the plan as it is now, repeat the command: %s",
+	return fault.Detailed(connect.CodeFailedPrecondition, fmt.Errorf("%w, so nothing was done; to accept the plan as it is now, repeat the command: %s",
 		why, strings.Join(p.Consequences, "; ")), &apiv1.Overtaken{Risks: p.Risks.List()})
 }
 

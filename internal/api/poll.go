@@ -8,6 +8,8 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/control/directory"
@@ -41,12 +43,12 @@ func (s *server) pollUnlessOlder(ctx context.Context, site cluster.Site, ask fun
 	watching.Go(func() {
 		defer cancel()
 		for err := ctx.Err(); err == nil && !speaks(ledger.Version6-1); {
-			err = pause(ctx, hailEvery, nil)
+			err = clock.Sleep(ctx, hailEvery)
 		}
 	})
 	answer, err := ask(ctx, nodes)
 	if err != nil && speaks(ledger.Version6) && !speaks(ledger.Version6-1) {
-		return answer, tryAnother(connect.NewError(connect.CodeUnavailable, fmt.Errorf("no node of site %s answers", site))) // calls would only add to an overload
+		return answer, fault.TryAnother(connect.NewError(connect.CodeUnavailable, fmt.Errorf("no node of site %s answers", site))) // calls would only add to an overload
 	}
 	return answer, nil
 }

@@ -7,13 +7,15 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
 // errPrivate refuses to share a user's disk, since no erasure would reach the copies.
 func errPrivate(what string) error {
-	return errorf(connect.CodeFailedPrecondition, "%s is a user's disk, which only the desktop that it was imported for may use: to share a disk, run 'driftdesk image import'", what)
+	return fault.Errorf(connect.CodeFailedPrecondition, "%s is a user's disk, which only the desktop that it was imported for may use: to share a disk, run 'driftdesk image import'", what)
 }
 
 // errIfPrivate refuses a caller who names a user's disk by its hash. It asks every site, since a node fetches a layer from any that answers.
@@ -34,7 +36,7 @@ func (s *server) errIfPrivate(ctx context.Context, layers []string) error {
 
 // privacyOf is this site's part of errIfPrivate.
 func (s *server) privacyOf(asked []string) (*apiv1.FindImageResponse, error) {
-	layers, err := parseLayers(asked)
+	layers, err := field.ParseLayers(asked)
 	if err != nil {
 		return nil, err
 	}

@@ -13,8 +13,10 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
+	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/recovery"
 	"github.com/driftdesk/driftdesk/internal/control/site"
@@ -43,7 +45,7 @@ type acceptance struct {
 // It gives up nothing but what the plan that it is bound to did (X5).
 func (s *server) RecoverSite(ctx context.Context, q *apiv1.RecoverSiteRequest) (*apiv1.RecoverSiteResponse, error) {
 	if !q.GetNotRestored() && !callerOf(ctx).Role.Allows(pki.Admin) {
-		return nil, errorf(connect.CodePermissionDenied, "without --not-restored this may give up data, and needs the role %s", pki.Admin)
+		return nil, fault.Errorf(connect.CodePermissionDenied, "without --not-restored this may give up data, and needs the role %s", pki.Admin)
 	}
 	if !s.recovering.TryLock() {
 		return nil, s.errRecovering()
@@ -66,7 +68,7 @@ func (s *server) RecoverSite(ctx context.Context, q *apiv1.RecoverSiteRequest) (
 		return nil, err
 	}
 	ticket := seen.counts[string(s.self)]
-	accepted, ok := s.accepted.get(ticket)
+	accepted, ok := s.accepted.Get(ticket)
 	if !ok {
 		accepted = new(acceptance)
 	}
@@ -78,13 +80,13 @@ func (s *server) RecoverSite(ctx context.Context, q *apiv1.RecoverSiteRequest) (
 	}
 	consequences, err := s.recoverSite(ctx, accepted, q.GetNotLost())
 	if err == nil {
-		s.accepted.forget(ticket)
+		s.accepted.Forget(ticket)
 	}
 	return &apiv1.RecoverSiteResponse{Consequences: consequences}, err
 }
 
 func (s *server) errRecovering() error {
-	return unavailable("another call is recovering site %s", s.self.Site())
+	return fault.Unavailable("another call is recovering site %s", s.self.Site())
 }
 
 func (s *server) recoveryRevision(ctx context.Context) (*apiv1.GetRevisionResponse, error) {
@@ -108,7 +110,7 @@ func (s *server) acceptRecovery(ctx context.Context) (*revision, error) {
 	}
 	p.bound = now
 	ticket := rand.Uint64N(1<<63-1) + 1
-	s.accepted.put(ticket, p, acceptedFor)
+	s.accepted.Put(ticket, p, acceptedFor)
 	return &revision{map[string]uint64{string(s.self): ticket}, time.Now()}, nil
 }
 
@@ -126,7 +128,7 @@ func (s *server) surveySite(ctx context.Context, act func(*recovery.Survey) erro
 		})
 	})
 	if errors.Is(err, site.ErrNoNeed) {
-		err = unavailable("%v; if %s stays without a quorum, see 'driftdesk status'", err, s.self)
+		err = fault.Unavailable("%v; if %s stays without a quorum, see 'driftdesk status'", err, s.self)
 	}
 	return restart, err
 }
@@ -170,8 +172,8 @@ func (s *server) errIfListening(ctx context.Context, r *recovery.Survey) error {
 	}
 	members := slices.DeleteFunc(slices.Clone(r.Silent), s.Roster.Removed)
 	if slow := s.probe(ctx, members).listening; len(slow) > 0 {
-		return unavailable("a daemon takes connections on %s, but has not answered, and a node that is up is never locked out: "+
-			"wait for it, check the network with 'driftdesk doctor', or switch it off", enumerate(slow))
+		return fault.Unavailable("a daemon takes connections on %s, but has not answered, and a node that is up is never locked out: "+
+			"wait for it, check the network with 'driftdesk doctor', or switch it off", prose.Enumerate(slow))
 	}
 	return nil
 }
@@ -183,7 +185,7 @@ func (s *server) recoverSite(ctx context.Context, accepted *acceptance, notLost 
 		if err := errIfWorse(&p, accepted.Risks); err != nil {
 			return err
 		} else if time.Now().After(expires) {
-			return unavailable("node %s stood still for too long to act on the order", s.self)
+			return fault.Unavailable("node %s stood still for too long to act on the order", s.self)
 		}
 		s.Log.Warn("an operator is forcing the ledger", "operator", callerOf(ctx).Name, "silent", r.Silent, "locked_out", r.LockOut)
 		consequences = p.Consequences
@@ -214,7 +216,7 @@ func (s *server) recoverSite(ctx context.Context, accepted *acceptance, notLost 
 	if restart == nil {
 		return p.Consequences, cmp.Or(err, s.waive(ctx, p.Risks, accepted.bound))
 	} else if err != nil {
-		return nil, errorf(connect.CodeAborted, "the ledger goes on, but its failovers were not freed, so run the command again: %s", client.Message(err))
+		return nil, fault.Errorf(connect.CodeAborted, "the ledger goes on, but its failovers were not freed, so run the command again: %s", client.Message(err))
 	}
 	return append(consequences, repaired...), nil
 }
@@ -231,11 +233,11 @@ func (s *server) awaitRestart(ctx context.Context, r *recovery.Survey) error {
 		late := time.Since(began) > restartWithin
 		switch {
 		case err == nil && (joined || late):
-			return pause(ctx, recovery.StuckAfter+time.Second, nil)
+			return clock.Sleep(ctx, recovery.StuckAfter+time.Second)
 		case late:
-			return errorf(connect.CodeAborted, "the ledger was forced, but has no quorum after %v; see 'driftdesk status'", restartWithin)
+			return fault.Errorf(connect.CodeAborted, "the ledger was forced, but has no quorum after %v; see 'driftdesk status'", restartWithin)
 		}
-		if err := pause(ctx, lookEvery, nil); err != nil {
+		if err := clock.Sleep(ctx, lookEvery); err != nil {
 			return err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/recovery"
 )
@@ -21,8 +22,8 @@ func reportOf(s *apiv1.Sighting) recovery.Report {
 func describeLost(d recovery.Lost) *apiv1.LostDesktop {
 	return &apiv1.LostDesktop{
 		Name: d.Name, Id: d.ID, Site: string(d.Site), Epoch: uint64(d.Epoch), DeletedEpoch: uint64(d.Trashed),
-		StandbySites: texts(d.Standbys), AsideNodes: texts(d.Aside), AbsentNodes: texts(d.Absent),
-		Checkpoints: convert(d.Checkpoints, func(c recovery.Checkpoint) *apiv1.Checkpoint {
+		StandbySites: field.Texts(d.Standbys), AsideNodes: field.Texts(d.Aside), AbsentNodes: field.Texts(d.Absent),
+		Checkpoints: field.Map(d.Checkpoints, func(c recovery.Checkpoint) *apiv1.Checkpoint {
 			return &apiv1.Checkpoint{
 				Desktop: d.Name, Node: string(c.Node), AsOf: timestamppb.New(c.At), Epoch: uint64(c.Epoch), Root: c.Root, User: c.User, Layers: c.Layers, Keeper: c.Keeper, Deleted: c.Deleted,
 				EarlierUser: c.EarlierUser,
@@ -34,23 +35,12 @@ func describeLost(d recovery.Lost) *apiv1.LostDesktop {
 func lostOf(d *apiv1.LostDesktop) recovery.Lost {
 	return recovery.Lost{
 		Name: d.GetName(), ID: d.GetId(), Site: cluster.Site(d.GetSite()), Epoch: cluster.Epoch(d.GetEpoch()), Trashed: cluster.Epoch(d.GetDeletedEpoch()),
-		Standbys: namesOf[cluster.Site](d.GetStandbySites()), Aside: namesOf[cluster.Node](d.GetAsideNodes()), Absent: namesOf[cluster.Node](d.GetAbsentNodes()),
-		Checkpoints: convert(d.GetCheckpoints(), func(c *apiv1.Checkpoint) recovery.Checkpoint {
+		Standbys: field.Names[cluster.Site](d.GetStandbySites()), Aside: field.Names[cluster.Node](d.GetAsideNodes()), Absent: field.Names[cluster.Node](d.GetAbsentNodes()),
+		Checkpoints: field.Map(d.GetCheckpoints(), func(c *apiv1.Checkpoint) recovery.Checkpoint {
 			return recovery.Checkpoint{
 				Node: cluster.Node(c.GetNode()), At: c.GetAsOf().AsTime(), Epoch: cluster.Epoch(c.GetEpoch()),
 				Root: c.GetRoot(), User: c.GetUser(), Layers: c.GetLayers(), Keeper: c.GetKeeper(), Deleted: c.GetDeleted(), EarlierUser: c.GetEarlierUser(),
 			}
 		}),
 	}
-}
-
-func convert[From, To any](all []From, f func(From) To) (converted []To) {
-	for _, one := range all {
-		converted = append(converted, f(one))
-	}
-	return converted
-}
-
-func namesOf[Name ~string](texts []string) []Name {
-	return convert(texts, func(text string) Name { return Name(text) })
 }

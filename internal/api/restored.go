@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/recovery"
 	"github.com/driftdesk/driftdesk/internal/control/site"
@@ -83,7 +85,7 @@ func (c RosterCheck) confirm(ctx context.Context, id pki.TokenID, r right) error
 	if _, missing := os.Stat(trusted); missing == nil {
 		return nil
 	}
-	return unavailable("%s cannot rule out that a restore has brought back revoked credentials, since %v: see 'driftdesk status', "+
+	return fault.Unavailable("%s cannot rule out that a restore has brought back revoked credentials, since %v: see 'driftdesk status', "+
 		"or answer for this one by creating the file %s on each node of the site", c.Site.Agent.Self().Node, err, trusted)
 }
 
@@ -93,7 +95,7 @@ func (s *server) ConfirmRestore(ctx context.Context, q *apiv1.ConfirmRestoreRequ
 	case err != nil:
 		return nil, err
 	case q.Restored == nil:
-		return nil, invalid("say whether the site was restored")
+		return nil, fault.Invalid("say whether the site was restored")
 	case site != s.self.Site():
 		return atSite(ctx, s, site, noHedge, peer.ConfirmRestore, q)
 	}
@@ -131,5 +133,5 @@ func (s *server) suspicionAlarms(found *alarm.List) {
 		return
 	}
 	found.Raise(alarm.TokensSuspended, state.Site, "the site's files have been copied or have changed owner, and a restore may have undone revocations, so %s are suspended "+
-		"(run 'driftdesk site confirm %s' with --restored or --not-restored)", enumerate(held), state.Site)
+		"(run 'driftdesk site confirm %s' with --restored or --not-restored)", prose.Enumerate(held), state.Site)
 }

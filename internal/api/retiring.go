@@ -7,7 +7,10 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
@@ -24,7 +27,7 @@ func (s *server) retireKeys(ctx context.Context) {
 				s.Log.Debug("cannot retire the keys of revoked credentials", "error", err)
 			}
 		}
-		_ = pause(ctx, retireEvery, view.Stale)
+		_ = clock.Pause(ctx, retireEvery, view.Stale)
 	}
 }
 
@@ -40,10 +43,10 @@ func (s *server) retire(ctx context.Context, ids []pki.CredentialID) error {
 	}
 	ctx = context.WithValue(ctx, callerKey{}, caller{token: token})
 	if unheard := s.spreadRoster(ctx); len(unheard) > 0 {
-		return fmt.Errorf("%s may not have heard", enumerate(unheard))
+		return fmt.Errorf("%s may not have heard", prose.Enumerate(unheard))
 	}
 	lost := s.lostSites()
-	sites := without(s.Roster.Sites(), texts(lost))
+	sites := field.Without(s.Roster.Sites(), field.Texts(lost))
 	for i, r := range gather(ctx, sites, answerWithin, s.statusOf) {
 		if !knowsOnly(r.value, lost) {
 			return fmt.Errorf("site %s may know of another loss", sites[i])

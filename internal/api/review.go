@@ -16,7 +16,7 @@ import (
 func reviewAlarms(state *ledger.State, dir *directory.Directory, found *alarm.List) {
 	waits := func(format string, args ...any) { found.Raise(alarm.MovesUnconfirmed, state.Site, format, args...) }
 	if err, names := dir.ErrIfUnwitnessed(), state.Withheld(); err != nil && len(names) > 0 {
-		waits("%v; until then, or until you run 'driftdesk site recover %s', no other site hears of the move, creation or erasure of %s", err, state.Site, enumerate(names))
+		waits("%v; until then, or until you run 'driftdesk site recover %s', no other site hears of the move, creation or erasure of %s", err, state.Site, prose.Enumerate(names))
 	}
 	restarted, wait := "the whole site has restarted", "do not boot"
 	if state.Directory.Review.Partial {
@@ -29,13 +29,13 @@ func reviewAlarms(state *ledger.State, dir *directory.Directory, found *alarm.Li
 	if len(waiting) > 0 && (state.Directory.Review.Round == 0 || dir.SyncingNames() > recovery.StuckAfter) {
 		wayOut := fmt.Sprintf("if no backup was put back here, run 'driftdesk site recover %s --not-restored'", state.Site)
 		found.RaiseAll(alarm.DesktopsUnconfirmed, waiting, "these %s until other sites have confirmed that they have not left (%s): %s", wait,
-			prose.Either(state.Directory.Review.Round != 0 && state.TakesWord(), wayOut, "see 'driftdesk desktop show'"), enumerate(waiting))
+			prose.Either(state.Directory.Review.Round != 0 && state.TakesWord(), wayOut, "see 'driftdesk desktop show'"), prose.Enumerate(waiting))
 	}
 	if dir.SyncingNames() <= recovery.StuckAfter {
 		return
 	}
 	until := fmt.Sprintf("until this site has heard from %s, and agrees with them on which sites there are; "+
-		"run 'driftdesk site declare-lost SITE' for one that will not return", enumerate(state.Directory.Awaited))
+		"run 'driftdesk site declare-lost SITE' for one that will not return", prose.Enumerate(state.Directory.Awaited))
 	held := state.Holding()
 	switch {
 	case dir.ReviewAwaitsNode():
@@ -45,6 +45,6 @@ func reviewAlarms(state *ledger.State, dir *directory.Directory, found *alarm.Li
 	case !state.Directory.Review.Vouched || len(state.Directory.Departed) > 0 || !state.Directory.Founded:
 		waits("some new desktops' names must wait %s", until)
 	case len(held) > 0:
-		waits("these were on their way to a site that has not answered since this one restarted, and cannot leave until it has: %s", enumerate(held))
+		waits("these were on their way to a site that has not answered since this one restarted, and cannot leave until it has: %s", prose.Enumerate(held))
 	}
 }

@@ -13,6 +13,8 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
@@ -45,7 +47,7 @@ func parseRevision(text string) (*revision, error) {
 	sound := err == nil && len(words)%2 == 1 && at >= 0 && r.at.UTC().Year() <= 9999
 	for i := 0; sound && i+1 < len(words); i += 2 {
 		r.counts[words[i]], err = strconv.ParseUint(words[i+1], 10, 63)
-		sound = err == nil && words[i] != "" && len(words[i]) <= maxID
+		sound = err == nil && words[i] != "" && len(words[i]) <= field.MaxID
 	}
 	if !sound {
 		return nil, errNoRevision(text)
@@ -54,7 +56,7 @@ func parseRevision(text string) (*revision, error) {
 }
 
 func errNoRevision(text string) error {
-	return invalid("%.80q is not a revision for this order: pass on the one that GetDesktop or GetRevision gave", text)
+	return fault.Invalid("%.80q is not a revision for this order: pass on the one that GetDesktop or GetRevision gave", text)
 }
 
 // seen returns what the ledger is told of one of the revision's keys.
@@ -103,7 +105,7 @@ func (s *server) bind(ctx context.Context, q client.Order) error {
 		return err
 	}
 	if took := time.Since(began); took > bindWithin {
-		return unavailable("the order's revision took %v to read, so the order was not passed on", took.Round(time.Second))
+		return fault.Unavailable("the order's revision took %v to read, so the order was not passed on", took.Round(time.Second))
 	}
 	return nil
 }

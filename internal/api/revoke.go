@@ -14,6 +14,9 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/consensus"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -37,7 +40,7 @@ func (s *server) RevokeTokens(ctx context.Context, q *apiv1.RevokeTokensRequest)
 func (s *server) revokeAt(ctx context.Context, sites []cluster.Site, q *apiv1.RevokeTokensRequest) (*apiv1.RevokeTokensResponse, error) {
 	ctx, began := patiently(ctx), time.Now()
 	seen, err := parseRevision(q.GetSeen())
-	if err = cmp.Or(requireUser(q.GetUser()), err); err != nil {
+	if err = cmp.Or(field.RequireUser(q.GetUser()), err); err != nil {
 		return nil, err
 	}
 	given := cmp.Or(seen, &revision{at: began}).at
@@ -64,7 +67,7 @@ func (s *server) revokeAt(ctx context.Context, sites []cluster.Site, q *apiv1.Re
 	}
 	tokens := slices.DeleteFunc(tokensOf(found.GetDesktops(), found.GetTokens()...), other)
 	if all || len(tokens) == 0 { // a desktop that was moving may have been in no site's answer
-		later := s.listUser(ctx, without(sites, unreachable), q.GetUser())
+		later := s.listUser(ctx, field.Without(sites, unreachable), q.GetUser())
 		unreachable = append(unreachable, later.GetUnreachableSites()...)
 		tokens = slices.DeleteFunc(tokensOf(slices.Concat(found.GetDesktops(), later.GetDesktops()), slices.Concat(found.GetTokens(), later.GetTokens())...), other)
 	}
@@ -93,7 +96,7 @@ func (s *server) revokeAt(ctx context.Context, sites []cluster.Site, q *apiv1.Re
 	var removed bool
 	for again := all || len(unreachable) > 0; again; { // a site that fails only now is owed the news too
 		record.TellSites, record.SweepAge = unreachable, durationpb.New(time.Since(began))
-		recorded, failed, err := s.recordAt(ctx, without(sites, unreachable), record)
+		recorded, failed, err := s.recordAt(ctx, field.Without(sites, unreachable), record)
 		if err != nil {
 			return nil, err
 		}
@@ -101,14 +104,14 @@ func (s *server) revokeAt(ctx context.Context, sites []cluster.Site, q *apiv1.Re
 	}
 	switch {
 	case all && late && q.GetLeft(): // the name may mean someone else by now
-		return nil, detailed(connect.CodeFailedPrecondition, fmt.Errorf("the order was held up, so user %s has lost their tokens but is not removed: repeat it", q.GetUser()), new(apiv1.Overtaken))
+		return nil, fault.Detailed(connect.CodeFailedPrecondition, fmt.Errorf("the order was held up, so user %s has lost their tokens but is not removed: repeat it", q.GetUser()), new(apiv1.Overtaken))
 	case known || len(unreachable) > 0:
 	case all:
-		return nil, errorf(connect.CodeNotFound, "no desktop lists a token of user %s", q.GetUser())
+		return nil, fault.Errorf(connect.CodeNotFound, "no desktop lists a token of user %s", q.GetUser())
 	default:
-		return nil, errorf(connect.CodeNotFound, "no desktop of user %s lists token %s, which is now revoked whoever has it", q.GetUser(), q.GetTokenId())
+		return nil, fault.Errorf(connect.CodeNotFound, "no desktop of user %s lists token %s, which is now revoked whoever has it", q.GetUser(), q.GetTokenId())
 	}
-	return &apiv1.RevokeTokensResponse{Tokens: tokens, UnreachableSites: unreachable, Removed: removed}, pause(ctx, time.Until(inForce), nil)
+	return &apiv1.RevokeTokensResponse{Tokens: tokens, UnreachableSites: unreachable, Removed: removed}, clock.Sleep(ctx, time.Until(inForce))
 }
 
 // mayHaveDesktop counts deleted desktops too.
@@ -131,7 +134,7 @@ func (s *server) recordAt(ctx context.Context, sites []cluster.Site, q *apiv1.Re
 		return []*apiv1.RecordRevocationResponse{answer}, err
 	})
 	if len(unreachable) == len(sites) {
-		return nil, nil, unavailable("no site has confirmed the revocation")
+		return nil, nil, fault.Unavailable("no site has confirmed the revocation")
 	}
 	all = &apiv1.RecordRevocationResponse{Removed: true}
 	for _, answer := range answers {
@@ -144,7 +147,7 @@ func (s *server) recordAt(ctx context.Context, sites []cluster.Site, q *apiv1.Re
 
 func (s *server) RecordRevocation(ctx context.Context, q *apiv1.RecordRevocationRequest) (*apiv1.RecordRevocationResponse, error) {
 	site, err := s.chooseSite(q.GetSite())
-	if err = cmp.Or(err, requireUser(q.GetUser())); err != nil {
+	if err = cmp.Or(err, field.RequireUser(q.GetUser())); err != nil {
 		return nil, err
 	}
 	if site != s.self.Site() {
@@ -217,7 +220,7 @@ func (s *server) parseRevocation(q *apiv1.RecordRevocationRequest, warrant *clus
 		grounds = &ledger.Grounds{Warrant: warrant}
 	}
 	if len(q.GetTokenIds()) > maxRevokedIDs {
-		return revoke, invalid("one call may revoke %d tokens, not %d", maxRevokedIDs, len(q.GetTokenIds()))
+		return revoke, fault.Invalid("one call may revoke %d tokens, not %d", maxRevokedIDs, len(q.GetTokenIds()))
 	}
 	for _, text := range q.GetTokenIds() {
 		id, err := parseTokenID(text)
@@ -228,7 +231,7 @@ func (s *server) parseRevocation(q *apiv1.RecordRevocationRequest, warrant *clus
 	}
 	if before := q.GetBefore(); before != nil {
 		if !before.IsValid() || time.Until(before.AsTime()) > pki.MaxUserTokenLife {
-			return revoke, invalid("the revocation's time is out of range")
+			return revoke, fault.Invalid("the revocation's time is out of range")
 		}
 		revoke.Revocations = append(revoke.Revocations, ledger.Revocation{User: q.GetUser(), Before: before.AsTime(), Successor: q.GetSuccessor(), Grounds: grounds})
 	}

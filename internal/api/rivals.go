@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -15,10 +17,10 @@ import (
 // ChooseCopy is carried out by the site that is chosen. For a lost one, that is by the site whose copy gives way.
 func (s *server) ChooseCopy(ctx context.Context, q *apiv1.ChooseCopyRequest) (*apiv1.ChooseCopyResponse, error) {
 	name := q.GetName()
-	if err := checkName("desktop", name); err != nil {
+	if err := field.CheckName("desktop", name); err != nil {
 		return nil, err
 	}
-	chosen, err := parseSite(s.Roster, q.GetSite())
+	chosen, err := field.ParseSite(s.Roster, q.GetSite())
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +57,7 @@ func (s *server) holderOf(ctx context.Context, name string) (cluster.Site, error
 	if i := slices.IndexFunc(known.ByName[name], func(r recovery.Report) bool { return r.Owned }); i >= 0 {
 		return known.ByName[name][i].Site, nil
 	} else if len(known.Unreachable) > 0 {
-		return "", unavailable("no site that answered has desktop %s, and %s did not", name, prose.Enumerate(known.Unreachable))
+		return "", fault.Unavailable("no site that answered has desktop %s, and %s did not", name, prose.Enumerate(known.Unreachable))
 	}
 	return "", fmt.Errorf("desktop %s %w: see 'driftdesk desktop recover'", name, ledger.ErrNoRival)
 }

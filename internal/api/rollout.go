@@ -8,8 +8,11 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
@@ -19,7 +22,7 @@ func (s *server) PushImage(ctx context.Context, q *apiv1.PushImageRequest) (*api
 	if len(q.GetSites()) > 0 {
 		for _, site := range q.GetSites() {
 			if _, err := s.chooseSite(site); err != nil || site == "" {
-				return nil, cmp.Or(err, invalid("a site's name is empty"))
+				return nil, cmp.Or(err, fault.Invalid("a site's name is empty"))
 			}
 		}
 		sites = slices.DeleteFunc(sites, func(site cluster.Site) bool { return !slices.Contains(q.GetSites(), string(site)) })
@@ -50,7 +53,7 @@ func checkPushable(found []*apiv1.Image) error {
 		case image.GetPrivate():
 			return errPrivate(image.GetName())
 		case !slices.Equal(image.GetLayers(), found[0].GetLayers()):
-			return errorf(connect.CodeFailedPrecondition, "image %s differs between %s and %s: say which site to push it from", image.GetName(), found[0].GetSite(), image.GetSite())
+			return fault.Errorf(connect.CodeFailedPrecondition, "image %s differs between %s and %s: say which site to push it from", image.GetName(), found[0].GetSite(), image.GetSite())
 		}
 	}
 	return nil
@@ -68,7 +71,7 @@ func (s *server) RemoveImage(ctx context.Context, q *apiv1.RemoveImageRequest) (
 	if err != nil {
 		return nil, err
 	}
-	for _, site := range without(sites, silent) {
+	for _, site := range field.Without(sites, silent) {
 		if !slices.ContainsFunc(found, func(image *apiv1.Image) bool { return image.GetSite() == string(site) }) {
 			found = append(found, &apiv1.Image{Name: q.GetName(), Site: string(site)})
 		}
@@ -87,7 +90,7 @@ func (s *server) findImages(ctx context.Context, seen, name, at string) (found [
 // searchImages is findImages for the part of each site's answer that pick returns.
 func (s *server) searchImages(ctx context.Context, seen, name, at string, pick func(*apiv1.FindImageResponse) *apiv1.Image) (found []*apiv1.Image, silent []string, _ error) {
 	sites, err := s.chooseSites(at)
-	if err = cmp.Or(checkName("image", name), err); err != nil {
+	if err = cmp.Or(field.CheckName("image", name), err); err != nil {
 		return nil, nil, err
 	}
 	find := func(ctx context.Context, site cluster.Site) ([]*apiv1.Image, error) {
@@ -103,9 +106,9 @@ func (s *server) searchImages(ctx context.Context, seen, name, at string, pick f
 	case len(found) > 0:
 		return found, silent, nil
 	case len(silent) > 0:
-		return nil, nil, unavailable("no site that answered has an image named %s, and there was no answer from %s", name, enumerate(silent))
+		return nil, nil, fault.Unavailable("no site that answered has an image named %s, and there was no answer from %s", name, prose.Enumerate(silent))
 	}
-	return nil, nil, errorf(connect.CodeNotFound, "no image is named %s at %s", name, cmp.Or(at, "any site"))
+	return nil, nil, fault.Errorf(connect.CodeNotFound, "no image is named %s at %s", name, cmp.Or(at, "any site"))
 }
 
 func (s *server) FindImage(ctx context.Context, q *apiv1.FindImageRequest) (*apiv1.FindImageResponse, error) {
@@ -169,7 +172,7 @@ func (s *server) RecordImage(ctx context.Context, q *apiv1.RecordImageRequest) (
 func (s *server) recordImage(ctx context.Context, q *apiv1.RecordImageRequest) (*apiv1.RecordImageResponse, error) {
 	name, size := q.GetImage().GetName(), q.GetImage().GetSizeBytes()
 	site, err := s.chooseSite(q.GetImage().GetSite())
-	switch err = cmp.Or(checkName("image", name), err); {
+	switch err = cmp.Or(field.CheckName("image", name), err); {
 	case err != nil:
 		return nil, err
 	case site != s.self.Site():
@@ -177,9 +180,9 @@ func (s *server) recordImage(ctx context.Context, q *apiv1.RecordImageRequest) (
 	case q.GetRemove():
 		return &apiv1.RecordImageResponse{}, s.set(ctx, q, ledger.ForgetImage{Name: name, Erase: q.GetErase()}, name)
 	case size == 0 || size > maxDisk || size%page.Size != 0:
-		return nil, invalid("an image is whole blocks of %d bytes, up to %d bytes, not %d", page.Size, maxDisk, size)
+		return nil, fault.Invalid("an image is whole blocks of %d bytes, up to %d bytes, not %d", page.Size, maxDisk, size)
 	}
-	layers, err := parseLayers(q.GetImage().GetLayers())
+	layers, err := field.ParseLayers(q.GetImage().GetLayers())
 	if err != nil {
 		return nil, err
 	}

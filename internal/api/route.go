@@ -9,8 +9,12 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
+	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
@@ -32,14 +36,14 @@ type method[Request, Response any] func(peer, context.Context, Request) (Respons
 func (s *server) pass(ctx context.Context, node cluster.Node, call func(context.Context, peer) error, flags ...string) error {
 	c := callerOf(ctx)
 	if len(c.via) >= maxHops {
-		return unavailable("the call went through %s without reaching a node that could answer it", enumerate(c.via))
+		return fault.Unavailable("the call went through %s without reaching a node that could answer it", prose.Enumerate(c.via))
 	}
 	contact, ok := s.Roster.Contact(node)
 	if !ok || s.Roster.Removed(node) {
-		return unavailable("node %s is not in the roster of %s", node, s.self)
+		return fault.Unavailable("node %s is not in the roster of %s", node, s.self)
 	}
 	ctx, info := connect.NewClientContext(ctx)
-	info.RequestHeader()[viaHeader] = append(texts(c.via), string(s.self))
+	info.RequestHeader()[viaHeader] = append(field.Texts(c.via), string(s.self))
 	for _, flag := range flags {
 		info.RequestHeader().Set(flag, "1")
 	}
@@ -58,7 +62,7 @@ func (s *server) find(ctx context.Context, name string) (cluster.Node, error) {
 // route calls here if this node answers for the desktop, and otherwise there with the node that does.
 // If here fails with ledger.ErrNotHere or ledger.ErrBusy, route waits for the record to change and starts again.
 func (s *server) route(ctx context.Context, name string, here func() error, there func(context.Context, peer) error) error {
-	if err := checkName("desktop", name); err != nil {
+	if err := field.CheckName("desktop", name); err != nil {
 		return err
 	}
 	var giveUp time.Time
@@ -79,7 +83,7 @@ func (s *server) route(ctx context.Context, name string, here func() error, ther
 		} else if time.Now().After(giveUp) {
 			return err
 		}
-		if err := pause(ctx, lookEvery, changed); err != nil {
+		if err := clock.Pause(ctx, lookEvery, changed); err != nil {
 			return err
 		}
 	}

@@ -11,6 +11,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/recovery"
@@ -26,7 +28,7 @@ const (
 // sites' records of them: a name's registrars, and the sites that it has left, know where it last was.
 func (s *server) SearchDesktops(ctx context.Context, q *apiv1.SearchDesktopsRequest) (*apiv1.SearchDesktopsResponse, error) {
 	if len(q.GetQuery()) > maxQuery || q.GetLimit() > largestPage || len(q.GetNames()) > largestPage {
-		return nil, invalid("a search has at most %d bytes, and a page at most %d desktops", maxQuery, largestPage)
+		return nil, fault.Invalid("a search has at most %d bytes, and a page at most %d desktops", maxQuery, largestPage)
 	}
 	if q.Limit = cmp.Or(q.GetLimit(), usualPage); q.GetThisSite() {
 		return s.searchHere(ctx, q)
@@ -47,15 +49,15 @@ func (s *server) searchAmong(ctx context.Context, wanted, doubted []cluster.Site
 			if q.GetSite() != "" && isSilent(wanted[0]) {
 				sites = s.sites()
 			}
-			expected := texts(slices.DeleteFunc(doubted, isSilent))
+			expected := field.Texts(slices.DeleteFunc(doubted, isSilent))
 			round.SilentSites, doubted = slices.Concat(q.GetSilentSites(), expected), nil
-			pages, failed := s.searchSites(ctx, without(sites, q.GetSilentSites()), round)
+			pages, failed := s.searchSites(ctx, field.Without(sites, q.GetSilentSites()), round)
 			if q.SilentSites = append(q.SilentSites, failed...); len(pages) > 0 && slices.Equal(failed, expected) || !again {
 				return pages
 			}
 		}
 	})
-	answer.UnreachableSites = texts(slices.DeleteFunc(slices.Clone(wanted), func(site cluster.Site) bool { return !isSilent(site) }))
+	answer.UnreachableSites = field.Texts(slices.DeleteFunc(slices.Clone(wanted), func(site cluster.Site) bool { return !isSilent(site) }))
 	return answer
 }
 
@@ -154,7 +156,7 @@ func (s *server) searchHere(ctx context.Context, q *apiv1.SearchDesktopsRequest)
 		d := &apiv1.DesktopSummary{Name: v.Name, Site: string(v.Site), Epoch: uint64(v.Epoch), Hearsay: v.Presence != ledger.Resident}
 		if answer.Desktops = append(answer.Desktops, d); !d.GetHearsay() {
 			d.State, d.Host, d.User, d.Image, d.MemoryBytes = v.state(), string(v.Host.Node), v.User, v.Spec.Image, uint64(v.Spec.MemoryBytes)
-			d.StandbySites, d.Move, d.Degraded, d.Pinned = texts(standbySites(v.Desktop, lost)), s.outline(v), page[i].degraded, v.Pin != nil
+			d.StandbySites, d.Move, d.Degraded, d.Pinned = field.Texts(standbySites(v.Desktop, lost)), s.outline(v), page[i].degraded, v.Pin != nil
 			d.Deletion, d.Trouble, d.HeldForTwin, d.Offsite = describeDeletion(v.Deletion), v.trouble(), v.twinned, v.describeOffsite()
 		} else if slices.Contains(lost, v.Site) {
 			d.Trouble = "its site was lost: see 'driftdesk desktop recover'"

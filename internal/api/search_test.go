@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
@@ -147,7 +148,7 @@ func (f *fakeSite) SearchDesktops(_ context.Context, q *apiv1.SearchDesktopsRequ
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.searches = append(f.searches, q.GetSilentSites()); f.noLists {
-		return nil, invalid("it has failed")
+		return nil, fault.Invalid("it has failed")
 	}
 	return new(apiv1.SearchDesktopsResponse), nil
 }

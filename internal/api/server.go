@@ -21,10 +21,12 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/console"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/tunnel"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/cork"
+	"github.com/driftdesk/driftdesk/internal/base/memo"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
@@ -136,12 +138,12 @@ type server struct {
 	freshness  pki.Freshness
 	hail       func(context.Context, cluster.Site) (cluster.Node, error) // Members's, but for tests
 	crowd      *crowd
-	gathered   memo[struct{}, []alarm.Alarm]
+	gathered   memo.Map[struct{}, []alarm.Alarm]
 	holds      holds
 	rollCalls  rollCalls
-	recovering sync.Mutex                // held by the call that is surveying the site
-	accepted   memo[uint64, *acceptance] // by the count in their revisions
-	uploads    []string                  // the names of the imports under way; used on the loop
+	recovering sync.Mutex                    // held by the call that is surveying the site
+	accepted   memo.Map[uint64, *acceptance] // by the count in their revisions
+	uploads    []string                      // the names of the imports under way; used on the loop
 }
 
 // Serve answers calls until ctx ends, which is no error. It closes the listener, and returns once every call has.
@@ -159,7 +161,7 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	defer keys.close()
 	_, handler := apiv1.NewDriftdeskServiceHandler(s, connect.WithReadMaxBytes(maxMessage), strictJSON(), connect.WithCompressMinBytes(leastCompressed),
 		connect.WithCompression("gzip", func() connect.Decompressor { return new(gzip.Reader) }, func() connect.Compressor { return gzip.NewWriter(nil) }),
-		connect.WithInterceptors(coder{}, signedOnly{}, strictScopes(s.upgraded), connect.UnaryInterceptorFunc(withAnswerers),
+		connect.WithInterceptors(fault.Interceptor{}, signedOnly{}, strictScopes(s.upgraded), connect.UnaryInterceptorFunc(withAnswerers),
 			connect.UnaryInterceptorFunc(s.deflect), newUserAuth(s.admitUser), connect.UnaryInterceptorFunc(s.bindUnary)))
 	handler = s.monitored(console.Handler(s.guard(keys.watching(tunnel.Handler(handler)))))
 	settings, inner := cfg.Identity.APIServerTLS(), newInnerListener()

@@ -12,9 +12,12 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/port"
 	"github.com/driftdesk/driftdesk/internal/control/settings"
@@ -111,19 +114,19 @@ func (s *server) SetSetting(ctx context.Context, q *apiv1.SetSettingRequest) (*a
 func (s *server) settingOrderOf(ctx context.Context, q *apiv1.SetSettingRequest) (o ledger.SettingOrder, err error) {
 	o = ledger.SettingOrder{Key: q.GetKey(), Site: cluster.Site(q.GetSite()), Value: q.GetValue(), By: callerOf(ctx).Name, Warrant: callerOf(ctx).warrant(q)}
 	if q.GetUnset() == (o.Value != "") {
-		return o, invalid(`give either a value or else "unset": true, and not both`)
+		return o, fault.Invalid(`give either a value or else "unset": true, and not both`)
 	}
 	if err := settings.CheckOrder(o.Key, o.Site, o.Value); err != nil {
-		return o, invalid("%v", err)
+		return o, fault.Invalid("%v", err)
 	}
 	if err := settings.CheckBeside(s.Site.Agent.Settings().Agreed, o); err != nil {
-		return o, invalid("%v", err)
+		return o, fault.Invalid("%v", err)
 	}
 	if o.Issued, err = givenAt(q); err != nil {
 		return o, err
 	}
 	if !o.Warranted(s.Roster, time.Now()) {
-		return o, invalid("the order's signature is for an earlier date: pass on the revision that GetRevision gives")
+		return o, fault.Invalid("the order's signature is for an earlier date: pass on the revision that GetRevision gives")
 	}
 	return o, nil
 }
@@ -135,7 +138,7 @@ func (s *server) errIfLengthensAlone(ctx context.Context, o ledger.SettingOrder)
 		return nil
 	}
 	if found, silent := collect(ctx, s.sites(), unlessDown(s, s.settingsAt)); len(found) <= len(silent) {
-		return errorf(connect.CodeFailedPrecondition, "%s can be lengthened or unset only while most sites answer and are upgraded, since they grant it; there is no answer from %s", o.Key, enumerate(silent))
+		return fault.Errorf(connect.CodeFailedPrecondition, "%s can be lengthened or unset only while most sites answer and are upgraded, since they grant it; there is no answer from %s", o.Key, prose.Enumerate(silent))
 	}
 	return nil
 }
@@ -171,7 +174,7 @@ func settingAlarms(state *ledger.State, found *alarm.List) {
 			nodes = append(nodes, d.Node)
 		}
 		if len(nodes) > 0 {
-			found.RaiseAll(alarm.SettingIgnored, texts(nodes), "the site goes by %s = %.80s, and ignores another value in the file of %s", setting.Key, setting.Choose(state).Text, enumerate(nodes))
+			found.RaiseAll(alarm.SettingIgnored, field.Texts(nodes), "the site goes by %s = %.80s, and ignores another value in the file of %s", setting.Key, setting.Choose(state).Text, prose.Enumerate(nodes))
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/guest"
@@ -33,7 +34,7 @@ func shutdownTimeout(q *apiv1.StopDesktopRequest) (time.Duration, error) {
 	if timeout := q.GetTimeout(); timeout.IsValid() && timeout.AsDuration() > 0 {
 		return timeout.AsDuration(), nil
 	}
-	return 0, invalid("the timeout must be above zero")
+	return 0, fault.Invalid("the timeout must be above zero")
 }
 
 // shutDown asks a virtual machine to shut down, and returns nil once stopping it would lose nothing.
@@ -58,16 +59,16 @@ func (s *server) shutDown(ctx context.Context, q *apiv1.StopDesktopRequest, bega
 		case m != nil && m.PoweredOff() || asked != 0 && asked != v.Epoch:
 			return true, nil
 		case time.Since(began) > timeout && asked == 0:
-			return false, errorf(connect.CodeFailedPrecondition, "desktop %s could not be asked to shut down within %v, since it is paused or its host is down: %s", v.Name, timeout, forceAdvice)
+			return false, fault.Errorf(connect.CodeFailedPrecondition, "desktop %s could not be asked to shut down within %v, since it is paused or its host is down: %s", v.Name, timeout, forceAdvice)
 		case time.Since(began) > timeout:
-			return false, errorf(connect.CodeFailedPrecondition, "desktop %s was asked to shut down, and still runs after %v: wait longer with --timeout, or %s", v.Name, timeout, forceAdvice)
+			return false, fault.Errorf(connect.CodeFailedPrecondition, "desktop %s was asked to shut down, and still runs after %v: wait longer with --timeout, or %s", v.Name, timeout, forceAdvice)
 		case !v.hosting.Running || time.Since(pressed) < pressEvery:
 			return false, nil
 		}
 		brief, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()
 		if err := m.Emulator().PressPowerButton(brief); errors.Is(err, guest.ErrOldProcess) {
-			return false, errorf(connect.CodeFailedPrecondition, "desktop %s cannot be asked to shut down, since %v: move it to any other node first, or %s", v.Name, err, forceAdvice)
+			return false, fault.Errorf(connect.CodeFailedPrecondition, "desktop %s cannot be asked to shut down, since %v: move it to any other node first, or %s", v.Name, err, forceAdvice)
 		}
 		asked, pressed = v.Epoch, time.Now() // after any other error the press is still pending, or the guest has gone
 		return false, nil

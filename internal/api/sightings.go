@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/recovery"
@@ -18,13 +19,13 @@ import (
 func (s *server) sightingsAt(ctx context.Context, lost []cluster.Site, names []string) recovery.Sightings {
 	known := recovery.Sightings{At: lost}
 	ask := func() {
-		sites := without(s.sites(), texts(slices.Concat(lost, known.Unreachable)))
+		sites := field.Without(s.sites(), field.Texts(slices.Concat(lost, known.Unreachable)))
 		all, silent := collect(ctx, sites, func(ctx context.Context, site cluster.Site) ([]*apiv1.Sighting, error) {
-			answer, err := s.ListSightings(ctx, &apiv1.ListSightingsRequest{Site: string(site), AtSites: texts(lost), Names: names})
+			answer, err := s.ListSightings(ctx, &apiv1.ListSightingsRequest{Site: string(site), AtSites: field.Texts(lost), Names: names})
 			return answer.GetSightings(), err
 		})
-		known.ByName, known.Unreachable = nil, append(known.Unreachable, namesOf[cluster.Site](silent)...)
-		known.Add(convert(all, reportOf)...)
+		known.ByName, known.Unreachable = nil, append(known.Unreachable, field.Names[cluster.Site](silent)...)
+		known.Add(field.Map(all, reportOf)...)
 	}
 	if len(names) == 0 {
 		ask()
@@ -58,7 +59,7 @@ func (s *server) staleTwin(ctx context.Context, d *ledger.Desktop) bool {
 func (s *server) tellStandbys(ctx context.Context, known recovery.Sightings) {
 	news := known.News()
 	gather(ctx, slices.Collect(maps.Keys(news)), answerWithin, func(ctx context.Context, site cluster.Site) (*apiv1.RecordSightingsResponse, error) {
-		return s.RecordSightings(ctx, &apiv1.RecordSightingsRequest{Site: string(site), Sightings: convert(news[site], describeReport)})
+		return s.RecordSightings(ctx, &apiv1.RecordSightingsRequest{Site: string(site), Sightings: field.Map(news[site], describeReport)})
 	})
 }
 
@@ -95,7 +96,7 @@ func (s *server) ListSightings(ctx context.Context, q *apiv1.ListSightingsReques
 	var up []cluster.Node
 	if err := s.read(func(state *ledger.State) {
 		up = slices.DeleteFunc(slices.Clone(s.Roster.Nodes(site)), func(n cluster.Node) bool { return state.Nodes[n].Health >= ledger.Gone })
-		answer.Sightings = convert(recovery.Reports(state, s.Roster.Nodes(site), namesOf[cluster.Site](q.GetAtSites()), q.GetNames()), describeReport)
+		answer.Sightings = field.Map(recovery.Reports(state, s.Roster.Nodes(site), field.Names[cluster.Site](q.GetAtSites()), q.GetNames()), describeReport)
 	}); err != nil {
 		return nil, err
 	}
@@ -141,7 +142,7 @@ func (s *server) checkpoints(names ...string) (kept []*apiv1.Checkpoint) {
 					Root: c.Root.String(), User: d.RecoveredAccess(c).User, Keeper: d.Host.Node == s.self, Deleted: c.Deleted, EarlierUser: d.EarlierUser(c),
 				})
 				if !s.Maintainer.Holds(d.Spec.Layers) {
-					kept[len(kept)-1].Layers = texts(d.Spec.Layers)
+					kept[len(kept)-1].Layers = field.Texts(d.Spec.Layers)
 				}
 			}
 		}

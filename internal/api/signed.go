@@ -14,6 +14,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/digest"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/roster"
@@ -45,9 +46,9 @@ func (c caller) checkSignature(r *http.Request, self cluster.Node, view *roster.
 	from := pki.Caller(r.TLS)
 	switch {
 	case view.Removed(from) || from != "" && view.Removed(c.signed.Node):
-		return unavailable("the call has come through a node that has been removed")
+		return fault.Unavailable("the call has come through a node that has been removed")
 	case from == "" && (c.signed.Node != self || len(c.via) > 0 || c.fetch):
-		return errorf(connect.CodeUnauthenticated, "the call was signed for node %.80q, and no node has passed it on to %s", c.signed.Node, self)
+		return fault.Errorf(connect.CodeUnauthenticated, "the call was signed for node %.80q, and no node has passed it on to %s", c.signed.Node, self)
 	case len(c.via) == 0 && c.signed.Procedure != r.URL.Path:
 		return errUnsigned(c, r.URL.Path)
 	}
@@ -57,7 +58,7 @@ func (c caller) checkSignature(r *http.Request, self cluster.Node, view *roster.
 		return nil
 	}
 	stale := fmt.Errorf("the call was signed at %s, which is %v from the clock of %s", c.signed.At.UTC().Format(time.RFC3339), now.Sub(c.signed.At).Abs().Round(time.Second), self)
-	return detailed(connect.CodeUnavailable, stale, &apiv1.Challenge{Nonce: uint64(freshness.Challenge(now))})
+	return fault.Detailed(connect.CodeUnavailable, stale, &apiv1.Challenge{Nonce: uint64(freshness.Challenge(now))})
 }
 
 // checkRequest refuses a request that the caller's signature does not cover.
@@ -91,7 +92,7 @@ func onlyReads(procedure string, request proto.Message) bool {
 }
 
 func errUnsigned(c caller, procedure string) error {
-	return errorf(connect.CodePermissionDenied, "the caller has signed a call of %.80s, which does not cover this request of %s", path.Base(c.signed.Procedure), path.Base(procedure))
+	return fault.Errorf(connect.CodePermissionDenied, "the caller has signed a call of %.80s, which does not cover this request of %s", path.Base(c.signed.Procedure), path.Base(procedure))
 }
 
 // signedOnly applies checkRequest to each call, and to the first request of each stream.

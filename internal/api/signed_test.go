@@ -17,6 +17,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/digest"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/net/config"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
@@ -128,9 +129,9 @@ func TestAWrongClockStopsNoCallButAnOldSignatureOpensNothing(t *testing.T) {
 func TestANodesChallengeIsNotLostToAnothersSilence(t *testing.T) {
 	_, err := race(t.Context(), []cluster.Node{"a/1", "a/2"}, noHedge, func(_ context.Context, node cluster.Node) (any, error) {
 		if node == "a/1" {
-			return nil, detailed(connect.CodeUnavailable, errors.New("stale"), &apiv1.Challenge{Nonce: 1})
+			return nil, fault.Detailed(connect.CodeUnavailable, errors.New("stale"), &apiv1.Challenge{Nonce: 1})
 		}
-		return nil, unavailable("silent")
+		return nil, fault.Unavailable("silent")
 	})
 	require.True(t, client.IsChallenge(err))
 }

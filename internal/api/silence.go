@@ -11,6 +11,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/net/resolve"
 )
@@ -79,10 +80,10 @@ func (s silence) advice(awaited []cluster.Node, recovery string) string {
 	}
 	if nodes := among(s.unreachable); len(nodes) > 0 {
 		return fmt.Sprintf("nothing answers from %s: check the network first, with 'driftdesk doctor', since a fault there heals without loss; "+
-			"for machines that are gone for good, see 'driftdesk site --help'", enumerate(nodes))
+			"for machines that are gone for good, see 'driftdesk site --help'", prose.Enumerate(nodes))
 	}
 	if nodes := among(s.stopped); len(nodes) > 0 {
-		return fmt.Sprintf("no daemon runs on %s: start it, or if it never will again, %s", enumerate(nodes), recovery)
+		return fmt.Sprintf("no daemon runs on %s: start it, or if it never will again, %s", prose.Enumerate(nodes), recovery)
 	}
 	return "if that lasts, check the network with 'driftdesk doctor', and the nodes' logs"
 }
@@ -103,6 +104,6 @@ func (s *server) lookupAlarm(found *alarm.List) {
 		}
 	}
 	if cause != nil {
-		found.Raise(alarm.LookupFails, s.self, "%s cannot look up the host names of %s, and uses the addresses that it last had, if any; check the name server: %v", s.self, enumerate(nodes), cause)
+		found.Raise(alarm.LookupFails, s.self, "%s cannot look up the host names of %s, and uses the addresses that it last had, if any; check the name server: %v", s.self, prose.Enumerate(nodes), cause)
 	}
 }

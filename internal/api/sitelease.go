@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
@@ -37,7 +38,7 @@ func (s *server) errIfLostMayRun(ctx context.Context, patience time.Duration) (e
 		if err == nil || hopeless || left > patience || time.Now().After(deadline) {
 			return err
 		}
-		if err := pause(ctx, port.Repeat, nil); err != nil {
+		if err := clock.Sleep(ctx, port.Repeat); err != nil {
 			return err
 		}
 	}
@@ -71,11 +72,11 @@ func (s *server) leaseAlarms(found *alarm.List) {
 		found.Raise(alarm.LeaseWithheld, state.Site, "%s", text)
 	}
 	if refusal := s.fenceRefusal(); refusal != "" {
-		found.RaiseAll(alarm.RecoveryWaits, texts(state.Lost()), "%s", refusal)
+		found.RaiseAll(alarm.RecoveryWaits, field.Texts(state.Lost()), "%s", refusal)
 	}
 	if silent, left := agent.LeaseWanes(); len(silent) > 0 {
 		found.Raise(alarm.LeaseWaning, state.Site, "this site's lease is not being renewed by %s; it works on for %s, and then keeps its users out and pauses the desktops that have standbys there",
-			enumerate(silent), prose.Length(left))
+			prose.Enumerate(silent), prose.Length(left))
 	}
 }
 
@@ -98,5 +99,5 @@ func (s *server) waive(ctx context.Context, accepted recovery.Risks, bound clock
 	if err := s.applyNow(ctx, waiver, string(s.self.Site())); err != nil {
 		return err
 	}
-	return pause(ctx, sitelease.SharedWithin, nil)
+	return clock.Sleep(ctx, sitelease.SharedWithin)
 }

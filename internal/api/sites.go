@@ -12,6 +12,8 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
@@ -29,7 +31,7 @@ const (
 
 // chooseSite reads the name of a site that may be called. An empty one means this node's.
 func (s *server) chooseSite(name string) (cluster.Site, error) {
-	site, err := parseSite(s.Roster, cmp.Or(name, string(s.self.Site())))
+	site, err := field.ParseSite(s.Roster, cmp.Or(name, string(s.self.Site())))
 	if err == nil && !slices.Contains(s.sites(), site) {
 		err = fmt.Errorf("site %s was %w", site, ledger.ErrLost)
 	}
@@ -52,10 +54,6 @@ func (s *server) sites() []cluster.Site {
 		sites = slices.DeleteFunc(sites, func(site cluster.Site) bool { return s.Site.Agent.State().LostSites[site] })
 	})
 	return sites
-}
-
-func without[T ~string](places []T, names []string) []T {
-	return slices.DeleteFunc(slices.Clone(places), func(place T) bool { return slices.Contains(names, string(place)) })
 }
 
 // nodesToAsk returns a site's, the call's answerer first and then in random order.
@@ -81,7 +79,7 @@ func atSite[Request, Response any](ctx context.Context, s *server, site cluster.
 		return response, err
 	})
 	if connect.CodeOf(err) == connect.CodeUnavailable && !connect.IsWireError(err) { // the site may be silent only from here
-		err = tryAnother(connect.NewError(connect.CodeUnavailable, errors.New(client.Message(err))))
+		err = fault.TryAnother(connect.NewError(connect.CodeUnavailable, errors.New(client.Message(err))))
 	}
 	return response, err
 }
@@ -99,4 +97,4 @@ func listAt[Request any, Response interface{ GetUnreachableSites() []string }](c
 	}, request)
 }
 
-func noQuorum(site cluster.Site) error { return unavailable("site %s has no quorum", site) }
+func noQuorum(site cluster.Site) error { return fault.Unavailable("site %s has no quorum", site) }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
@@ -85,7 +86,7 @@ func (s *server) ListLayers(ctx context.Context, q *apiv1.ListLayersRequest) (*a
 	if q.GetThisNode() {
 		layers, err := s.Depot.Sound()
 		return &apiv1.ListLayersResponse{
-			Holdings: []*apiv1.ListLayersResponse_Holding{{Node: string(s.self), Layers: texts(layers)}}, Unobtainable: texts(s.Maintainer.Unobtainable()),
+			Holdings: []*apiv1.ListLayersResponse_Holding{{Node: string(s.self), Layers: field.Texts(layers)}}, Unobtainable: field.Texts(s.Maintainer.Unobtainable()),
 		}, err
 	}
 	site, err := s.chooseSite(q.GetSite())

@@ -10,6 +10,8 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/net/config"
 )
@@ -24,7 +26,7 @@ func (s *server) SleepDesktop(ctx context.Context, q *apiv1.SleepDesktopRequest)
 			return nil, err
 		}
 		if !v.Asleep() {
-			return nil, errorf(connect.CodeFailedPrecondition, "desktop %s is not asleep: %s", v.Name, cmp.Or(v.Doze.Failure, "it has been woken or stopped again"))
+			return nil, fault.Errorf(connect.CodeFailedPrecondition, "desktop %s is not asleep: %s", v.Name, cmp.Or(v.Doze.Failure, "it has been woken or stopped again"))
 		}
 		return &apiv1.SleepDesktopResponse{Desktop: forCaller(ctx, s.describe(v))}, nil
 	})
@@ -33,7 +35,7 @@ func (s *server) SleepDesktop(ctx context.Context, q *apiv1.SleepDesktopRequest)
 func (s *server) StayAwake(ctx context.Context, q *apiv1.StayAwakeRequest) (*apiv1.StayAwakeResponse, error) {
 	length := q.GetLength().AsDuration()
 	if q.GetLength() == nil || length < 0 || length > ledger.LongestVigil {
-		return nil, invalid("a desktop is kept awake for a length of time, of a week at most")
+		return nil, fault.Invalid("a desktop is kept awake for a length of time, of a week at most")
 	}
 	return atDesktop(ctx, s, peer.StayAwake, q, func() (*apiv1.StayAwakeResponse, error) {
 		d, err := s.describeAfter(q.GetName(), s.change(ctx, q, ledger.StayAwake{Name: q.GetName(), For: length, Token: callerOf(ctx).id}))
@@ -53,7 +55,7 @@ func (s *server) SetSleepAfter(ctx context.Context, q *apiv1.SetSleepAfterReques
 
 func checkSleepAfter(after *durationpb.Duration) error {
 	if err := config.CheckSleepAfter(after.AsDuration()); err != nil {
-		return invalid("%v", err)
+		return fault.Invalid("%v", err)
 	}
 	return nil
 }
@@ -71,6 +73,6 @@ func (v view) describeSleep(d *apiv1.Desktop) {
 		d.AwakeUntil = timestamppb.New(v.AwakeUntil)
 	}
 	if v.Save != nil {
-		d.AsleepSince, d.SavedOn = timestamppb.New(v.Save.At), texts(ledger.NodesOf(v.Bed.Holders))
+		d.AsleepSince, d.SavedOn = timestamppb.New(v.Save.At), field.Texts(ledger.NodesOf(v.Bed.Holders))
 	}
 }

@@ -14,6 +14,8 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
@@ -29,7 +31,7 @@ import (
 func (s *server) atSnapshots(ctx context.Context, name string, which []string, here func(context.Context, []*disk.Snapshot) error, there func(context.Context, peer) error) error {
 	if c := callerOf(ctx); c.fromNode && len(c.via) > 0 { // which has just listed them, and that takes seconds while a site is silent
 		var of snapshots.Desktop
-		ids, sound := each(which, parseSnapshotID), false
+		ids, sound := field.Each(which, parseSnapshotID), false
 		if s.Site.Do(func() { of, sound = s.Site.Agent.Snapshots().Sound(name, ids) }); sound {
 			return s.readSnapshots(ctx, of, ids, false, here)
 		}
@@ -46,14 +48,14 @@ func (s *server) atSnapshots(ctx context.Context, name string, which []string, h
 		if err != nil {
 			return err
 		}
-		sound := without(snap.GetNodes(), list.GetDamagedNodes())
+		sound := field.Without(snap.GetNodes(), list.GetDamagedNodes())
 		if len(sound) == 0 { // the damage may be in other blocks than those that are read
 			sound, suspect = snap.GetNodes(), true
 		}
 		if ids = append(ids, parseSnapshotID(snap.GetId())); i == 0 {
 			nodes = sound
 		}
-		nodes = without(nodes, without(nodes, sound))
+		nodes = field.Without(nodes, field.Without(nodes, sound))
 	}
 	read := func() error {
 		return s.readSnapshots(ctx, snapshots.Desktop{Name: name, ID: list.GetDesktopId()}, ids, suspect, here)
@@ -81,7 +83,7 @@ func (s *server) readSnapshots(ctx context.Context, of snapshots.Desktop, ids []
 	for _, id := range ids {
 		snap, err := disk.OpenSnapshot(ctx, s.Site, s.Depot, of, id)
 		if err != nil {
-			return passing(fmt.Errorf("open a snapshot of desktop %s on %s: %w", of.Name, s.self, err))
+			return fault.Passing(fmt.Errorf("open a snapshot of desktop %s on %s: %w", of.Name, s.self, err))
 		}
 		defer snap.Close()
 		open, snap.LastResort = append(open, snap), suspect
@@ -96,14 +98,14 @@ func (s *server) readSnapshots(ctx context.Context, of snapshots.Desktop, ids []
 				gone = slices.ContainsFunc(ids, func(id snapshots.ID) bool { return !s.Site.Agent.Snapshots().Holds(of, id) })
 			})
 		}
-		end(unavailable("%s no longer has the snapshot of desktop %s", s.self, of.Name))
+		end(fault.Unavailable("%s no longer has the snapshot of desktop %s", s.self, of.Name))
 	})
 	err := use(ctx, open)
 	if err == nil {
 		return nil
 	}
-	err = passing(cmp.Or(context.Cause(ctx), err))
-	return errorf(connect.CodeOf(err), "%s", client.Message(err)) // unwrapped, so that route never repeats a call that has begun to answer
+	err = fault.Passing(cmp.Or(context.Cause(ctx), err))
+	return fault.Errorf(connect.CodeOf(err), "%s", client.Message(err)) // unwrapped, so that route never repeats a call that has begun to answer
 }
 
 func (s *server) serveSnapshot(ctx context.Context, name, which string, conn net.Conn, there func(context.Context, peer) error) error {
@@ -140,7 +142,7 @@ func (s *server) exportSnapshot(ctx context.Context, name, which, since string, 
 
 // CloneSnapshot goes to a node that has the snapshot, whose site claims the name, and then to the new desktop's host.
 func (s *server) CloneSnapshot(ctx context.Context, q *apiv1.CloneSnapshotRequest) (answer *apiv1.CloneSnapshotResponse, _ error) {
-	if err := cmp.Or(checkName("desktop", q.GetName()), checkUser(q.GetUser()), settleID(&q.RequestId)); err != nil {
+	if err := cmp.Or(field.CheckName("desktop", q.GetName()), field.CheckUser(q.GetUser()), field.SettleID(&q.RequestId)); err != nil {
 		return nil, err
 	}
 	id := desktopID(q.GetName(), q.GetRequestId())
@@ -181,9 +183,9 @@ func (s *server) errIfNamesake(ctx context.Context, q *apiv1.CloneSnapshotReques
 	case err != nil || of.User != q.GetUser() || known.is(of, c.Generation):
 		return err
 	case known.is(of, known.last()):
-		return errorf(connect.CodeFailedPrecondition, "user %s has no desktop, so would be taken to be new, and the snapshot is the last one's of that name: add --same-user if it is that person", of.User)
+		return fault.Errorf(connect.CodeFailedPrecondition, "user %s has no desktop, so would be taken to be new, and the snapshot is the last one's of that name: add --same-user if it is that person", of.User)
 	}
-	return errorf(connect.CodeFailedPrecondition, "the snapshot is of an earlier user named %s: to give their files to the present one, leave --user out, and then run 'driftdesk desktop assign'", of.User)
+	return fault.Errorf(connect.CodeFailedPrecondition, "the snapshot is of an earlier user named %s: to give their files to the present one, leave --user out, and then run 'driftdesk desktop assign'", of.User)
 }
 
 // clone makes the snapshot a private layer, as an import would. So the new desktop is whole from its first moment, and needs nothing that is erased with the old one.
@@ -196,7 +198,7 @@ func (s *server) clone(ctx context.Context, id string, q *apiv1.CloneSnapshotReq
 	s.note(ctx, "desktop.copy", q.GetSource(), fmt.Sprintf("its snapshot %s, as %s", q.GetSnapshot(), q.GetName()))
 	spec := ledger.Spec{ID: id, Guest: old.Guest, Args: args, MemoryBytes: old.MemoryBytes, DiskBytes: old.DiskBytes, Image: cluster.ImportName(client.NewID()), Private: true}
 	parent := old.Layers
-	if old.Private || len(parent) >= maxLayers {
+	if old.Private || len(parent) >= field.MaxLayers {
 		parent = parent[:len(parent)-1]
 	}
 	defer s.Depot.Hold(old.Layers...)()
@@ -208,7 +210,7 @@ func (s *server) clone(ctx context.Context, id string, q *apiv1.CloneSnapshotReq
 	if err != nil {
 		return err
 	}
-	if err := s.spread(ctx, &apiv1.StackImageRequest{Name: q.GetName(), Layers: texts(spec.Layers)}); err != nil { // the name that the caller has signed
+	if err := s.spread(ctx, &apiv1.StackImageRequest{Name: q.GetName(), Layers: field.Texts(spec.Layers)}); err != nil { // the name that the caller has signed
 		return err
 	}
 	return s.create(ctx, ctx.Err, spec, creationOf(q))

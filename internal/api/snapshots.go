@@ -16,7 +16,10 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
@@ -51,7 +54,7 @@ func parseSnapshotID(text string) snapshots.ID {
 func (s *server) listSnapshots(ctx context.Context, name string) (listing, error) {
 	v, err := s.anyView(name)
 	if err == nil && v.hosting.Epoch == 0 {
-		err = unavailable("desktop %s has no host that is up", name)
+		err = fault.Unavailable("desktop %s has no host that is up", name)
 	}
 	if err != nil {
 		return listing{}, err
@@ -72,7 +75,7 @@ func (s *server) listingOf(ctx context.Context, d *ledger.Desktop, found *snapsh
 	for _, snap := range found.Snapshots {
 		nodes := found.Nodes(snap.ID)
 		out := describeSnapshot(snap, tiers[snap.ID])
-		out.Nodes, out.Sites, out.Stray = texts(nodes), texts(snapshots.SitesOf(nodes)), snap.Stray(d.Lineage)
+		out.Nodes, out.Sites, out.Stray = field.Texts(nodes), field.Texts(snapshots.SitesOf(nodes)), snap.Stray(d.Lineage)
 		out.OtherUser = !snap.IsOf(d)
 		if l.user {
 			if out.Nodes = nil; !snap.By.User {
@@ -95,16 +98,16 @@ func describeSnapshot(snap snapshots.Snapshot, tier snapshots.Tier) *apiv1.Snaps
 
 // pickSnapshot returns the one with an ID or a name.
 func pickSnapshot(from []*apiv1.Snapshot, desktop, which string) (*apiv1.Snapshot, error) {
-	if err := checkName("snapshot", which); err != nil {
+	if err := field.CheckName("snapshot", which); err != nil {
 		return nil, err
 	}
 	switch found := slices.DeleteFunc(slices.Clone(from), func(s *apiv1.Snapshot) bool { return s.GetId() != which && s.GetName() != which }); len(found) {
 	case 0:
-		return nil, errorf(connect.CodeNotFound, "no node that answers has a snapshot %s of desktop %s: see 'driftdesk snapshot list %[2]s'", which, desktop)
+		return nil, fault.Errorf(connect.CodeNotFound, "no node that answers has a snapshot %s of desktop %s: see 'driftdesk snapshot list %[2]s'", which, desktop)
 	case 1:
 		return found[0], nil
 	default:
-		return nil, errorf(connect.CodeFailedPrecondition, "desktop %s has %d snapshots named %s: give one of the IDs %s", desktop, len(found), which, enumerate(each(found, (*apiv1.Snapshot).GetId)))
+		return nil, fault.Errorf(connect.CodeFailedPrecondition, "desktop %s has %d snapshots named %s: give one of the IDs %s", desktop, len(found), which, prose.Enumerate(field.Each(found, (*apiv1.Snapshot).GetId)))
 	}
 }
 
@@ -118,9 +121,9 @@ func (s *server) ListSnapshots(ctx context.Context, q *apiv1.ListSnapshotsReques
 		return l.response(), nil
 	})
 	if connect.CodeOf(err) == connect.CodeUnimplemented {
-		err = errorf(connect.CodeUnimplemented, "desktop %s is at a node of the release before, which knows nothing of snapshots: upgrade it, or move the desktop", q.GetName())
+		err = fault.Errorf(connect.CodeUnimplemented, "desktop %s is at a node of the release before, which knows nothing of snapshots: upgrade it, or move the desktop", q.GetName())
 	}
-	hostless := slices.Contains([]connect.Code{connect.CodeUnavailable, connect.CodeUnimplemented}, connect.CodeOf(coded(err))) || errors.Is(err, directory.ErrRecoverable)
+	hostless := slices.Contains([]connect.Code{connect.CodeUnavailable, connect.CodeUnimplemented}, connect.CodeOf(fault.Coded(err))) || errors.Is(err, directory.ErrRecoverable)
 	if err == nil || callerOf(ctx).isUser() || !hostless {
 		return answer, err
 	}
@@ -138,7 +141,7 @@ func (s *server) ListSnapshots(ctx context.Context, q *apiv1.ListSnapshotsReques
 }
 
 func (l listing) response() *apiv1.ListSnapshotsResponse {
-	answer := &apiv1.ListSnapshotsResponse{DesktopId: l.Spec.ID, Snapshots: l.shown, UnreachableSites: texts(l.Silent)}
+	answer := &apiv1.ListSnapshotsResponse{DesktopId: l.Spec.ID, Snapshots: l.shown, UnreachableSites: field.Texts(l.Silent)}
 	for _, h := range l.Holders {
 		if answer.Bytes = max(answer.GetBytes(), uint64(h.Bytes)); len(h.Suspect) > 0 && !l.user {
 			answer.DamagedNodes = append(answer.DamagedNodes, string(h.Node))
@@ -160,14 +163,14 @@ func (s *server) awaitSnapshots(ctx context.Context, name string, done func(l li
 		if ok, err := done(l, time.Since(began)); ok || err != nil {
 			return err
 		}
-		if err := pause(ctx, min(lookEvery/4+time.Since(began)/8, time.Second), nil); err != nil {
+		if err := clock.Sleep(ctx, min(lookEvery/4+time.Since(began)/8, time.Second)); err != nil {
 			return err
 		}
 	}
 }
 
 func (s *server) TakeSnapshot(ctx context.Context, q *apiv1.TakeSnapshotRequest) (*apiv1.TakeSnapshotResponse, error) {
-	if err := cmp.Or(checkSnapshotName(q.GetSnapshot()), settleID(&q.RequestId)); err != nil {
+	if err := cmp.Or(checkSnapshotName(q.GetSnapshot()), field.SettleID(&q.RequestId)); err != nil {
 		return nil, err
 	}
 	name, id := q.GetName(), snapshots.ID(xxhash.Sum64String(q.GetSnapshot()+"/"+q.GetRequestId())|1)
@@ -189,7 +192,7 @@ func (s *server) TakeSnapshot(ctx context.Context, q *apiv1.TakeSnapshotRequest)
 			case err != nil || len(l.Nodes(id)) >= 2:
 				return len(answer.GetSnapshot().GetSites()) >= min(len(l.Takers()), 2) || waited > offsiteWithin, err
 			case waited > settleWithin:
-				return false, unavailable("snapshot %s of desktop %s is taken, but only %s has it so far", q.GetSnapshot(), name, s.self)
+				return false, fault.Unavailable("snapshot %s of desktop %s is taken, but only %s has it so far", q.GetSnapshot(), name, s.self)
 			}
 			return false, nil
 		})
@@ -210,13 +213,13 @@ func (s *server) noteSnapshot(ctx context.Context, action, desktop, snapshot str
 func checkSnapshotName(name string) error {
 	for _, prefix := range snapshots.Prefixes {
 		if strings.HasPrefix(strings.ToLower(name), prefix) {
-			return invalid("names that begin with %q are for the snapshots that Driftdesk takes by itself", prefix)
+			return fault.Invalid("names that begin with %q are for the snapshots that Driftdesk takes by itself", prefix)
 		}
 	}
 	if parseSnapshotID(name) != 0 {
-		return invalid("the name %s could be taken for a snapshot's ID", name)
+		return fault.Invalid("the name %s could be taken for a snapshot's ID", name)
 	}
-	return checkName("snapshot", name)
+	return field.CheckName("snapshot", name)
 }
 
 func (s *server) DeleteSnapshot(ctx context.Context, q *apiv1.DeleteSnapshotRequest) (*apiv1.DeleteSnapshotResponse, error) {
@@ -233,7 +236,7 @@ func (s *server) DeleteSnapshot(ctx context.Context, q *apiv1.DeleteSnapshotRequ
 				return nil, err
 			}
 			if callerOf(ctx).isUser() && !snap.GetByUser() {
-				return nil, errorf(connect.CodePermissionDenied, "only an admin can delete snapshot %s, since its user did not take it", snap.GetName())
+				return nil, fault.Errorf(connect.CodePermissionDenied, "only an admin can delete snapshot %s, since its user did not take it", snap.GetName())
 			}
 			id = parseSnapshotID(snap.GetId())
 			if err := s.Site.Wait(ctx, func(done func(error)) { s.Site.Agent.Snapshots().Delete(name, id, done) }); err != nil {
@@ -243,7 +246,7 @@ func (s *server) DeleteSnapshot(ctx context.Context, q *apiv1.DeleteSnapshotRequ
 		}
 		answer := new(apiv1.DeleteSnapshotResponse)
 		return answer, s.awaitSnapshots(ctx, name, func(l listing, waited time.Duration) (bool, error) {
-			answer.UnreachableSites = texts(slices.Concat(l.Silent, snapshots.SitesOf(l.Nodes(id))))
+			answer.UnreachableSites = field.Texts(slices.Concat(l.Silent, snapshots.SitesOf(l.Nodes(id))))
 			return len(l.Nodes(id)) == 0 || waited > offsiteWithin, nil
 		})
 	})
@@ -270,7 +273,7 @@ func (s *server) RollBackDesktop(ctx context.Context, q *apiv1.RollBackDesktopRe
 		case err != nil:
 			return nil, err
 		case v.Rollback.Stage == ledger.Abandoned:
-			return nil, errorf(connect.CodeAborted, "desktop %s was not rolled back, since two nodes of its site could not keep both snapshots: its disk is as it was", name)
+			return nil, fault.Errorf(connect.CodeAborted, "desktop %s was not rolled back, since two nodes of its site could not keep both snapshots: its disk is as it was", name)
 		case v.Rollback.To != 0 && c.To != 0 && v.Rollback.To != c.To:
 			return nil, fmt.Errorf("desktop %s %w: it has been rolled back to another snapshot", name, ledger.ErrOvertaken)
 		}
@@ -331,9 +334,9 @@ func errIfUnfit(ctx context.Context, q *apiv1.RollBackDesktopRequest, d *ledger.
 	switch c := callerOf(ctx); {
 	case to.GetOtherUser() && (!q.GetOtherUser() || c.isUser() || !c.Role.Allows(pki.Admin)):
 		whose := prose.Either(to.GetUser() == "", "from before it had a user", "from the time of an earlier user, "+to.GetUser())
-		return errorf(connect.CodePermissionDenied, "snapshot %s of desktop %s is %s, and may have files that its user must not see: only an admin can go back to it, with --other-user", to.GetName(), d.Name, whose)
+		return fault.Errorf(connect.CodePermissionDenied, "snapshot %s of desktop %s is %s, and may have files that its user must not see: only an admin can go back to it, with --other-user", to.GetName(), d.Name, whose)
 	case int64(to.GetDiskBytes()) > d.Spec.DiskBytes:
-		return errorf(connect.CodeFailedPrecondition, "snapshot %s is of a disk of %d bytes: first grow that of %s again, with 'driftdesk desktop set'", to.GetName(), to.GetDiskBytes(), d.Name)
+		return fault.Errorf(connect.CodeFailedPrecondition, "snapshot %s is of a disk of %d bytes: first grow that of %s again, with 'driftdesk desktop set'", to.GetName(), to.GetDiskBytes(), d.Name)
 	}
 	return nil
 }
@@ -362,7 +365,7 @@ func (s *server) bringSnapshot(ctx context.Context, name, which string) (snap *a
 			return true, nil
 		}
 		if waited > settleWithin && !slices.ContainsFunc(snapshots.SitesOf(l.Nodes(id)), func(at cluster.Site) bool { return len(l.Sound(id, at)) > 0 }) {
-			return false, errorf(connect.CodeDataLoss, "every copy of snapshot %s is damaged: 'driftdesk disk serve %s@%[1]s' reads what is left", snap.GetName(), name)
+			return false, fault.Errorf(connect.CodeDataLoss, "every copy of snapshot %s is damaged: 'driftdesk disk serve %s@%[1]s' reads what is left", snap.GetName(), name)
 		}
 		var able []cluster.Node
 		s.Site.Do(func() {
@@ -371,7 +374,7 @@ func (s *server) bringSnapshot(ctx context.Context, name, which string) (snap *a
 			s.Site.Agent.Snapshots().Need(name, id)
 		})
 		if waited > offsiteWithin && (len(able) < 2 || !slices.Contains(able, s.self)) {
-			return false, unavailable("snapshot %s cannot be brought to site %s, which needs its host and another node up and with disk space", snap.GetName(), s.self.Site())
+			return false, fault.Unavailable("snapshot %s cannot be brought to site %s, which needs its host and another node up and with disk space", snap.GetName(), s.self.Site())
 		}
 		return false, nil
 	})

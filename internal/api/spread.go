@@ -14,7 +14,9 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
@@ -132,6 +134,6 @@ func (s *server) spread(ctx context.Context, q *apiv1.StackImageRequest) error {
 			hopeful = time.Now()
 		}
 	}
-	failure = cmp.Or(failure, unavailable("the disks of %s are slow", enumerate(left)))
-	return errorf(connect.CodeOf(failure), "image %s was not named, because no second node took a copy: %s", q.GetName(), client.Message(failure))
+	failure = cmp.Or(failure, fault.Unavailable("the disks of %s are slow", prose.Enumerate(left)))
+	return fault.Errorf(connect.CodeOf(failure), "image %s was not named, because no second node took a copy: %s", q.GetName(), client.Message(failure))
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -140,7 +141,7 @@ func standbySites(d *ledger.Desktop, lost []cluster.Site) []cluster.Site {
 }
 
 func (s *server) PrepareMove(ctx context.Context, q *apiv1.PrepareMoveRequest) (*apiv1.PrepareMoveResponse, error) {
-	site, err := parseSite(s.Roster, q.GetSite())
+	site, err := field.ParseSite(s.Roster, q.GetSite())
 	if err != nil {
 		return nil, err
 	}
@@ -152,11 +153,11 @@ func (s *server) PrepareMove(ctx context.Context, q *apiv1.PrepareMoveRequest) (
 }
 
 func (s *server) SetCommute(ctx context.Context, q *apiv1.SetCommuteRequest) (*apiv1.SetCommuteResponse, error) {
-	home, err := parseSite(s.Roster, q.GetHomeSite())
+	home, err := field.ParseSite(s.Roster, q.GetHomeSite())
 	if err != nil {
 		return nil, err
 	}
-	work, err := parseSite(s.Roster, q.GetWorkSite())
+	work, err := field.ParseSite(s.Roster, q.GetWorkSite())
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
@@ -37,7 +38,7 @@ func (s *server) statusOf(ctx context.Context, site cluster.Site) (*apiv1.Site, 
 		stock := make(chan []alarm.Alarm, 1) // both may wait for a silent node
 		go func() { stock <- s.gatherAlarms(ctx) }()
 		s.survey(ctx, status)
-		s.Site.Do(func() { status.LostSites = texts(s.Site.Agent.State().Lost()) })
+		s.Site.Do(func() { status.LostSites = field.Texts(s.Site.Agent.State().Lost()) })
 		if alarms := <-stock; status.GetLeader() != "" {
 			client.AddAlarms(status, alarms...)
 			seen := gather(ctx, []cluster.Node{cluster.Node(status.GetLeader())}, neighboursWithin, s.observeNeighbour)[0].value
@@ -71,6 +72,6 @@ func (s *server) statusOf(ctx context.Context, site cluster.Site) (*apiv1.Site, 
 	}
 	slices.SortFunc(alarms, func(a, b *apiv1.Alarm) int { return cmp.Compare(a.GetText(), b.GetText()) })
 	status.AlarmDetails = slices.CompactFunc(alarms, func(a, b *apiv1.Alarm) bool { return a.GetText() == b.GetText() })
-	status.Alarms = each(status.GetAlarmDetails(), (*apiv1.Alarm).GetText)
+	status.Alarms = field.Each(status.GetAlarmDetails(), (*apiv1.Alarm).GetText)
 	return status, nil
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
@@ -51,9 +52,9 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence, found *alarm.L
 			"only if every ledger is gone for good, run 'driftdesk site recover %[1]s', which starts an empty one", s.self)
 	case len(awaited) > 0 && !slices.ContainsFunc(awaited, func(n cluster.Node) bool { return !s.Roster.Removed(n) }):
 		found.Raise(alarm.LedgerWaits, s.self, "%s has restarted, and its ledger waits to hear from %s, which the roster no longer has, as when a site is restored from before a removal; %s",
-			s.self, enumerate(awaited), goOn)
+			s.self, prose.Enumerate(awaited), goOn)
 	case len(awaited) > 0:
-		found.Raise(alarm.LedgerWaits, s.self, "%s has restarted, and its ledger waits to hear from %s; %s", s.self, enumerate(awaited), silent.advice(awaited, goOn+onWord))
+		found.Raise(alarm.LedgerWaits, s.self, "%s has restarted, and its ledger waits to hear from %s; %s", s.self, prose.Enumerate(awaited), silent.advice(awaited, goOn+onWord))
 	default:
 		found.Raise(alarm.NoQuorum, s.self, "%s is not in touch with a majority of its site, so these figures may be old; %s",
 			s.self, silent.ofQuorum(agent.Votes).advice(s.Roster.Nodes(s.self.Site()), goOn))
@@ -85,10 +86,10 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence, found *alarm.L
 			found.Raise(alarm.NodeAiling, node, "%s %s; %s", node, n.Ailment.Describe(), remedy(state, node))
 		}
 		if len(n.Detours) > 0 && n.Health == ledger.Up {
-			found.Raise(alarm.PathCut, node, "%s has no direct path to %s, so that traffic goes through another node; check the network with 'driftdesk doctor'", node, enumerate(n.Detours))
+			found.Raise(alarm.PathCut, node, "%s has no direct path to %s, so that traffic goes through another node; check the network with 'driftdesk doctor'", node, prose.Enumerate(n.Detours))
 		}
 		if len(n.Narrow) > 0 && n.Health == ledger.Up {
-			found.Raise(alarm.PathCut, node, "the path between %s and %s drops large packets, so it is sent small ones; check its MTU with 'driftdesk doctor'", node, enumerate(n.Narrow))
+			found.Raise(alarm.PathCut, node, "the path between %s and %s drops large packets, so it is sent small ones; check its MTU with 'driftdesk doctor'", node, prose.Enumerate(n.Narrow))
 		}
 		shortageAlarms(node, n, found)
 		if n.Space.Short() {
@@ -204,7 +205,7 @@ func (s *server) surveyDesktops(status *apiv1.Site, silent silence, found *alarm
 		}
 	}
 	for _, e := range state.ErasuresOf(func(e ledger.Erasure) bool { return time.Since(e.Since) > overdueAfter }) {
-		found.Note(alarm.ErasureOverdue, fmt.Sprintf("deleted desktops' copies wait to be erased on %s", enumerate(append(texts(e.Nodes), texts(e.Sites)...))), e.Name)
+		found.Note(alarm.ErasureOverdue, fmt.Sprintf("deleted desktops' copies wait to be erased on %s", prose.Enumerate(append(field.Texts(e.Nodes), field.Texts(e.Sites)...))), e.Name)
 	}
 	for _, e := range state.ErasuresOf(func(e ledger.Erasure) bool { return time.Since(e.Since) > eraseWithin }) {
 		if unheard := state.Unheard(e.Name, e.ID); len(unheard) > 0 {
@@ -251,10 +252,10 @@ func owedAlarms(state *ledger.State, found *alarm.List) {
 		}
 	}
 	if len(revoked) > 0 {
-		found.RaiseAll(alarm.RevocationUnheard, texts(revoked), "revoked tokens may still open desktops at %s, which this site has not yet been able to tell", enumerate(revoked))
+		found.RaiseAll(alarm.RevocationUnheard, field.Texts(revoked), "revoked tokens may still open desktops at %s, which this site has not yet been able to tell", prose.Enumerate(revoked))
 	}
 	if len(reassigned) > 0 {
-		found.RaiseAll(alarm.OrderUnheard, texts(reassigned), "a desktop's change of user has not yet reached %s, so losing this site could undo it", enumerate(reassigned))
+		found.RaiseAll(alarm.OrderUnheard, field.Texts(reassigned), "a desktop's change of user has not yet reached %s, so losing this site could undo it", prose.Enumerate(reassigned))
 	}
 	for _, m := range state.OwedMismatches {
 		found.Raise(alarm.MemoryWrong, m.Name, "desktop %s left this site with wrong memory, and runs on it until its site can be told: stop and start it if you can reach it", m.Name)
@@ -270,7 +271,7 @@ func surveyOrders(state *ledger.State, status *apiv1.Site, found *alarm.List) {
 		found.Raise(alarm.MovesLeftPaused, state.Site, "%v; to go on, run 'driftdesk moves resume'", err)
 	}
 	if owed := slices.Sorted(maps.Keys(state.OwedPauses)); len(owed) > 0 {
-		found.RaiseAll(alarm.OrderUnheard, texts(owed), "an order to pause or resume moves has not yet reached %s", enumerate(owed))
+		found.RaiseAll(alarm.OrderUnheard, field.Texts(owed), "an order to pause or resume moves has not yet reached %s", prose.Enumerate(owed))
 	}
 	if status.Draining = state.Draining(ledger.WholeSite); status.GetDraining() {
 		found.Raise(alarm.SiteDrained, state.Site, "%s has drained the site, so it takes no desktops; to end that, run 'driftdesk site undrain %s'", state.Drains[ledger.WholeSite].By, state.Site)
@@ -304,7 +305,7 @@ func stuckOn(state *ledger.State, d *ledger.Desktop, silent silence) string {
 			"(to let it go on from the moment of the pause, run 'driftdesk site recover %s')", state.Site)
 	case a.Inbound():
 		if away := recovery.SilentAmong(state, a.Replicas); len(away) > 0 {
-			return fmt.Sprintf("a cutover waits for the word of %s (%s)", enumerate(away), silent.advice(away, "to lock it out, run 'driftdesk site declare-lost NODE'"))
+			return fmt.Sprintf("a cutover waits for the word of %s (%s)", prose.Enumerate(away), silent.advice(away, "to lock it out, run 'driftdesk site declare-lost NODE'"))
 		}
 		return "a cutover waits for the word of its replicas"
 	case state.AwaitsLeave(d) && a.Returned:
@@ -329,7 +330,7 @@ func stuckOn(state *ledger.State, d *ledger.Desktop, silent silence) string {
 		return ""
 	case len(d.AwaitedListeners()) > 0:
 		return fmt.Sprintf("a failover is stuck because only %s can tell whether its replicas' disks have gone back "+
-			"(bring those back, or to go on without their word, run 'driftdesk site recover %s'%s)", enumerate(d.AwaitedListeners()), state.Site, onWord)
+			"(bring those back, or to go on without their word, run 'driftdesk site recover %s'%s)", prose.Enumerate(d.AwaitedListeners()), state.Site, onWord)
 	case state.Diskless(d):
 		return fmt.Sprintf("every replica of the disk was on a node that has been declared lost (to boot from a checkpoint, %srun 'driftdesk site recover %s', and then 'driftdesk desktop recover')",
 			beforeDisowning(state), state.Site)
@@ -337,7 +338,7 @@ func stuckOn(state *ledger.State, d *ledger.Desktop, silent silence) string {
 	up := slices.DeleteFunc(ledger.NodesOf(d.Replicas), func(n cluster.Node) bool { return state.Nodes[n].Health != ledger.Up })
 	if slices.Sort(up); len(up) > 0 && state.MaySalvage(d, up) {
 		return fmt.Sprintf("a failover may take the best disk that is left, and waits until the replicas on %s have been read "+
-			"(see those nodes' logs; to go on without one that cannot read its own, stop its daemon first)", enumerate(up))
+			"(see those nodes' logs; to go on without one that cannot read its own, stop its daemon first)", prose.Enumerate(up))
 	}
 	cause := "no replicas that can be read are sure to hold every acknowledged write"
 	advice := fmt.Sprintf("to boot from the best disk that is left, run 'driftdesk site recover %s'", state.Site)
@@ -345,7 +346,7 @@ func stuckOn(state *ledger.State, d *ledger.Desktop, silent silence) string {
 		if state.Diskless(d, away...) {
 			advice = recovery.WithoutAnyDisk(state)
 		}
-		cause, advice = "it needs the disk of "+enumerate(away), silent.advice(away, advice)
+		cause, advice = "it needs the disk of "+prose.Enumerate(away), silent.advice(away, advice)
 	}
 	return fmt.Sprintf("a failover is stuck because %s (%s)", cause, advice)
 }
@@ -353,7 +354,7 @@ func stuckOn(state *ledger.State, d *ledger.Desktop, silent silence) string {
 // beforeDisowning says what must happen, if anything, before a desktop that has no replica can be reported as lost.
 func beforeDisowning(state *ledger.State) string {
 	if state.Directory.Review.Round != 0 {
-		return fmt.Sprintf("wait until this site has heard from %s, ", enumerate(state.Directory.Awaited))
+		return fmt.Sprintf("wait until this site has heard from %s, ", prose.Enumerate(state.Directory.Awaited))
 	}
 	return ""
 }

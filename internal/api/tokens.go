@@ -12,7 +12,10 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
@@ -22,17 +25,17 @@ const homeContacts, otherContacts = 3, 5
 
 func (s *server) IssueToken(ctx context.Context, q *apiv1.IssueTokenRequest) (*apiv1.IssueTokenResponse, error) {
 	id, err := parseTokenID(q.GetTokenId())
-	switch err = cmp.Or(requireUser(q.GetUser()), err); {
+	switch err = cmp.Or(field.RequireUser(q.GetUser()), err); {
 	case err != nil:
 		return nil, err
 	case id.Expired(time.Now()):
-		return nil, invalid("%w, by the clock of %s", id.ExpiredError(), s.self)
+		return nil, fault.Invalid("%w, by the clock of %s", id.ExpiredError(), s.self)
 	case time.Until(id.Expires()) > pki.MaxUserTokenLife:
-		return nil, invalid("a token may last %d days at most", pki.MaxUserTokenLife/(24*time.Hour))
+		return nil, fault.Invalid("a token may last %d days at most", pki.MaxUserTokenLife/(24*time.Hour))
 	case len(q.GetEndorsement()) > cluster.EndorsementSize:
-		return nil, invalid("an endorsement is %d bytes long", cluster.EndorsementSize)
+		return nil, fault.Invalid("an endorsement is %d bytes long", cluster.EndorsementSize)
 	case q.GetHandedOn() && !s.Roster.Genuine(q.GetEndorsement(), q.GetUser(), id):
-		return nil, errorf(connect.CodeFailedPrecondition, "token %s has no admin's signature, so it opens no further desktop: issue a new one", id)
+		return nil, fault.Errorf(connect.CodeFailedPrecondition, "token %s has no admin's signature, so it opens no further desktop: issue a new one", id)
 	case q.GetName() != "":
 		q.Endorsement = endorse(callerOf(ctx), q, id)
 		return atDesktop(ctx, s, peer.IssueToken, q, func() (*apiv1.IssueTokenResponse, error) { return s.addToken(ctx, q, id) })
@@ -41,9 +44,9 @@ func (s *server) IssueToken(ctx context.Context, q *apiv1.IssueTokenRequest) (*a
 	desktops, unreachable := found.theirs(), found.silent
 	switch {
 	case len(desktops) == 0 && len(unreachable) > 0:
-		return nil, unavailable("no site that answered has a desktop of user %s, and %s did not answer", q.GetUser(), enumerate(unreachable))
+		return nil, fault.Unavailable("no site that answered has a desktop of user %s, and %s did not answer", q.GetUser(), prose.Enumerate(unreachable))
 	case len(desktops) == 0:
-		return nil, errorf(connect.CodeNotFound, "user %s has no desktop: give them one with 'driftdesk desktop assign'", q.GetUser())
+		return nil, fault.Errorf(connect.CodeNotFound, "user %s has no desktop: give them one with 'driftdesk desktop assign'", q.GetUser())
 	}
 	for _, d := range desktops { // so that a refusal leaves the token on none of them
 		others := slices.DeleteFunc(d.GetTokens(), func(t *apiv1.Token) bool {
@@ -109,7 +112,7 @@ func (s *server) contacts() (addresses []string) {
 }
 
 func (s *server) ListTokens(ctx context.Context, q *apiv1.ListTokensRequest) (*apiv1.ListTokensResponse, error) {
-	if err := checkUser(q.GetUser()); err != nil {
+	if err := field.CheckUser(q.GetUser()); err != nil {
 		return nil, err
 	}
 	found := s.listUser(ctx, s.sites(), q.GetUser())
@@ -170,7 +173,7 @@ func tokensOf(desktops []*apiv1.Desktop, recorded ...*apiv1.Token) (tokens []*ap
 func parseTokenID(text string) (pki.TokenID, error) {
 	id, err := pki.ParseTokenID(text)
 	if err != nil {
-		return id, invalid("%w", err)
+		return id, fault.Invalid("%w", err)
 	}
 	return id, nil
 }

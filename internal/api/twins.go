@@ -10,6 +10,9 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
@@ -22,7 +25,7 @@ func errIfTwin(kind, name, twin string) error {
 	if twin == "" {
 		return nil
 	}
-	return errorf(connect.CodeAlreadyExists, "%s %s differs only in letter case from %s, which exists: use that spelling, or another name", kind, name, twin)
+	return fault.Errorf(connect.CodeAlreadyExists, "%s %s differs only in letter case from %s, which exists: use that spelling, or another name", kind, name, twin)
 }
 
 // reserveNames refuses a desktop whose name, or whose user's, has a twin. No twin of either is made until ctx ends.
@@ -35,7 +38,7 @@ func (s *server) reserveNames(ctx context.Context, q *apiv1.CreateDesktopRequest
 	checks.Go(func() error {
 		contested := s.hold(ctx, "desktop", q.GetName())
 		like := s.listAlike(ctx, s.sites(), &apiv1.ListDesktopsRequest{Name: q.GetName(), WithDeleted: true}).GetDesktops()
-		return cmp.Or(errIfTwin("desktop", q.GetName(), cluster.Twin(q.GetName(), each(like, (*apiv1.Desktop).GetName))), contested)
+		return cmp.Or(errIfTwin("desktop", q.GetName(), cluster.Twin(q.GetName(), field.Each(like, (*apiv1.Desktop).GetName))), contested)
 	})
 	return checks.Wait()
 }
@@ -54,7 +57,7 @@ func (s *server) nameImage(ctx context.Context, q client.Order, c ledger.NameIma
 	ctx, release := context.WithCancel(ctx)
 	defer release()
 	for s.hold(ctx, "image", c.Name) != nil { // an upload cannot be repeated, so it waits for the other order's outcome
-		if err := pause(ctx, twinsWithin/10, nil); err != nil {
+		if err := clock.Sleep(ctx, twinsWithin/10); err != nil {
 			return err
 		}
 	}
@@ -68,7 +71,7 @@ func (s *server) checkNewImage(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, twinsWithin)
 	defer cancel()
 	images, _ := list(ctx, s, s.sites(), s.images, s.imagesAt)
-	return errIfTwin("image", name, cluster.Twin(name, each(images, (*apiv1.Image).GetName)))
+	return errIfTwin("image", name, cluster.Twin(name, field.Each(images, (*apiv1.Image).GetName)))
 }
 
 // twinUser returns the user who was probably meant by a name that no desktop has, or "".
@@ -80,7 +83,7 @@ func (s *server) twinUser(ctx context.Context, user string) string {
 }
 
 func twinAmong(user string, like *apiv1.ListDesktopsResponse) string {
-	return cluster.Twin(user, each(like.GetDesktops(), (*apiv1.Desktop).GetUser))
+	return cluster.Twin(user, field.Each(like.GetDesktops(), (*apiv1.Desktop).GetUser))
 }
 
 // errIfMisspelt explains an empty answer about a user, if the cause is the name's letter case.
@@ -91,7 +94,7 @@ func (s *server) errIfMisspelt(ctx context.Context, sites []cluster.Site, user s
 	}
 	like := s.listAlike(ctx, sites, &apiv1.ListDesktopsRequest{User: user})
 	if twin := twinAmong(user, like); twin != "" && len(like.GetUnreachableSites()) == 0 {
-		return errorf(connect.CodeNotFound, "there is no user %s, but there is %s: letter case matters", user, twin)
+		return fault.Errorf(connect.CodeNotFound, "there is no user %s, but there is %s: letter case matters", user, twin)
 	}
 	return nil
 }
@@ -101,12 +104,4 @@ func (s *server) listAlike(ctx context.Context, sites []cluster.Site, q *apiv1.L
 	defer cancel()
 	q.AnyCase, q.NamesOnly = true, true
 	return s.listOnce(ctx, sites, q)
-}
-
-func each[T, Part any](all []T, name func(T) Part) []Part {
-	names := make([]Part, len(all))
-	for i, v := range all {
-		names[i] = name(v)
-	}
-	return names
 }

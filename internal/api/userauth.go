@@ -11,6 +11,9 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -59,11 +62,11 @@ func (d *userAuth) check(ctx context.Context, request any) error {
 	}
 	named, ok := request.(interface{ GetName() string })
 	if !ok {
-		return errorf(connect.CodePermissionDenied, "a user's call must name a desktop")
+		return fault.Errorf(connect.CodePermissionDenied, "a user's call must name a desktop")
 	}
 	defer d.count(c.address, -1)
 	if d.count(c.address, 1) > maxChecks {
-		return unavailable("too many tokens from %s are being checked", c.address)
+		return fault.Unavailable("too many tokens from %s are being checked", c.address)
 	}
 	return d.admit(context.WithoutCancel(ctx), named.GetName()) // it ends within seconds, and hanging up must not free its place
 }
@@ -101,7 +104,7 @@ func (c checkedStream) Receive(request any) error {
 
 // admitUser returns nil if the caller's token opens the desktop. Another user's desktop is refused just as one that does not exist.
 func (s *server) admitUser(ctx context.Context, name string) error {
-	if err := checkName("desktop", name); err != nil {
+	if err := field.CheckName("desktop", name); err != nil {
 		return err
 	}
 	id, began := callerOf(ctx).id, time.Now()
@@ -112,9 +115,9 @@ func (s *server) admitUser(ctx context.Context, name string) error {
 		found, err := loop.Await(ctx, s.Site.Real, func(done func(directory.Located, error)) { s.Site.Agent.Directory().Vouch(name, id, done) })
 		switch {
 		case errors.Is(err, directory.ErrKeptOut):
-			return cmp.Or(prove(ctx, id), error(detailed(connect.CodeUnavailable, err, new(apiv1.KeptOut))))
+			return cmp.Or(prove(ctx, id), error(fault.Detailed(connect.CodeUnavailable, err, new(apiv1.KeptOut))))
 		case errors.Is(err, directory.ErrUnreachable), errors.Is(err, directory.ErrRecoverable): // its user waits for it to be recovered
-			return tryAnother(connect.NewError(connect.CodeUnavailable, fmt.Errorf("the sites that could know of desktop %s cannot be reached", name)))
+			return fault.TryAnother(connect.NewError(connect.CodeUnavailable, fmt.Errorf("the sites that could know of desktop %s cannot be reached", name)))
 		case err != nil && !errors.Is(err, directory.ErrNotFound):
 			return err
 		case found.Standing == ledger.Welcome:
@@ -123,11 +126,11 @@ func (s *server) admitUser(ctx context.Context, name string) error {
 		case found.Standing == ledger.Banned:
 			return pki.ErrRevoked
 		}
-		if err := pause(ctx, until-time.Since(began), nil); err != nil {
+		if err := clock.Sleep(ctx, until-time.Since(began)); err != nil {
 			return err
 		}
 	}
-	return errorf(connect.CodePermissionDenied, "this token opens no desktop named %s", name)
+	return fault.Errorf(connect.CodePermissionDenied, "this token opens no desktop named %s", name)
 }
 
 // checkToken says why the caller's token has ended, if this node can tell. With no desktop, it goes by the token alone, and is never undecided.

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
@@ -42,7 +43,7 @@ func TestAUserMayCallOnlyTheseProcedures(t *testing.T) {
 func TestOneAddressCannotKeepManyTokensUnderCheck(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, id := pki.NewUserToken(time.Now())
-		d := newUserAuth(func(ctx context.Context, _ string) error { return pause(ctx, refuseAfter, nil) })
+		d := newUserAuth(func(ctx context.Context, _ string) error { return clock.Sleep(ctx, refuseAfter) })
 		hungUp, cancel := context.WithCancel(t.Context())
 		cancel()
 		check := func(address string) error {

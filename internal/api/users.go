@@ -7,6 +7,8 @@ import (
 	"fmt"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
@@ -14,13 +16,13 @@ const maxReason = 200
 
 func checkReason(reason string) error {
 	if len(reason) > maxReason {
-		return invalid("the reason is %d bytes long, and may be %d", len(reason), maxReason)
+		return fault.Invalid("the reason is %d bytes long, and may be %d", len(reason), maxReason)
 	}
 	return nil
 }
 
 func (s *server) AssignDesktop(ctx context.Context, q *apiv1.AssignDesktopRequest) (*apiv1.AssignDesktopResponse, error) {
-	if err := checkUser(q.GetUser()); err != nil {
+	if err := field.CheckUser(q.GetUser()); err != nil {
 		return nil, err
 	}
 	return atDesktop(ctx, s, peer.AssignDesktop, q, func() (*apiv1.AssignDesktopResponse, error) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/storage/image"
@@ -83,7 +84,7 @@ func (s *server) VerifyLayers(ctx context.Context, q *apiv1.VerifyLayersRequest)
 	for _, text := range q.GetLayers() {
 		layer, err := page.ParseHash(text)
 		if err != nil {
-			return nil, invalid("%w", err)
+			return nil, fault.Invalid("%w", err)
 		}
 		layers = append(layers, layer)
 	}

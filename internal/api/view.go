@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/recovery"
@@ -77,7 +78,7 @@ func (s *server) anyView(name string) (v view, err error) {
 func (s *server) hosted(name string) (view, error) {
 	v, err := s.view(name)
 	if err == nil && v.hosting.Epoch == 0 {
-		err = unavailable("desktop %s has no host that is up", name)
+		err = fault.Unavailable("desktop %s has no host that is up", name)
 	} else if err == nil {
 		err = v.ErrIfRollingBack()
 	}

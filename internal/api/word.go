@@ -9,6 +9,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/recovery"
@@ -38,7 +39,7 @@ func (s *server) takeWord(ctx context.Context, accepted *acceptance, q *apiv1.Re
 		if p = recovery.PlanRestartOnWord(r, q.GetNotLost()); accepted == nil {
 			return nil
 		} else if time.Now().After(expires) {
-			return unavailable("node %s stood still for too long to act on the order", s.self)
+			return fault.Unavailable("node %s stood still for too long to act on the order", s.self)
 		}
 		return s.forceOnWord(ctx, r, &p, accepted, q)
 	})
@@ -75,7 +76,7 @@ func (s *server) endWaitsAfter(ctx context.Context, restart *recovery.Survey, bo
 		_, err = s.endWaits(ctx, accepted, &apiv1.RecoverSiteRequest{AnyPlan: true, NotLost: notLost})
 	}
 	if err != nil {
-		return errorf(connect.CodeAborted, "the ledger goes on, but its desktops still wait: %s", client.Message(err))
+		return fault.Errorf(connect.CodeAborted, "the ledger goes on, but its desktops still wait: %s", client.Message(err))
 	}
 	return nil
 }

@@ -7,8 +7,14 @@ import (
 
 // Sleep waits for d, or until ctx ends. It returns nil only if ctx is still alive, and otherwise the cause of its end.
 func Sleep(ctx context.Context, d time.Duration) error {
+	return Pause(ctx, d, nil)
+}
+
+// Pause is Sleep that also ends once early is closed.
+func Pause(ctx context.Context, d time.Duration, early <-chan struct{}) error {
 	select {
 	case <-time.After(d):
+	case <-early:
 	case <-ctx.Done():
 	}
 	return context.Cause(ctx)

@@ -1,4 +1,5 @@
-package api
+// Package fault gives the errors of the API their codes. A call fails with UNAVAILABLE exactly when repeating it may help.
+package fault
 
 import (
 	"context"
@@ -24,6 +25,9 @@ import (
 	"github.com/driftdesk/driftdesk/internal/net/roster"
 	"github.com/driftdesk/driftdesk/internal/storage/image"
 )
+
+// ErrWhichUser refuses an order for a user's name that may by now be another person's.
+var ErrWhichUser = errors.New("nothing shows who has that name now: add --same-user if it is that person, or --new-user if they have left")
 
 // codes gives other packages' errors their codes. Connect makes any that is not listed UNKNOWN.
 var codes = []struct {
@@ -57,7 +61,7 @@ var codes = []struct {
 	{ledger.ErrPinned, connect.CodeFailedPrecondition},
 	{ledger.ErrOperatorMove, connect.CodeFailedPrecondition},
 	{ledger.ErrOtherUser, connect.CodeFailedPrecondition},
-	{errWhichUser, connect.CodeFailedPrecondition},
+	{ErrWhichUser, connect.CodeFailedPrecondition},
 	{ledger.ErrOccupied, connect.CodeFailedPrecondition},
 	{ledger.ErrTooManyMoves, connect.CodeResourceExhausted},
 	{travel.ErrTooManyBookings, connect.CodeResourceExhausted},
@@ -86,20 +90,23 @@ var codes = []struct {
 	{loop.ErrStopped, connect.CodeUnavailable},
 }
 
-func errorf(code connect.Code, format string, args ...any) error {
+// Errorf makes an error that has a code.
+func Errorf(code connect.Code, format string, args ...any) error {
 	return connect.NewError(code, fmt.Errorf(format, args...))
 }
 
-func invalid(format string, args ...any) error {
-	return errorf(connect.CodeInvalidArgument, format, args...)
+// Invalid refuses a request that no repeat would mend.
+func Invalid(format string, args ...any) error {
+	return Errorf(connect.CodeInvalidArgument, format, args...)
 }
 
-func unavailable(format string, args ...any) error {
-	return errorf(connect.CodeUnavailable, format, args...)
+// Unavailable fails a call that is worth repeating.
+func Unavailable(format string, args ...any) error {
+	return Errorf(connect.CodeUnavailable, format, args...)
 }
 
-// coded gives err its code, unless it has one.
-func coded(err error) error {
+// Coded gives err its code, unless it has one.
+func Coded(err error) error {
 	if err == nil || errors.As(err, new(*connect.Error)) {
 		return err
 	}
@@ -112,16 +119,16 @@ func coded(err error) error {
 		return connect.NewError(connect.CodeFailedPrecondition, err)
 	}
 	if limit, ok := errors.AsType[*ledger.LimitError](err); ok {
-		return detailed(connect.CodeResourceExhausted, err, durationpb.New(limit.Wait))
+		return Detailed(connect.CodeResourceExhausted, err, durationpb.New(limit.Wait))
 	}
 	if errors.Is(err, ledger.ErrOvertaken) || errors.Is(err, roster.ErrChanged) {
-		return detailed(connect.CodeFailedPrecondition, err, new(apiv1.Overtaken))
+		return Detailed(connect.CodeFailedPrecondition, err, new(apiv1.Overtaken))
 	}
 	if errors.Is(err, directory.ErrRecoverable) {
-		return detailed(connect.CodeNotFound, err, new(apiv1.LostDesktop))
+		return Detailed(connect.CodeNotFound, err, new(apiv1.LostDesktop))
 	}
 	if errors.Is(err, directory.ErrUnreachable) {
-		return tryAnother(detailed(connect.CodeUnavailable, err, new(apiv1.SiteSilent)))
+		return TryAnother(Detailed(connect.CodeUnavailable, err, new(apiv1.SiteSilent)))
 	}
 	for _, c := range codes {
 		if errors.Is(err, c.err) {
@@ -131,7 +138,8 @@ func coded(err error) error {
 	return err
 }
 
-func detailed(code connect.Code, err error, detail proto.Message) *connect.Error {
+// Detailed gives err a code, and a detail that programs can read.
+func Detailed(code connect.Code, err error, detail proto.Message) *connect.Error {
 	failure := connect.NewError(code, err)
 	if d, err := connect.NewErrorDetail(detail); err == nil {
 		failure.AddDetail(d)
@@ -139,34 +147,37 @@ func detailed(code connect.Code, err error, detail proto.Message) *connect.Error
 	return failure
 }
 
-// tryAnother marks a failure that a node elsewhere may not have.
-func tryAnother(err *connect.Error) error {
+// TryAnother marks a failure that a node elsewhere may not have.
+func TryAnother(err *connect.Error) error {
 	err.Meta().Set(client.TryAnotherHeader, "1")
 	return err
 }
 
-// passing is coded for an operation whose unlisted failures may pass by themselves.
-func passing(err error) error {
-	if err = coded(err); err != nil && connect.CodeOf(err) == connect.CodeUnknown {
+// Passing is Coded for an operation whose unlisted failures may pass by themselves.
+func Passing(err error) error {
+	if err = Coded(err); err != nil && connect.CodeOf(err) == connect.CodeUnknown {
 		return connect.NewError(connect.CodeUnavailable, err)
 	}
 	return err
 }
 
-// coder passes every handler's error through coded.
-type coder struct{}
+// Interceptor passes every handler's error through Coded.
+type Interceptor struct{}
 
-func (coder) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
+// WrapUnary implements [connect.Interceptor].
+func (Interceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		response, err := next(ctx, request)
-		return response, coded(err)
+		return response, Coded(err)
 	}
 }
 
-func (coder) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
-	return func(ctx context.Context, conn connect.StreamingHandlerConn) error { return coded(next(ctx, conn)) }
+// WrapStreamingHandler implements [connect.Interceptor].
+func (Interceptor) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+	return func(ctx context.Context, conn connect.StreamingHandlerConn) error { return Coded(next(ctx, conn)) }
 }
 
-func (coder) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
+// WrapStreamingClient implements [connect.Interceptor].
+func (Interceptor) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
 	return next
 }

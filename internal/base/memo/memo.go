@@ -1,4 +1,5 @@
-package api
+// Package memo keeps values for a while.
+package memo
 
 import (
 	"maps"
@@ -6,8 +7,8 @@ import (
 	"time"
 )
 
-// A memo keeps values for a while. Unlike golang-lru's expirable, it has no goroutine that outlives it.
-type memo[K comparable, V any] struct {
+// A Map is empty at first, and safe for concurrent use. Unlike golang-lru's expirable, it has no goroutine that outlives it.
+type Map[K comparable, V any] struct {
 	mu      sync.Mutex
 	entries map[K]lasting[V]
 }
@@ -17,7 +18,8 @@ type lasting[V any] struct {
 	until time.Time
 }
 
-func (m *memo[K, V]) put(key K, value V, lasts time.Duration) {
+// Put keeps a value for as long as lasts, and drops all that have run out.
+func (m *Map[K, V]) Put(key K, value V, lasts time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.entries == nil {
@@ -27,7 +29,8 @@ func (m *memo[K, V]) put(key K, value V, lasts time.Duration) {
 	m.entries[key] = lasting[V]{value, time.Now().Add(lasts)}
 }
 
-func (m *memo[K, V]) get(key K) (value V, ok bool) {
+// Get returns a value that has not run out.
+func (m *Map[K, V]) Get(key K) (value V, ok bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if e := m.entries[key]; time.Now().Before(e.until) {
@@ -36,7 +39,8 @@ func (m *memo[K, V]) get(key K) (value V, ok bool) {
 	return value, false
 }
 
-func (m *memo[K, V]) forget(key K) {
+// Forget drops a value before its time.
+func (m *Map[K, V]) Forget(key K) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	delete(m.entries, key)
