@@ -2,8 +2,7 @@ package api
 
 import (
 	"context"
-	"net/http"
-	"net/http/httptest"
+	"errors"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -14,53 +13,16 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/auth"
+	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/move/send"
-	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
-
-func TestAdmitNeedsATokenWithTheRole(t *testing.T) {
-	authority, err := pki.NewAuthority()
-	require.NoError(t, err)
-	stranger, err := pki.NewAuthority()
-	require.NoError(t, err)
-	bearer := func(a *pki.Authority, role pki.Role, life time.Duration) string {
-		token, err := a.Token(pki.Operator{Name: "ada", Role: role, Expires: time.Now().Add(life)})
-		require.NoError(t, err)
-		return "Bearer " + token
-	}
-	const status, move, remove = apiv1.DriftdeskServiceStatusProcedure, apiv1.DriftdeskServiceRequestMoveProcedure, apiv1.DriftdeskServiceDeleteDesktopProcedure
-	for name, c := range map[string]struct {
-		procedure, authorization string
-		refusal                  connect.Code
-	}{
-		"no token":          {status, "", connect.CodeUnauthenticated},
-		"another authority": {status, bearer(stranger, pki.Admin, time.Hour), connect.CodeUnauthenticated},
-		"expired":           {status, bearer(authority, pki.Admin, -time.Hour), connect.CodeUnauthenticated},
-		"viewer reads":      {status, bearer(authority, pki.Viewer, time.Hour), 0},
-		"viewer moves":      {move, bearer(authority, pki.Viewer, time.Hour), connect.CodePermissionDenied},
-		"helpdesk moves":    {move, bearer(authority, pki.Helpdesk, time.Hour), 0},
-		"helpdesk deletes":  {remove, bearer(authority, pki.Helpdesk, time.Hour), connect.CodePermissionDenied},
-		"admin deletes":     {remove, bearer(authority, pki.Admin, time.Hour), 0},
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := httptest.NewRequest(http.MethodPost, c.procedure, nil)
-			r.Header.Set("Authorization", c.authorization)
-			caller, err := admit(authority.Trust(), r)
-			if c.refusal != 0 {
-				require.Equal(t, c.refusal, connect.CodeOf(err))
-				return
-			}
-			require.NoError(t, err)
-			require.Equal(t, "ada", caller.Name)
-		})
-	}
-}
 
 func TestABootThatWaitsForRoomIsNoRefusal(t *testing.T) {
 	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(fault.Coded(new(server).errNotBooted("d", syscall.ENOSPC))))
@@ -133,9 +95,19 @@ func TestAMoveShowsOnlyItsOwnProgress(t *testing.T) {
 }
 
 func TestUsersCallDoesNotSearchAgainForTheDesktopThatItsTokenOpened(t *testing.T) {
-	c := caller{found: &directory.Located{Sighting: ledger.Sighting{Name: "ann"}, Node: "b/2"}}
-	node, err := new(server).find(context.WithValue(t.Context(), callerKey{}, c), "ann")
+	c := auth.Caller{Found: &directory.Located{Sighting: ledger.Sighting{Name: "ann"}, Node: "b/2"}}
+	node, err := new(server).find(auth.WithCaller(t.Context(), c), "ann")
 	require.NoError(t, err)
 	require.EqualValues(t, "b/2", node)
-	require.Empty(t, c.found.Name, "a repeat of the call must search")
+	require.Empty(t, c.Found.Name, "a repeat of the call must search")
+}
+
+func TestANodesChallengeIsNotLostToAnothersSilence(t *testing.T) {
+	_, err := race(t.Context(), []cluster.Node{"a/1", "a/2"}, noHedge, func(_ context.Context, node cluster.Node) (any, error) {
+		if node == "a/1" {
+			return nil, fault.Detailed(connect.CodeUnavailable, errors.New("stale"), &apiv1.Challenge{Nonce: 1})
+		}
+		return nil, fault.Unavailable("silent")
+	})
+	require.True(t, client.IsChallenge(err))
 }

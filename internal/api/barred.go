@@ -7,18 +7,12 @@ import (
 	"slices"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
-	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/roster"
 )
-
-// barredWithin is how soon a stream ends once its credential is barred.
-const barredWithin = 500 * time.Millisecond
 
 // bar is RevokeCredentials for this site alone.
 func (s *server) bar(ctx context.Context, q *apiv1.RevokeCredentialsRequest) (*apiv1.RevokeCredentialsResponse, error) {
@@ -41,16 +35,6 @@ func (s *server) bar(ctx context.Context, q *apiv1.RevokeCredentialsRequest) (*a
 func (s *server) barred() (barred ledger.Barred) {
 	s.Site.Do(func() { barred = s.Site.Agent.State().Barred })
 	return barred
-}
-
-// unbarred refuses an operator whose credential this site has barred.
-func (s *server) unbarred(c caller) error {
-	if c.Role == "" {
-		return nil
-	} else if _, barred := s.barred()[c.id.Credential()]; barred {
-		return fault.Errorf(connect.CodeUnauthenticated, "%w at site %s: it is credential %s of operator %s", pki.ErrRevoked, s.self.Site(), c.id.Credential(), c.Name)
-	}
-	return nil
 }
 
 // barAlarms names the live credentials that only this site refuses. Viewers read alarms, so it names no operator.

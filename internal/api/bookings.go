@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -32,7 +33,7 @@ func (s *server) Book(ctx context.Context, q *apiv1.BookRequest) (*apiv1.BookRes
 			return nil, err
 		}
 		c, err := parseBookings(q, s.Roster, v.Commute, time.Now())
-		if c.Token = callerOf(ctx).id; err != nil {
+		if c.Token = auth.CallerOf(ctx).ID; err != nil {
 			return nil, err
 		}
 		if err := s.change(ctx, q, c); err != nil {

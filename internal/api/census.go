@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -21,7 +22,7 @@ func (s *server) ListDesktops(ctx context.Context, q *apiv1.ListDesktopsRequest)
 		return nil, err
 	}
 	answer := s.listAs(ctx, sites, q)
-	if len(callerOf(ctx).via) == 0 {
+	if len(auth.CallerOf(ctx).Via) == 0 {
 		answer.Departed = nil
 	}
 	if len(answer.GetDesktops())+len(answer.GetTokens()) == 0 {

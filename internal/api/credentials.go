@@ -3,19 +3,16 @@ package api
 import (
 	"cmp"
 	"context"
-	"io"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
-	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
-	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/roster"
 )
@@ -26,7 +23,7 @@ const (
 )
 
 func (s *server) IssueCredential(ctx context.Context, q *apiv1.IssueCredentialRequest) (*apiv1.IssueCredentialResponse, error) {
-	by := callerOf(ctx).Name
+	by := auth.CallerOf(ctx).Name
 	o := pki.Operator{Name: q.GetOperator(), Role: pki.Role(q.GetRole()), Expires: q.GetExpires().AsTime().Truncate(time.Second), Secret: q.GetSecret()}
 	if err := o.Check(); err != nil {
 		return nil, fault.Invalid("%w", err)
@@ -69,7 +66,7 @@ func (s *server) ListCredentials(context.Context, *apiv1.ListCredentialsRequest)
 }
 
 func (s *server) RevokeCredentials(ctx context.Context, q *apiv1.RevokeCredentialsRequest) (*apiv1.RevokeCredentialsResponse, error) {
-	by := callerOf(ctx).Name
+	by := auth.CallerOf(ctx).Name
 	given, err := givenAt(q)
 	if err = cmp.Or(field.CheckName("operator", q.GetOperator()), err); err != nil {
 		return nil, err
@@ -102,33 +99,4 @@ func (s *server) describeCredentials(all ...roster.Credential) (described []*api
 		})
 	}
 	return described
-}
-
-// unrevoked refuses an operator whose credential this node knows to be revoked.
-func (s *server) unrevoked(c caller) error {
-	if c.Role != "" && s.Members.View().Revoked[c.id.Credential()] {
-		return fault.Errorf(connect.CodeUnauthenticated, "%w: it is credential %s of operator %s", pki.ErrRevoked, c.id.Credential(), c.Name)
-	}
-	return nil
-}
-
-// untilEnded returns a context that also ends once the caller's credential expires or is revoked, so that no stream outlasts it.
-// It then closes the request's body. It waits a moment first, so that an operator who revokes their own credential has the answer.
-func (s *server) untilEnded(ctx context.Context, c caller, body io.Closer) (_ context.Context, stop func()) {
-	const moment = time.Second
-	ctx, cancel := context.WithCancelCause(ctx)
-	var watcher sync.WaitGroup
-	watcher.Go(func() {
-		for stale := s.Members.View().Stale; clock.Pause(ctx, barredWithin, stale) == nil; {
-			stale = s.Members.View().Stale
-			if err := cmp.Or(s.unexpired(c), s.unrevoked(c), s.unbarred(c)); err != nil && clock.Sleep(ctx, moment) == nil {
-				cancel(err)
-				body.Close()
-			}
-		}
-	})
-	return ctx, func() {
-		cancel(nil)
-		watcher.Wait()
-	}
 }

@@ -95,3 +95,8 @@ func (c *crowd) lookAgain(waiting bool) time.Duration {
 	}
 	return min(max(time.Duration(c.watches.Load())*time.Second/waitingLooks, lookEvery), slowestLook)
 }
+
+// awaitTurn holds a call that needs the ledger until its turn, and then says why this node cannot take it, if it cannot.
+func (s *server) awaitTurn(ctx context.Context, evenIfOutdated bool) error {
+	return s.crowd.admit(ctx, func() error { return s.fit(evenIfOutdated) })
+}

@@ -8,6 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 )
@@ -18,7 +19,7 @@ func (s *server) deflect(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		response, err := next(ctx, request)
 		failed := connect.CodeOf(fault.Coded(err)) == connect.CodeUnavailable
-		if err == nil && !rights[request.Spec().Procedure].anytime {
+		if err == nil && auth.NeedsQuorum(request.Spec().Procedure) {
 			list, isList := response.Any().(interface{ GetUnreachableSites() []string })
 			_, isOrder := request.Any().(client.Order)
 			failed = isList && !isOrder && slices.Contains(list.GetUnreachableSites(), string(s.self.Site()))

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
@@ -24,7 +25,7 @@ func (s *server) GetDesktop(ctx context.Context, q *apiv1.GetDesktopRequest) (*a
 			return nil, err
 		}
 		d := forCaller(ctx, s.describe(v))
-		if d.Outlook = s.outlook(v); callerOf(ctx).isUser() {
+		if d.Outlook = s.outlook(v); auth.CallerOf(ctx).IsUser() {
 			d.Outlook.StaysBecause = "" // which may name operators and nodes
 		}
 		s.Site.Do(func() {
@@ -39,7 +40,7 @@ func (s *server) GetDesktop(ctx context.Context, q *apiv1.GetDesktopRequest) (*a
 
 // forCaller takes out of a description, which may be nil, what a user is not shown.
 func forCaller(ctx context.Context, d *apiv1.Desktop) *apiv1.Desktop {
-	if d != nil && callerOf(ctx).isUser() {
+	if d != nil && auth.CallerOf(ctx).IsUser() {
 		d.Tokens, d.Pin = nil, anonymous(d.GetPin())
 		for _, m := range d.GetMoves() {
 			if !m.GetByUser() || m.GetBy() != d.GetUser() {
@@ -62,7 +63,7 @@ func (s *server) StartDesktop(ctx context.Context, q *apiv1.StartDesktopRequest)
 
 func (s *server) RestartDesktop(ctx context.Context, q *apiv1.RestartDesktopRequest) (*apiv1.RestartDesktopResponse, error) {
 	return atDesktop(ctx, s, peer.RestartDesktop, q, func() (*apiv1.RestartDesktopResponse, error) {
-		if err := s.change(ctx, q, ledger.PowerCycle{Name: q.GetName(), Token: callerOf(ctx).id}); err != nil {
+		if err := s.change(ctx, q, ledger.PowerCycle{Name: q.GetName(), Token: auth.CallerOf(ctx).ID}); err != nil {
 			return nil, err
 		}
 		d, err := s.booted(ctx, q.GetName())

@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/tunnel"
@@ -63,7 +64,7 @@ func (s *server) export(ctx context.Context, name string, out *download) error {
 	if err != nil {
 		return fault.Passing(err)
 	}
-	s.Log.Info("an operator is exporting a disk", "operator", callerOf(ctx).Name, "desktop", name)
+	s.Log.Info("an operator is exporting a disk", "operator", auth.CallerOf(ctx).Name, "desktop", name)
 	s.note(ctx, "disk.export", name, "")
 	if err := out.Send(&apiv1.ExportDiskResponse{SizeBytes: uint64(device.Size())}); err != nil {
 		return err
@@ -116,7 +117,7 @@ func (s *server) attach(ctx context.Context, q *apiv1.OpenDiskRequest, conn tunn
 	if v.Discontinued(seen) || v.DoubtedSince(seen, time.Now()) || v.Presence == ledger.Resident && v.Lacks(written) { // its client may have cached writes that a recovery has undone
 		return fmt.Errorf("desktop %s %w: it has been restored, recovered or rolled back since its disk was opened", name, ledger.ErrOvertaken)
 	}
-	s.Log.Info("an operator opened a disk", "operator", callerOf(ctx).Name, "desktop", name)
+	s.Log.Info("an operator opened a disk", "operator", auth.CallerOf(ctx).Name, "desktop", name)
 	s.note(ctx, ledger.ActionOpenDisk, name, "")
 	if err := fault.Passing(s.AttachDisk(ctx, name, seen, conn, func(b ledger.Bookmark) { conn.SetBookmark(b.String()) })); err != nil {
 		return fault.Errorf(connect.CodeOf(err), "%s", client.Message(err)) // unwrapped, so that route never passes on a used connection

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
@@ -36,7 +37,7 @@ func (s *server) StartDrain(ctx context.Context, q *apiv1.StartDrainRequest) (*a
 	case site != s.self.Site():
 		return atSite(ctx, s, site, noHedge, peer.StartDrain, q)
 	}
-	order := ledger.StartDrain{Node: node, By: callerOf(ctx).Name, Removing: q.GetRemoving()}
+	order := ledger.StartDrain{Node: node, By: auth.CallerOf(ctx).Name, Removing: q.GetRemoving()}
 	if node == ledger.WholeSite {
 		if order.To, err = s.refuges(ctx, q.GetTo()); err != nil {
 			return nil, err

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -39,7 +40,7 @@ func (s *server) ListEvents(ctx context.Context, q *apiv1.ListEventsRequest) (*a
 	for i, r := range gather(ctx, sites, answerWithin, unlessDown(s, func(ctx context.Context, site cluster.Site) (*apiv1.ListEventsResponse, error) {
 		if site == s.self.Site() {
 			s.Site.Refresh(ctx)
-			return s.eventsHere(q, callerOf(ctx).Role), nil
+			return s.eventsHere(q, auth.CallerOf(ctx).Role), nil
 		}
 		return s.eventsAt(ctx, site, q)
 	})) {

@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -48,7 +49,7 @@ func (s *server) resolve(ctx context.Context, name string) (image ledger.Image, 
 		return image, err
 	}
 	asked := string(s.self.Site())
-	if via := callerOf(ctx).via; len(via) > 0 && via[0].Site() != s.self.Site() {
+	if via := auth.CallerOf(ctx).Via; len(via) > 0 && via[0].Site() != s.self.Site() {
 		asked += " or " + string(via[0].Site())
 		images, err := s.imagesAt(ctx, via[0].Site())
 		if err != nil {
@@ -75,7 +76,7 @@ func (s *server) StackImage(ctx context.Context, q *apiv1.StackImageRequest) (*a
 	if site != s.self.Site() {
 		return atSite(ctx, s, site, noHedge, peer.StackImage, q)
 	}
-	fetch := callerOf(ctx).fetch
+	fetch := auth.CallerOf(ctx).Fetch
 	if !fetch {
 		if err := s.errIfPrivate(ctx, q.GetLayers()); err != nil {
 			return nil, err
@@ -86,7 +87,7 @@ func (s *server) StackImage(ctx context.Context, q *apiv1.StackImageRequest) (*a
 	if err != nil || fetch {
 		s.Depot.Readmit(layers...)
 		var importer []cluster.Node
-		if via := callerOf(ctx).via; fetch {
+		if via := auth.CallerOf(ctx).Via; fetch {
 			importer = via[max(len(via)-1, 0):]
 		}
 		if stack, err = s.Depot.ImageFrom(ctx, layers, importer...); err != nil {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/memo"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -21,7 +22,7 @@ const keyEvery = 5 * time.Second
 // keying has the roster list the key of each admin's credential from an earlier release, as that is used, so that it can sign the loss of a site (N3).
 type keying struct {
 	*server
-	begin func(caller)
+	begin func(auth.Caller)
 	close func()
 	tried memo.Map[pki.TokenID, bool]
 }
@@ -30,7 +31,7 @@ func (s *server) newKeying(ctx context.Context) *keying {
 	ctx, cancel := context.WithCancel(ctx)
 	k := &keying{server: s}
 	var tries sync.WaitGroup
-	k.begin = func(c caller) { tries.Go(func() { k.try(context.WithValue(ctx, callerKey{}, c)) }) }
+	k.begin = func(c auth.Caller) { tries.Go(func() { k.try(auth.WithCaller(ctx, c)) }) }
 	k.close = func() {
 		cancel()
 		tries.Wait()
@@ -41,10 +42,10 @@ func (s *server) newKeying(ctx context.Context) *keying {
 // watching makes no call wait.
 func (k *keying) watching(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if c := callerOf(r.Context()); c.Role == pki.Admin && (len(c.via) == 0 || c.sign) && k.Members.View().LacksKey(c.Operator) {
-			if _, lately := k.tried.Get(c.id); !lately {
-				k.tried.Put(c.id, true, keyEvery)
-				c.via, c.fetch = nil, false
+		if c := auth.CallerOf(r.Context()); c.Role == pki.Admin && (len(c.Via) == 0 || c.Sign) && k.Members.View().LacksKey(c.Operator) {
+			if _, lately := k.tried.Get(c.ID); !lately {
+				k.tried.Put(c.ID, true, keyEvery)
+				c.Via, c.Fetch = nil, false
 				k.begin(c)
 			}
 		}
@@ -56,14 +57,14 @@ func (k *keying) watching(next http.Handler) http.Handler {
 func (k *keying) try(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 2*keyEvery)
 	defer cancel()
-	c := callerOf(ctx)
+	c := auth.CallerOf(ctx)
 	_, err := atSigner(ctx, k.server, "", peer.ListCredentials, new(apiv1.ListCredentialsRequest), func(signer roster.Signer) (answer *apiv1.ListCredentialsResponse, err error) {
 		if !k.lossesCanBeSigned(ctx) {
 			return answer, nil
 		}
 		listed, err := signer.ListKey(c.Operator)
 		if listed {
-			k.note(ctx, "operator.keyed", c.Name, "credential "+string(c.id.Credential())+" can now sign the loss of a site")
+			k.note(ctx, "operator.keyed", c.Name, "credential "+string(c.ID.Credential())+" can now sign the loss of a site")
 		}
 		return answer, err
 	})

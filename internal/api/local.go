@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -44,9 +45,9 @@ func (s *server) readEvenIfOutdated(f func(*ledger.State)) error {
 	return s.read(f)
 }
 
-// fitFor says why this node cannot take a call that needs its ledger, if it cannot.
-func (s *server) fitFor(r right) error {
-	if r.outdated {
+// fit says why this node cannot take a call that needs its ledger, if it cannot.
+func (s *server) fit(evenIfOutdated bool) error {
+	if evenIfOutdated {
 		return s.readEvenIfOutdated(func(*ledger.State) {})
 	}
 	return s.current()
@@ -93,10 +94,10 @@ func (s *server) applyTo(ctx context.Context, d *ledger.Desktop, c ledger.Comman
 
 func (s *server) give(ctx context.Context, o ledger.Order) error {
 	err := s.commit(ctx, o)
-	switch by, change, subject := callerOf(ctx), fmt.Sprintf("%T", o.Command), o.Event.Subject; {
+	switch by, change, subject := auth.CallerOf(ctx), fmt.Sprintf("%T", o.Command), o.Event.Subject; {
 	case err != nil:
-	case by.isUser():
-		s.Log.Info("a user changed the ledger", "token", by.id.String(), "change", change, "subject", subject)
+	case by.IsUser():
+		s.Log.Info("a user changed the ledger", "token", by.ID.String(), "change", change, "subject", subject)
 	default:
 		s.Log.Info("an operator changed the ledger", "operator", by.Name, "change", change, "subject", subject)
 	}

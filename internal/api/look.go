@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
@@ -101,7 +102,7 @@ func (s *server) nameRevision(ctx context.Context, q *apiv1.GetRevisionRequest) 
 	}
 	s.Site.Do(func() { registrar = cmp.Or(s.Site.Agent.State().Registrar(name), s.self.Site()) })
 	answer, err := s.epochsAt(ctx, registrar, q)
-	if connect.CodeOf(fault.Coded(err)) == connect.CodeUnavailable && len(callerOf(ctx).via) == 0 {
+	if connect.CodeOf(fault.Coded(err)) == connect.CodeUnavailable && len(auth.CallerOf(ctx).Via) == 0 {
 		err = fault.Unavailable("desktop %s cannot be created until site %s can grant its name: %s", name, registrar, client.Message(err))
 	}
 	return answer, err

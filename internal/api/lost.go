@@ -11,13 +11,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/recovery"
-	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
 // checkWithin is how long a site that has just been silent for answerWithin has to answer again, before the order is recorded.
@@ -34,7 +34,7 @@ func (s *server) DeclareLost(ctx context.Context, q *apiv1.DeclareLostRequest) (
 	if node != "" && q.GetSwitchedOff() {
 		return nil, fault.Invalid("only a site is declared switched off, and %s is a node", node)
 	}
-	passedOn := len(callerOf(ctx).via) > 0
+	passedOn := len(auth.CallerOf(ctx).Via) > 0
 	declare := func(confirm bool) (*apiv1.DeclareLostResponse, error) {
 		q := proto.CloneOf(q) // whole, since it is signed
 		switch q.Confirm = confirm; {
@@ -190,16 +190,9 @@ func (s *server) giveUpCutovers(ctx context.Context, lost cluster.Site, named re
 	return err
 }
 
-// proveLoss returns the caller's signature, or nothing if the roster has no key to check it with.
+// ProveLoss returns the caller's signature, or nothing if the roster has no key to check it with.
 func (s *server) proveLoss(ctx context.Context, site cluster.Site, given []byte) (proof cluster.Proof) {
-	if c := callerOf(ctx); c.signed != nil {
-		copy(proof[:], given)
-	} else if key, err := pki.ParseKey(c.token); err == nil {
-		proof = key.ProveLoss(site)
-	} else {
-		proof = cluster.ProveLoss(c.Key(), site)
-	}
-	if s.Roster.Proves(proof, site) {
+	if proof = auth.CallerOf(ctx).ProveLoss(site, given); s.Roster.Proves(proof, site) {
 		return proof
 	}
 	return cluster.Proof{}

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
@@ -36,7 +37,7 @@ func atSigner[Request, Response any](ctx context.Context, s *server, except clus
 	if err == nil && s.self != except {
 		return here(signer)
 	}
-	if callerOf(ctx).sign {
+	if auth.CallerOf(ctx).Sign {
 		return response, fault.Unavailable("%w", err)
 	}
 	signers := slices.DeleteFunc(s.Members.View().Signers(), func(n cluster.Node) bool { return n == s.self || n == except })
@@ -46,7 +47,7 @@ func atSigner[Request, Response any](ctx context.Context, s *server, except clus
 	}
 	// Signers are asked one at a time, so that one request is not signed by two.
 	response, err = race(ctx, signers, noHedge, func(ctx context.Context, node cluster.Node) (Response, error) {
-		response, err := atNode(ctx, s, node, call, request, signHeader)
+		response, err := atNode(ctx, s, node, call, request, auth.SignHeader)
 		if err == nil && s.self != except {
 			ctx, cancel := context.WithTimeout(ctx, answerWithin)
 			defer cancel()
@@ -79,7 +80,7 @@ func (s *server) ListMembers(context.Context, *apiv1.ListMembersRequest) (*apiv1
 }
 
 func (s *server) InviteNode(ctx context.Context, q *apiv1.InviteNodeRequest) (*apiv1.InviteNodeResponse, error) {
-	node, life, by := cluster.Node(q.GetNode()), q.GetLife().AsDuration(), callerOf(ctx).Name
+	node, life, by := cluster.Node(q.GetNode()), q.GetLife().AsDuration(), auth.CallerOf(ctx).Name
 	if err := cluster.CheckNode(node); err != nil {
 		return nil, fault.Invalid("%w", err)
 	}
@@ -93,10 +94,10 @@ func (s *server) InviteNode(ctx context.Context, q *apiv1.InviteNodeRequest) (*a
 	}
 	return atSigner(ctx, s, "", peer.InviteNode, q, func(signer roster.Signer) (*apiv1.InviteNodeResponse, error) {
 		expires := time.Now().Add(life).Truncate(time.Second)
-		if own := callerOf(ctx).Expires; own.Before(expires) {
+		if own := auth.CallerOf(ctx).Expires; own.Before(expires) {
 			expires = own
 		}
-		token, err := signer.Invite(node, callerOf(ctx).Operator, expires)
+		token, err := signer.Invite(node, auth.CallerOf(ctx).Operator, expires)
 		if err != nil {
 			return nil, err
 		}
@@ -107,7 +108,7 @@ func (s *server) InviteNode(ctx context.Context, q *apiv1.InviteNodeRequest) (*a
 }
 
 func (s *server) JoinCluster(ctx context.Context, q *apiv1.JoinClusterRequest) (*apiv1.JoinClusterResponse, error) {
-	c := callerOf(ctx)
+	c := auth.CallerOf(ctx)
 	a := roster.Applicant{Contact: cluster.Contact{Address: q.GetAddress(), API: q.GetApi()}, TLSKey: q.GetTlsKey()}
 	if copy(a.DatagramKey[:], q.GetDatagramKey()); len(q.GetDatagramKey()) != len(a.DatagramKey) {
 		return nil, fault.Invalid("the datagram key must be %d bytes", len(a.DatagramKey))
@@ -121,17 +122,17 @@ func (s *server) JoinCluster(ctx context.Context, q *apiv1.JoinClusterRequest) (
 	if err != nil {
 		return nil, fault.Errorf(connect.CodeFailedPrecondition, "%w any more: restore it there, or make a new token", err)
 	}
-	grant, err := signer.Enrol(c.token, a)
+	grant, err := signer.Enrol(c.Invitation(), a)
 	if err != nil {
-		s.Log.Warn("refused to let a node join", "from", c.address, "error", err)
+		s.Log.Warn("refused to let a node join", "from", c.Address, "error", err)
 		return nil, err
 	}
-	s.Log.Info("let a node join", "from", c.address, "address", a.Address)
+	s.Log.Info("let a node join", "from", c.Address, "address", a.Address)
 	return &apiv1.JoinClusterResponse{Certificate: grant.Certificate, Roster: grant.Entries}, nil
 }
 
 func (s *server) ReaddressNode(ctx context.Context, q *apiv1.ReaddressNodeRequest) (*apiv1.ReaddressNodeResponse, error) {
-	c, by := cluster.Contact{Node: cluster.Node(q.GetNode()), Address: q.GetAddress(), API: q.GetApi()}, callerOf(ctx).Name
+	c, by := cluster.Contact{Node: cluster.Node(q.GetNode()), Address: q.GetAddress(), API: q.GetApi()}, auth.CallerOf(ctx).Name
 	if err := roster.CheckContact(c); err != nil {
 		return nil, fault.Invalid("%w", err)
 	}
@@ -151,12 +152,12 @@ func (s *server) ReaddressNode(ctx context.Context, q *apiv1.ReaddressNodeReques
 
 // ExpelNode leaves the rest to each node that hears of it: see site.Agent.RosterChanged and package wan.
 func (s *server) ExpelNode(ctx context.Context, q *apiv1.ExpelNodeRequest) (*apiv1.ExpelNodeResponse, error) {
-	node, by := cluster.Node(q.GetNode()), callerOf(ctx).Name
+	node, by := cluster.Node(q.GetNode()), auth.CallerOf(ctx).Name
 	if err := cluster.CheckNode(node); err != nil {
 		return nil, fault.Invalid("%w", err)
 	}
 	// Other sites would wait for ever for the word of a site that has no node.
-	if slices.Equal(s.Roster.Nodes(node.Site()), []cluster.Node{node}) && !callerOf(ctx).sign && !s.siteLost(node.Site()) {
+	if slices.Equal(s.Roster.Nodes(node.Site()), []cluster.Node{node}) && !auth.CallerOf(ctx).Sign && !s.siteLost(node.Site()) {
 		return nil, fault.Errorf(connect.CodeFailedPrecondition, "%s is the last node of its site: run 'driftdesk site declare-lost %s' first", node, node.Site())
 	}
 	return atSigner(ctx, s, node, peer.ExpelNode, q, func(signer roster.Signer) (*apiv1.ExpelNodeResponse, error) {
@@ -166,7 +167,7 @@ func (s *server) ExpelNode(ctx context.Context, q *apiv1.ExpelNodeRequest) (*api
 			}
 		}
 		// A node exits when it hears of its expulsion. If the answer must pass through it, the sites are tried beforehand.
-		answer, through := new(apiv1.ExpelNodeResponse), slices.Contains(callerOf(ctx).via, node)
+		answer, through := new(apiv1.ExpelNodeResponse), slices.Contains(auth.CallerOf(ctx).Via, node)
 		if through && !q.GetOnlyIfEmptied() {
 			answer.UnreachableSites = s.spreadRoster(ctx)
 		}

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -35,7 +36,7 @@ func (s *server) RequestMove(ctx context.Context, q *apiv1.RequestMoveRequest) (
 	if err := field.SettleID(&q.Id); err != nil {
 		return nil, err
 	}
-	if callerOf(ctx).isUser() && strings.Contains(q.GetTo(), "/") {
+	if auth.CallerOf(ctx).IsUser() && strings.Contains(q.GetTo(), "/") {
 		return nil, fault.Errorf(connect.CodePermissionDenied, "only an operator may choose a node: name a site")
 	}
 	site, node, err := field.ParseTarget(s.Roster, q.GetTo())
@@ -48,12 +49,12 @@ func (s *server) RequestMove(ctx context.Context, q *apiv1.RequestMoveRequest) (
 		if err := errIfAnother(q, record); err != nil {
 			return nil, err
 		}
-		if m := record.Pending(); callerOf(ctx).isUser() && m != nil && m.ByUser && m.To == site {
+		if m := record.Pending(); auth.CallerOf(ctx).IsUser() && m != nil && m.ByUser && m.To == site {
 			q.Id = m.ID // or two of a user's clients would keep replacing each other's move
 		}
 		if record.Move(q.GetId()) == nil {
 			if err := s.change(ctx, q, ledger.RequestMove{
-				Name: q.GetName(), ID: q.GetId(), To: site, ToNode: node, Token: callerOf(ctx).id, Following: q.GetFollowing(),
+				Name: q.GetName(), ID: q.GetId(), To: site, ToNode: node, Token: auth.CallerOf(ctx).ID, Following: q.GetFollowing(),
 				Gap: s.Scale.Clock(policy.UseGap), Waited: s.Scale.Waited(q.GetWaited().AsDuration()),
 			}); err != nil {
 				return nil, err
@@ -133,7 +134,7 @@ func (s *server) watch(ctx context.Context, name, id string, tell func(*apiv1.Mo
 		if err != nil {
 			return false, err
 		}
-		err = s.checkToken(ctx, name, asker)
+		err = s.guard.CheckToken(ctx, name, asker)
 		undecided := errors.Is(err, ledger.ErrUndecided) // which only a prompt second look decides
 		if err != nil && !undecided {
 			return false, err
@@ -171,7 +172,7 @@ func (s *server) CancelMove(ctx context.Context, q *apiv1.CancelMoveRequest) (*a
 		q.Id = m.ID // a request that comes while this call waits is not cancelled
 		if m.Outcome == ledger.Pending || m.Outcome == ledger.Superseded && m.ID == v.MeantBy("") {
 			end := ledger.EndMove{
-				Name: v.Name, ID: m.ID, Outcome: ledger.Cancelled, Reason: "at the request of " + callerOf(ctx).Name,
+				Name: v.Name, ID: m.ID, Outcome: ledger.Cancelled, Reason: "at the request of " + auth.CallerOf(ctx).Name,
 				Report: s.progress(v).Report(),
 			}
 			if err := s.change(ctx, q, end); err != nil {

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/base/wire"
@@ -35,7 +36,7 @@ type Notes struct {
 
 // note records something that the caller has done.
 func (s *server) note(ctx context.Context, action, subject, detail string) {
-	stored := s.Notes.Add(ledger.Event{By: ledger.Actor{Name: callerOf(ctx).Name}, Action: action, Subject: subject, Detail: detail})
+	stored := s.Notes.Add(ledger.Event{By: ledger.Actor{Name: auth.CallerOf(ctx).Name}, Action: action, Subject: subject, Detail: detail})
 	_ = clock.Pause(ctx, storeWithin, stored) // the change has been made either way
 }
 

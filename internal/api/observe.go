@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
@@ -146,7 +147,7 @@ func describeLoad(l policy.Load) *apiv1.LinkLoad {
 func (s *server) WatchSites(ctx context.Context, _ *apiv1.WatchSitesRequest, stream *connect.ServerStream[apiv1.WatchSitesResponse]) error {
 	var observers sync.WaitGroup
 	defer observers.Wait()
-	who := callerOf(ctx)
+	who := auth.CallerOf(ctx)
 	ctx, cancel := context.WithDeadlineCause(ctx, who.Expires, fault.Errorf(connect.CodeUnauthenticated, "the token of %s has expired", who.Name))
 	defer cancel()
 	heard := make(chan *apiv1.ObserveSiteResponse)

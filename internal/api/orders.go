@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -19,10 +20,10 @@ import (
 // order wraps a command with the event that says who asked for it. A user's subject is always their desktop.
 func (s *server) order(ctx context.Context, c ledger.Command, subject string) ledger.Order {
 	e := describeOrder(c)
-	by := callerOf(ctx)
-	if e.Subject, e.By.Name = subject, by.Name; by.isUser() {
+	by := auth.CallerOf(ctx)
+	if e.Subject, e.By.Name = subject, by.Name; by.IsUser() {
 		e.By = ledger.Actor{Name: s.Site.Record(subject).User, User: true}
-		e.Detail += ", with token " + by.id.String()
+		e.Detail += ", with token " + by.ID.String()
 	}
 	return ledger.Order{Command: c, Event: e}
 }

@@ -11,8 +11,10 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/lobby"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/places"
@@ -40,29 +42,29 @@ func newRollCalls() rollCalls {
 }
 
 func (s *server) ListOwnDesktops(ctx context.Context, _ *apiv1.ListOwnDesktopsRequest) (*apiv1.ListOwnDesktopsResponse, error) {
-	c := callerOf(ctx)
-	if !c.isUser() {
+	c := auth.CallerOf(ctx)
+	if !c.IsUser() {
 		return nil, fault.Errorf(connect.CodeFailedPrecondition, "this is an operator's token, and only a user's has desktops of its own")
 	}
-	if err := s.checkToken(ctx, "", 0); err != nil {
+	if err := s.guard.CheckToken(ctx, "", 0); err != nil {
 		return nil, err
 	}
-	if c.fromNode {
-		return s.openedHere(ctx, c.id)
+	if c.FromNode {
+		return s.openedHere(ctx, c.ID)
 	}
 	ctx, evict := context.WithCancel(context.WithoutCancel(ctx)) // hanging up must not free its place
 	defer evict()
-	leave, ok := s.rollCalls.line.Take(places.Neighbourhood(net.JoinHostPort(c.address, "0")), evict)
+	leave, ok := s.rollCalls.line.Take(places.Neighbourhood(net.JoinHostPort(c.Address, "0")), evict)
 	defer leave()
 	if !ok || s.rollCalls.pace.Wait(ctx) != nil {
 		return nil, fault.TryAnother(connect.NewError(connect.CodeUnavailable, errCrowdedRollCall))
 	}
 	began := time.Now()
-	answer := s.rollCall(ctx, c.id)
+	answer := s.rollCall(ctx, c.ID)
 	if len(answer.GetDesktops()) > 0 {
-		return answer, prove(ctx, c.id)
+		return answer, lobby.Prove(ctx, c.ID)
 	}
-	if err := clock.Sleep(ctx, refuseAfter-time.Since(began)); err != nil || len(answer.GetUnreachableSites()) > 0 {
+	if err := clock.Sleep(ctx, auth.RefuseAfter-time.Since(began)); err != nil || len(answer.GetUnreachableSites()) > 0 {
 		return nil, fault.Unavailable("this token opens no desktop at the sites that can be reached, and some cannot")
 	}
 	if lost := field.Without(s.Roster.Sites(), answer.GetSites()); answer.GetIssued() && len(lost) > 0 {

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -63,7 +64,7 @@ func (s *server) RecordPause(ctx context.Context, q *apiv1.RecordPauseRequest) (
 	if site != s.self.Site() {
 		return atSite(ctx, s, site, hedgeAfter, peer.RecordPause, q)
 	}
-	order := ledger.SetPause{Direct: true, Pause: ledger.Pause{On: q.GetPaused(), By: callerOf(ctx).Name, Reason: q.GetReason(), Issued: q.GetIssued().AsTime()}}
+	order := ledger.SetPause{Direct: true, Pause: ledger.Pause{On: q.GetPaused(), By: auth.CallerOf(ctx).Name, Reason: q.GetReason(), Issued: q.GetIssued().AsTime()}}
 	if time.Since(order.Pause.Issued).Abs() > maxSkew {
 		return nil, fault.Invalid("the order's time is more than %v from the clock of %s", maxSkew, s.self)
 	}
@@ -76,8 +77,8 @@ func (s *server) RecordPause(ctx context.Context, q *apiv1.RecordPauseRequest) (
 	}
 	order.Pause = order.Pause.Knowing(seen.pauses())
 	order.Sites = slices.DeleteFunc(s.sites(), func(site cluster.Site) bool { return !slices.Contains(q.GetForSites(), string(site)) })
-	order.Pause.Warrant = callerOf(ctx).warrant(q)
-	if callerOf(ctx).signed != nil && slices.ContainsFunc(order.Sites, func(site cluster.Site) bool { return !order.Pause.Warranted(site, s.Roster, time.Now()) }) {
+	order.Pause.Warrant = auth.CallerOf(ctx).Warrant(q)
+	if auth.CallerOf(ctx).IsSigned() && slices.ContainsFunc(order.Sites, func(site cluster.Site) bool { return !order.Pause.Warranted(site, s.Roster, time.Now()) }) {
 		return nil, fault.Invalid("the order's signature is for another site or an earlier date: if your clock is behind, pass on the revision that GetRevision gives")
 	}
 	return &apiv1.RecordPauseResponse{}, s.set(ctx, q, order, prose.Enumerate(order.Sites))

@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -44,7 +45,7 @@ type acceptance struct {
 // RecoverSite first gives the ledger a quorum again, if it has none, and then frees the failovers that are stuck, and the disks that wait for a rotten block.
 // It gives up nothing but what the plan that it is bound to did (X5).
 func (s *server) RecoverSite(ctx context.Context, q *apiv1.RecoverSiteRequest) (*apiv1.RecoverSiteResponse, error) {
-	if !q.GetNotRestored() && !callerOf(ctx).Role.Allows(pki.Admin) {
+	if !q.GetNotRestored() && !auth.CallerOf(ctx).Role.Allows(pki.Admin) {
 		return nil, fault.Errorf(connect.CodePermissionDenied, "without --not-restored this may give up data, and needs the role %s", pki.Admin)
 	}
 	if !s.recovering.TryLock() {
@@ -187,7 +188,7 @@ func (s *server) recoverSite(ctx context.Context, accepted *acceptance, notLost 
 		} else if time.Now().After(expires) {
 			return fault.Unavailable("node %s stood still for too long to act on the order", s.self)
 		}
-		s.Log.Warn("an operator is forcing the ledger", "operator", callerOf(ctx).Name, "silent", r.Silent, "locked_out", r.LockOut)
+		s.Log.Warn("an operator is forcing the ledger", "operator", auth.CallerOf(ctx).Name, "silent", r.Silent, "locked_out", r.LockOut)
 		consequences = p.Consequences
 		s.Site.Agent.Recover(r)
 		return nil

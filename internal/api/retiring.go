@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -41,7 +42,7 @@ func (s *server) retire(ctx context.Context, ids []pki.CredentialID) error {
 	if err != nil {
 		return err
 	}
-	ctx = context.WithValue(ctx, callerKey{}, caller{token: token})
+	ctx = auth.WithBearer(ctx, token)
 	if unheard := s.spreadRoster(ctx); len(unheard) > 0 {
 		return fmt.Errorf("%s may not have heard", prose.Enumerate(unheard))
 	}

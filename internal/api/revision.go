@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
@@ -114,7 +115,7 @@ func (s *server) bind(ctx context.Context, q client.Order) error {
 func (s *server) bindUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		_, slow := request.Any().(*apiv1.RecoverSiteRequest) // to bind, so its handler does that
-		if order, ok := request.Any().(client.Order); ok && client.Subject(order) != nil && !callerOf(ctx).fetch && !slow {
+		if order, ok := request.Any().(client.Order); ok && client.Subject(order) != nil && !auth.CallerOf(ctx).Fetch && !slow {
 			if err := s.bind(ctx, order); err != nil {
 				return nil, err
 			}

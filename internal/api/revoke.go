@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -153,13 +154,13 @@ func (s *server) RecordRevocation(ctx context.Context, q *apiv1.RecordRevocation
 	if site != s.self.Site() {
 		return atSite(ctx, s, site, hedgeAfter, peer.RecordRevocation, q)
 	}
-	revoke, err := s.parseRevocation(q, callerOf(ctx).warrant(q))
+	revoke, err := s.parseRevocation(q, auth.CallerOf(ctx).Warrant(q))
 	if err != nil {
 		return nil, err
 	}
-	if c := callerOf(ctx); c.signed != nil && len(c.via) > 0 { // a node has put it in its own words
+	if c := auth.CallerOf(ctx); c.IsSigned() && len(c.Via) > 0 { // a node has put it in its own words
 		if revoke.Revocations = slices.DeleteFunc(revoke.Revocations, s.groundless); len(revoke.Revocations) == 0 {
-			return nil, errUnsigned(c, apiv1.DriftdeskServiceRecordRevocationProcedure)
+			return nil, c.ErrUnsigned(apiv1.DriftdeskServiceRecordRevocationProcedure)
 		}
 	}
 	if order := s.order(ctx, revoke, q.GetUser()); (q.GetSweep() != 0 || len(q.GetTellSites()) > 0) && s.hasRecorded(order.Event) {

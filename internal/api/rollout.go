@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -161,7 +162,7 @@ func (s *server) recordImages(ctx context.Context, images []*apiv1.Image, how *a
 }
 
 func (s *server) RecordImage(ctx context.Context, q *apiv1.RecordImageRequest) (*apiv1.RecordImageResponse, error) {
-	if len(callerOf(ctx).via) == 0 && !q.GetRemove() { // and so no part of a push, which has looked at the image
+	if len(auth.CallerOf(ctx).Via) == 0 && !q.GetRemove() { // and so no part of a push, which has looked at the image
 		if err := s.errIfPrivate(ctx, q.GetImage().GetLayers()); err != nil {
 			return nil, err
 		}

@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
@@ -34,25 +35,25 @@ type method[Request, Response any] func(peer, context.Context, Request) (Respons
 
 // pass makes one call to another node on the caller's behalf, with any further headers set to "1".
 func (s *server) pass(ctx context.Context, node cluster.Node, call func(context.Context, peer) error, flags ...string) error {
-	c := callerOf(ctx)
-	if len(c.via) >= maxHops {
-		return fault.Unavailable("the call went through %s without reaching a node that could answer it", prose.Enumerate(c.via))
+	c := auth.CallerOf(ctx)
+	if len(c.Via) >= maxHops {
+		return fault.Unavailable("the call went through %s without reaching a node that could answer it", prose.Enumerate(c.Via))
 	}
 	contact, ok := s.Roster.Contact(node)
 	if !ok || s.Roster.Removed(node) {
 		return fault.Unavailable("node %s is not in the roster of %s", node, s.self)
 	}
 	ctx, info := connect.NewClientContext(ctx)
-	info.RequestHeader()[viaHeader] = append(field.Texts(c.via), string(s.self))
+	info.RequestHeader()[auth.ViaHeader] = append(field.Texts(c.Via), string(s.self))
 	for _, flag := range flags {
 		info.RequestHeader().Set(flag, "1")
 	}
-	return call(client.OnBehalf(ctx, c.signature), s.peers.Client(c.token, node, contact.API))
+	return call(c.OnBehalf(ctx, s.peers, node, contact.API))
 }
 
 // find returns the node that answers for a desktop. A user's call has just searched for it, and does not again.
 func (s *server) find(ctx context.Context, name string) (cluster.Node, error) {
-	if found := callerOf(ctx).found; found.Name == name {
+	if found := auth.CallerOf(ctx).Found; found.Name == name {
 		found.Name = ""
 		return found.Node, nil
 	}

@@ -19,9 +19,11 @@ import (
 	"github.com/klauspost/compress/gzip"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/console"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/lobby"
 	"github.com/driftdesk/driftdesk/internal/api/tunnel"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -76,7 +78,7 @@ type Config struct {
 	// Page, unless it is nil, has the node serve the users' page.
 	Page *config.Page
 
-	// RunDir and KeysDoubted are as in RosterCheck.
+	// RunDir and KeysDoubted are as in [auth.RosterCheck].
 	KeysDoubted func(suspected bool) bool
 	RunDir      string
 
@@ -135,7 +137,7 @@ type server struct {
 	self       cluster.Node
 	serving    context.Context // Serve's
 	peers      *client.Transport
-	freshness  pki.Freshness
+	guard      *auth.Guard
 	hail       func(context.Context, cluster.Site) (cluster.Node, error) // Members's, but for tests
 	crowd      *crowd
 	gathered   memo.Map[struct{}, []alarm.Alarm]
@@ -148,7 +150,11 @@ type server struct {
 
 // Serve answers calls until ctx ends, which is no error. It closes the listener, and returns once every call has.
 func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
-	s := &server{Config: cfg, self: cfg.Identity.Node(), serving: ctx, hail: cfg.Members.Hail, crowd: newCrowd(), rollCalls: newRollCalls(), peers: client.NewTransport(cfg.Identity.Trust(), cfg.Dial).As(cfg.Identity), freshness: pki.NewFreshness()}
+	s := &server{Config: cfg, self: cfg.Identity.Node(), serving: ctx, hail: cfg.Members.Hail, crowd: newCrowd(), rollCalls: newRollCalls(), peers: client.NewTransport(cfg.Identity.Trust(), cfg.Dial).As(cfg.Identity)}
+	s.guard = auth.NewGuard(auth.Config{
+		RosterCheck: auth.RosterCheck{Site: s.Site, Members: s.Members, RunDir: s.RunDir, KeysDoubted: s.KeysDoubted},
+		Identity:    s.Identity, MaxMessage: maxMessage, Forming: s.forming, AwaitTurn: s.awaitTurn,
+	})
 	defer s.peers.Close()
 	s.Notes.resume()
 	var chores sync.WaitGroup
@@ -161,11 +167,11 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	defer keys.close()
 	_, handler := apiv1.NewDriftdeskServiceHandler(s, connect.WithReadMaxBytes(maxMessage), strictJSON(), connect.WithCompressMinBytes(leastCompressed),
 		connect.WithCompression("gzip", func() connect.Decompressor { return new(gzip.Reader) }, func() connect.Compressor { return gzip.NewWriter(nil) }),
-		connect.WithInterceptors(fault.Interceptor{}, signedOnly{}, strictScopes(s.upgraded), connect.UnaryInterceptorFunc(withAnswerers),
-			connect.UnaryInterceptorFunc(s.deflect), newUserAuth(s.admitUser), connect.UnaryInterceptorFunc(s.bindUnary)))
-	handler = s.monitored(console.Handler(s.guard(keys.watching(tunnel.Handler(handler)))))
-	settings, inner := cfg.Identity.APIServerTLS(), newInnerListener()
-	handler = newLobby(strangersCalls, eachUsersCalls, usersCalls).seating(s.sockets(inner, s.withPage(settings, handler)))
+		connect.WithInterceptors(fault.Interceptor{}, auth.Signatures(), strictScopes(s.upgraded), connect.UnaryInterceptorFunc(withAnswerers),
+			connect.UnaryInterceptorFunc(s.deflect), s.guard.Users(), connect.UnaryInterceptorFunc(s.bindUnary)))
+	handler = s.monitored(console.Handler(s.guard.Handler(keys.watching(tunnel.Handler(handler)))))
+	settings, inner := cfg.Identity.APIServerTLS(), lobby.NewInner()
+	handler = lobby.Handler(s.sockets(inner, s.withPage(settings, handler)))
 
 	var calls sync.RWMutex // read-held by each call, and held for good once Serve ends
 	web := &http.Server{
@@ -177,18 +183,17 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 			handler.ServeHTTP(w, r)
 		}),
 		TLSConfig:         settings.Clone(),
-		ConnContext:       withSeat,
 		MaxHeaderBytes:    maxHeaders,
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),
 	}
-	judgeByBytes(web)
+	lobby.Configure(web)
 	defer calls.Lock()
 	defer web.Close()
 	defer context.AfterFunc(ctx, func() { web.Close() })()
 	go web.Serve(tls.NewListener(inner, settings)) //nolint:errcheck // it ends only as web is closed
-	err := web.ServeTLS(seatingListener{cork.Listener{Listener: listener}, newLobby(strangersConns, eachUsersConns, usersConns)}, "", "")
+	err := web.ServeTLS(lobby.Listener(cork.Listener{Listener: listener}), "", "")
 	if ctx.Err() == nil {
 		return fmt.Errorf("serve the API: %w", err)
 	}

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
@@ -112,7 +113,7 @@ func (s *server) SetSetting(ctx context.Context, q *apiv1.SetSettingRequest) (*a
 }
 
 func (s *server) settingOrderOf(ctx context.Context, q *apiv1.SetSettingRequest) (o ledger.SettingOrder, err error) {
-	o = ledger.SettingOrder{Key: q.GetKey(), Site: cluster.Site(q.GetSite()), Value: q.GetValue(), By: callerOf(ctx).Name, Warrant: callerOf(ctx).warrant(q)}
+	o = ledger.SettingOrder{Key: q.GetKey(), Site: cluster.Site(q.GetSite()), Value: q.GetValue(), By: auth.CallerOf(ctx).Name, Warrant: auth.CallerOf(ctx).Warrant(q)}
 	if q.GetUnset() == (o.Value != "") {
 		return o, fault.Invalid(`give either a value or else "unset": true, and not both`)
 	}

@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -78,7 +79,7 @@ func (s *server) shutDown(ctx context.Context, q *apiv1.StopDesktopRequest, bega
 
 // powerOn gives the order that starts a desktop. A user's wakes it, or undoes the guest's own shutdown.
 func (s *server) powerOn(ctx context.Context, q *apiv1.StartDesktopRequest) error {
-	if !callerOf(ctx).isUser() {
+	if !auth.CallerOf(ctx).IsUser() {
 		return s.change(ctx, q, ledger.SetPower{Name: q.GetName(), On: true})
 	}
 	v, err := s.view(q.GetName())

@@ -9,6 +9,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apitest"
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
@@ -45,7 +46,7 @@ func facing(t testing.TB, nodes map[cluster.Node]apiv1.DriftdeskServiceHandler) 
 	require.NoError(t, err)
 	s := &server{Config: Config{Roster: roster}, self: "near/1", peers: client.NewTransport(far.Settings.Authority, new(net.Dialer).DialContext)}
 	t.Cleanup(s.peers.Close)
-	return s, context.WithValue(t.Context(), callerKey{}, caller{token: far.Settings.Token})
+	return s, auth.WithBearer(t.Context(), far.Settings.Token)
 }
 
 func TestASiteThatCannotReadItsLedgerIsUnreachableAndNotEmpty(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -18,7 +19,7 @@ import (
 
 func (s *server) SleepDesktop(ctx context.Context, q *apiv1.SleepDesktopRequest) (*apiv1.SleepDesktopResponse, error) {
 	return atDesktop(ctx, s, peer.SleepDesktop, q, func() (*apiv1.SleepDesktopResponse, error) {
-		if err := s.change(ctx, q, ledger.Sleep{Name: q.GetName(), Token: callerOf(ctx).id}); err != nil {
+		if err := s.change(ctx, q, ledger.Sleep{Name: q.GetName(), Token: auth.CallerOf(ctx).ID}); err != nil {
 			return nil, err
 		}
 		v, err := s.follow(ctx, q.GetName(), func(v view) (bool, error) { return !v.Dozing(), nil })
@@ -38,7 +39,7 @@ func (s *server) StayAwake(ctx context.Context, q *apiv1.StayAwakeRequest) (*api
 		return nil, fault.Invalid("a desktop is kept awake for a length of time, of a week at most")
 	}
 	return atDesktop(ctx, s, peer.StayAwake, q, func() (*apiv1.StayAwakeResponse, error) {
-		d, err := s.describeAfter(q.GetName(), s.change(ctx, q, ledger.StayAwake{Name: q.GetName(), For: length, Token: callerOf(ctx).id}))
+		d, err := s.describeAfter(q.GetName(), s.change(ctx, q, ledger.StayAwake{Name: q.GetName(), For: length, Token: auth.CallerOf(ctx).ID}))
 		return &apiv1.StayAwakeResponse{Desktop: forCaller(ctx, d)}, err
 	})
 }

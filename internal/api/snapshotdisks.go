@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
@@ -29,7 +30,7 @@ import (
 // atSnapshots is route for a call that reads snapshots of one desktop. It goes to a node that has them all, so it needs no host.
 // Only if there is none are they brought together, at the host.
 func (s *server) atSnapshots(ctx context.Context, name string, which []string, here func(context.Context, []*disk.Snapshot) error, there func(context.Context, peer) error) error {
-	if c := callerOf(ctx); c.fromNode && len(c.via) > 0 { // which has just listed them, and that takes seconds while a site is silent
+	if c := auth.CallerOf(ctx); c.FromNode && len(c.Via) > 0 { // which has just listed them, and that takes seconds while a site is silent
 		var of snapshots.Desktop
 		ids, sound := field.Each(which, parseSnapshotID), false
 		if s.Site.Do(func() { of, sound = s.Site.Agent.Snapshots().Sound(name, ids) }); sound {
@@ -121,7 +122,7 @@ func (s *server) exportSnapshot(ctx context.Context, name, which, since string, 
 		wanted = append(wanted, since)
 	}
 	return s.atSnapshots(ctx, name, wanted, func(ctx context.Context, open []*disk.Snapshot) error {
-		s.Log.Info("an operator is exporting a snapshot", "operator", callerOf(ctx).Name, "desktop", name, "snapshot", which)
+		s.Log.Info("an operator is exporting a snapshot", "operator", auth.CallerOf(ctx).Name, "desktop", name, "snapshot", which)
 		s.note(ctx, "disk.export", name, "its snapshot "+which)
 		head := &apiv1.ExportDiskResponse{SizeBytes: uint64(open[0].Size()), Content: open[0].Content()}
 		if since != "" {

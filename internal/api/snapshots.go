@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
@@ -68,7 +69,7 @@ func (s *server) listSnapshots(ctx context.Context, name string) (listing, error
 
 // listingOf shows a user only what is from their own time with the desktop.
 func (s *server) listingOf(ctx context.Context, d *ledger.Desktop, found *snapshots.Catalog) listing {
-	l := listing{Catalog: found, user: callerOf(ctx).isUser()}
+	l := listing{Catalog: found, user: auth.CallerOf(ctx).IsUser()}
 	var schedule snapshots.Schedule
 	s.Site.Do(func() { schedule = s.Site.Agent.Snapshots().Schedule() })
 	tiers := schedule.Tiers(found.Spec.ID, found.Snapshots)
@@ -124,7 +125,7 @@ func (s *server) ListSnapshots(ctx context.Context, q *apiv1.ListSnapshotsReques
 		err = fault.Errorf(connect.CodeUnimplemented, "desktop %s is at a node of the release before, which knows nothing of snapshots: upgrade it, or move the desktop", q.GetName())
 	}
 	hostless := slices.Contains([]connect.Code{connect.CodeUnavailable, connect.CodeUnimplemented}, connect.CodeOf(fault.Coded(err))) || errors.Is(err, directory.ErrRecoverable)
-	if err == nil || callerOf(ctx).isUser() || !hostless {
+	if err == nil || auth.CallerOf(ctx).IsUser() || !hostless {
 		return answer, err
 	}
 	found, failure := loop.Await(ctx, s.Site.Real, func(done func(*snapshots.Catalog, error)) {
@@ -205,7 +206,7 @@ func (s *server) TakeSnapshot(ctx context.Context, q *apiv1.TakeSnapshotRequest)
 
 // noteSnapshot leaves users' own out of the log, since no allowance bounds them.
 func (s *server) noteSnapshot(ctx context.Context, action, desktop, snapshot string) {
-	if !callerOf(ctx).isUser() {
+	if !auth.CallerOf(ctx).IsUser() {
 		s.note(ctx, action, desktop, snapshot)
 	}
 }
@@ -235,7 +236,7 @@ func (s *server) DeleteSnapshot(ctx context.Context, q *apiv1.DeleteSnapshotRequ
 			if err != nil {
 				return nil, err
 			}
-			if callerOf(ctx).isUser() && !snap.GetByUser() {
+			if auth.CallerOf(ctx).IsUser() && !snap.GetByUser() {
 				return nil, fault.Errorf(connect.CodePermissionDenied, "only an admin can delete snapshot %s, since its user did not take it", snap.GetName())
 			}
 			id = parseSnapshotID(snap.GetId())
@@ -260,7 +261,7 @@ func (s *server) RollBackDesktop(ctx context.Context, q *apiv1.RollBackDesktopRe
 		if err != nil {
 			return nil, err
 		}
-		c := ledger.RollBack{Name: name, To: uint64(parseSnapshotID(to.GetId())), ToName: to.GetName(), Token: callerOf(ctx).id}
+		c := ledger.RollBack{Name: name, To: uint64(parseSnapshotID(to.GetId())), ToName: to.GetName(), Token: auth.CallerOf(ctx).ID}
 		if err := s.change(ctx, q, c); err != nil {
 			return nil, err
 		}
@@ -303,7 +304,7 @@ func (s *server) prepareRollback(ctx context.Context, q *apiv1.RollBackDesktopRe
 	if _, seen, _ := seenDesktop(q); v.RolledBackSince(seen) {
 		return s.recallSnapshot(ctx, v.Name, q.GetSnapshot())
 	}
-	if err = v.ErrIfDeleted(); err == nil && callerOf(ctx).isUser() && !v.RollingBack() {
+	if err = v.ErrIfDeleted(); err == nil && auth.CallerOf(ctx).IsUser() && !v.RollingBack() {
 		err = v.ErrIfStoppedByOperator()
 	}
 	if err != nil {
@@ -331,8 +332,8 @@ func (s *server) prepareRollback(ctx context.Context, q *apiv1.RollBackDesktopRe
 
 // errIfUnfit refuses a snapshot that a desktop may not go back to. One from another person's time hands over their files, which only an admin may.
 func errIfUnfit(ctx context.Context, q *apiv1.RollBackDesktopRequest, d *ledger.Desktop, to *apiv1.Snapshot) error {
-	switch c := callerOf(ctx); {
-	case to.GetOtherUser() && (!q.GetOtherUser() || c.isUser() || !c.Role.Allows(pki.Admin)):
+	switch c := auth.CallerOf(ctx); {
+	case to.GetOtherUser() && (!q.GetOtherUser() || c.IsUser() || !c.Role.Allows(pki.Admin)):
 		whose := prose.Either(to.GetUser() == "", "from before it had a user", "from the time of an earlier user, "+to.GetUser())
 		return fault.Errorf(connect.CodePermissionDenied, "snapshot %s of desktop %s is %s, and may have files that its user must not see: only an admin can go back to it, with --other-user", to.GetName(), d.Name, whose)
 	case int64(to.GetDiskBytes()) > d.Spec.DiskBytes:

@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -111,7 +112,7 @@ func (s *server) spread(ctx context.Context, q *apiv1.StackImageRequest) error {
 	ended := make(chan result[cluster.Node], len(left))
 	for _, node := range left {
 		fetching.Go(func() {
-			_, err := atNode(ctx, s, node, peer.StackImage, q, fetchHeader)
+			_, err := atNode(ctx, s, node, peer.StackImage, q, auth.FetchHeader)
 			ended <- result[cluster.Node]{node, err}
 		})
 	}

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -147,8 +148,8 @@ func (s *server) PrepareMove(ctx context.Context, q *apiv1.PrepareMoveRequest) (
 	}
 	s.crowd.awaitMove(ctx)
 	return atDesktop(ctx, s, peer.PrepareMove, q, func() (*apiv1.PrepareMoveResponse, error) {
-		passing := q.GetPassing() || q.Passing == nil && !callerOf(ctx).id.IsOperator()
-		return &apiv1.PrepareMoveResponse{}, s.change(ctx, q, ledger.Prepare{Name: q.GetName(), Site: site, Token: callerOf(ctx).id, Passing: passing})
+		passing := q.GetPassing() || q.Passing == nil && !auth.CallerOf(ctx).ID.IsOperator()
+		return &apiv1.PrepareMoveResponse{}, s.change(ctx, q, ledger.Prepare{Name: q.GetName(), Site: site, Token: auth.CallerOf(ctx).ID, Passing: passing})
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
@@ -28,7 +29,7 @@ func strictScopes(upgraded func() bool) connect.UnaryInterceptorFunc {
 			if q, ok := request.Any().(*apiv1.IssueTokenRequest); ok && q.GetPlan() { // which changes nothing
 				return next(ctx, request)
 			}
-			if err := checkScope(request.Any().(proto.Message).ProtoReflect()); err != nil && request.Header().Get(viaHeader) == "" && upgraded() {
+			if err := checkScope(request.Any().(proto.Message).ProtoReflect()); err != nil && request.Header().Get(auth.ViaHeader) == "" && upgraded() {
 				return nil, fault.Invalid("%v; a driftdesk command that gets this answer needs upgrading", err)
 			}
 			return next(ctx, request)

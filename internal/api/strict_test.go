@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 )
 
 func TestASlipInJSONReachesNoHandler(t *testing.T) {
@@ -51,7 +52,7 @@ func TestAnEmptyFieldInTheBinaryFormDoesNotMeanAll(t *testing.T) {
 		prefix, handler := apiv1.NewDriftdeskServiceHandler(apiv1.UnimplementedDriftdeskServiceHandler{}, connect.WithInterceptors(strictScopes(func() bool { return upgraded })))
 		r, w := httptest.NewRequest(http.MethodPost, prefix+"RevokeTokens", strings.NewReader(request)), httptest.NewRecorder()
 		r.Header.Set("Content-Type", "application/proto")
-		r.Header.Set(viaHeader, via)
+		r.Header.Set(auth.ViaHeader, via)
 		handler.ServeHTTP(w, r)
 		return w.Body.String()
 	}

@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -37,7 +38,7 @@ func (s *server) IssueToken(ctx context.Context, q *apiv1.IssueTokenRequest) (*a
 	case q.GetHandedOn() && !s.Roster.Genuine(q.GetEndorsement(), q.GetUser(), id):
 		return nil, fault.Errorf(connect.CodeFailedPrecondition, "token %s has no admin's signature, so it opens no further desktop: issue a new one", id)
 	case q.GetName() != "":
-		q.Endorsement = endorse(callerOf(ctx), q, id)
+		q.Endorsement = auth.CallerOf(ctx).Endorse(q, id)
 		return atDesktop(ctx, s, peer.IssueToken, q, func() (*apiv1.IssueTokenResponse, error) { return s.addToken(ctx, q, id) })
 	}
 	found := s.namesakes(ctx, q.GetUser())
@@ -75,7 +76,7 @@ func (s *server) IssueToken(ctx context.Context, q *apiv1.IssueTokenRequest) (*a
 }
 
 func (s *server) addToken(ctx context.Context, q *apiv1.IssueTokenRequest, id pki.TokenID) (*apiv1.IssueTokenResponse, error) {
-	add := ledger.AddToken{Name: q.GetName(), User: q.GetUser(), ID: id, By: callerOf(ctx).Name, Endorsement: q.GetEndorsement(), Missed: q.GetTellAll()}
+	add := ledger.AddToken{Name: q.GetName(), User: q.GetUser(), ID: id, By: auth.CallerOf(ctx).Name, Endorsement: q.GetEndorsement(), Missed: q.GetTellAll()}
 	if d := s.Site.Record(add.Name); d.Lapsed && d.InUse() && d.User == add.User {
 		var err error
 		if add.Reopen, err = s.namesakes(ctx, add.User).reopen(d); err != nil {

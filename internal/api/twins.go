@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
@@ -89,7 +90,7 @@ func twinAmong(user string, like *apiv1.ListDesktopsResponse) string {
 // errIfMisspelt explains an empty answer about a user, if the cause is the name's letter case.
 // A call that another node has passed on is one site's part of an answer, and may well be empty.
 func (s *server) errIfMisspelt(ctx context.Context, sites []cluster.Site, user string) error {
-	if user == "" || len(callerOf(ctx).via) > 0 {
+	if user == "" || len(auth.CallerOf(ctx).Via) > 0 {
 		return nil
 	}
 	like := s.listAlike(ctx, sites, &apiv1.ListDesktopsRequest{User: user})

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -124,7 +125,7 @@ func (s *server) PinDesktop(ctx context.Context, q *apiv1.PinDesktopRequest) (*a
 		return nil, err
 	}
 	return atDesktop(ctx, s, peer.PinDesktop, q, func() (*apiv1.PinDesktopResponse, error) {
-		pin := ledger.SetPin{Name: q.GetName(), Pinned: q.GetPinned(), By: callerOf(ctx).Name, Reason: q.GetReason()}
+		pin := ledger.SetPin{Name: q.GetName(), Pinned: q.GetPinned(), By: auth.CallerOf(ctx).Name, Reason: q.GetReason()}
 		d, err := s.describeAfter(q.GetName(), s.change(ctx, q, pin))
 		return &apiv1.PinDesktopResponse{Desktop: d}, err
 	})

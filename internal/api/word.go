@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -60,7 +61,7 @@ func (s *server) forceOnWord(ctx context.Context, r *recovery.Survey, p *recover
 	if err := cmp.Or(errIfUnaccepted(p, q, p.Risks), errIfWorse(p, accepted.restartOnWord.Risks)); err != nil {
 		return err
 	}
-	s.Log.Warn("an operator is forcing the ledger", "operator", callerOf(ctx).Name, "silent", r.Silent)
+	s.Log.Warn("an operator is forcing the ledger", "operator", auth.CallerOf(ctx).Name, "silent", r.Silent)
 	s.Site.Agent.Recover(r)
 	return nil
 }
@@ -87,7 +88,7 @@ func (s *server) endWaits(ctx context.Context, accepted *acceptance, q *apiv1.Re
 	var refusal error
 	err = s.read(func(state *ledger.State) {
 		p, held, refusal = recovery.PlanVouch(state)
-		if stuck = p.Assure(state); held || callerOf(ctx).Role.Allows(pki.Admin) { // a lease that has run out is no matter of a restart
+		if stuck = p.Assure(state); held || auth.CallerOf(ctx).Role.Allows(pki.Admin) { // a lease that has run out is no matter of a restart
 			p.Waive(state, q.GetNotLost(), time.Duration(s.Site.Agent.Settings().SiteLease), s.Site.Agent.CutOff, s.Site.Agent.ShutsOut)
 		}
 	})

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"github.com/driftdesk/driftdesk/internal/api"
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -19,7 +20,7 @@ import (
 func (n *node) newGateway(socket *net.UDPConn) *gateway.Gateway {
 	return gateway.New(gateway.Config{
 		Identity: n.identity, Socket: socket, Send: n.mail.relay, Uplink: n.mail.link.Admit, Check: n.checkToken, Heard: n.presence.Hear, Log: n.log,
-		Identify: func(token string) (pki.TokenID, error) { return api.Identify(n.identity.Trust(), token) },
+		Identify: func(token string) (pki.TokenID, error) { return auth.Identify(n.identity.Trust(), token) },
 		Admit:    n.admit, Roster: n.book.View, Visited: n.noteVisit,
 		Find: func(ctx context.Context, desktop string) (cluster.Node, error) {
 			return loop.Await(ctx, n.site.Real.At(loop.Low), func(done func(cluster.Node, error)) { n.site.Agent.Directory().Find(desktop, done) })
@@ -38,9 +39,9 @@ func (n *node) noteVisit(desktop string, id pki.TokenID, through cluster.Node) {
 
 func (n *node) admit(ctx context.Context, id pki.TokenID, desktop string) (cluster.Node, error) {
 	if !id.IsOperator() {
-		return api.AdmitUser(ctx, n.site.At(loop.Low), n.cfg.Name, id, desktop)
+		return auth.AdmitUser(ctx, n.site.At(loop.Low), n.cfg.Name, id, desktop)
 	}
-	if (api.RosterCheck{Site: n.site.At(loop.Low), Members: n.mail.members, RunDir: n.cfg.RunDir, KeysDoubted: n.keys.doubted}).Opening(ctx, id) != nil {
+	if (auth.RosterCheck{Site: n.site.At(loop.Low), Members: n.mail.members, RunDir: n.cfg.RunDir, KeysDoubted: n.keys.doubted}).Opening(ctx, id) != nil {
 		return "", gateway.ErrUndecided
 	}
 	err := n.checkToken(desktop, id, 0)

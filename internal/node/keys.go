@@ -27,7 +27,7 @@ func (n *node) checkKeys() {
 	n.keys.copied, n.keys.unknown = has && !fits, !has && n.hasServed()
 }
 
-// doubted is api.RosterCheck.KeysDoubted.
+// doubted is auth.RosterCheck.KeysDoubted.
 func (k *keys) doubted(suspected bool) bool {
 	return !k.vouched.Load() && (k.copied || k.unknown && suspected)
 }

@@ -1,4 +1,4 @@
-package api
+package auth
 
 import (
 	"context"
@@ -39,7 +39,7 @@ var parts = map[string][]string{
 }
 
 // checkSignature refuses a signed call that has come by a way or at a time that its signature does not allow.
-func (c caller) checkSignature(r *http.Request, self cluster.Node, view *roster.View, freshness pki.Freshness) error {
+func (c Caller) checkSignature(r *http.Request, self cluster.Node, view *roster.View, freshness pki.Freshness) error {
 	if c.signed == nil {
 		return nil
 	}
@@ -47,13 +47,13 @@ func (c caller) checkSignature(r *http.Request, self cluster.Node, view *roster.
 	switch {
 	case view.Removed(from) || from != "" && view.Removed(c.signed.Node):
 		return fault.Unavailable("the call has come through a node that has been removed")
-	case from == "" && (c.signed.Node != self || len(c.via) > 0 || c.fetch):
+	case from == "" && (c.signed.Node != self || len(c.Via) > 0 || c.Fetch):
 		return fault.Errorf(connect.CodeUnauthenticated, "the call was signed for node %.80q, and no node has passed it on to %s", c.signed.Node, self)
-	case len(c.via) == 0 && c.signed.Procedure != r.URL.Path:
-		return errUnsigned(c, r.URL.Path)
+	case len(c.Via) == 0 && c.signed.Procedure != r.URL.Path:
+		return c.ErrUnsigned(r.URL.Path)
 	}
 	right, now := rights[r.URL.Path], time.Now()
-	if from != "" && (c.isUser() || !right.opens && !right.uploads) ||
+	if from != "" && (c.IsUser() || !right.opens && !right.uploads) ||
 		freshness.Fresh(now, c.signed.At, c.signed.Nonces...) || slices.Contains(c.signed.Nonces, pki.ConnectionNonce(r.TLS)) {
 		return nil
 	}
@@ -62,18 +62,18 @@ func (c caller) checkSignature(r *http.Request, self cluster.Node, view *roster.
 }
 
 // checkRequest refuses a request that the caller's signature does not cover.
-func (c caller) checkRequest(procedure string, request proto.Message) error {
+func (c Caller) checkRequest(procedure string, request proto.Message) error {
 	switch {
 	case c.signed == nil:
-	case len(c.via) > 0 && (onlyReads(procedure, request) || c.allowsPart(procedure, request)):
+	case len(c.Via) > 0 && (onlyReads(procedure, request) || c.allowsPart(procedure, request)):
 	case c.signed.Procedure != procedure || !digest.Matches(request, c.signed.Digest, c.signed.Blank):
-		return errUnsigned(c, procedure)
+		return c.ErrUnsigned(procedure)
 	}
 	return nil
 }
 
-func (c caller) allowsPart(procedure string, request proto.Message) bool {
-	if procedure == apiv1.DriftdeskServiceStackImageProcedure && !c.fetch {
+func (c Caller) allowsPart(procedure string, request proto.Message) bool {
+	if procedure == apiv1.DriftdeskServiceStackImageProcedure && !c.Fetch {
 		return false
 	}
 	about := digest.About(request)
@@ -91,16 +91,20 @@ func onlyReads(procedure string, request proto.Message) bool {
 	return rights[procedure].role == pki.Viewer
 }
 
-func errUnsigned(c caller, procedure string) error {
+// ErrUnsigned refuses a request that the signature does not cover.
+func (c Caller) ErrUnsigned(procedure string) error {
 	return fault.Errorf(connect.CodePermissionDenied, "the caller has signed a call of %.80s, which does not cover this request of %s", path.Base(c.signed.Procedure), path.Base(procedure))
 }
+
+// Signatures returns what refuses a request that its signature does not cover.
+func Signatures() connect.Interceptor { return signedOnly{} }
 
 // signedOnly applies checkRequest to each call, and to the first request of each stream.
 type signedOnly struct{}
 
 func (signedOnly) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		if err := callerOf(ctx).checkRequest(request.Spec().Procedure, request.Any().(proto.Message)); err != nil {
+		if err := CallerOf(ctx).checkRequest(request.Spec().Procedure, request.Any().(proto.Message)); err != nil {
 			return nil, err
 		}
 		return next(ctx, request)
@@ -112,7 +116,7 @@ func (signedOnly) WrapStreamingHandler(next connect.StreamingHandlerFunc) connec
 		var first sync.Once
 		var verdict error
 		return next(ctx, checkedStream{conn, func(request any) error {
-			first.Do(func() { verdict = callerOf(ctx).checkRequest(conn.Spec().Procedure, request.(proto.Message)) })
+			first.Do(func() { verdict = CallerOf(ctx).checkRequest(conn.Spec().Procedure, request.(proto.Message)) })
 			return verdict
 		}})
 	}

@@ -1,4 +1,4 @@
-package api
+package auth
 
 import (
 	"cmp"
@@ -13,6 +13,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/lobby"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/control/directory"
@@ -21,20 +22,19 @@ import (
 )
 
 const (
-	// Anyone can make something that looks like a user's token, so such a request is small and prompt.
-	maxUserRequest    = 4 << 10
-	userRequestWithin = 10 * time.Second
+	// Anyone can make something that looks like a user's token, so such a request is small, and must come within lobby.ProveWithin.
+	maxUserRequest = 4 << 10
 
 	// A token that a desktop does not list is looked for once more, since the node that answered may have
 	// been behind. It is refused at a fixed time, which says nothing of whether or where the desktop exists.
 	lookAgainAfter = 300 * time.Millisecond
-	refuseAfter    = time.Second
+	RefuseAfter    = time.Second
 
 	// maxChecks is how many tokens one address may have under check. A good one soon leaves, so this limits only the rate of bad ones.
 	maxChecks = 32
 )
 
-// userAuth lets no handler see a user's request until the token has been checked against the desktop that it names.
+// userAuth is what [Guard.Users] returns.
 type userAuth struct {
 	admit func(ctx context.Context, desktop string) error
 
@@ -56,17 +56,17 @@ func (d *userAuth) count(address string, change int) int {
 }
 
 func (d *userAuth) check(ctx context.Context, request any) error {
-	c := callerOf(ctx)
-	if _, searches := request.(*apiv1.ListOwnDesktopsRequest); searches || !c.isUser() { // a search's answer is its check
+	c := CallerOf(ctx)
+	if _, searches := request.(*apiv1.ListOwnDesktopsRequest); searches || !c.IsUser() { // a search's answer is its check
 		return nil
 	}
 	named, ok := request.(interface{ GetName() string })
 	if !ok {
 		return fault.Errorf(connect.CodePermissionDenied, "a user's call must name a desktop")
 	}
-	defer d.count(c.address, -1)
-	if d.count(c.address, 1) > maxChecks {
-		return fault.Unavailable("too many tokens from %s are being checked", c.address)
+	defer d.count(c.Address, -1)
+	if d.count(c.Address, 1) > maxChecks {
+		return fault.Unavailable("too many tokens from %s are being checked", c.Address)
 	}
 	return d.admit(context.WithoutCancel(ctx), named.GetName()) // it ends within seconds, and hanging up must not free its place
 }
@@ -103,26 +103,26 @@ func (c checkedStream) Receive(request any) error {
 }
 
 // admitUser returns nil if the caller's token opens the desktop. Another user's desktop is refused just as one that does not exist.
-func (s *server) admitUser(ctx context.Context, name string) error {
+func (g *Guard) admitUser(ctx context.Context, name string) error {
 	if err := field.CheckName("desktop", name); err != nil {
 		return err
 	}
-	id, began := callerOf(ctx).id, time.Now()
-	for _, until := range []time.Duration{lookAgainAfter, refuseAfter} {
-		if err := s.checkToken(ctx, "", 0); err != nil {
+	id, began := CallerOf(ctx).ID, time.Now()
+	for _, until := range []time.Duration{lookAgainAfter, RefuseAfter} {
+		if err := g.CheckToken(ctx, "", 0); err != nil {
 			return err
 		}
-		found, err := loop.Await(ctx, s.Site.Real, func(done func(directory.Located, error)) { s.Site.Agent.Directory().Vouch(name, id, done) })
+		found, err := loop.Await(ctx, g.Site.Real, func(done func(directory.Located, error)) { g.Site.Agent.Directory().Vouch(name, id, done) })
 		switch {
 		case errors.Is(err, directory.ErrKeptOut):
-			return cmp.Or(prove(ctx, id), error(fault.Detailed(connect.CodeUnavailable, err, new(apiv1.KeptOut))))
+			return cmp.Or(lobby.Prove(ctx, id), error(fault.Detailed(connect.CodeUnavailable, err, new(apiv1.KeptOut))))
 		case errors.Is(err, directory.ErrUnreachable), errors.Is(err, directory.ErrRecoverable): // its user waits for it to be recovered
 			return fault.TryAnother(connect.NewError(connect.CodeUnavailable, fmt.Errorf("the sites that could know of desktop %s cannot be reached", name)))
 		case err != nil && !errors.Is(err, directory.ErrNotFound):
 			return err
 		case found.Standing == ledger.Welcome:
-			*callerOf(ctx).found = found
-			return prove(ctx, id)
+			*CallerOf(ctx).Found = found
+			return lobby.Prove(ctx, id)
 		case found.Standing == ledger.Banned:
 			return pki.ErrRevoked
 		}
@@ -133,8 +133,11 @@ func (s *server) admitUser(ctx context.Context, name string) error {
 	return fault.Errorf(connect.CodePermissionDenied, "this token opens no desktop named %s", name)
 }
 
-// checkToken says why the caller's token has ended, if this node can tell. With no desktop, it goes by the token alone, and is never undecided.
-func (s *server) checkToken(ctx context.Context, desktop string, asker uint64) (err error) {
-	s.Site.Do(func() { err = s.Site.Agent.Access().CheckToken(desktop, callerOf(ctx).id, asker) })
+// CheckToken says why the caller's token has ended, if this node can tell. With no desktop, it goes by the token alone, and is never undecided.
+func (g *Guard) CheckToken(ctx context.Context, desktop string, asker uint64) (err error) {
+	g.Site.Do(func() { err = g.Site.Agent.Access().CheckToken(desktop, CallerOf(ctx).ID, asker) })
 	return err
 }
+
+// Users returns what lets no handler see a user's request until the token has been checked against the desktop that it names.
+func (g *Guard) Users() connect.Interceptor { return newUserAuth(g.admitUser) }

@@ -1,4 +1,4 @@
-package api
+package auth
 
 import (
 	"context"
@@ -31,7 +31,7 @@ func TestAUserMayCallOnlyTheseProcedures(t *testing.T) {
 			continue
 		}
 		open = append(open, string(method.Name()))
-		require.True(t, c.isUser())
+		require.True(t, c.IsUser())
 		if method.Name() != "ListOwnDesktops" { // which takes no argument, and answers only with what the token opens
 			require.NotNil(t, method.Input().Fields().ByName("name"), "%s names no desktop", method.Name())
 		}
@@ -43,11 +43,11 @@ func TestAUserMayCallOnlyTheseProcedures(t *testing.T) {
 func TestOneAddressCannotKeepManyTokensUnderCheck(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, id := pki.NewUserToken(time.Now())
-		d := newUserAuth(func(ctx context.Context, _ string) error { return clock.Sleep(ctx, refuseAfter) })
+		d := newUserAuth(func(ctx context.Context, _ string) error { return clock.Sleep(ctx, RefuseAfter) })
 		hungUp, cancel := context.WithCancel(t.Context())
 		cancel()
 		check := func(address string) error {
-			return d.check(context.WithValue(hungUp, callerKey{}, caller{id: id, address: address}), new(apiv1.GetDesktopRequest))
+			return d.check(context.WithValue(hungUp, callerKey{}, Caller{ID: id, Address: address}), new(apiv1.GetDesktopRequest))
 		}
 		var flood sync.WaitGroup
 		for range maxChecks {
@@ -59,15 +59,4 @@ func TestOneAddressCannotKeepManyTokensUnderCheck(t *testing.T) {
 		flood.Wait()
 		require.Empty(t, d.checking)
 	})
-}
-
-func TestATokenThatAnyDesktopHasAsRevokedIsListedSo(t *testing.T) {
-	const live, revoked = apiv1.TokenState_TOKEN_STATE_LIVE, apiv1.TokenState_TOKEN_STATE_REVOKED
-	listing := func(desktop string, state apiv1.TokenState) *apiv1.Desktop {
-		return &apiv1.Desktop{Name: desktop, Tokens: []*apiv1.Token{{Id: "t", User: "ann", State: state, Desktops: []string{desktop}}}}
-	}
-	tokens := tokensOf([]*apiv1.Desktop{listing("a", live), listing("b", revoked), listing("b", live)})
-	require.Len(t, tokens, 1)
-	require.Equal(t, revoked, tokens[0].GetState())
-	require.Equal(t, []string{"a", "b"}, tokens[0].GetDesktops())
 }

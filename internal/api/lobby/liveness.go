@@ -1,4 +1,4 @@
-package api
+package lobby
 
 import (
 	"crypto/tls"
@@ -26,7 +26,7 @@ func (p *pings) readFrom(conn net.Conn, into []byte) (int, error) {
 	return conn.Read(into)
 }
 
-// judgeByBytes has a server that listens at a seatingListener or an innerListener drop HTTP/2 clients that have gone.
+// judgeByBytes has a server that listens at a seatingListener or an Inner drop HTTP/2 clients that have gone.
 // A ping's answer cannot show that, since on a slow link it waits behind data.
 func judgeByBytes(web *http.Server) {
 	web.HTTP2 = &http.HTTP2Config{SendPingTimeout: clientGoneAfter / 2, PingTimeout: time.Hour}

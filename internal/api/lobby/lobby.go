@@ -1,4 +1,5 @@
-package api
+// Package lobby bounds the connections and calls that a node holds for strangers and for users, and drops those whose clients have gone.
+package lobby
 
 import (
 	"context"
@@ -22,7 +23,26 @@ const (
 
 	// strangersBytes is what a connection may send before it must wait for one of its tokens to prove good.
 	strangersBytes = 128 << 10
+
+	// ProveWithin is how long it then waits, and how long the request with a user's token may take to come.
+	ProveWithin = 10 * time.Second
 )
+
+// Listener gives each connection a seat. Its server needs [Configure].
+func Listener(l net.Listener) net.Listener {
+	return seatingListener{l, newLobby(strangersConns, eachUsersConns, usersConns)}
+}
+
+// Handler gives each call a seat.
+func Handler(next http.Handler) http.Handler {
+	return newLobby(strangersCalls, eachUsersCalls, usersCalls).seating(next)
+}
+
+// Configure is for a server that listens only at a [Listener] or an [Inner].
+func Configure(web *http.Server) {
+	web.ConnContext = withSeat
+	judgeByBytes(web)
+}
 
 // A lobby has places for one kind of thing. Operators need none.
 type lobby struct {
@@ -126,7 +146,7 @@ func (c *seatedConn) Read(p []byte) (n int, err error) {
 		select {
 		case <-c.seat.proved:
 		case <-c.closed:
-		case <-time.After(userRequestWithin):
+		case <-time.After(ProveWithin):
 			return 0, errors.New("the connection has sent too much with no good token")
 		}
 	}
@@ -147,7 +167,7 @@ func (c *seatedConn) Close() error {
 
 type seatsKey struct{}
 
-// withSeat is the ConnContext of a server on a seatingListener or an innerListener.
+// withSeat is the ConnContext of a server on a seatingListener or an Inner.
 func withSeat(ctx context.Context, conn net.Conn) context.Context {
 	conn = conn.(*tls.Conn).NetConn()
 	if inner, ok := conn.(*innerConn); ok {
@@ -161,7 +181,6 @@ func seatsOf(ctx context.Context) []*seat {
 	return seats
 }
 
-// seating gives each call a seat.
 func (l *lobby) seating(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		ctx, cancel := context.WithCancel(r.Context())
@@ -175,8 +194,8 @@ func (l *lobby) seating(next http.Handler) http.Handler {
 	})
 }
 
-// prove says that a call has shown a good token, and with it the call's connection.
-func prove(ctx context.Context, id pki.TokenID) error {
+// Prove says that a call has shown a good token, and with it the call's connection.
+func Prove(ctx context.Context, id pki.TokenID) error {
 	for _, s := range seatsOf(ctx) {
 		if !s.prove(id) {
 			return fault.Unavailable("this token has too many calls or connections open at this node")

@@ -1,4 +1,4 @@
-package api
+package auth
 
 import (
 	"cmp"
@@ -79,5 +79,43 @@ func TestEveryProcedureForEveryRole(t *testing.T) {
 				require.Contains(t, []connect.Code{connect.CodePermissionDenied, connect.CodeUnauthenticated}, connect.CodeOf(err))
 			}
 		}
+	}
+}
+
+func TestAdmitNeedsATokenWithTheRole(t *testing.T) {
+	authority, err := pki.NewAuthority()
+	require.NoError(t, err)
+	stranger, err := pki.NewAuthority()
+	require.NoError(t, err)
+	bearer := func(a *pki.Authority, role pki.Role, life time.Duration) string {
+		token, err := a.Token(pki.Operator{Name: "ada", Role: role, Expires: time.Now().Add(life)})
+		require.NoError(t, err)
+		return "Bearer " + token
+	}
+	const status, move, remove = apiv1.DriftdeskServiceStatusProcedure, apiv1.DriftdeskServiceRequestMoveProcedure, apiv1.DriftdeskServiceDeleteDesktopProcedure
+	for name, c := range map[string]struct {
+		procedure, authorization string
+		refusal                  connect.Code
+	}{
+		"no token":          {status, "", connect.CodeUnauthenticated},
+		"another authority": {status, bearer(stranger, pki.Admin, time.Hour), connect.CodeUnauthenticated},
+		"expired":           {status, bearer(authority, pki.Admin, -time.Hour), connect.CodeUnauthenticated},
+		"viewer reads":      {status, bearer(authority, pki.Viewer, time.Hour), 0},
+		"viewer moves":      {move, bearer(authority, pki.Viewer, time.Hour), connect.CodePermissionDenied},
+		"helpdesk moves":    {move, bearer(authority, pki.Helpdesk, time.Hour), 0},
+		"helpdesk deletes":  {remove, bearer(authority, pki.Helpdesk, time.Hour), connect.CodePermissionDenied},
+		"admin deletes":     {remove, bearer(authority, pki.Admin, time.Hour), 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := httptest.NewRequest(http.MethodPost, c.procedure, nil)
+			r.Header.Set("Authorization", c.authorization)
+			caller, err := admit(authority.Trust(), r)
+			if c.refusal != 0 {
+				require.Equal(t, c.refusal, connect.CodeOf(err))
+				return
+			}
+			require.NoError(t, err)
+			require.Equal(t, "ada", caller.Name)
+		})
 	}
 }

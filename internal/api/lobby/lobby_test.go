@@ -1,4 +1,4 @@
-package api
+package lobby
 
 import (
 	"crypto/tls"
@@ -21,7 +21,7 @@ import (
 func lobbyServer(t *testing.T, conns, calls *lobby) *httptest.Server {
 	tokens := map[string]pki.TokenID{"/operator": pki.Operator{Name: "ana", Expires: time.Now()}.TokenID(), "/user": {1}}
 	server := httptest.NewUnstartedServer(calls.seating(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if id, good := tokens[r.URL.Path]; good && prove(r.Context(), id) != nil {
+		if id, good := tokens[r.URL.Path]; good && Prove(r.Context(), id) != nil {
 			w.WriteHeader(http.StatusServiceUnavailable)
 			return
 		}

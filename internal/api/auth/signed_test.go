@@ -1,8 +1,7 @@
-package api
+package auth
 
 import (
 	"context"
-	"errors"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -17,7 +16,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/digest"
-	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/net/config"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
@@ -54,8 +52,8 @@ func TestASignatureCoversItsOwnRequestAndForANodeItsParts(t *testing.T) {
 	} {
 		call := &pki.Call{Procedure: procedure(c.signed), About: digest.About(c.signed)}
 		call.Digest, call.Blank = digest.Of(c.signed)
-		direct := caller{signed: call}.checkRequest(procedure(c.sent), c.sent)
-		passed := caller{signed: call, via: []cluster.Node{"a/1"}}.checkRequest(procedure(c.sent), c.sent)
+		direct := Caller{signed: call}.checkRequest(procedure(c.sent), c.sent)
+		passed := Caller{signed: call, Via: []cluster.Node{"a/1"}}.checkRequest(procedure(c.sent), c.sent)
 		require.Equal(t, [2]bool{c.from >= anybody, c.from >= aNode}, [2]bool{direct == nil, passed == nil}, "%T{%[1]v} as %T{%[2]v}", c.signed, c.sent)
 	}
 }
@@ -70,7 +68,7 @@ func (n lateNode) AssignDesktop(ctx context.Context, q *apiv1.AssignDesktopReque
 	if n.onward == nil {
 		return new(apiv1.AssignDesktopResponse), nil
 	}
-	return n.onward.AssignDesktop(client.OnBehalf(ctx, callerOf(ctx).signature), q)
+	return n.onward.AssignDesktop(client.OnBehalf(ctx, CallerOf(ctx).signature), q)
 }
 
 func (n lateNode) start(t *testing.T, id *pki.Identity) (address string) {
@@ -126,24 +124,14 @@ func TestAWrongClockStopsNoCallButAnOldSignatureOpensNothing(t *testing.T) {
 	}
 }
 
-func TestANodesChallengeIsNotLostToAnothersSilence(t *testing.T) {
-	_, err := race(t.Context(), []cluster.Node{"a/1", "a/2"}, noHedge, func(_ context.Context, node cluster.Node) (any, error) {
-		if node == "a/1" {
-			return nil, fault.Detailed(connect.CodeUnavailable, errors.New("stale"), &apiv1.Challenge{Nonce: 1})
-		}
-		return nil, fault.Unavailable("silent")
-	})
-	require.True(t, client.IsChallenge(err))
-}
-
 func TestASignedCloneLetsNodesFetchOnlyItsOwnLayers(t *testing.T) {
 	q := &apiv1.CloneSnapshotRequest{Source: "old", Snapshot: "s", Name: "new"}
-	c := caller{signed: &pki.Call{Procedure: apiv1.DriftdeskServiceCloneSnapshotProcedure, About: digest.About(q)}, via: []cluster.Node{"a/1"}, fetch: true}
+	c := Caller{signed: &pki.Call{Procedure: apiv1.DriftdeskServiceCloneSnapshotProcedure, About: digest.About(q)}, Via: []cluster.Node{"a/1"}, Fetch: true}
 	stack := func(name string) error {
 		return c.checkRequest(apiv1.DriftdeskServiceStackImageProcedure, &apiv1.StackImageRequest{Name: name})
 	}
 	require.NoError(t, stack("new"))
 	require.Error(t, stack("other"))
-	c.fetch = false
+	c.Fetch = false
 	require.Error(t, stack("new"), "it names no image")
 }
