@@ -26,7 +26,7 @@ func (s *server) bar(ctx context.Context, q *apiv1.RevokeCredentialsRequest) (*a
 	if len(ended) == 0 {
 		return nil, fmt.Errorf("such a credential of operator %s %w", q.GetOperator(), roster.ErrUnknown)
 	}
-	if err := s.applyNow(ctx, bar, q.GetOperator()); err != nil {
+	if err := s.local.ApplyNow(ctx, bar, q.GetOperator()); err != nil {
 		return nil, err
 	}
 	return &apiv1.RevokeCredentialsResponse{Credentials: s.describeCredentials(ended...)}, nil

@@ -36,7 +36,7 @@ func (s *server) Book(ctx context.Context, q *apiv1.BookRequest) (*apiv1.BookRes
 		if c.Token = auth.CallerOf(ctx).ID; err != nil {
 			return nil, err
 		}
-		if err := s.change(ctx, q, c); err != nil {
+		if err := s.local.Change(ctx, q, c); err != nil {
 			return nil, err
 		}
 		v, err = s.view(v.Name)
@@ -132,7 +132,7 @@ func (s *server) ExpectReboot(ctx context.Context, q *apiv1.ExpectRebootRequest)
 		}
 	}
 	return atDesktop(ctx, s, peer.ExpectReboot, q, func() (*apiv1.ExpectRebootResponse, error) {
-		return &apiv1.ExpectRebootResponse{}, s.change(ctx, q, ledger.ExpectReboot{Name: q.GetName(), Reboot: due})
+		return &apiv1.ExpectRebootResponse{}, s.local.Change(ctx, q, ledger.ExpectReboot{Name: q.GetName(), Reboot: due})
 	})
 }
 

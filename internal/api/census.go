@@ -197,10 +197,10 @@ func (s *server) leavers(q *apiv1.ListDesktopsRequest) (left []*apiv1.Desktop) {
 }
 
 func (s *server) residents(ctx context.Context, q *apiv1.ListDesktopsRequest) ([]*apiv1.Desktop, error) {
-	wanted, stuck := wantedBy(q), !q.GetNamesOnly() && !q.GetWithTokens() && s.ledgerStuck(ctx)
+	wanted, stuck := wantedBy(q), !q.GetNamesOnly() && !q.GetWithTokens() && s.local.Stuck(ctx)
 	var views []view
 	var desktops []*apiv1.Desktop
-	err := s.readLatest(ctx, func(state *ledger.State) {
+	err := s.local.ReadLatest(ctx, func(state *ledger.State) {
 		for _, d := range state.Desktops {
 			switch listed := d.InUse() || q.GetWithDeleted() && d.Presence == ledger.Resident; {
 			case !listed || !wanted(d.Name, d.User):

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -58,11 +57,7 @@ func TestAListHasADesktopThatKeepsMovingOrSaysThatItIsNotWhole(t *testing.T) {
 }
 
 func TestAListDoesNotSayThatADesktopRunsWhileItsLedgerRecordsNothing(t *testing.T) {
-	ctx, cancel := context.WithCancel(t.Context())
-	var applied uint64
-	require.False(t, neverApplied(ctx, func() (uint64, uint64) { applied++; return applied, applied + 2 }), "a busy ledger")
-	cancel()
-	v := view{Desktop: resident(), hostLive: true, stuck: neverApplied(ctx, func() (uint64, uint64) { return 1, 2 })}
+	v := view{Desktop: resident(), hostLive: true, stuck: true}
 	v.Started = true
 	require.Equal(t, apiv1.DesktopState_DESKTOP_STATE_UNKNOWN, v.state())
 }

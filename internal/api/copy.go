@@ -22,13 +22,13 @@ import (
 // A copy of a silent site's desktop is a new desktop, on a private image that is made of a standby's checkpoint as an import's is of a file.
 
 func (s *server) PlanCopy(ctx context.Context, q *apiv1.PlanCopyRequest) (*apiv1.PlanCopyResponse, error) {
-	if err := cmp.Or(field.CheckName("desktop", q.GetName()), field.CheckName("desktop", q.GetNewName()), s.catchUp(ctx)); err != nil {
+	if err := cmp.Or(field.CheckName("desktop", q.GetName()), field.CheckName("desktop", q.GetNewName()), s.local.CatchUp(ctx)); err != nil {
 		return nil, err
 	}
-	known := s.sightingsAt(ctx, s.lostSites(), []string{q.GetName()})
+	known := s.sightingsAt(ctx, s.local.LostSites(), []string{q.GetName()})
 	var lost recovery.Lost
 	var refusal error
-	err := s.read(func(state *ledger.State) {
+	err := s.local.Read(func(state *ledger.State) {
 		lost, refusal = recovery.PlanCopy(state, known, q.GetName(), q.GetNewName())
 	})
 	if err := cmp.Or(err, refusal); err != nil {
@@ -54,7 +54,7 @@ func (s *server) CopyCheckpoint(ctx context.Context, q *apiv1.CopyCheckpointRequ
 	var spec ledger.Spec
 	var checkpoint copies.Reading
 	var refusal error
-	err = s.readLatest(ctx, func(state *ledger.State) {
+	err = s.local.ReadLatest(ctx, func(state *ledger.State) {
 		spec = state.Desktop(c.GetDesktop()).Spec
 		checkpoint, refusal = s.Site.Agent.Copies().Read(c.GetDesktop(), q.GetId(), root)
 		if image, taken := state.Images[name]; taken && !image.Private {
@@ -68,7 +68,7 @@ func (s *server) CopyCheckpoint(ctx context.Context, q *apiv1.CopyCheckpointRequ
 	if create.GuestArgs, err = s.argsOfCopy(spec, false); err != nil {
 		return nil, err
 	}
-	s.note(ctx, "desktop.copy", c.GetDesktop(), "from its checkpoint on "+string(s.self))
+	s.local.Note(ctx, "desktop.copy", c.GetDesktop(), "from its checkpoint on "+string(s.self))
 	return &apiv1.CopyCheckpointResponse{Create: create}, s.imageOfCheckpoint(ctx, name, spec, checkpoint)
 }
 
@@ -127,5 +127,5 @@ func (s *server) imageOfCheckpoint(ctx context.Context, name string, spec ledger
 	if err := s.spread(ctx, &apiv1.StackImageRequest{Name: name, Layers: field.Texts(stack.Layers)}); err != nil {
 		return err
 	}
-	return s.apply(ctx, ledger.NameImage{Name: name, Image: stack}, name)
+	return s.local.Apply(ctx, ledger.NameImage{Name: name, Image: stack}, name)
 }

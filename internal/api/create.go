@@ -18,6 +18,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/revision"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -85,8 +86,8 @@ func (s *server) CreateDesktop(ctx context.Context, q *apiv1.CreateDesktopReques
 
 // handOver gives a new desktop to its user, if it has one, and waits for its boot. The notice is about that user.
 func (s *server) handOver(ctx context.Context, q *apiv1.CreateDesktopRequest, id string) (_ *apiv1.Desktop, notice string, err error) {
-	first := &apiv1.AssignDesktopRequest{Name: q.GetName(), User: q.GetUser(), SameUser: q.GetSameUser(), Seen: revisionOf(&ledger.Desktop{Spec: ledger.Spec{ID: id}})}
-	if err := errIfAnother(first, s.Site.Record(q.GetName())); err != nil {
+	first := &apiv1.AssignDesktopRequest{Name: q.GetName(), User: q.GetUser(), SameUser: q.GetSameUser(), Seen: revision.Of(&ledger.Desktop{Spec: ledger.Spec{ID: id}})}
+	if err := revision.ErrIfAnother(first, s.Site.Record(q.GetName())); err != nil {
 		return nil, "", err
 	}
 	if notice, err = s.assignCreated(ctx, first); err != nil {
@@ -103,7 +104,7 @@ func (s *server) createElsewhere(ctx context.Context, q *apiv1.CreateDesktopRequ
 		return nil, err
 	}
 	var able []cluster.Node
-	if err := s.read(func(state *ledger.State) { able = state.Able(ledger.Spec{Guest: q.GetGuest(), Args: args}) }); err != nil {
+	if err := s.local.Read(func(state *ledger.State) { able = state.Able(ledger.Spec{Guest: q.GetGuest(), Args: args}) }); err != nil {
 		return nil, err
 	}
 	if len(able) == 0 || slices.Contains(able, s.self) { // then it is this desktop that does not start, or the ledger is too old to say
@@ -144,25 +145,25 @@ func (s *server) create(ctx context.Context, givenUp func() error, spec ledger.S
 			}
 		}
 	}
-	if key, seen, err := seenDesktop(q); err != nil {
+	if key, seen, err := revision.SeenDesktop(q); err != nil {
 		return err
 	} else if seen != nil && key != name {
-		return errNoRevision(q.GetSeen())
+		return revision.ErrMalformed(q.GetSeen())
 	} else if seen != nil {
 		order.Expected = cluster.Epoch(seen.Revision) + 1
 	}
 	if err := givenUp(); err != nil {
 		return err
 	}
-	if err := s.apply(ctx, order, name); err != nil {
+	if err := s.local.Apply(ctx, order, name); err != nil {
 		return err
 	}
 	began := time.Now()
-	return s.until(ctx, name, func() (bool, error) {
+	return s.local.Until(ctx, name, func() (bool, error) {
 		var d *ledger.Desktop
 		var claimed bool
 		var registrar cluster.Site
-		err := s.read(func(state *ledger.State) {
+		err := s.local.Read(func(state *ledger.State) {
 			d, claimed, registrar = state.Desktop(name), state.Claims[name].ID == id, state.Registrar(name)
 		})
 		switch {

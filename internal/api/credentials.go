@@ -13,6 +13,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/revision"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/roster"
 )
@@ -38,7 +39,7 @@ func (s *server) IssueCredential(ctx context.Context, q *apiv1.IssueCredentialRe
 	} else if len(o.Secret) < minSecret || len(o.Secret) > maxSecret {
 		return nil, fault.Invalid("the secret must be %d to %d random letters", minSecret, maxSecret)
 	}
-	given, err := givenAt(q)
+	given, err := revision.GivenAt(q)
 	if err != nil {
 		return nil, err
 	}
@@ -48,7 +49,7 @@ func (s *server) IssueCredential(ctx context.Context, q *apiv1.IssueCredentialRe
 			return nil, err
 		}
 		s.Log.Info("an operator issued a credential", "operator", by, "to", o.Name, "role", o.Role, "id", c.ID)
-		s.note(ctx, "operator.issue", o.Name, string(o.Role)+", credential "+string(c.ID))
+		s.local.Note(ctx, "operator.issue", o.Name, string(o.Role)+", credential "+string(c.ID))
 		return &apiv1.IssueCredentialResponse{Credential: s.describeCredentials(c)[0], Token: token}, nil
 	})
 	if err != nil {
@@ -67,7 +68,7 @@ func (s *server) ListCredentials(context.Context, *apiv1.ListCredentialsRequest)
 
 func (s *server) RevokeCredentials(ctx context.Context, q *apiv1.RevokeCredentialsRequest) (*apiv1.RevokeCredentialsResponse, error) {
 	by := auth.CallerOf(ctx).Name
-	given, err := givenAt(q)
+	given, err := revision.GivenAt(q)
 	if err = cmp.Or(field.CheckName("operator", q.GetOperator()), err); err != nil {
 		return nil, err
 	} else if q.GetHereOnly() {
@@ -80,7 +81,7 @@ func (s *server) RevokeCredentials(ctx context.Context, q *apiv1.RevokeCredentia
 			return nil, err
 		}
 		s.Log.Info("an operator revoked credentials", "operator", by, "of", q.GetOperator(), "count", len(ended))
-		s.note(ctx, "operator.revoke", q.GetOperator(), q.GetId())
+		s.local.Note(ctx, "operator.revoke", q.GetOperator(), q.GetId())
 		return &apiv1.RevokeCredentialsResponse{Credentials: s.describeCredentials(ended...), UnreachableSites: s.spreadRoster(ctx)}, nil
 	})
 }

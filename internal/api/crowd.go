@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/driftdesk/driftdesk/internal/api/local"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -72,9 +73,9 @@ func (s *server) outlastCaller(call context.Context, name, id string) {
 	}
 	ctx, cancel := context.WithTimeout(s.serving, pace.LongestIntake)
 	defer cancel()
-	_ = s.catchUp(ctx) // after an error of either, the next create has its turn
-	_ = s.until(ctx, name, func() (over bool, err error) {
-		err = s.read(func(state *ledger.State) {
+	_ = s.local.CatchUp(ctx) // after an error of either, the next create has its turn
+	_ = s.local.Until(ctx, name, func() (over bool, err error) {
+		err = s.local.Read(func(state *ledger.State) {
 			d := state.Desktop(name)
 			over = state.Claims[name].ID != id && (d.Spec.ID != id || !d.InUse() || d.Started || d.Stopped)
 		})
@@ -91,12 +92,12 @@ func (c *crowd) watch() (end func()) {
 // lookAgain returns how soon a watch should look at its move's progress. A cutover and an outcome are in the ledger, which tells it at once.
 func (c *crowd) lookAgain(waiting bool) time.Duration {
 	if !waiting {
-		return lookEvery
+		return local.LookEvery
 	}
-	return min(max(time.Duration(c.watches.Load())*time.Second/waitingLooks, lookEvery), slowestLook)
+	return min(max(time.Duration(c.watches.Load())*time.Second/waitingLooks, local.LookEvery), slowestLook)
 }
 
 // awaitTurn holds a call that needs the ledger until its turn, and then says why this node cannot take it, if it cannot.
 func (s *server) awaitTurn(ctx context.Context, evenIfOutdated bool) error {
-	return s.crowd.admit(ctx, func() error { return s.fit(evenIfOutdated) })
+	return s.crowd.admit(ctx, func() error { return s.local.Fit(evenIfOutdated) })
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/api/local"
 )
 
 func TestEagerClientsOfANodeWithoutALeaseAreHeldBack(t *testing.T) {
@@ -30,15 +32,15 @@ func TestEagerClientsOfANodeWithoutALeaseAreHeldBack(t *testing.T) {
 func TestWatchesOfWaitingMovesShareABudget(t *testing.T) {
 	c := newCrowd()
 	c.watch()
-	require.Equal(t, lookEvery, c.lookAgain(true), "a lone watch is prompt")
+	require.Equal(t, local.LookEvery, c.lookAgain(true), "a lone watch is prompt")
 	var ends []func()
 	for range 299 {
 		ends = append(ends, c.watch())
 	}
 	require.InDelta(t, waitingLooks, 300/c.lookAgain(true).Seconds(), 1)
-	require.Equal(t, lookEvery, c.lookAgain(false), "so is that of a move under way")
+	require.Equal(t, local.LookEvery, c.lookAgain(false), "so is that of a move under way")
 	for _, end := range ends {
 		end()
 	}
-	require.Equal(t, lookEvery, c.lookAgain(true))
+	require.Equal(t, local.LookEvery, c.lookAgain(true))
 }

@@ -27,7 +27,7 @@ func (s *server) deflect(next connect.UnaryFunc) connect.UnaryFunc {
 		if !failed {
 			return response, err
 		}
-		cut := s.current()
+		cut := s.local.Current()
 		if cut == nil {
 			return response, err
 		}

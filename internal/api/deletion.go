@@ -15,6 +15,8 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/local"
+	"github.com/driftdesk/driftdesk/internal/api/revision"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/directory"
@@ -30,7 +32,7 @@ const (
 )
 
 func (s *server) DeleteDesktop(ctx context.Context, q *apiv1.DeleteDesktopRequest) (*apiv1.DeleteDesktopResponse, error) {
-	trash := ledger.Trash{Name: q.GetName(), For: s.keepDeleted()}
+	trash := ledger.Trash{Name: q.GetName(), For: s.local.KeepDeleted()}
 	if keep := q.GetKeep(); keep != nil {
 		if trash.For, trash.Renew = keep.AsDuration(), true; !keep.IsValid() || trash.For < 0 {
 			return nil, fault.Invalid("a desktop cannot be kept for %v", trash.For)
@@ -48,7 +50,7 @@ func (s *server) DeleteDesktop(ctx context.Context, q *apiv1.DeleteDesktopReques
 				err = s.errIfUnrecordable(ctx, q, d)
 			}
 			if err == nil {
-				err = s.change(ctx, q, trash)
+				err = s.local.Change(ctx, q, trash)
 			}
 		}
 		if err != nil {
@@ -73,7 +75,7 @@ func (s *server) RestoreDesktop(ctx context.Context, q *apiv1.RestoreDesktopRequ
 	return atDesktop(ctx, s, peer.RestoreDesktop, q, func() (*apiv1.RestoreDesktopResponse, error) {
 		was, err := s.latestRecord(ctx, q.GetName())
 		if err == nil {
-			err = s.change(ctx, q, ledger.Undelete{Name: was.Name, Epoch: was.Epoch})
+			err = s.local.Change(ctx, q, ledger.Undelete{Name: was.Name, Epoch: was.Epoch})
 		}
 		var notice string
 		if now := s.Site.Record(q.GetName()); err == nil && now.User != "" && !now.AssignedSinceRestore() { // a repeat changes nothing
@@ -102,10 +104,10 @@ func (s *server) EraseDesktop(ctx context.Context, q *apiv1.EraseDesktopRequest)
 // If the name has another desktop by now, only a repeat is taken so. A first try is late, and its sender must hear that the new one is untouched.
 func (s *server) erasedSince(ctx context.Context, q client.DesktopOrder, err error) bool {
 	if call, ok := connect.CallInfoForHandlerContext(ctx); ok && call.RequestHeader().Get(client.RepeatHeader) != "" && client.Overtaken(fault.Coded(err)) {
-		id, _, _ := seenDesktop(q)
+		id, _, _ := revision.SeenDesktop(q)
 		now, err := s.GetDesktop(ctx, &apiv1.GetDesktopRequest{Name: q.GetName(), WithDeleted: true})
-		r, _ := parseRevision(now.GetRevision())
-		return err == nil && id != "" && r != nil && !slices.Contains(slices.Collect(maps.Keys(r.counts)), id)
+		r, _ := revision.Parse(now.GetRevision())
+		return err == nil && id != "" && r != nil && !slices.Contains(slices.Collect(maps.Keys(r.Counts)), id)
 	}
 	return q.GetSeen() != "" && errors.Is(err, directory.ErrNotFound) && !errors.Is(err, directory.ErrRecoverable)
 }
@@ -130,7 +132,7 @@ func (s *server) erasureOf(ctx context.Context, name string) (*apiv1.EraseDeskto
 
 // latestRecord returns a resident, deleted or not, with every change that has been made to it here.
 func (s *server) latestRecord(ctx context.Context, name string) (*ledger.Desktop, error) {
-	if err := s.catchUp(ctx); err != nil {
+	if err := s.local.CatchUp(ctx); err != nil {
 		return nil, err
 	}
 	v, err := s.anyView(name)
@@ -146,13 +148,13 @@ func (s *server) erase(ctx context.Context, q removal, d *ledger.Desktop, c ledg
 			return nil, err
 		}
 	}
-	if err := s.change(ctx, q, c); err != nil {
+	if err := s.local.Change(ctx, q, c); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, eraseWithin)
 	defer cancel()
 	waiting := &apiv1.Erasure{Desktop: name, Site: string(s.self.Site()), Sites: []string{string(s.self.Site())}} // if the daemon is ending
-	_ = s.until(ctx, name, func() (done bool, _ error) {
+	_ = s.local.Until(ctx, name, func() (done bool, _ error) {
 		s.Site.Do(func() {
 			state := s.Site.Agent.State()
 			if e, ok := state.Erasure(name, id); ok {
@@ -175,7 +177,7 @@ func (s *server) awaitHeard(ctx context.Context, d *ledger.Desktop) []string {
 	defer cancel()
 	unheard := []cluster.Site{s.self.Site()} // if the daemon is ending
 	look := func() { unheard = s.Site.Agent.State().Unheard(d.Name, d.Spec.ID) }
-	for s.Site.Do(look); len(unheard) > 0 && clock.Sleep(ctx, lookEvery) == nil; {
+	for s.Site.Do(look); len(unheard) > 0 && clock.Sleep(ctx, local.LookEvery) == nil; {
 		s.Site.Do(look)
 	}
 	return field.Texts(unheard)
@@ -221,14 +223,14 @@ func (s *server) listDeleted(ctx context.Context, q *apiv1.ListDeletedRequest, n
 
 // deleted is this site's part of ListDeleted. An empty list says that every copy is gone, so it reads no state that lags.
 func (s *server) deleted(ctx context.Context) (*apiv1.ListDeletedResponse, error) {
-	if err := s.catchUp(ctx); err != nil {
+	if err := s.local.CatchUp(ctx); err != nil {
 		return nil, err
 	}
 	answer := new(apiv1.ListDeletedResponse)
 	for _, v := range s.residentViews(func(d *ledger.Desktop) bool { return d.Deletion != nil }) {
 		answer.Desktops = append(answer.Desktops, s.describe(v))
 	}
-	return answer, s.read(func(state *ledger.State) {
+	return answer, s.local.Read(func(state *ledger.State) {
 		answer.SetAside = describeAside(state)
 		for _, e := range state.ErasuresOf(func(ledger.Erasure) bool { return true }) {
 			answer.Waiting = append(answer.Waiting, describeErasure(state, e))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/revision"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/guest"
@@ -83,7 +84,7 @@ func (v view) describe(p send.Progress) *apiv1.Desktop {
 		User: v.User, HomeSite: string(v.Commute.Home), WorkSite: string(v.Commute.Work),
 		LeavesHome: describeTimeOfDay(v.Commute.LeavesHome), LeavesWork: describeTimeOfDay(v.Commute.LeavesWork), Deletion: describeDeletion(v.Deletion),
 		PoweredOff: v.PoweredOff, DiskWaitsFor: v.HeldUp(), Trouble: v.trouble(), HeldForTwin: v.twinned, Pin: describePin(v.Pin), Offsite: v.describeOffsite(),
-		Revision: describedRevision(v.Desktop), UserGeneration: v.Generation, EarlierUserGeneration: v.Earlier, UserLapsed: v.Lapsed, IntendedUser: v.Intended,
+		Revision: revision.Undated(v.Desktop), UserGeneration: v.Generation, EarlierUserGeneration: v.Earlier, UserLapsed: v.Lapsed, IntendedUser: v.Intended,
 		UsualDays: describeWeekdays(v.Commute.Days), Bookings: describeBookings(v.Bookings, time.Now()), ExpectedReboot: v.describeReboot(),
 	}
 	if v.describeSleep(d); v.Awaits {

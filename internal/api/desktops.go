@@ -9,6 +9,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/revision"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
@@ -34,7 +35,7 @@ func (s *server) GetDesktop(ctx context.Context, q *apiv1.GetDesktopRequest) (*a
 			}
 		})
 		d.HeldFlows = s.heldElsewhere(v.Name)
-		return &apiv1.GetDesktopResponse{Desktop: d, Revision: revisionOf(v.Desktop)}, nil
+		return &apiv1.GetDesktopResponse{Desktop: d, Revision: revision.Of(v.Desktop)}, nil
 	})
 }
 
@@ -63,7 +64,7 @@ func (s *server) StartDesktop(ctx context.Context, q *apiv1.StartDesktopRequest)
 
 func (s *server) RestartDesktop(ctx context.Context, q *apiv1.RestartDesktopRequest) (*apiv1.RestartDesktopResponse, error) {
 	return atDesktop(ctx, s, peer.RestartDesktop, q, func() (*apiv1.RestartDesktopResponse, error) {
-		if err := s.change(ctx, q, ledger.PowerCycle{Name: q.GetName(), Token: auth.CallerOf(ctx).ID}); err != nil {
+		if err := s.local.Change(ctx, q, ledger.PowerCycle{Name: q.GetName(), Token: auth.CallerOf(ctx).ID}); err != nil {
 			return nil, err
 		}
 		d, err := s.booted(ctx, q.GetName())
@@ -102,7 +103,7 @@ func (s *server) StopDesktop(ctx context.Context, q *apiv1.StopDesktopRequest) (
 		if err := s.shutDown(ctx, q, began); err != nil {
 			return nil, err
 		}
-		if err := s.change(ctx, q, ledger.SetPower{Name: q.GetName()}); err != nil {
+		if err := s.local.Change(ctx, q, ledger.SetPower{Name: q.GetName()}); err != nil {
 			return nil, err
 		}
 		// A host ends the process as it applies the change. Any other node knows of that once the new epoch has begun.

@@ -13,6 +13,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/revision"
 	"github.com/driftdesk/driftdesk/internal/api/tunnel"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -65,7 +66,7 @@ func (s *server) export(ctx context.Context, name string, out *download) error {
 		return fault.Passing(err)
 	}
 	s.Log.Info("an operator is exporting a disk", "operator", auth.CallerOf(ctx).Name, "desktop", name)
-	s.note(ctx, "disk.export", name, "")
+	s.local.Note(ctx, "disk.export", name, "")
 	if err := out.Send(&apiv1.ExportDiskResponse{SizeBytes: uint64(device.Size())}); err != nil {
 		return err
 	}
@@ -106,19 +107,19 @@ func (s *server) attach(ctx context.Context, q *apiv1.OpenDiskRequest, conn tunn
 	if err != nil {
 		return err
 	}
-	if err := errIfAnother(q, v.Desktop); err != nil {
+	if err := revision.ErrIfAnother(q, v.Desktop); err != nil {
 		return err
 	}
 	written, err := ledger.ParseBookmark(q.GetBookmark())
 	if err != nil {
 		return fault.Invalid("%v", err)
 	}
-	_, seen, _ := seenDesktop(q)
+	_, seen, _ := revision.SeenDesktop(q)
 	if v.Discontinued(seen) || v.DoubtedSince(seen, time.Now()) || v.Presence == ledger.Resident && v.Lacks(written) { // its client may have cached writes that a recovery has undone
 		return fmt.Errorf("desktop %s %w: it has been restored, recovered or rolled back since its disk was opened", name, ledger.ErrOvertaken)
 	}
 	s.Log.Info("an operator opened a disk", "operator", auth.CallerOf(ctx).Name, "desktop", name)
-	s.note(ctx, ledger.ActionOpenDisk, name, "")
+	s.local.Note(ctx, ledger.ActionOpenDisk, name, "")
 	if err := fault.Passing(s.AttachDisk(ctx, name, seen, conn, func(b ledger.Bookmark) { conn.SetBookmark(b.String()) })); err != nil {
 		return fault.Errorf(connect.CodeOf(err), "%s", client.Message(err)) // unwrapped, so that route never passes on a used connection
 	}

@@ -43,7 +43,7 @@ func (s *server) StartDrain(ctx context.Context, q *apiv1.StartDrainRequest) (*a
 			return nil, err
 		}
 	}
-	if err := s.set(ctx, q, order, q.GetTarget()); err != nil {
+	if err := s.local.Set(ctx, q, order, q.GetTarget()); err != nil {
 		return nil, err
 	}
 	drains, err := s.drains(ctx)
@@ -51,7 +51,7 @@ func (s *server) StartDrain(ctx context.Context, q *apiv1.StartDrainRequest) (*a
 		return &apiv1.StartDrainResponse{Drain: drains[i]}, nil
 	}
 	var lost bool
-	if err = cmp.Or(err, s.read(func(state *ledger.State) { lost = state.LockedOut(node) })); err == nil && !lost {
+	if err = cmp.Or(err, s.local.Read(func(state *ledger.State) { lost = state.LockedOut(node) })); err == nil && !lost {
 		err = fault.Errorf(connect.CodeAborted, "the drain of %s was taken back", q.GetTarget())
 	}
 	return &apiv1.StartDrainResponse{Drain: &apiv1.Drain{Target: q.GetTarget(), Done: true}}, err // a lost node holds nothing that counts
@@ -98,12 +98,12 @@ func (s *server) EndDrain(ctx context.Context, q *apiv1.EndDrainRequest) (*apiv1
 	if site != s.self.Site() {
 		return atSite(ctx, s, site, noHedge, peer.EndDrain, q)
 	}
-	return &apiv1.EndDrainResponse{}, s.set(ctx, q, ledger.EndDrain{Node: node}, q.GetTarget())
+	return &apiv1.EndDrainResponse{}, s.local.Set(ctx, q, ledger.EndDrain{Node: node}, q.GetTarget())
 }
 
 func (s *server) ListDrains(ctx context.Context, q *apiv1.ListDrainsRequest) (*apiv1.ListDrainsResponse, error) {
 	if q.GetThisNode() {
-		err, verifying := s.catchUp(ctx), false
+		err, verifying := s.local.CatchUp(ctx), false
 		s.Site.Read(func(state *ledger.State) {
 			verifying = s.Site.Agent.Vouching()
 			if state.Removing(s.self) && !s.Site.Agent.Copies().AsideIsKnown() {
@@ -127,17 +127,17 @@ func (s *server) ListDrains(ctx context.Context, q *apiv1.ListDrainsRequest) (*a
 
 // drains describes this site's. Operators stop nodes on its word, so it reads no state that lags.
 func (s *server) drains(ctx context.Context) (drains []*apiv1.Drain, err error) {
-	if err := s.catchUp(ctx); err != nil {
+	if err := s.local.CatchUp(ctx); err != nil {
 		return nil, err
 	}
 	var left [][]ledger.Step // for each drain
 	var up []cluster.Node
-	err = s.read(func(state *ledger.State) {
+	err = s.local.Read(func(state *ledger.State) {
 		steps := state.Evacuation(time.Now())
 		for _, node := range slices.Sorted(maps.Keys(state.Drains)) {
 			own := slices.DeleteFunc(slices.Clone(steps), func(step ledger.Step) bool { return state.Burden(step.Desktop, node) == ledger.Clear })
 			drain := s.describeDrain(state, node, own)
-			drain.RemovalOvertaken = drain.GetRemoving() && state.Countermanded(s.order(ctx, ledger.StartDrain{Node: node, Removing: true}, string(node)))
+			drain.RemovalOvertaken = drain.GetRemoving() && state.Countermanded(s.local.Order(ctx, ledger.StartDrain{Node: node, Removing: true}, string(node)))
 			drains, left = append(drains, drain), append(left, own)
 			if state.Nodes[node].Health == ledger.Up {
 				up = append(up, node)

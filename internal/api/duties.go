@@ -25,7 +25,7 @@ func (s *server) heldElsewhere(desktop string) (flows []*apiv1.HeldFlow) {
 // askDrained learns what the drained nodes still do for desktops that have left. Holders outlive their daemon, so a node counts until it is gone.
 func (s *server) askDrained(ctx context.Context, drain *apiv1.Drain) error {
 	var nodes []cluster.Node
-	err := s.read(func(state *ledger.State) { nodes = mayHoldFlows(state, drain.GetTarget()) })
+	err := s.local.Read(func(state *ledger.State) { nodes = mayHoldFlows(state, drain.GetTarget()) })
 	weighDuties(ctx, drain, nodes, func(ctx context.Context, node cluster.Node) (*apiv1.ListDrainsResponse, error) {
 		return atNode(ctx, s, node, peer.ListDrains, &apiv1.ListDrainsRequest{ThisNode: true})
 	})

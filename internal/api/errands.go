@@ -21,7 +21,7 @@ type errands struct {
 // newErrands gives an errand up once another node could take the repeat of the call.
 func (s *server) newErrands() *errands {
 	return &errands{hung: func() error {
-		if replaceable := len(s.quick(s.self)) == 0 && s.relief(s.neighbours(), 0) != ""; !replaceable && s.current() == nil {
+		if replaceable := len(s.quick(s.self)) == 0 && s.relief(s.neighbours(), 0) != ""; !replaceable && s.local.Current() == nil {
 			return nil
 		}
 		return fault.Unavailable("the disk of %s is too slow to take the import", s.self)

@@ -75,7 +75,7 @@ func (s *server) awaitHandover(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, answerWithin,
 		fault.Unavailable("desktop %s has its new user here, but no other site has recorded that yet, so the loss of this site would undo it", name))
 	defer cancel()
-	return s.until(ctx, name, func() (heard bool, _ error) {
+	return s.local.Until(ctx, name, func() (heard bool, _ error) {
 		s.Site.Do(func() { heard = s.Site.Agent.State().HandoverHeard(name) })
 		return heard, nil
 	})

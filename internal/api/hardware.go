@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math"
 
 	"connectrpc.com/connect"
@@ -26,7 +25,7 @@ func (s *server) SetHardware(ctx context.Context, q *apiv1.SetHardwareRequest) (
 		}
 		set, err := s.hardware(v.Desktop, q)
 		if err == nil {
-			err = s.change(ctx, q, set)
+			err = s.local.Change(ctx, q, set)
 		}
 		d, err := s.describeAfter(v.Name, err)
 		return &apiv1.SetHardwareResponse{Desktop: d, Notice: s.Immobile(int64(d.GetMemoryBytes()))}, err
@@ -71,7 +70,7 @@ func (s *server) hardware(d *ledger.Desktop, q *apiv1.SetHardwareRequest) (set l
 		return set, fault.Invalid("desktop %s: %w", d.Name, err)
 	}
 	var most int64
-	err = s.read(func(state *ledger.State) {
+	err = s.local.Read(func(state *ledger.State) {
 		for _, n := range state.Nodes {
 			most = max(most, n.Memory)
 		}
@@ -80,8 +79,4 @@ func (s *server) hardware(d *ledger.Desktop, q *apiv1.SetHardwareRequest) (set l
 		err = fault.Errorf(connect.CodeResourceExhausted, "no node of site %s has over %s of memory for desktops and their emulators", s.self.Site(), show.Bytes(uint64(most)))
 	}
 	return set, err
-}
-
-func describeHardware(c ledger.SetHardware) string {
-	return fmt.Sprintf("to %d bytes of memory and %d of disk, with settings %.8s", c.MemoryBytes, c.DiskBytes, guest.ArgsDigest(c.Args))
 }

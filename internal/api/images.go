@@ -29,7 +29,7 @@ func (s *server) ListImages(ctx context.Context, q *apiv1.ListImagesRequest) (*a
 }
 
 func (s *server) images(ctx context.Context) (images []*apiv1.Image, err error) {
-	err = s.readLatest(ctx, func(state *ledger.State) {
+	err = s.local.ReadLatest(ctx, func(state *ledger.State) {
 		for name, image := range state.Images {
 			images = append(images, describeImage(name, state.Site, image))
 		}
@@ -45,7 +45,7 @@ func (s *server) imagesAt(ctx context.Context, site cluster.Site) ([]*apiv1.Imag
 // resolve looks a name up at this site, and failing that at the site of the node that took the call.
 func (s *server) resolve(ctx context.Context, name string) (image ledger.Image, err error) {
 	found := false
-	if err = s.readLatest(ctx, func(state *ledger.State) { image, found = state.Images[name] }); err != nil || found {
+	if err = s.local.ReadLatest(ctx, func(state *ledger.State) { image, found = state.Images[name] }); err != nil || found {
 		return image, err
 	}
 	asked := string(s.self.Site())

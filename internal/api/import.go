@@ -46,7 +46,7 @@ func (s *server) ImportImage(ctx context.Context, stream *upload) (*apiv1.Import
 		return s.passUpload(ctx, node, stream)
 	}
 	stack := ledger.Image{Size: int64(page.Count(int64(size))) * page.Size, Private: header.GetPrivate()}
-	if err := s.current(); err != nil {
+	if err := s.local.Current(); err != nil {
 		return nil, err
 	}
 	defer s.uploading(name)()

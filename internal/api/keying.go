@@ -64,7 +64,7 @@ func (k *keying) try(ctx context.Context) {
 		}
 		listed, err := signer.ListKey(c.Operator)
 		if listed {
-			k.note(ctx, "operator.keyed", c.Name, "credential "+string(c.ID.Credential())+" can now sign the loss of a site")
+			k.local.Note(ctx, "operator.keyed", c.Name, "credential "+string(c.ID.Credential())+" can now sign the loss of a site")
 		}
 		return answer, err
 	})
@@ -77,7 +77,7 @@ func (k *keying) try(ctx context.Context) {
 // Once all admins have keys no site believes a loss without one, so a lost site that came back would run on.
 func (s *server) lossesCanBeSigned(ctx context.Context) bool {
 	unsigned := false
-	err := s.read(func(state *ledger.State) {
+	err := s.local.Read(func(state *ledger.State) {
 		unsigned = slices.ContainsFunc(state.Lost(), func(site cluster.Site) bool {
 			return state.LossProofs[site] == cluster.Proof{} && !s.Roster.Emptied(site)
 		})

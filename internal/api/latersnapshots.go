@@ -19,7 +19,7 @@ func (s *server) planLost(ctx context.Context, known recovery.Sightings, lost ..
 		return nil
 	}
 	var nodes []cluster.Node
-	for _, site := range field.Without(s.sites(), field.Texts(slices.Concat(known.At, known.Unreachable, s.lostSites()))) {
+	for _, site := range field.Without(s.sites(), field.Texts(slices.Concat(known.At, known.Unreachable, s.local.LostSites()))) {
 		nodes = append(nodes, s.Roster.Nodes(site)...)
 	}
 	q, latest := &apiv1.ListCheckpointsRequest{Names: field.Each(desktops, (*apiv1.LostDesktop).GetName)}, map[string]*apiv1.LatestSnapshot{}

@@ -59,7 +59,7 @@ func (s *server) awaitLayers(ctx context.Context, node cluster.Node, drain *apiv
 	var staying, asked []cluster.Node
 	var needed map[page.Hash]bool
 	var images map[string]ledger.Image
-	if err := s.read(func(state *ledger.State) {
+	if err := s.local.Read(func(state *ledger.State) {
 		needed, images = state.Needed(), maps.Clone(state.Images)
 		asked = slices.DeleteFunc(slices.Clone(s.Roster.Nodes(state.Site)), func(n cluster.Node) bool { return state.Nodes[n].Health > ledger.Sick })
 		staying = slices.DeleteFunc(slices.Clone(asked), state.Removing)

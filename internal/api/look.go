@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -14,6 +13,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/revision"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -43,14 +43,10 @@ func (s *server) GetRevision(ctx context.Context, q *apiv1.GetRevisionRequest) (
 		return s.recoveryRevision(ctx)
 	case *apiv1.GetRevisionRequest_Roster:
 		return atSigner(ctx, s, "", peer.GetRevision, q, func(signer roster.Signer) (*apiv1.GetRevisionResponse, error) {
-			return revision{at: signer.Now()}.answer(), nil
+			return revision.Revision{At: signer.Now()}.Answer(), nil
 		})
 	}
 	return nil, fault.Invalid("the call must say what the revision is of")
-}
-
-func (r revision) answer() *apiv1.GetRevisionResponse {
-	return &apiv1.GetRevisionResponse{Revision: r.String()}
 }
 
 // countAt answers with one count, which it reads from a site's ledger once that shows every order that has been answered.
@@ -59,38 +55,38 @@ func (s *server) countAt(ctx context.Context, site cluster.Site, q *apiv1.GetRev
 	if site != s.self.Site() {
 		return atSite(ctx, s, site, hedgeAfter, peer.GetRevision, q)
 	}
-	read := s.read
+	read := s.local.Read
 	if q.GetSite() != "" { // which binds the loss of a node
-		read = s.readEvenIfOutdated
+		read = s.local.ReadEvenIfOutdated
 	}
 	if err := s.crowd.admit(ctx, func() error { return read(func(*ledger.State) {}) }); err != nil {
 		return nil, err
 	}
-	if err := s.catchUp(ctx); err != nil {
+	if err := s.local.CatchUp(ctx); err != nil {
 		return nil, err
 	}
-	r := revision{map[string]uint64{}, time.Now()}
+	r := revision.Revision{Counts: map[string]uint64{}, At: time.Now()}
 	failed := read(func(state *ledger.State) {
-		if r.counts[key], err = count(state); q.GetSite() != "" {
-			r.at = state.AfterPauses(r.at)
-			r.addPauses(state.KnownPauses())
+		if r.Counts[key], err = count(state); q.GetSite() != "" {
+			r.At = state.AfterPauses(r.At)
+			r.AddPauses(state.KnownPauses())
 		}
 	})
-	return r.answer(), cmp.Or(failed, err)
+	return r.Answer(), cmp.Or(failed, err)
 }
 
 func (s *server) everySiteRevision(ctx context.Context) *apiv1.GetRevisionResponse {
-	all := revision{map[string]uint64{}, time.Now()}
+	all := revision.Revision{Counts: map[string]uint64{}, At: time.Now()}
 	for _, answer := range gather(ctx, s.sites(), lookWithin, func(ctx context.Context, site cluster.Site) (*apiv1.GetRevisionResponse, error) {
 		return s.GetRevision(ctx, &apiv1.GetRevisionRequest{Subject: &apiv1.GetRevisionRequest_Site{Site: string(site)}})
 	}) {
-		if r, _ := parseRevision(answer.value.GetRevision()); answer.err == nil && r != nil {
-			if maps.Copy(all.counts, r.counts); r.at.After(all.at) && time.Until(r.at) < maxSkew {
-				all.at = r.at
+		if r, _ := revision.Parse(answer.value.GetRevision()); answer.err == nil && r != nil {
+			if maps.Copy(all.Counts, r.Counts); r.At.After(all.At) && time.Until(r.At) < maxSkew {
+				all.At = r.At
 			}
 		}
 	}
-	return all.answer()
+	return all.Answer()
 }
 
 // nameRevision counts a name's epochs at its registrar, which alone hears of every desktop that has had it.
@@ -113,7 +109,7 @@ func (s *server) epochsAt(ctx context.Context, registrar cluster.Site, q *apiv1.
 	if told, err := s.poll(ctx, registrar, directory.Poll{Name: name}); err != nil {
 		return nil, err
 	} else if told.Grants {
-		return revision{map[string]uint64{name: uint64(told.Highest)}, time.Now()}.answer(), nil
+		return revision.Revision{Counts: map[string]uint64{name: uint64(told.Highest)}, At: time.Now()}.Answer(), nil
 	}
 	return s.countAt(ctx, registrar, q, name, func(state *ledger.State) (uint64, error) {
 		if !state.Grants(name) {
@@ -129,29 +125,20 @@ func (s *server) tokensRevision(ctx context.Context, sites []cluster.Site, user 
 	if err := field.RequireUser(user); err != nil {
 		return nil, err
 	}
-	r := revision{map[string]uint64{}, time.Now()}
+	r := revision.Revision{Counts: map[string]uint64{}, At: time.Now()}
 	ctx, cancel := context.WithTimeout(ctx, lookWithin)
 	defer cancel()
 	found := s.listUser(ctx, sites, user)
 	for _, t := range tokensOf(found.GetDesktops(), found.GetTokens()...) {
-		if issued := t.GetIssued().AsTime(); issued.After(r.at) {
-			r.at = issued
+		if issued := t.GetIssued().AsTime(); issued.After(r.At) {
+			r.At = issued
 		}
 	}
 	if silent := len(found.GetUnreachableSites()); silent > 0 {
-		r.counts[silentSites] = uint64(silent)
+		r.Counts[revision.SilentSites] = uint64(silent)
 		for _, d := range found.GetDesktops() {
-			r.counts[d.GetName()] = 1
+			r.Counts[d.GetName()] = 1
 		}
 	}
-	return r.answer(), nil
-}
-
-// silentSites is a key in a revision that no desktop can have.
-const silentSites = "?"
-
-// precedes reports whether a tokensRevision is surely older than a token.
-func (r *revision) precedes(t *apiv1.Token) bool {
-	return t.GetIssued().AsTime().After(r.at) &&
-		(r.counts[silentSites] == 0 || len(t.GetDesktops()) > 0 && !slices.ContainsFunc(t.GetDesktops(), func(name string) bool { return r.counts[name] == 0 }))
+	return r.Answer(), nil
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/revision"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -87,17 +88,17 @@ func declared(p recovery.Plan) *apiv1.DeclareLostResponse {
 }
 
 func (s *server) loseNode(ctx context.Context, node cluster.Node, confirm bool, seen string) (*apiv1.DeclareLostResponse, error) {
-	r, err := parseRevision(seen)
+	r, err := revision.Parse(seen)
 	if err != nil {
 		return nil, err
 	}
 	var p recovery.Plan
 	var c ledger.Command
 	var refusal error
-	err = s.readEvenIfOutdated(func(state *ledger.State) {
+	err = s.local.ReadEvenIfOutdated(func(state *ledger.State) {
 		look := s.Site.Agent.Look()
 		if r != nil {
-			look.Index = r.counts[string(state.Site)]
+			look.Index = r.Counts[string(state.Site)]
 		}
 		if p, refusal = recovery.PlanNodeLoss(state, s.Roster.Nodes(state.Site), node); node == s.self {
 			refusal = recovery.ErrUp(node)
@@ -109,7 +110,7 @@ func (s *server) loseNode(ctx context.Context, node cluster.Node, confirm bool, 
 		return nil, fault.Coded(err)
 	}
 	if confirm && c != nil {
-		err = s.applyNow(ctx, c, string(node))
+		err = s.local.ApplyNow(ctx, c, string(node))
 	}
 	return declared(p), err
 }
@@ -133,7 +134,7 @@ func (s *server) loseSite(ctx context.Context, lost cluster.Site, q *apiv1.Decla
 		case r.err == nil:
 			answer.Consequences = append(answer.Consequences, r.value.GetConsequences()...)
 			answer.Risks = append(answer.Risks, r.value.GetRisks()...)
-		case connect.CodeOf(r.err) == connect.CodeFailedPrecondition && !s.siteLost(lost): // or it is too late to refuse, and that site gets the proof
+		case connect.CodeOf(r.err) == connect.CodeFailedPrecondition && !s.local.SiteLost(lost): // or it is too late to refuse, and that site gets the proof
 			return nil, r.err
 		default:
 			answer.UnreachableSites = append(answer.UnreachableSites, string(others[i]))
@@ -148,7 +149,7 @@ func (s *server) loseSiteHere(ctx context.Context, lost cluster.Site, q *apiv1.D
 	var stranded *ledger.State
 	var done, proven bool
 	proof, confirm := s.proveLoss(ctx, lost, q.GetProof()), q.GetConfirm()
-	err := s.read(func(state *ledger.State) {
+	err := s.local.Read(func(state *ledger.State) {
 		look, stranded, done = s.Site.Agent.Look(), recovery.Stranded(state, lost), state.LostSites[lost]
 		_, proven = state.LossProofs[lost]
 	})
@@ -161,15 +162,15 @@ func (s *server) loseSiteHere(ctx context.Context, lost cluster.Site, q *apiv1.D
 	}
 	var p recovery.Plan
 	known := s.sightingsOf(ctx, stranded, func(*ledger.Desktop) bool { return true })
-	switch err = s.read(func(state *ledger.State) { p = recovery.PlanStranded(state, stranded, lost, known) }); {
+	switch err = s.local.Read(func(state *ledger.State) { p = recovery.PlanStranded(state, stranded, lost, known) }); {
 	case err != nil || !confirm || done && (proven || proof == cluster.Proof{}):
 	case ctx.Err() != nil || time.Since(began) > checkWithin+2*answerWithin:
 		err = fault.Unavailable("node %s stood still for too long to act on the order", s.self)
 	default:
-		err = s.applyNow(ctx, ledger.LoseSilentSite{Site: lost, Look: look, Proof: proof}, string(lost))
+		err = s.local.ApplyNow(ctx, ledger.LoseSilentSite{Site: lost, Look: look, Proof: proof}, string(lost))
 	}
 	if err == nil && confirm && q.GetSwitchedOff() {
-		err = s.applyNow(ctx, ledger.SwitchedOff{Site: lost}, string(lost))
+		err = s.local.ApplyNow(ctx, ledger.SwitchedOff{Site: lost}, string(lost))
 	}
 	if err == nil && confirm {
 		err = s.giveUpCutovers(ctx, lost, p.Risks, q.GetAcceptedRisks())
@@ -183,9 +184,9 @@ func (s *server) giveUpCutovers(ctx context.Context, lost cluster.Site, named re
 		named = recovery.RisksOf(read)
 	}
 	var leaves []ledger.GiveUpCutover
-	err := s.read(func(state *ledger.State) { leaves = recovery.GiveUpCutovers(state, lost, named) })
+	err := s.local.Read(func(state *ledger.State) { leaves = recovery.GiveUpCutovers(state, lost, named) })
 	for _, c := range leaves {
-		err = cmp.Or(err, s.commit(ctx, c))
+		err = cmp.Or(err, s.local.Commit(ctx, c))
 	}
 	return err
 }

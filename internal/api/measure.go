@@ -36,7 +36,7 @@ func (s *server) MeasureRush(ctx context.Context, q *apiv1.MeasureRushRequest) (
 		return s.measureSite(ctx)
 	}
 	sites := s.sites()
-	answer := &apiv1.MeasureRushResponse{Time: timestamppb.Now(), TimeScale: float64(s.Scale), DueWithin: durationpb.New(s.DueWithin()), LostSites: field.Texts(field.Without(s.lostSites(), []string{string(ledger.Nowhere)}))}
+	answer := &apiv1.MeasureRushResponse{Time: timestamppb.Now(), TimeScale: float64(s.Scale), DueWithin: durationpb.New(s.DueWithin()), LostSites: field.Texts(field.Without(s.local.LostSites(), []string{string(ledger.Nowhere)}))}
 	var history sync.WaitGroup
 	var failed error
 	var lastDay *apiv1.ListMovesResponse
@@ -74,7 +74,7 @@ func coreUse() (uses []*apiv1.CoreUse) {
 // measureSite has each host's word for its desktops, and the ledger's for those whose host is silent.
 func (s *server) measureSite(ctx context.Context) (*apiv1.MeasureRushResponse, error) {
 	var closed bool
-	if err := s.read(func(state *ledger.State) { closed = state.Draining(ledger.WholeSite) || state.Pause.On }); err != nil {
+	if err := s.local.Read(func(state *ledger.State) { closed = state.Draining(ledger.WholeSite) || state.Pause.On }); err != nil {
 		return nil, err
 	}
 	nodes, uplink, cores := s.Roster.Nodes(s.self.Site()), s.Uplink(), coreUse()
@@ -113,7 +113,7 @@ func (s *server) measure(match func(*ledger.Desktop) bool) (all []*apiv1.Desktop
 			}
 		}
 	})
-	lost := s.lostSites()
+	lost := s.local.LostSites()
 	for _, v := range views {
 		usage := s.Usage(v.Name)
 		m := &apiv1.DesktopMeasures{

@@ -18,6 +18,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/revision"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
@@ -87,7 +88,7 @@ func (s *server) InviteNode(ctx context.Context, q *apiv1.InviteNodeRequest) (*a
 	if life < time.Second || life > maxInvitationLife {
 		return nil, fault.Invalid("a join token lasts from a second to a week, not %v", life)
 	}
-	if s.siteLost(node.Site()) {
+	if s.local.SiteLost(node.Site()) {
 		return nil, fmt.Errorf("site %s was %w, and its name cannot be used again", node.Site(), ledger.ErrLost)
 	} else if err := s.errIfSuspected(node.Site()); err != nil {
 		return nil, err
@@ -102,7 +103,7 @@ func (s *server) InviteNode(ctx context.Context, q *apiv1.InviteNodeRequest) (*a
 			return nil, err
 		}
 		s.Log.Info("an operator invited a node", "operator", by, "node", node, "expires", expires)
-		s.note(ctx, "node.invite", string(node), "")
+		s.local.Note(ctx, "node.invite", string(node), "")
 		return &apiv1.InviteNodeResponse{Token: token, Expires: timestamppb.New(expires)}, nil
 	})
 }
@@ -136,7 +137,7 @@ func (s *server) ReaddressNode(ctx context.Context, q *apiv1.ReaddressNodeReques
 	if err := roster.CheckContact(c); err != nil {
 		return nil, fault.Invalid("%w", err)
 	}
-	given, err := givenAt(q)
+	given, err := revision.GivenAt(q)
 	if err != nil {
 		return nil, err
 	}
@@ -145,7 +146,7 @@ func (s *server) ReaddressNode(ctx context.Context, q *apiv1.ReaddressNodeReques
 			return nil, err
 		}
 		s.Log.Info("an operator changed a node's addresses", "operator", by, "node", c.Node, "address", c.Address, "api", c.API)
-		s.note(ctx, "node.readdress", string(c.Node), c.Address+" and "+c.API)
+		s.local.Note(ctx, "node.readdress", string(c.Node), c.Address+" and "+c.API)
 		return new(apiv1.ReaddressNodeResponse), nil
 	})
 }
@@ -157,7 +158,7 @@ func (s *server) ExpelNode(ctx context.Context, q *apiv1.ExpelNodeRequest) (*api
 		return nil, fault.Invalid("%w", err)
 	}
 	// Other sites would wait for ever for the word of a site that has no node.
-	if slices.Equal(s.Roster.Nodes(node.Site()), []cluster.Node{node}) && !auth.CallerOf(ctx).Sign && !s.siteLost(node.Site()) {
+	if slices.Equal(s.Roster.Nodes(node.Site()), []cluster.Node{node}) && !auth.CallerOf(ctx).Sign && !s.local.SiteLost(node.Site()) {
 		return nil, fault.Errorf(connect.CodeFailedPrecondition, "%s is the last node of its site: run 'driftdesk site declare-lost %s' first", node, node.Site())
 	}
 	return atSigner(ctx, s, node, peer.ExpelNode, q, func(signer roster.Signer) (*apiv1.ExpelNodeResponse, error) {
@@ -175,7 +176,7 @@ func (s *server) ExpelNode(ctx context.Context, q *apiv1.ExpelNodeRequest) (*api
 			return nil, err
 		}
 		s.Log.Info("an operator removed a node from the cluster", "operator", by, "node", node)
-		s.note(ctx, "node.expel", string(node), "")
+		s.local.Note(ctx, "node.expel", string(node), "")
 		if !through && !q.GetOnlyIfEmptied() {
 			answer.UnreachableSites = s.spreadRoster(ctx)
 		}
@@ -236,11 +237,6 @@ func (s *server) errIfNotEmptied(ctx context.Context, node cluster.Node) error {
 		}
 	}
 	return fmt.Errorf("node %s %w: its removal has been taken back", node, ledger.ErrOvertaken)
-}
-
-func (s *server) siteLost(site cluster.Site) (lost bool) {
-	s.Site.Do(func() { lost = s.Site.Agent.State().LostSites[site] })
-	return lost
 }
 
 // forming says why a site can do nothing yet, if it has nodes but has never had enough.

@@ -104,7 +104,7 @@ func (s *server) movesHere(ctx context.Context, q *apiv1.ListMovesRequest) (*api
 	var traffic []ledger.Traffic
 	var moving []view
 	since := q.GetSince().AsTime()
-	if err := s.readLatest(ctx, func(state *ledger.State) { // all at one instant, so that a move which is ending is seen once
+	if err := s.local.ReadLatest(ctx, func(state *ledger.State) { // all at one instant, so that a move which is ending is seen once
 		if history = state.Events; q.GetWithTraffic() {
 			traffic = state.TrafficBetween(since, cmp.Or(q.GetUntil(), timestamppb.Now()).AsTime())
 		}

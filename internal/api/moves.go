@@ -16,6 +16,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/revision"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu"
@@ -46,14 +47,14 @@ func (s *server) RequestMove(ctx context.Context, q *apiv1.RequestMoveRequest) (
 	s.crowd.awaitMove(ctx)
 	return atDesktop(ctx, s, peer.RequestMove, q, func() (*apiv1.RequestMoveResponse, error) {
 		record := s.Site.Record(q.GetName())
-		if err := errIfAnother(q, record); err != nil {
+		if err := revision.ErrIfAnother(q, record); err != nil {
 			return nil, err
 		}
 		if m := record.Pending(); auth.CallerOf(ctx).IsUser() && m != nil && m.ByUser && m.To == site {
 			q.Id = m.ID // or two of a user's clients would keep replacing each other's move
 		}
 		if record.Move(q.GetId()) == nil {
-			if err := s.change(ctx, q, ledger.RequestMove{
+			if err := s.local.Change(ctx, q, ledger.RequestMove{
 				Name: q.GetName(), ID: q.GetId(), To: site, ToNode: node, Token: auth.CallerOf(ctx).ID, Following: q.GetFollowing(),
 				Gap: s.Scale.Clock(policy.UseGap), Waited: s.Scale.Waited(q.GetWaited().AsDuration()),
 			}); err != nil {
@@ -76,7 +77,7 @@ func (s *server) RequestMove(ctx context.Context, q *apiv1.RequestMoveRequest) (
 // move finds one of the moves of a desktop that this node answers for, or for an empty ID the latest.
 func (s *server) move(ctx context.Context, name, id string) (v view, m *ledger.Move, err error) {
 	if v, err = s.view(name); err == nil && v.Move(id) == nil {
-		if err = s.catchUp(ctx); err == nil {
+		if err = s.local.CatchUp(ctx); err == nil {
 			v, err = s.view(name)
 		}
 	}
@@ -129,7 +130,7 @@ func (s *server) watch(ctx context.Context, name, id string, tell func(*apiv1.Mo
 	pending, asker := time.Now(), rand.Uint64()
 	var queued bool
 	defer s.crowd.watch()()
-	return s.untilEvery(ctx, name, func() time.Duration { return s.crowd.lookAgain(queued) }, func() (bool, error) {
+	return s.local.UntilEvery(ctx, name, func() time.Duration { return s.crowd.lookAgain(queued) }, func() (bool, error) {
 		v, m, err := s.move(ctx, name, id)
 		if err != nil {
 			return false, err
@@ -165,7 +166,7 @@ func (s *server) CancelMove(ctx context.Context, q *apiv1.CancelMoveRequest) (*a
 		if err != nil {
 			return nil, err
 		}
-		if err := errIfAnother(q, v.Desktop); err != nil {
+		if err := revision.ErrIfAnother(q, v.Desktop); err != nil {
 			return nil, err
 		}
 		m = cmp.Or(v.Move(v.MeantBy(q.GetId())), m)
@@ -175,7 +176,7 @@ func (s *server) CancelMove(ctx context.Context, q *apiv1.CancelMoveRequest) (*a
 				Name: v.Name, ID: m.ID, Outcome: ledger.Cancelled, Reason: "at the request of " + auth.CallerOf(ctx).Name,
 				Report: s.progress(v).Report(),
 			}
-			if err := s.change(ctx, q, end); err != nil {
+			if err := s.local.Change(ctx, q, end); err != nil {
 				return nil, err
 			}
 			if v, _, err = s.move(ctx, v.Name, m.ID); err != nil { // it may have been asked for again meanwhile

@@ -41,7 +41,7 @@ func (s *server) namesakes(ctx context.Context, user string, silent ...string) n
 	found := s.listUser(ctx, field.Without(s.sites(), silent), user)
 	found.UnreachableSites = append(found.UnreachableSites, silent...)
 	unsigned := dropInvented(s.Roster, user, found)
-	n := namesakesIn(found, user, field.Texts(s.lostSites()), time.Now())
+	n := namesakesIn(found, user, field.Texts(s.local.LostSites()), time.Now())
 	n.unsigned = unsigned
 	return n
 }

@@ -23,22 +23,11 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/snapshots"
 )
 
-// lostSites returns where desktops have been lost.
-func (s *server) lostSites() (lost []cluster.Site) {
-	s.Site.Do(func() {
-		state := s.Site.Agent.State()
-		if lost = state.Lost(); state.Forgotten() {
-			lost = append(lost, ledger.Nowhere)
-		}
-	})
-	return lost
-}
-
 func (s *server) ListLostDesktops(ctx context.Context, q *apiv1.ListLostDesktopsRequest) (*apiv1.ListLostDesktopsResponse, error) {
-	if err := s.catchUp(ctx); err != nil {
+	if err := s.local.CatchUp(ctx); err != nil {
 		return nil, err
 	}
-	lost := s.lostSites()
+	lost := s.local.LostSites()
 	answer := &apiv1.ListLostDesktopsResponse{LostSites: field.Texts(lost)}
 	s.Site.Do(func() { answer.Refusal = s.fenceRefusal() })
 	if site := cluster.Site(q.GetSite()); slices.Contains(lost, site) {
@@ -66,7 +55,7 @@ func (s *server) ListLostDesktops(ctx context.Context, q *apiv1.ListLostDesktops
 // errIfRecoverable refuses a new desktop the name of a lost one that has a standby, which it would displace (R2), or snapshots, which it would hide.
 // Only a name that its registrar has at a lost site costs a question to every site.
 func (s *server) errIfRecoverable(ctx context.Context, name string) error {
-	lost := s.lostSites()
+	lost := s.local.LostSites()
 	if len(lost) == 0 {
 		return nil
 	}
@@ -119,7 +108,7 @@ func (s *server) RecoverDesktop(ctx context.Context, q *apiv1.RecoverDesktopRequ
 	if err := cmp.Or(field.CheckName("desktop", d.GetName()), err); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(s.catchUp(ctx), s.errIfLostMayRun(ctx, recoveryWaits)); err != nil {
+	if err := cmp.Or(s.local.CatchUp(ctx), s.errIfLostMayRun(ctx, recoveryWaits)); err != nil {
 		return nil, fault.Coded(err)
 	}
 	switch {
@@ -174,7 +163,7 @@ func (s *server) recoverHere(ctx context.Context, lost *apiv1.LostDesktop, c *ap
 		}
 		var adopt ledger.Adopt
 		s.Site.Do(func() { adopt = s.Site.Agent.Copies().Adoption(lostOf(lost).Sighting()) })
-		if err := s.commit(ctx, adopt); err != nil {
+		if err := s.local.Commit(ctx, adopt); err != nil {
 			return ledger.Recover{}, err
 		}
 		return loop.Await(ctx, s.Site.Real, func(done func(ledger.Recover, error)) {
@@ -223,7 +212,7 @@ func (s *server) discardAtKeeper(ctx context.Context, q *apiv1.RecoverDesktopReq
 
 func (s *server) discard(ctx context.Context, lost *apiv1.LostDesktop) error {
 	d, err := s.decide(ctx, lost, true, func() (ledger.Recover, error) {
-		known := s.sightingsAt(ctx, s.lostSites(), []string{lost.GetName()})
+		known := s.sightingsAt(ctx, s.local.LostSites(), []string{lost.GetName()})
 		return ledger.Recover{Sighting: lostOf(lost).Sighting(), Recovery: ledger.Recovery{Discard: true}}, known.ErrIfAside(lost.GetName(), lost.GetId())
 	})
 	if err == nil && d.Presence != ledger.Deleted {
@@ -240,28 +229,28 @@ func errDecided(name string) error {
 // once the name's registrar has answered, and the other sites have had a while to hear of the outcome.
 func (s *server) decide(ctx context.Context, lost *apiv1.LostDesktop, discard bool, prepare func() (ledger.Recover, error)) (d *ledger.Desktop, _ error) {
 	name := lost.GetName()
-	if err := s.catchUp(ctx); err != nil {
+	if err := s.local.CatchUp(ctx); err != nil {
 		return nil, err
 	}
 	if d = s.Site.Record(name); d.Recovery != nil && d.Recovery.Discard != discard {
 		return nil, fault.Errorf(connect.CodeFailedPrecondition, "desktop %s is already being %s", name, prose.Either(discard, "recovered", "discarded"))
 	} else if d.Recovery == nil && d.Presence == ledger.Away {
 		c, err := prepare()
-		c.Recovery.KeepFor = s.keepDeleted()
+		c.Recovery.KeepFor = s.local.KeepDeleted()
 		for _, site := range s.Roster.Sites() {
 			if slices.Contains(lost.GetStandbySites(), string(site)) {
 				c.Recovery.Standbys = append(c.Recovery.Standbys, site)
 			}
 		}
 		if err == nil {
-			err = s.apply(ctx, c, name)
+			err = s.local.Apply(ctx, c, name)
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
 	began := time.Now()
-	err := s.until(ctx, name, func() (bool, error) {
+	err := s.local.Until(ctx, name, func() (bool, error) {
 		if d = s.Site.Record(name); d.Recovery != nil && time.Since(began) > settleWithin {
 			return false, fault.Passing(fmt.Errorf("desktop %s will be %s once its name's registrar agrees, for which every site must have heard of the loss, and waited out its lease: see 'driftdesk status'",
 				name, prose.Either(discard, "discarded", "recovered")))

@@ -102,7 +102,7 @@ func (s *server) rollCall(ctx context.Context, id pki.TokenID) *apiv1.ListOwnDes
 
 func (s *server) openedHere(ctx context.Context, id pki.TokenID) (*apiv1.ListOwnDesktopsResponse, error) {
 	answer := new(apiv1.ListOwnDesktopsResponse)
-	return answer, s.readLatest(ctx, func(state *ledger.State) {
+	return answer, s.local.ReadLatest(ctx, func(state *ledger.State) {
 		answer.Issued = state.Records(id)
 		for _, opened := range state.OpenedBy(id) {
 			answer.Desktops = append(answer.Desktops, &apiv1.Desktop{Name: opened.Name, User: opened.User})

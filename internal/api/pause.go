@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -14,6 +12,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/revision"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -28,7 +27,7 @@ func (s *server) PauseMoves(ctx context.Context, q *apiv1.PauseMovesRequest) (*a
 	if err = cmp.Or(err, checkReason(q.GetReason())); err != nil {
 		return nil, err
 	}
-	issued, err := givenAt(q)
+	issued, err := revision.GivenAt(q)
 	if err != nil {
 		return nil, err
 	}
@@ -69,36 +68,17 @@ func (s *server) RecordPause(ctx context.Context, q *apiv1.RecordPauseRequest) (
 		return nil, fault.Invalid("the order's time is more than %v from the clock of %s", maxSkew, s.self)
 	}
 	if q.GetSeen() == "" { // it comes from the release before, and is judged by its time
-		q.Seen = revision{at: order.Pause.Issued}.String()
+		q.Seen = revision.Revision{At: order.Pause.Issued}.String()
 	}
-	seen, err := parseRevision(q.GetSeen())
+	seen, err := revision.Parse(q.GetSeen())
 	if err != nil {
 		return nil, err
 	}
-	order.Pause = order.Pause.Knowing(seen.pauses())
+	order.Pause = order.Pause.Knowing(seen.Pauses())
 	order.Sites = slices.DeleteFunc(s.sites(), func(site cluster.Site) bool { return !slices.Contains(q.GetForSites(), string(site)) })
 	order.Pause.Warrant = auth.CallerOf(ctx).Warrant(q)
 	if auth.CallerOf(ctx).IsSigned() && slices.ContainsFunc(order.Sites, func(site cluster.Site) bool { return !order.Pause.Warranted(site, s.Roster, time.Now()) }) {
 		return nil, fault.Invalid("the order's signature is for another site or an earlier date: if your clock is behind, pass on the revision that GetRevision gives")
 	}
-	return &apiv1.RecordPauseResponse{}, s.set(ctx, q, order, prose.Enumerate(order.Sites))
-}
-
-// pauseKey begins the keys of a revision that stand for pauses and resumes. No site's name has a colon.
-const pauseKey = "pause:"
-
-// addPauses records the dates of orders that have been seen.
-func (r revision) addPauses(dates []int64) {
-	for _, date := range dates {
-		r.counts[pauseKey+strconv.FormatInt(date, 36)] = uint64(date)
-	}
-}
-
-func (r revision) pauses() (dates []int64) {
-	for key, date := range r.counts {
-		if strings.HasPrefix(key, pauseKey) {
-			dates = append(dates, int64(date))
-		}
-	}
-	return dates
+	return &apiv1.RecordPauseResponse{}, s.local.Set(ctx, q, order, prose.Enumerate(order.Sites))
 }

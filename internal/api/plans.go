@@ -1,7 +1,6 @@
 package api
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -47,12 +46,4 @@ func errIfUnaccepted(p *recovery.Plan, q consent, named recovery.Risks) error {
 func refusePlan(p *recovery.Plan, why error) error {
 	return fault.Detailed(connect.CodeFailedPrecondition, fmt.Errorf("%w, so nothing was done; to accept the plan as it is now, repeat the command: %s",
 		why, strings.Join(p.Consequences, "; ")), &apiv1.Overtaken{Risks: p.Risks.List()})
-}
-
-// applyNow is apply for an order that must not wait for a quorum to return. A leader that has just lost its own would keep the entry, so a barrier goes first.
-func (s *server) applyNow(ctx context.Context, c ledger.Command, subject string) error {
-	if err := s.catchUp(ctx); err != nil {
-		return err
-	}
-	return s.apply(ctx, c, subject)
 }

@@ -41,7 +41,7 @@ func (s *server) privacyOf(asked []string) (*apiv1.FindImageResponse, error) {
 		return nil, err
 	}
 	answer := new(apiv1.FindImageResponse)
-	return answer, s.read(func(state *ledger.State) {
+	return answer, s.local.Read(func(state *ledger.State) {
 		for i, layer := range layers {
 			if private, public := state.Privacy(layer); public {
 				answer.PublicLayers = append(answer.PublicLayers, asked[i])

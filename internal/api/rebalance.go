@@ -15,5 +15,5 @@ func (s *server) RebalanceSite(ctx context.Context, q *apiv1.RebalanceSiteReques
 	if site != s.self.Site() {
 		return atSite(ctx, s, site, noHedge, peer.RebalanceSite, q)
 	}
-	return new(apiv1.RebalanceSiteResponse), s.apply(ctx, ledger.StartRebalance{Ordered: true}, string(site))
+	return new(apiv1.RebalanceSiteResponse), s.local.Apply(ctx, ledger.StartRebalance{Ordered: true}, string(site))
 }

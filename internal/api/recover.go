@@ -15,6 +15,8 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/local"
+	"github.com/driftdesk/driftdesk/internal/api/revision"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
@@ -61,14 +63,14 @@ func (s *server) RecoverSite(ctx context.Context, q *apiv1.RecoverSiteRequest) (
 		}
 		return &apiv1.RecoverSiteResponse{Consequences: p.Consequences, Risks: p.Risks.Shown()}, nil
 	}
-	seen, err := parseRevision(q.GetSeen())
+	seen, err := revision.Parse(q.GetSeen())
 	if seen == nil && err == nil {
 		seen, err = s.acceptRecovery(ctx)
 	}
 	if err != nil {
 		return nil, err
 	}
-	ticket := seen.counts[string(s.self)]
+	ticket := seen.Counts[string(s.self)]
 	accepted, ok := s.accepted.Get(ticket)
 	if !ok {
 		accepted = new(acceptance)
@@ -99,11 +101,11 @@ func (s *server) recoveryRevision(ctx context.Context) (*apiv1.GetRevisionRespon
 	if err != nil {
 		return nil, err
 	}
-	return r.answer(), nil
+	return r.Answer(), nil
 }
 
 // acceptRecovery returns a revision that stands for the present plan, for a while and at this daemon alone.
-func (s *server) acceptRecovery(ctx context.Context) (*revision, error) {
+func (s *server) acceptRecovery(ctx context.Context) (*revision.Revision, error) {
 	now := clock.Now()
 	p, err := s.planRecovery(ctx, false) // an order that waives the lease names that itself
 	if err != nil {
@@ -112,12 +114,12 @@ func (s *server) acceptRecovery(ctx context.Context) (*revision, error) {
 	p.bound = now
 	ticket := rand.Uint64N(1<<63-1) + 1
 	s.accepted.Put(ticket, p, acceptedFor)
-	return &revision{map[string]uint64{string(s.self): ticket}, time.Now()}, nil
+	return &revision.Revision{Counts: map[string]uint64{string(s.self): ticket}, At: time.Now()}, nil
 }
 
 // surveySite returns a plan to restart the ledger, or nil if that has a quorum. It calls act, on the loop, while the plan holds.
 func (s *server) surveySite(ctx context.Context, act func(*recovery.Survey) error) (*recovery.Survey, error) {
-	if s.current() == nil {
+	if s.local.Current() == nil {
 		return nil, nil //nolint:nilnil // as documented
 	}
 	restart, err := loop.Await(ctx, s.Site.Real, func(done func(*recovery.Survey, error)) {
@@ -156,7 +158,7 @@ func (s *server) planRecovery(ctx context.Context, notLost bool) (*acceptance, e
 }
 
 func (s *server) planRepairs(notLost bool) (p *recovery.Repairs, w word, err error) {
-	err = s.read(func(state *ledger.State) {
+	err = s.local.Read(func(state *ledger.State) {
 		p, w = recovery.PlanRepairs(state, s.Site.Agent.Look(), s.Site.Agent.Unsettled), wordOn(state)
 		if s.Site.Agent.Directory().ErrIfUnwitnessed() != nil {
 			p.Dismiss(state)
@@ -194,7 +196,7 @@ func (s *server) recoverSite(ctx context.Context, accepted *acceptance, notLost 
 		return nil
 	})
 	if err == nil && restart != nil {
-		s.note(ctx, "site.recover", string(s.self.Site()), "forced the ledger to go on without its silent nodes")
+		s.local.Note(ctx, "site.recover", string(s.self.Site()), "forced the ledger to go on without its silent nodes")
 		err = s.awaitRestart(ctx, restart)
 	}
 	if err != nil {
@@ -226,7 +228,7 @@ func (s *server) recoverSite(ctx context.Context, accepted *acceptance, notLost 
 func (s *server) awaitRestart(ctx context.Context, r *recovery.Survey) error {
 	for began := time.Now(); ; {
 		joined := true
-		err := s.readEvenIfOutdated(func(state *ledger.State) {
+		err := s.local.ReadEvenIfOutdated(func(state *ledger.State) {
 			for m := range r.Present {
 				joined = joined && (state.Live(m) || state.LockedOut(m.Node) || !slices.Contains(r.Survivors, m.Node))
 			}
@@ -238,7 +240,7 @@ func (s *server) awaitRestart(ctx context.Context, r *recovery.Survey) error {
 		case late:
 			return fault.Errorf(connect.CodeAborted, "the ledger was forced, but has no quorum after %v; see 'driftdesk status'", restartWithin)
 		}
-		if err := clock.Sleep(ctx, lookEvery); err != nil {
+		if err := clock.Sleep(ctx, local.LookEvery); err != nil {
 			return err
 		}
 	}
@@ -249,9 +251,9 @@ func (s *server) repair(ctx context.Context, p *recovery.Repairs, accepted recov
 	steps, said := p.Steps(accepted)
 	for _, step := range steps {
 		if step.Desktop != nil {
-			err = s.applyTo(ctx, step.Desktop, step.Command)
+			err = s.local.ApplyTo(ctx, step.Desktop, step.Command)
 		} else {
-			err = s.applyNow(ctx, step.Command, string(s.self.Site()))
+			err = s.local.ApplyNow(ctx, step.Command, string(s.self.Site()))
 		}
 		if err != nil {
 			return nil, err

@@ -23,13 +23,13 @@ func (s *server) ConfirmRestore(ctx context.Context, q *apiv1.ConfirmRestoreRequ
 		return atSite(ctx, s, site, noHedge, peer.ConfirmRestore, q)
 	}
 	answer := new(apiv1.ConfirmRestoreResponse)
-	if err := s.catchUp(ctx); err != nil {
+	if err := s.local.CatchUp(ctx); err != nil {
 		return nil, err
 	}
-	if err := s.read(func(state *ledger.State) { answer.Tokens = int64(len(state.Suspicion.Tokens)) }); err != nil {
+	if err := s.local.Read(func(state *ledger.State) { answer.Tokens = int64(len(state.Suspicion.Tokens)) }); err != nil {
 		return nil, err
 	}
-	return answer, s.give(ctx, s.order(ctx, ledger.Confirm{Restored: q.GetRestored()}, string(site)))
+	return answer, s.local.Give(ctx, s.local.Order(ctx, ledger.Confirm{Restored: q.GetRestored()}, string(site)))
 }
 
 // errIfSuspected refuses a new site while this one has suspended tokens, or may yet, which that would be told of as live.

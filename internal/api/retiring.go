@@ -46,7 +46,7 @@ func (s *server) retire(ctx context.Context, ids []pki.CredentialID) error {
 	if unheard := s.spreadRoster(ctx); len(unheard) > 0 {
 		return fmt.Errorf("%s may not have heard", prose.Enumerate(unheard))
 	}
-	lost := s.lostSites()
+	lost := s.local.LostSites()
 	sites := field.Without(s.Roster.Sites(), field.Texts(lost))
 	for i, r := range gather(ctx, sites, answerWithin, s.statusOf) {
 		if !knowsOnly(r.value, lost) {
@@ -57,7 +57,7 @@ func (s *server) retire(ctx context.Context, ids []pki.CredentialID) error {
 		return err
 	}
 	for _, id := range ids {
-		s.note(ctx, "operator.retired", s.Members.View().Credentials[id].Operator, "credential "+string(id)+" can no longer sign the loss of a site")
+		s.local.Note(ctx, "operator.retired", s.Members.View().Credentials[id].Operator, "credential "+string(id)+" can no longer sign the loss of a site")
 	}
 	return nil
 }

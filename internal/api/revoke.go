@@ -17,6 +17,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/revision"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/consensus"
@@ -40,11 +41,11 @@ func (s *server) RevokeTokens(ctx context.Context, q *apiv1.RevokeTokensRequest)
 
 func (s *server) revokeAt(ctx context.Context, sites []cluster.Site, q *apiv1.RevokeTokensRequest) (*apiv1.RevokeTokensResponse, error) {
 	ctx, began := patiently(ctx), time.Now()
-	seen, err := parseRevision(q.GetSeen())
+	seen, err := revision.Parse(q.GetSeen())
 	if err = cmp.Or(field.RequireUser(q.GetUser()), err); err != nil {
 		return nil, err
 	}
-	given := cmp.Or(seen, &revision{at: began}).at
+	given := cmp.Or(seen, &revision.Revision{At: began}).At
 	// An order that was held up spares the tokens that have been issued since. A prompt one trusts no clock, and spares none.
 	all, late := q.GetTokenId() == "", time.Since(given) > bindWithin
 	record := &apiv1.RecordRevocationRequest{User: q.GetUser()}
@@ -62,7 +63,7 @@ func (s *server) revokeAt(ctx context.Context, sites []cluster.Site, q *apiv1.Re
 	inForce := time.Now().Add(found.GetLeaseLeft().AsDuration())
 	other := func(t *apiv1.Token) bool {
 		if all {
-			return late && seen.precedes(t)
+			return late && seen.Precedes(t)
 		}
 		return t.GetId() != q.GetTokenId()
 	}
@@ -163,10 +164,10 @@ func (s *server) RecordRevocation(ctx context.Context, q *apiv1.RecordRevocation
 			return nil, c.ErrUnsigned(apiv1.DriftdeskServiceRecordRevocationProcedure)
 		}
 	}
-	if order := s.order(ctx, revoke, q.GetUser()); (q.GetSweep() != 0 || len(q.GetTellSites()) > 0) && s.hasRecorded(order.Event) {
-		err = s.commit(ctx, revoke) // a later round of one command
+	if order := s.local.Order(ctx, revoke, q.GetUser()); (q.GetSweep() != 0 || len(q.GetTellSites()) > 0) && s.hasRecorded(order.Event) {
+		err = s.local.Commit(ctx, revoke) // a later round of one command
 	} else {
-		err = s.give(ctx, order)
+		err = s.local.Give(ctx, order)
 	}
 	if err != nil {
 		return nil, err

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/revision"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
@@ -112,9 +113,9 @@ func TestALateRevocationSparesNoTokenOfADesktopThatItsSenderCouldNotSee(t *testi
 	s, ctx := facingSites(t, new(fakeSite), slow, nil)
 	looked, err := s.tokensRevision(ctx, fakeSites, "ann")
 	require.NoError(t, err)
-	seen, err := parseRevision(looked.GetRevision())
+	seen, err := revision.Parse(looked.GetRevision())
 	require.NoError(t, err)
-	seen.at = seen.at.Add(-time.Minute)
+	seen.At = seen.At.Add(-time.Minute)
 	slow.mu.Lock()
 	slow.noLists = false
 	slow.mu.Unlock()
@@ -125,13 +126,13 @@ func TestALateRevocationSparesNoTokenOfADesktopThatItsSenderCouldNotSee(t *testi
 }
 
 func TestARevisionPrecedesTheLaterTokensOfDesktopsThatItCovers(t *testing.T) {
-	whole, partial := &revision{at: time.Unix(5, 0)}, &revision{map[string]uint64{silentSites: 1, "seen": 1}, time.Unix(5, 0)}
+	whole, partial := &revision.Revision{At: time.Unix(5, 0)}, &revision.Revision{Counts: map[string]uint64{revision.SilentSites: 1, "seen": 1}, At: time.Unix(5, 0)}
 	token := func(issued int64, desktops ...string) *apiv1.Token {
 		return &apiv1.Token{Issued: timestamppb.New(time.Unix(issued, 0)), Desktops: desktops}
 	}
-	require.False(t, whole.precedes(token(5, "seen")))
-	require.True(t, whole.precedes(token(6, "new")))
-	require.True(t, partial.precedes(token(6, "seen")))
-	require.False(t, partial.precedes(token(6, "seen", "unseen")))
-	require.False(t, partial.precedes(token(6)))
+	require.False(t, whole.Precedes(token(5, "seen")))
+	require.True(t, whole.Precedes(token(6, "new")))
+	require.True(t, partial.Precedes(token(6, "seen")))
+	require.False(t, partial.Precedes(token(6, "seen", "unseen")))
+	require.False(t, partial.Precedes(token(6)))
 }

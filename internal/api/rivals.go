@@ -33,7 +33,7 @@ func (s *server) ChooseCopy(ctx context.Context, q *apiv1.ChooseCopyRequest) (*a
 	if at != s.self.Site() {
 		return atSite(ctx, s, at, noHedge, peer.ChooseCopy, q)
 	}
-	if err := s.catchUp(ctx); err != nil {
+	if err := s.local.CatchUp(ctx); err != nil {
 		return nil, err
 	}
 	if d := s.Site.Record(name); d.Presence != ledger.Resident {
@@ -41,7 +41,7 @@ func (s *server) ChooseCopy(ctx context.Context, q *apiv1.ChooseCopyRequest) (*a
 	} else if chosen == at && !d.Held && len(d.Twins) == 0 { // as for a repeat
 		return &apiv1.ChooseCopyResponse{NoUser: d.User == ""}, nil
 	}
-	if err := s.give(ctx, s.order(ctx, ledger.Choose{Name: name, Site: chosen}, name)); err != nil {
+	if err := s.local.Give(ctx, s.local.Order(ctx, ledger.Choose{Name: name, Site: chosen}, name)); err != nil {
 		return nil, err
 	}
 	waiting := s.awaitSole(ctx, name)
@@ -67,8 +67,8 @@ func (s *server) awaitSole(ctx context.Context, name string) (waiting string) {
 	ctx, cancel := context.WithTimeout(ctx, settleWithin)
 	defer cancel()
 	waiting = "this node is stopping"
-	_ = s.until(ctx, name, func() (bool, error) {
-		err := s.read(func(state *ledger.State) {
+	_ = s.local.Until(ctx, name, func() (bool, error) {
+		err := s.local.Read(func(state *ledger.State) {
 			switch d := state.Desktop(name); {
 			case len(d.Twins) > 0:
 				waiting = fmt.Sprintf("site %s has yet to give its copy up", d.Twins[0].Site)

@@ -11,6 +11,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/revision"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
@@ -121,24 +122,24 @@ func (s *server) FindImage(ctx context.Context, q *apiv1.FindImageRequest) (*api
 		return atSite(ctx, s, site, hedgeAfter, peer.FindImage, q)
 	}
 	answer := new(apiv1.FindImageResponse)
-	if err := s.catchUp(ctx); err != nil {
+	if err := s.local.CatchUp(ctx); err != nil {
 		return nil, err
 	} else if len(q.GetLayers()) > 0 {
 		return s.privacyOf(q.GetLayers())
 	}
-	failed := s.read(func(state *ledger.State) {
+	failed := s.local.Read(func(state *ledger.State) {
 		image, ok := state.Images[q.GetName()]
 		if !ok {
-			var seen *revision
-			seen, err = parseRevision(q.GetUnchangedSince())
-			if image, ok = state.Withdrawn(q.GetName(), seen.seen(string(site))); ok {
+			var seen *revision.Revision
+			seen, err = revision.Parse(q.GetUnchangedSince())
+			if image, ok = state.Withdrawn(q.GetName(), seen.Seen(string(site))); ok {
 				answer.Removed = describeImage(q.GetName(), site, image)
 			}
 			return
 		}
 		answer.Image, image.Pushed = describeImage(q.GetName(), site, image), true
 		var push ledger.Order // which changes no layers, and may be the first try of the very order that asks
-		if push, err = s.settingOrder(ctx, q.GetUnchangedSince(), ledger.NameImage{Name: q.GetName(), Image: image}, q.GetName()); err == nil {
+		if push, err = s.local.SettingOrder(ctx, q.GetUnchangedSince(), ledger.NameImage{Name: q.GetName(), Image: image}, q.GetName()); err == nil {
 			err = state.Overtaken(push)
 		}
 	})
@@ -179,7 +180,7 @@ func (s *server) recordImage(ctx context.Context, q *apiv1.RecordImageRequest) (
 	case site != s.self.Site():
 		return atSite(ctx, s, site, hedgeAfter, peer.RecordImage, q)
 	case q.GetRemove():
-		return &apiv1.RecordImageResponse{}, s.set(ctx, q, ledger.ForgetImage{Name: name, Erase: q.GetErase()}, name)
+		return &apiv1.RecordImageResponse{}, s.local.Set(ctx, q, ledger.ForgetImage{Name: name, Erase: q.GetErase()}, name)
 	case size == 0 || size > maxDisk || size%page.Size != 0:
 		return nil, fault.Invalid("an image is whole blocks of %d bytes, up to %d bytes, not %d", page.Size, maxDisk, size)
 	}
@@ -188,5 +189,5 @@ func (s *server) recordImage(ctx context.Context, q *apiv1.RecordImageRequest) (
 		return nil, err
 	}
 	image := ledger.Image{Layers: layers, Size: int64(size), Pushed: true}
-	return &apiv1.RecordImageResponse{}, s.set(ctx, q, ledger.NameImage{Name: name, Image: image}, name)
+	return &apiv1.RecordImageResponse{}, s.local.Set(ctx, q, ledger.NameImage{Name: name, Image: image}, name)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/local"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
@@ -84,7 +85,7 @@ func (s *server) route(ctx context.Context, name string, here func() error, ther
 		} else if time.Now().After(giveUp) {
 			return err
 		}
-		if err := clock.Pause(ctx, lookEvery, changed); err != nil {
+		if err := clock.Pause(ctx, local.LookEvery, changed); err != nil {
 			return err
 		}
 	}

@@ -122,13 +122,13 @@ func (s *server) searchSites(ctx context.Context, sites []cluster.Site, q *apiv1
 func (s *server) searchHere(ctx context.Context, q *apiv1.SearchDesktopsRequest) (*apiv1.SearchDesktopsResponse, error) {
 	if len(q.GetNames()) > 0 {
 		var known *apiv1.SearchDesktopsResponse
-		err := s.readLatest(ctx, func(state *ledger.State) { known = lastHeardOf(state, q.GetNames()) })
+		err := s.local.ReadLatest(ctx, func(state *ledger.State) { known = lastHeardOf(state, q.GetNames()) })
 		return known, err
 	}
 	var records []record
-	stuck := s.ledgerStuck(ctx)
+	stuck := s.local.Stuck(ctx)
 	var goal recovery.Goal
-	if err := s.readLatest(ctx, func(state *ledger.State) {
+	if err := s.local.ReadLatest(ctx, func(state *ledger.State) {
 		records, goal = candidates(state, q), recovery.GoalOf(state, s.Roster, s.Scale.OffsiteGoal(s.Site.Agent.OffsiteGoal()))
 		for i, r := range records {
 			records[i].troubled = q.GetFilter() == apiv1.DesktopFilter_DESKTOP_FILTER_TROUBLED && r.Presence == ledger.Resident && s.viewOf(state, r.Desktop).trouble() != ""
@@ -141,7 +141,7 @@ func (s *server) searchHere(ctx context.Context, q *apiv1.SearchDesktopsRequest)
 	}
 	page, matches, more := search(records, q)
 	views := make([]view, len(page))
-	err := s.read(func(state *ledger.State) {
+	err := s.local.Read(func(state *ledger.State) {
 		for i, r := range page {
 			views[i] = s.viewOf(state, r.Desktop)
 			views[i].stuck, page[i].degraded = stuck, state.LacksCurrentCopy(r.Desktop)
@@ -151,7 +151,7 @@ func (s *server) searchHere(ctx context.Context, q *apiv1.SearchDesktopsRequest)
 		return nil, err
 	}
 	answer := &apiv1.SearchDesktopsResponse{Matches: uint32(matches), More: more}
-	lost := s.lostSites()
+	lost := s.local.LostSites()
 	for i, v := range views {
 		d := &apiv1.DesktopSummary{Name: v.Name, Site: string(v.Site), Epoch: uint64(v.Epoch), Hearsay: v.Presence != ledger.Resident}
 		if answer.Desktops = append(answer.Desktops, d); !d.GetHearsay() {

@@ -24,6 +24,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/console"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/lobby"
+	"github.com/driftdesk/driftdesk/internal/api/local"
 	"github.com/driftdesk/driftdesk/internal/api/tunnel"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -73,7 +74,7 @@ type Config struct {
 	// Speaks returns the protocol version that a node was last heard to speak, or zero.
 	Speaks func(cluster.Node) int
 
-	Notes Notes
+	Notes local.Notes
 
 	// Page, unless it is nil, has the node serve the users' page.
 	Page *config.Page
@@ -137,6 +138,7 @@ type server struct {
 	self       cluster.Node
 	serving    context.Context // Serve's
 	peers      *client.Transport
+	local      *local.Ledger
 	guard      *auth.Guard
 	hail       func(context.Context, cluster.Site) (cluster.Node, error) // Members's, but for tests
 	crowd      *crowd
@@ -151,12 +153,13 @@ type server struct {
 // Serve answers calls until ctx ends, which is no error. It closes the listener, and returns once every call has.
 func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	s := &server{Config: cfg, self: cfg.Identity.Node(), serving: ctx, hail: cfg.Members.Hail, crowd: newCrowd(), rollCalls: newRollCalls(), peers: client.NewTransport(cfg.Identity.Trust(), cfg.Dial).As(cfg.Identity)}
+	s.local = &local.Ledger{Site: s.Site, Self: s.self, Notes: s.Notes, Log: s.Log}
 	s.guard = auth.NewGuard(auth.Config{
 		RosterCheck: auth.RosterCheck{Site: s.Site, Members: s.Members, RunDir: s.RunDir, KeysDoubted: s.KeysDoubted},
 		Identity:    s.Identity, MaxMessage: maxMessage, Forming: s.forming, AwaitTurn: s.awaitTurn,
 	})
 	defer s.peers.Close()
-	s.Notes.resume()
+	s.Notes.Resume()
 	var chores sync.WaitGroup
 	defer chores.Wait()
 	serving, stop := context.WithCancel(ctx)

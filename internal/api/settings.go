@@ -15,6 +15,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/revision"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -24,10 +25,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/settings"
 	"github.com/driftdesk/driftdesk/internal/net/config"
 )
-
-func (s *server) keepDeleted() time.Duration {
-	return time.Duration(s.Site.Agent.Settings().KeepDeleted)
-}
 
 func (s *server) ListSettings(ctx context.Context, q *apiv1.ListSettingsRequest) (*apiv1.ListSettingsResponse, error) {
 	sites, err := s.chooseSites(q.GetSite())
@@ -47,7 +44,7 @@ func (s *server) settingsAt(ctx context.Context, site cluster.Site) ([]*apiv1.Si
 	}
 	s.Site.Refresh(ctx)
 	var found []*apiv1.SiteSettings
-	err := s.read(func(state *ledger.State) { found = append(found, describeSettings(state, s.Site.Agent.Settings())) })
+	err := s.local.Read(func(state *ledger.State) { found = append(found, describeSettings(state, s.Site.Agent.Settings())) })
 	return found, err
 }
 
@@ -77,15 +74,15 @@ func describeSettings(state *ledger.State, inForce *settings.InForce) *apiv1.Sit
 
 // settingsRevision is a date after every order of the sites that answer, whatever the clocks say.
 func (s *server) settingsRevision(ctx context.Context) *apiv1.GetRevisionResponse {
-	r := revision{at: time.Now()}
+	r := revision.Revision{At: time.Now()}
 	for _, answer := range gather(ctx, s.sites(), lookWithin, s.settingsAt) {
 		for _, site := range answer.value {
-			if latest := site.GetLatest().AsTime(); !r.at.After(latest) {
-				r.at = latest.Add(time.Microsecond)
+			if latest := site.GetLatest().AsTime(); !r.At.After(latest) {
+				r.At = latest.Add(time.Microsecond)
 			}
 		}
 	}
-	return r.answer()
+	return r.Answer()
 }
 
 // SetSetting records the order here, and then watches it spread to the sites that it is for.
@@ -101,7 +98,7 @@ func (s *server) SetSetting(ctx context.Context, q *apiv1.SetSettingRequest) (*a
 	if err := s.errIfLengthensAlone(ctx, order); err != nil {
 		return nil, err
 	}
-	if err := s.give(ctx, s.order(ctx, ledger.SetSetting{Order: order}, order.Event().Subject)); err != nil && !errors.Is(err, ledger.ErrExists) {
+	if err := s.local.Give(ctx, s.local.Order(ctx, ledger.SetSetting{Order: order}, order.Event().Subject)); err != nil && !errors.Is(err, ledger.ErrExists) {
 		return nil, err
 	}
 	answer := new(apiv1.SetSettingResponse)
@@ -123,7 +120,7 @@ func (s *server) settingOrderOf(ctx context.Context, q *apiv1.SetSettingRequest)
 	if err := settings.CheckBeside(s.Site.Agent.Settings().Agreed, o); err != nil {
 		return o, fault.Invalid("%v", err)
 	}
-	if o.Issued, err = givenAt(q); err != nil {
+	if o.Issued, err = revision.GivenAt(q); err != nil {
 		return o, err
 	}
 	if !o.Warranted(s.Roster, time.Now()) {

@@ -47,7 +47,7 @@ func (s *server) shutDown(ctx context.Context, q *apiv1.StopDesktopRequest, bega
 	var asked cluster.Epoch
 	var pressed time.Time
 	_, err = s.follow(ctx, q.GetName(), func(v view) (bool, error) {
-		if err := s.errIfOvertaken(ctx, q, ledger.SetPower{Name: v.Name}); err != nil {
+		if err := s.local.ErrIfOvertaken(ctx, q, ledger.SetPower{Name: v.Name}); err != nil {
 			return false, err
 		}
 		m, _ := v.hosting.Machine.(*machine.Machine)
@@ -80,17 +80,17 @@ func (s *server) shutDown(ctx context.Context, q *apiv1.StopDesktopRequest, bega
 // powerOn gives the order that starts a desktop. A user's wakes it, or undoes the guest's own shutdown.
 func (s *server) powerOn(ctx context.Context, q *apiv1.StartDesktopRequest) error {
 	if !auth.CallerOf(ctx).IsUser() {
-		return s.change(ctx, q, ledger.SetPower{Name: q.GetName(), On: true})
+		return s.local.Change(ctx, q, ledger.SetPower{Name: q.GetName(), On: true})
 	}
 	v, err := s.view(q.GetName())
 	if err != nil {
 		return err
 	}
 	if v.Asleep() || v.Dozing() {
-		return s.change(ctx, q, ledger.Rouse{Name: v.Name, Why: "by its user"})
+		return s.local.Change(ctx, q, ledger.Rouse{Name: v.Name, Why: "by its user"})
 	}
 	if !v.PoweredOff { // which spares the log
 		return v.ErrIfStoppedByOperator()
 	}
-	return s.change(ctx, q, ledger.Wake{Name: v.Name})
+	return s.local.Change(ctx, q, ledger.Wake{Name: v.Name})
 }

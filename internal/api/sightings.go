@@ -78,7 +78,7 @@ func (s *server) RecordSightings(ctx context.Context, q *apiv1.RecordSightingsRe
 			}
 		}
 	})
-	return new(apiv1.RecordSightingsResponse), s.catchUp(ctx)
+	return new(apiv1.RecordSightingsResponse), s.local.CatchUp(ctx)
 }
 
 func (s *server) ListSightings(ctx context.Context, q *apiv1.ListSightingsRequest) (*apiv1.ListSightingsResponse, error) {
@@ -89,12 +89,12 @@ func (s *server) ListSightings(ctx context.Context, q *apiv1.ListSightingsReques
 	if site != s.self.Site() {
 		return atSite(ctx, s, site, hedgeAfter, peer.ListSightings, q)
 	}
-	if err := s.catchUp(ctx); err != nil {
+	if err := s.local.CatchUp(ctx); err != nil {
 		return nil, err
 	}
 	answer, standbys := new(apiv1.ListSightingsResponse), map[string]*apiv1.LostDesktop{}
 	var up []cluster.Node
-	if err := s.read(func(state *ledger.State) {
+	if err := s.local.Read(func(state *ledger.State) {
 		up = slices.DeleteFunc(slices.Clone(s.Roster.Nodes(site)), func(n cluster.Node) bool { return state.Nodes[n].Health >= ledger.Gone })
 		answer.Sightings = field.Map(recovery.Reports(state, s.Roster.Nodes(site), field.Names[cluster.Site](q.GetAtSites()), q.GetNames()), describeReport)
 	}); err != nil {

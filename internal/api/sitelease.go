@@ -96,7 +96,7 @@ func (s *server) waive(ctx context.Context, accepted recovery.Risks, bound clock
 	}
 	var waiver ledger.Command
 	s.Site.Do(func() { waiver = s.Site.Agent.Waive(bound) })
-	if err := s.applyNow(ctx, waiver, string(s.self.Site())); err != nil {
+	if err := s.local.ApplyNow(ctx, waiver, string(s.self.Site())); err != nil {
 		return err
 	}
 	return clock.Sleep(ctx, sitelease.SharedWithin)

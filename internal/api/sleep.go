@@ -19,7 +19,7 @@ import (
 
 func (s *server) SleepDesktop(ctx context.Context, q *apiv1.SleepDesktopRequest) (*apiv1.SleepDesktopResponse, error) {
 	return atDesktop(ctx, s, peer.SleepDesktop, q, func() (*apiv1.SleepDesktopResponse, error) {
-		if err := s.change(ctx, q, ledger.Sleep{Name: q.GetName(), Token: auth.CallerOf(ctx).ID}); err != nil {
+		if err := s.local.Change(ctx, q, ledger.Sleep{Name: q.GetName(), Token: auth.CallerOf(ctx).ID}); err != nil {
 			return nil, err
 		}
 		v, err := s.follow(ctx, q.GetName(), func(v view) (bool, error) { return !v.Dozing(), nil })
@@ -39,7 +39,7 @@ func (s *server) StayAwake(ctx context.Context, q *apiv1.StayAwakeRequest) (*api
 		return nil, fault.Invalid("a desktop is kept awake for a length of time, of a week at most")
 	}
 	return atDesktop(ctx, s, peer.StayAwake, q, func() (*apiv1.StayAwakeResponse, error) {
-		d, err := s.describeAfter(q.GetName(), s.change(ctx, q, ledger.StayAwake{Name: q.GetName(), For: length, Token: auth.CallerOf(ctx).ID}))
+		d, err := s.describeAfter(q.GetName(), s.local.Change(ctx, q, ledger.StayAwake{Name: q.GetName(), For: length, Token: auth.CallerOf(ctx).ID}))
 		return &apiv1.StayAwakeResponse{Desktop: forCaller(ctx, d)}, err
 	})
 }
@@ -49,7 +49,7 @@ func (s *server) SetSleepAfter(ctx context.Context, q *apiv1.SetSleepAfterReques
 		return nil, err
 	}
 	return atDesktop(ctx, s, peer.SetSleepAfter, q, func() (*apiv1.SetSleepAfterResponse, error) {
-		d, err := s.describeAfter(q.GetName(), s.change(ctx, q, ledger.SetSleepAfter{Name: q.GetName(), After: q.GetAfter().AsDuration()}))
+		d, err := s.describeAfter(q.GetName(), s.local.Change(ctx, q, ledger.SetSleepAfter{Name: q.GetName(), After: q.GetAfter().AsDuration()}))
 		return &apiv1.SetSleepAfterResponse{Desktop: d}, err
 	})
 }
@@ -62,7 +62,7 @@ func checkSleepAfter(after *durationpb.Duration) error {
 }
 
 func (s *server) errIfNoSleep() (err error) {
-	unread := s.read(func(state *ledger.State) { err = state.ErrIfNoSleep() })
+	unread := s.local.Read(func(state *ledger.State) { err = state.ErrIfNoSleep() })
 	return cmp.Or(unread, err)
 }
 

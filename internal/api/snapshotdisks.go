@@ -111,7 +111,7 @@ func (s *server) readSnapshots(ctx context.Context, of snapshots.Desktop, ids []
 
 func (s *server) serveSnapshot(ctx context.Context, name, which string, conn net.Conn, there func(context.Context, peer) error) error {
 	return s.atSnapshots(ctx, name, []string{which}, func(ctx context.Context, open []*disk.Snapshot) error {
-		s.note(ctx, ledger.ActionOpenDisk, name, "its snapshot "+which)
+		s.local.Note(ctx, ledger.ActionOpenDisk, name, "its snapshot "+which)
 		return nbd.Serve(ctx, conn, func(string) (nbd.Device, error) { return open[0], nil })
 	}, there)
 }
@@ -123,7 +123,7 @@ func (s *server) exportSnapshot(ctx context.Context, name, which, since string, 
 	}
 	return s.atSnapshots(ctx, name, wanted, func(ctx context.Context, open []*disk.Snapshot) error {
 		s.Log.Info("an operator is exporting a snapshot", "operator", auth.CallerOf(ctx).Name, "desktop", name, "snapshot", which)
-		s.note(ctx, "disk.export", name, "its snapshot "+which)
+		s.local.Note(ctx, "disk.export", name, "its snapshot "+which)
 		head := &apiv1.ExportDiskResponse{SizeBytes: uint64(open[0].Size()), Content: open[0].Content()}
 		if since != "" {
 			head.SinceContent = open[1].Content()
@@ -196,7 +196,7 @@ func (s *server) clone(ctx context.Context, id string, q *apiv1.CloneSnapshotReq
 	if err := cmp.Or(err, s.errIfNamesake(ctx, q, from.Tenant)); err != nil {
 		return err
 	}
-	s.note(ctx, "desktop.copy", q.GetSource(), fmt.Sprintf("its snapshot %s, as %s", q.GetSnapshot(), q.GetName()))
+	s.local.Note(ctx, "desktop.copy", q.GetSource(), fmt.Sprintf("its snapshot %s, as %s", q.GetSnapshot(), q.GetName()))
 	spec := ledger.Spec{ID: id, Guest: old.Guest, Args: args, MemoryBytes: old.MemoryBytes, DiskBytes: old.DiskBytes, Image: cluster.ImportName(client.NewID()), Private: true}
 	parent := old.Layers
 	if old.Private || len(parent) >= field.MaxLayers {

@@ -19,6 +19,8 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/local"
+	"github.com/driftdesk/driftdesk/internal/api/revision"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -164,7 +166,7 @@ func (s *server) awaitSnapshots(ctx context.Context, name string, done func(l li
 		if ok, err := done(l, time.Since(began)); ok || err != nil {
 			return err
 		}
-		if err := clock.Sleep(ctx, min(lookEvery/4+time.Since(began)/8, time.Second)); err != nil {
+		if err := clock.Sleep(ctx, min(local.LookEvery/4+time.Since(began)/8, time.Second)); err != nil {
 			return err
 		}
 	}
@@ -180,10 +182,10 @@ func (s *server) TakeSnapshot(ctx context.Context, q *apiv1.TakeSnapshotRequest)
 		if err != nil {
 			return nil, err
 		}
-		if err := errIfAnother(q, v.Desktop); err != nil {
+		if err := revision.ErrIfAnother(q, v.Desktop); err != nil {
 			return nil, err
 		}
-		snap := snapshots.Snapshot{ID: id, Name: q.GetSnapshot(), By: s.order(ctx, ledger.Barrier{}, name).Event.By}
+		snap := snapshots.Snapshot{ID: id, Name: q.GetSnapshot(), By: s.local.Order(ctx, ledger.Barrier{}, name).Event.By}
 		if err := s.Site.Wait(ctx, func(done func(error)) { s.Site.Agent.Snapshots().Take(name, snap, done) }); err != nil {
 			return nil, err
 		}
@@ -207,7 +209,7 @@ func (s *server) TakeSnapshot(ctx context.Context, q *apiv1.TakeSnapshotRequest)
 // noteSnapshot leaves users' own out of the log, since no allowance bounds them.
 func (s *server) noteSnapshot(ctx context.Context, action, desktop, snapshot string) {
 	if !auth.CallerOf(ctx).IsUser() {
-		s.note(ctx, action, desktop, snapshot)
+		s.local.Note(ctx, action, desktop, snapshot)
 	}
 }
 
@@ -227,7 +229,7 @@ func (s *server) DeleteSnapshot(ctx context.Context, q *apiv1.DeleteSnapshotRequ
 	name := q.GetName()
 	return atDesktop(ctx, s, peer.DeleteSnapshot, q, func() (*apiv1.DeleteSnapshotResponse, error) {
 		l, err := s.listSnapshots(ctx, name)
-		if err = cmp.Or(err, errIfAnother(q, s.Site.Record(name))); err != nil {
+		if err = cmp.Or(err, revision.ErrIfAnother(q, s.Site.Record(name))); err != nil {
 			return nil, err
 		}
 		id := parseSnapshotID(q.GetSnapshot())
@@ -262,11 +264,11 @@ func (s *server) RollBackDesktop(ctx context.Context, q *apiv1.RollBackDesktopRe
 			return nil, err
 		}
 		c := ledger.RollBack{Name: name, To: uint64(parseSnapshotID(to.GetId())), ToName: to.GetName(), Token: auth.CallerOf(ctx).ID}
-		if err := s.change(ctx, q, c); err != nil {
+		if err := s.local.Change(ctx, q, c); err != nil {
 			return nil, err
 		}
 		var v view
-		err = s.until(ctx, name, func() (_ bool, err error) {
+		err = s.local.Until(ctx, name, func() (_ bool, err error) {
 			v, err = s.anyView(name) // a deletion does not end it
 			return err == nil && !v.RollingBack(), err
 		})
@@ -296,12 +298,12 @@ func (s *server) RollBackDesktop(ctx context.Context, q *apiv1.RollBackDesktopRe
 func (s *server) prepareRollback(ctx context.Context, q *apiv1.RollBackDesktopRequest) (*apiv1.Snapshot, error) {
 	v, err := s.anyView(q.GetName())
 	if err == nil {
-		err = errIfAnother(q, v.Desktop)
+		err = revision.ErrIfAnother(q, v.Desktop)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if _, seen, _ := seenDesktop(q); v.RolledBackSince(seen) {
+	if _, seen, _ := revision.SeenDesktop(q); v.RolledBackSince(seen) {
 		return s.recallSnapshot(ctx, v.Name, q.GetSnapshot())
 	}
 	if err = v.ErrIfDeleted(); err == nil && auth.CallerOf(ctx).IsUser() && !v.RollingBack() {

@@ -103,7 +103,7 @@ func (s *server) passUpload(ctx context.Context, node cluster.Node, stream *uplo
 func (s *server) spread(ctx context.Context, q *apiv1.StackImageRequest) error {
 	left := s.neighbours()
 	if len(left) == 0 {
-		return cmp.Or(s.current(), fmt.Errorf("image %s needs a second copy, and site %s %w", q.GetName(), s.self.Site(), ledger.ErrDegraded))
+		return cmp.Or(s.local.Current(), fmt.Errorf("image %s needs a second copy, and site %s %w", q.GetName(), s.self.Site(), ledger.ErrDegraded))
 	}
 	var fetching sync.WaitGroup
 	defer fetching.Wait()

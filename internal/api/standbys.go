@@ -38,7 +38,7 @@ func (s *server) ListStandbys(ctx context.Context, q *apiv1.ListStandbysRequest)
 			return nil, err
 		}
 		var paused, pinned error
-		if err := s.read(func(state *ledger.State) { paused = cmp.Or(state.Pause.Err(state.Site), state.ErrIfHeld(v.Desktop)) }); err != nil {
+		if err := s.local.Read(func(state *ledger.State) { paused = cmp.Or(state.Pause.Err(state.Site), state.ErrIfHeld(v.Desktop)) }); err != nil {
 			return nil, err
 		}
 		if v.Pin != nil {
@@ -100,7 +100,7 @@ func (s *server) standbyHere(ctx context.Context, q *apiv1.ListStandbysRequest) 
 	var d *ledger.Desktop
 	var live bool
 	var obstacle error
-	if err := s.readLatest(ctx, func(state *ledger.State) {
+	if err := s.local.ReadLatest(ctx, func(state *ledger.State) {
 		d = state.Desktop(q.GetName())
 		live, obstacle = state.Live(d.Host), state.Obstacle(d, time.Now())
 	}); err != nil {
@@ -149,7 +149,7 @@ func (s *server) PrepareMove(ctx context.Context, q *apiv1.PrepareMoveRequest) (
 	s.crowd.awaitMove(ctx)
 	return atDesktop(ctx, s, peer.PrepareMove, q, func() (*apiv1.PrepareMoveResponse, error) {
 		passing := q.GetPassing() || q.Passing == nil && !auth.CallerOf(ctx).ID.IsOperator()
-		return &apiv1.PrepareMoveResponse{}, s.change(ctx, q, ledger.Prepare{Name: q.GetName(), Site: site, Token: auth.CallerOf(ctx).ID, Passing: passing})
+		return &apiv1.PrepareMoveResponse{}, s.local.Change(ctx, q, ledger.Prepare{Name: q.GetName(), Site: site, Token: auth.CallerOf(ctx).ID, Passing: passing})
 	})
 }
 
@@ -173,7 +173,7 @@ func (s *server) SetCommute(ctx context.Context, q *apiv1.SetCommuteRequest) (*a
 	}
 	return atDesktop(ctx, s, peer.SetCommute, q, func() (*apiv1.SetCommuteResponse, error) {
 		c := ledger.SetCommute{Name: q.GetName(), Commute: ledger.Commute{Home: home, Work: work, LeavesHome: leavesHome, LeavesWork: leavesWork, Days: days}}
-		return &apiv1.SetCommuteResponse{UsualDays: describeWeekdays(days)}, s.change(ctx, q, c)
+		return &apiv1.SetCommuteResponse{UsualDays: describeWeekdays(days)}, s.local.Change(ctx, q, c)
 	})
 }
 

@@ -83,7 +83,7 @@ func (s *server) addToken(ctx context.Context, q *apiv1.IssueTokenRequest, id pk
 			return nil, err
 		}
 	}
-	d, err := s.describeAfter(add.Name, s.change(ctx, q, add))
+	d, err := s.describeAfter(add.Name, s.local.Change(ctx, q, add))
 	if err != nil {
 		return nil, err
 	}

@@ -65,7 +65,7 @@ func (s *server) nameImage(ctx context.Context, q client.Order, c ledger.NameIma
 	if err := s.checkNewImage(ctx, c.Name); err != nil {
 		return err
 	}
-	return s.set(ctx, q, c, c.Name)
+	return s.local.Set(ctx, q, c, c.Name)
 }
 
 func (s *server) checkNewImage(ctx context.Context, name string) error {

@@ -26,9 +26,9 @@ func (s *server) SetUplink(ctx context.Context, q *apiv1.SetUplinkRequest) (*api
 		return atSite(ctx, s, site, noHedge, peer.SetUplink, q)
 	}
 	if q.Mbit == nil && q.DownlinkMbit == nil && q.CopyAhead == nil && q.MoveAhead == nil { // a look at the settings is no order
-		err = s.catchUp(ctx)
+		err = s.local.CatchUp(ctx)
 	} else {
-		err = s.set(ctx, q, ledger.SetUplink{Mbit: q.Mbit, DownMbit: q.DownlinkMbit, CopyAhead: q.CopyAhead, MoveAhead: q.MoveAhead}, string(site))
+		err = s.local.Set(ctx, q, ledger.SetUplink{Mbit: q.Mbit, DownMbit: q.DownlinkMbit, CopyAhead: q.CopyAhead, MoveAhead: q.MoveAhead}, string(site))
 	}
 	if err != nil {
 		return nil, err

@@ -10,6 +10,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/revision"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
@@ -40,7 +41,7 @@ func (s *server) AssignDesktop(ctx context.Context, q *apiv1.AssignDesktopReques
 		if err := s.errIfNoneWouldHear(ctx, c); err != nil {
 			return nil, err
 		}
-		if err := s.change(ctx, q, c); err != nil {
+		if err := s.local.Change(ctx, q, c); err != nil {
 			return nil, err
 		}
 		if err := s.awaitHandover(ctx, q.GetName()); err != nil {
@@ -60,7 +61,7 @@ func (s *server) errIfOccupied(ctx context.Context, q *apiv1.AssignDesktopReques
 	if err != nil {
 		return err
 	} else if err := c.ErrIfOccupied(v.Desktop); err != nil {
-		return cmp.Or(s.errIfOvertaken(ctx, q, c), err)
+		return cmp.Or(s.local.ErrIfOvertaken(ctx, q, c), err)
 	}
 	return nil
 }
@@ -101,7 +102,7 @@ func (s *server) assignRestored(ctx context.Context, d *ledger.Desktop) (notice 
 	} else if c.User == "" {
 		notice = fmt.Sprintf("%s belongs to nobody, since the name %s may have gone to someone else: see 'driftdesk desktop assign'", d.Name, d.User)
 	}
-	return notice, s.changeUnlessOvertaken(ctx, &apiv1.AssignDesktopRequest{Name: d.Name, Seen: revisionOf(d)}, c)
+	return notice, s.changeUnlessOvertaken(ctx, &apiv1.AssignDesktopRequest{Name: d.Name, Seen: revision.Of(d)}, c)
 }
 
 // assignRecovered gives a desktop that has just been recovered to nobody, if its user has been succeeded.
@@ -109,12 +110,12 @@ func (s *server) assignRecovered(ctx context.Context, d *ledger.Desktop) error {
 	if d.User == "" || !d.InUse() || d.AssignedSinceRestore() || !s.namesakes(ctx, d.User).apartFrom(d).succeeded(d.Generation) {
 		return nil
 	}
-	return s.changeUnlessOvertaken(ctx, &apiv1.AssignDesktopRequest{Name: d.Name, Seen: revisionOf(d)}, ledger.SetUser{Name: d.Name})
+	return s.changeUnlessOvertaken(ctx, &apiv1.AssignDesktopRequest{Name: d.Name, Seen: revision.Of(d)}, ledger.SetUser{Name: d.Name})
 }
 
 // changeUnlessOvertaken is the last step of another order, which has done its work even if a later one has chosen another user.
 func (s *server) changeUnlessOvertaken(ctx context.Context, q *apiv1.AssignDesktopRequest, c ledger.SetUser) error {
-	if err := s.change(ctx, q, c); !errors.Is(err, ledger.ErrOvertaken) {
+	if err := s.local.Change(ctx, q, c); !errors.Is(err, ledger.ErrOvertaken) {
 		return err
 	}
 	return nil
@@ -126,7 +127,7 @@ func (s *server) PinDesktop(ctx context.Context, q *apiv1.PinDesktopRequest) (*a
 	}
 	return atDesktop(ctx, s, peer.PinDesktop, q, func() (*apiv1.PinDesktopResponse, error) {
 		pin := ledger.SetPin{Name: q.GetName(), Pinned: q.GetPinned(), By: auth.CallerOf(ctx).Name, Reason: q.GetReason()}
-		d, err := s.describeAfter(q.GetName(), s.change(ctx, q, pin))
+		d, err := s.describeAfter(q.GetName(), s.local.Change(ctx, q, pin))
 		return &apiv1.PinDesktopResponse{Desktop: d}, err
 	})
 }

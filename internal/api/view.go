@@ -65,7 +65,7 @@ func (s *server) view(name string) (view, error) {
 
 // anyView describes a desktop that this node answers for. For any other it fails with ledger.ErrNotHere.
 func (s *server) anyView(name string) (v view, err error) {
-	if err := s.read(func(state *ledger.State) { v = s.viewOf(state, state.Desktop(name)) }); err != nil {
+	if err := s.local.Read(func(state *ledger.State) { v = s.viewOf(state, state.Desktop(name)) }); err != nil {
 		return v, err
 	}
 	if v.Presence != ledger.Resident || v.hostLive && v.Host.Node != s.self {
@@ -85,9 +85,9 @@ func (s *server) hosted(name string) (view, error) {
 	return v, err
 }
 
-// follow is until for the views of a desktop. It returns the last.
+// follow is Until for the views of a desktop. It returns the last.
 func (s *server) follow(ctx context.Context, name string, done func(view) (bool, error)) (v view, err error) {
-	err = s.until(ctx, name, func() (bool, error) {
+	err = s.local.Until(ctx, name, func() (bool, error) {
 		if v, err = s.view(name); err != nil {
 			return false, err
 		}
@@ -104,11 +104,11 @@ func (s *server) awaitVerdict(ctx context.Context, name string) error {
 	if v, err := s.anyView(name); err != nil || v.Attempt == nil && v.hostLive {
 		return err
 	}
-	if err := s.catchUp(ctx); err != nil {
+	if err := s.local.CatchUp(ctx); err != nil {
 		return err
 	}
 	began := time.Now()
-	return s.until(ctx, name, func() (bool, error) {
+	return s.local.Until(ctx, name, func() (bool, error) {
 		v, err := s.anyView(name)
 		return err != nil || v.Attempt == nil || v.hosting.Running || time.Since(began) > verdictWithin, err
 	})

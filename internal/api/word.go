@@ -67,12 +67,12 @@ func (s *server) forceOnWord(ctx context.Context, r *recovery.Survey, p *recover
 }
 
 func (s *server) endWaitsAfter(ctx context.Context, restart *recovery.Survey, bound clock.Time, notLost bool) error {
-	s.note(ctx, "site.recover", string(s.self.Site()), "forced the ledger to go on without its silent nodes")
+	s.local.Note(ctx, "site.recover", string(s.self.Site()), "forced the ledger to go on without its silent nodes")
 	accepted := &acceptance{bound: bound}
 	if err := s.awaitRestart(ctx, restart); err != nil {
 		return err
 	}
-	err := s.read(func(state *ledger.State) { accepted.word = wordOn(state) })
+	err := s.local.Read(func(state *ledger.State) { accepted.word = wordOn(state) })
 	if err == nil {
 		_, err = s.endWaits(ctx, accepted, &apiv1.RecoverSiteRequest{AnyPlan: true, NotLost: notLost})
 	}
@@ -86,7 +86,7 @@ func (s *server) endWaitsAfter(ctx context.Context, restart *recovery.Survey, bo
 func (s *server) endWaits(ctx context.Context, accepted *acceptance, q *apiv1.RecoverSiteRequest) (p recovery.Plan, err error) {
 	var held, stuck bool
 	var refusal error
-	err = s.read(func(state *ledger.State) {
+	err = s.local.Read(func(state *ledger.State) {
 		p, held, refusal = recovery.PlanVouch(state)
 		if stuck = p.Assure(state); held || auth.CallerOf(ctx).Role.Allows(pki.Admin) { // a lease that has run out is no matter of a restart
 			p.Waive(state, q.GetNotLost(), time.Duration(s.Site.Agent.Settings().SiteLease), s.Site.Agent.CutOff, s.Site.Agent.ShutsOut)
@@ -96,10 +96,10 @@ func (s *server) endWaits(ctx context.Context, accepted *acceptance, q *apiv1.Re
 		return p, err
 	}
 	if err = errIfUnaccepted(&p, q, p.Risks); err == nil && held { // the order names all that it does
-		err = s.applyNow(ctx, accepted.word.vouch, string(s.self.Site()))
+		err = s.local.ApplyNow(ctx, accepted.word.vouch, string(s.self.Site()))
 	}
 	if err == nil && stuck {
-		err = s.applyNow(ctx, accepted.word.assure, string(s.self.Site()))
+		err = s.local.ApplyNow(ctx, accepted.word.assure, string(s.self.Site()))
 	}
 	if err == nil {
 		err = s.waive(ctx, p.Risks, accepted.bound)

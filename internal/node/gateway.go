@@ -7,8 +7,8 @@ import (
 	"net"
 	"path/filepath"
 
-	"github.com/driftdesk/driftdesk/internal/api"
 	"github.com/driftdesk/driftdesk/internal/api/auth"
+	"github.com/driftdesk/driftdesk/internal/api/local"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -28,8 +28,8 @@ func (n *node) newGateway(socket *net.UDPConn) *gateway.Gateway {
 	})
 }
 
-func (n *node) notes() api.Notes {
-	return api.Notes{Dir: filepath.Join(n.cfg.DataDir, "events"), Site: n.site.At(loop.Low), Log: n.log}
+func (n *node) notes() local.Notes {
+	return local.Notes{Dir: filepath.Join(n.cfg.DataDir, "events"), Site: n.site.At(loop.Low), Log: n.log}
 }
 
 func (n *node) noteVisit(desktop string, id pki.TokenID, through cluster.Node) {

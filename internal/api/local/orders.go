@@ -1,4 +1,4 @@
-package api
+package local
 
 import (
 	"cmp"
@@ -15,14 +15,15 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/guest"
 )
 
-// order wraps a command with the event that says who asked for it. A user's subject is always their desktop.
-func (s *server) order(ctx context.Context, c ledger.Command, subject string) ledger.Order {
+// Order wraps a command with the event that says who asked for it. A user's subject is always their desktop.
+func (l *Ledger) Order(ctx context.Context, c ledger.Command, subject string) ledger.Order {
 	e := describeOrder(c)
 	by := auth.CallerOf(ctx)
 	if e.Subject, e.By.Name = subject, by.Name; by.IsUser() {
-		e.By = ledger.Actor{Name: s.Site.Record(subject).User, User: true}
+		e.By = ledger.Actor{Name: l.Site.Record(subject).User, User: true}
 		e.Detail += ", with token " + by.ID.String()
 	}
 	return ledger.Order{Command: c, Event: e}
@@ -146,4 +147,8 @@ func describeOrder(c ledger.Command) ledger.Event {
 	}
 	words := camelWord.FindAllString(reflect.TypeOf(c).Name(), -1)
 	return event(strings.ToLower(cmp.Or(strings.Join(words[1:], "-"), "desktop")+"."+words[0]), "")
+}
+
+func describeHardware(c ledger.SetHardware) string {
+	return fmt.Sprintf("to %d bytes of memory and %d of disk, with settings %.8s", c.MemoryBytes, c.DiskBytes, guest.ArgsDigest(c.Args))
 }

@@ -1,4 +1,4 @@
-package api
+package local
 
 import (
 	"context"
@@ -34,9 +34,9 @@ type Notes struct {
 	Log  *slog.Logger
 }
 
-// note records something that the caller has done.
-func (s *server) note(ctx context.Context, action, subject, detail string) {
-	stored := s.Notes.Add(ledger.Event{By: ledger.Actor{Name: auth.CallerOf(ctx).Name}, Action: action, Subject: subject, Detail: detail})
+// Note records something that the caller has done.
+func (l *Ledger) Note(ctx context.Context, action, subject, detail string) {
+	stored := l.Notes.Add(ledger.Event{By: ledger.Actor{Name: auth.CallerOf(ctx).Name}, Action: action, Subject: subject, Detail: detail})
 	_ = clock.Pause(ctx, storeWithin, stored) // the change has been made either way
 }
 
@@ -69,8 +69,8 @@ func (n Notes) record(path string, e ledger.Event) {
 	})
 }
 
-// resume takes up the events that an earlier daemon left.
-func (n Notes) resume() {
+// Resume takes up the events that an earlier daemon left.
+func (n Notes) Resume() {
 	left, _ := fs.Glob(os.DirFS(n.Dir), "*"+noteSuffix) // fails only for a bad pattern
 	for _, name := range left {
 		var e ledger.Event

@@ -1,0 +1,65 @@
+package local
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/api/revision"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+// SettingOrder wraps a command for this site with what its sender saw of that.
+func (l *Ledger) SettingOrder(ctx context.Context, seen string, c ledger.Command, subject string) (ledger.Order, error) {
+	o := l.Order(ctx, c, subject)
+	r, err := revision.Parse(seen)
+	o.Seen = r.Seen(string(l.Self.Site()))
+	return o, err
+}
+
+// Set is Apply for a command that changes one of this site's settings.
+func (l *Ledger) Set(ctx context.Context, q client.Order, c ledger.Command, subject string) error {
+	o, err := l.SettingOrder(ctx, q.GetSeen(), c, subject)
+	if err != nil {
+		return err
+	}
+	return l.Give(ctx, o)
+}
+
+// boundOrder wraps a command with what the sender of q saw, and returns its desktop's record too.
+func (l *Ledger) boundOrder(ctx context.Context, q client.DesktopOrder, c ledger.Command) (o ledger.Order, d *ledger.Desktop, err error) {
+	o, d = l.Order(ctx, c, q.GetName()), l.Site.Record(q.GetName())
+	if o.DesktopID, o.Seen, err = revision.SeenDesktop(q); o.Seen == nil {
+		o.DesktopID = d.Spec.ID
+	}
+	return o, d, err
+}
+
+// ErrIfOvertaken is for a handler that acts before it changes the ledger. It fails if the ledger would refuse the command as late.
+func (l *Ledger) ErrIfOvertaken(ctx context.Context, q client.DesktopOrder, c ledger.Command) error {
+	o, d, err := l.boundOrder(ctx, q, c)
+	if err != nil {
+		return err
+	}
+	return o.Overtaken(d)
+}
+
+// Change applies the command that carries an order out. It spares the log one that an open attempt, or a limit on the user, would make it refuse.
+func (l *Ledger) Change(ctx context.Context, q client.DesktopOrder, c ledger.Command) error {
+	o, d, err := l.boundOrder(ctx, q, c)
+	switch {
+	case err != nil:
+		return err
+	case ctx.Err() != nil: // its caller has given up
+		return context.Cause(ctx)
+	case d.Attempt != nil:
+		return fmt.Errorf("desktop %s is %w", d.Name, ledger.ErrBusy)
+	}
+	if request, ok := c.(ledger.Request); ok && d.Presence == ledger.Resident {
+		if err := d.Refuses(request, time.Now()); err != nil {
+			return err
+		}
+	}
+	return l.Give(ctx, o)
+}
