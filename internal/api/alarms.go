@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
@@ -26,10 +27,10 @@ func (s *server) gatherAlarms(ctx context.Context) []alarm.Alarm {
 	var stocking sync.WaitGroup
 	stocking.Go(func() { s.stockAlarms(ctx, s.layersOf, &found) })
 	others := slices.DeleteFunc(s.upNodes(), func(n cluster.Node) bool { return n == s.self })
-	answers := gather(ctx, others, neighboursWithin, s.observeNeighbour)
+	answers := fleet.Gather(ctx, others, neighboursWithin, s.observeNeighbour)
 	stocking.Wait()
 	for _, r := range answers {
-		for _, a := range r.value.GetSite().GetAlarmDetails() {
+		for _, a := range r.Value.GetSite().GetAlarmDetails() {
 			found.Add(alarm.Alarm{Kind: alarm.Named(a.GetCode()), Subjects: a.GetSubjects(), Text: a.GetText()})
 		}
 	}
@@ -49,7 +50,7 @@ func (s *server) recentlyGathered(ctx context.Context) []alarm.Alarm {
 // meteredAlarms returns this node's alarms for its metrics. It leaves to the leader what would take a question to others.
 func (s *server) meteredAlarms(ctx context.Context) []alarm.Alarm {
 	var found alarm.List
-	if err := s.forming(s.self.Site()); err != nil {
+	if err := s.fleet.Forming(s.self.Site()); err != nil {
 		found.Raise(alarm.SiteForming, s.self.Site(), "%v", err)
 		return found.All()
 	}

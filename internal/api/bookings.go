@@ -12,6 +12,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/travel"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -27,7 +28,7 @@ func (s *server) Book(ctx context.Context, q *apiv1.BookRequest) (*apiv1.BookRes
 	if n := len(q.GetBookings()); n == 0 || n > 2*travel.MostBookings {
 		return nil, fault.Invalid("a call books or cancels from 1 to %d dates, not %d", 2*travel.MostBookings, n)
 	}
-	return atDesktop(ctx, s, peer.Book, q, func() (*apiv1.BookResponse, error) {
+	return fleet.AtDesktop(ctx, s.fleet, fleet.Peer.Book, q, func() (*apiv1.BookResponse, error) {
 		v, err := s.view(q.GetName())
 		if err != nil {
 			return nil, err
@@ -131,7 +132,7 @@ func (s *server) ExpectReboot(ctx context.Context, q *apiv1.ExpectRebootRequest)
 			return nil, fault.Invalid("the reboot is over a year away")
 		}
 	}
-	return atDesktop(ctx, s, peer.ExpectReboot, q, func() (*apiv1.ExpectRebootResponse, error) {
+	return fleet.AtDesktop(ctx, s.fleet, fleet.Peer.ExpectReboot, q, func() (*apiv1.ExpectRebootResponse, error) {
 		return &apiv1.ExpectRebootResponse{}, s.local.Change(ctx, q, ledger.ExpectReboot{Name: q.GetName(), Reboot: due})
 	})
 }

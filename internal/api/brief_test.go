@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
@@ -76,15 +77,15 @@ func BenchmarkListOfAHundredSites(b *testing.B) {
 		}
 	}
 	s, ctx := facing(b, nodes)
-	s.hail = func(_ context.Context, site cluster.Site) (cluster.Node, error) {
+	s.fleet.Hail = func(_ context.Context, site cluster.Site) (cluster.Node, error) {
 		return cluster.Node(site + "/1"), nil
 	}
 	for _, brief := range []bool{false, true} {
 		b.Run(fmt.Sprint("brief=", brief), func(b *testing.B) {
 			for b.Loop() {
-				all := s.listAs(context.WithValue(ctx, answerersKey{}, new(answerers)), s.Roster.Sites(), &apiv1.ListDesktopsRequest{Brief: brief})
+				all := s.listAs(fleet.WithAnswerers(ctx), s.Roster.Sites(), &apiv1.ListDesktopsRequest{Brief: brief})
 				require.Len(b, all.GetDesktops(), 50_000)
-				s.peers.Close()
+				s.fleet.Peers.Close()
 			}
 		})
 	}

@@ -12,12 +12,13 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
 func (s *server) ListDesktops(ctx context.Context, q *apiv1.ListDesktopsRequest) (*apiv1.ListDesktopsResponse, error) {
-	sites, err := s.chooseSites(q.GetSite())
+	sites, err := s.fleet.ChooseSites(q.GetSite())
 	if err = cmp.Or(err, field.CheckUser(q.GetUser())); err != nil {
 		return nil, err
 	}
@@ -26,7 +27,7 @@ func (s *server) ListDesktops(ctx context.Context, q *apiv1.ListDesktopsRequest)
 		answer.Departed = nil
 	}
 	if len(answer.GetDesktops())+len(answer.GetTokens()) == 0 {
-		err = s.errIfMisspelt(ctx, s.sites(), q.GetUser())
+		err = s.errIfMisspelt(ctx, s.fleet.Sites(), q.GetUser())
 	}
 	return answer, err
 }
@@ -65,7 +66,7 @@ func (s *server) listOnce(ctx context.Context, sites []cluster.Site, q *apiv1.Li
 	ask := func(ctx context.Context, site cluster.Site) (_ []*apiv1.ListDesktopsResponse, err error) {
 		q, answer := proto.CloneOf(q), new(apiv1.ListDesktopsResponse)
 		if q.Site = string(site); site != s.self.Site() {
-			answer, err = listAt(ctx, s, site, peer.ListDesktops, q)
+			answer, err = fleet.ListAt(ctx, s.fleet, site, fleet.Peer.ListDesktops, q)
 		} else if answer.Desktops, err = s.residents(ctx, q); q.GetWithTokens() {
 			answer.Tokens = s.recordedTokens(q.GetUser())
 			s.Site.Do(func() { addTraces(answer, tracesIn(s.Site.Agent.State(), q.GetUser())) })
@@ -76,9 +77,9 @@ func (s *server) listOnce(ctx context.Context, sites []cluster.Site, q *apiv1.Li
 		return []*apiv1.ListDesktopsResponse{answer}, err
 	}
 	if q.GetBrief() {
-		ask = unlessDown(s, ask)
+		ask = fleet.UnlessDown(s.fleet, ask)
 	}
-	answers, unreachable := collect(ctx, sites, ask)
+	answers, unreachable := fleet.Collect(ctx, sites, ask)
 	all := &apiv1.ListDesktopsResponse{UnreachableSites: unreachable}
 	for _, answer := range answers {
 		all.Desktops, all.Tokens = append(all.Desktops, answer.GetDesktops()...), append(all.Tokens, answer.GetTokens()...)

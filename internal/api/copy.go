@@ -9,6 +9,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/copies"
@@ -49,7 +50,7 @@ func (s *server) CopyCheckpoint(ctx context.Context, q *apiv1.CopyCheckpointRequ
 	} else if node == "" {
 		return nil, fault.Invalid("a checkpoint is on a node, and %s is a site", c.GetNode())
 	} else if node != s.self {
-		return atNode(ctx, s, cluster.Node(c.GetNode()), peer.CopyCheckpoint, q)
+		return fleet.AtNode(ctx, s.fleet, cluster.Node(c.GetNode()), fleet.Peer.CopyCheckpoint, q)
 	}
 	var spec ledger.Spec
 	var checkpoint copies.Reading

@@ -18,8 +18,10 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/api/revision"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/guest"
@@ -45,7 +47,7 @@ func (s *server) CreateDesktop(ctx context.Context, q *apiv1.CreateDesktopReques
 	if err := cmp.Or(field.CheckName("desktop", q.GetName()), field.CheckName("image", q.GetImage()), field.CheckUser(q.GetUser()), checkSleepAfter(q.GetSleepAfter()), field.SettleID(&q.RequestId)); err != nil {
 		return nil, err
 	}
-	site, err := s.chooseSite(q.GetSite())
+	site, err := s.fleet.ChooseSite(q.GetSite())
 	if err != nil {
 		return nil, err
 	}
@@ -57,7 +59,7 @@ func (s *server) CreateDesktop(ctx context.Context, q *apiv1.CreateDesktopReques
 	switch d := s.Site.Record(q.GetName()); {
 	case d.Presence == ledger.Resident && d.Spec.ID == id:
 	case site != s.self.Site():
-		return atSite(caller, s, site, noHedge, peer.CreateDesktop, q)
+		return fleet.AtSite(caller, s.fleet, site, fleet.NoHedge, fleet.Peer.CreateDesktop, q)
 	default:
 		spec, err := s.specify(caller, id, q)
 		if errors.Is(err, guest.ErrNoEmulator) {
@@ -65,7 +67,7 @@ func (s *server) CreateDesktop(ctx context.Context, q *apiv1.CreateDesktopReques
 		} else if err != nil {
 			return nil, err
 		}
-		end, err := s.crowd.creates.Admit(caller)
+		end, err := s.crowd.Creates.Admit(caller)
 		if err != nil {
 			return nil, err
 		}
@@ -77,7 +79,7 @@ func (s *server) CreateDesktop(ctx context.Context, q *apiv1.CreateDesktopReques
 			return nil, err
 		}
 	}
-	return atDesktop(ctx, s, peer.CreateDesktop, q, func() (*apiv1.CreateDesktopResponse, error) {
+	return fleet.AtDesktop(ctx, s.fleet, fleet.Peer.CreateDesktop, q, func() (*apiv1.CreateDesktopResponse, error) {
 		d, ofUser, err := s.handOver(ctx, q, id)
 		notices := slices.DeleteFunc([]string{notice(q, d), ofUser, s.Immobile(int64(d.GetMemoryBytes()))}, func(n string) bool { return n == "" })
 		return &apiv1.CreateDesktopResponse{Desktop: d, Notice: strings.Join(notices, "; ")}, err
@@ -110,7 +112,7 @@ func (s *server) createElsewhere(ctx context.Context, q *apiv1.CreateDesktopRequ
 	if len(able) == 0 || slices.Contains(able, s.self) { // then it is this desktop that does not start, or the ledger is too old to say
 		return nil, why
 	}
-	return atNode(ctx, s, able[0], peer.CreateDesktop, q)
+	return fleet.AtNode(ctx, s.fleet, able[0], fleet.Peer.CreateDesktop, q)
 }
 
 // desktopID is the same for each repeat of a request, and differs between names even if their requests' IDs do not.
@@ -169,7 +171,7 @@ func (s *server) create(ctx context.Context, givenUp func() error, spec ledger.S
 		switch {
 		case err != nil:
 			return false, err
-		case claimed && time.Since(began) > settleWithin:
+		case claimed && time.Since(began) > fleet.SettleWithin:
 			return false, fault.Unavailable("desktop %s will be created once site %s has granted its name and site %s has room", name, registrar, s.self.Site())
 		case claimed:
 			return false, nil
@@ -227,4 +229,22 @@ func notice(q *apiv1.CreateDesktopRequest, d *apiv1.Desktop) string {
 		return ""
 	}
 	return choice.Notice(q.GetImage(), d.GetName())
+}
+
+// outlastCaller waits for the boot of a new desktop whose caller has hung up. The work goes on regardless, so its turn must too.
+// Otherwise a crowd of callers with deadlines would each begin a create at their last instant, and make way for the next.
+func (s *server) outlastCaller(call context.Context, name, id string) {
+	if call.Err() == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(s.serving, pace.LongestIntake)
+	defer cancel()
+	_ = s.local.CatchUp(ctx) // after an error of either, the next create has its turn
+	_ = s.local.Until(ctx, name, func() (over bool, err error) {
+		err = s.local.Read(func(state *ledger.State) {
+			d := state.Desktop(name)
+			over = state.Claims[name].ID != id && (d.Spec.ID != id || !d.InUse() || d.Started || d.Stopped)
+		})
+		return over, err
+	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/api/revision"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/roster"
@@ -43,7 +44,7 @@ func (s *server) IssueCredential(ctx context.Context, q *apiv1.IssueCredentialRe
 	if err != nil {
 		return nil, err
 	}
-	answer, err := atSigner(ctx, s, "", peer.IssueCredential, q, func(signer roster.Signer) (*apiv1.IssueCredentialResponse, error) {
+	answer, err := fleet.AtSigner(ctx, s.fleet, "", fleet.Peer.IssueCredential, q, func(signer roster.Signer) (*apiv1.IssueCredentialResponse, error) {
 		token, c, err := signer.Issue(o, by, given)
 		if err != nil {
 			return nil, err
@@ -75,7 +76,7 @@ func (s *server) RevokeCredentials(ctx context.Context, q *apiv1.RevokeCredentia
 		return s.bar(ctx, q)
 	}
 	ctx = context.WithoutCancel(ctx) // the caller's own credential may end long before all sites have heard
-	return atSigner(ctx, s, "", peer.RevokeCredentials, q, func(signer roster.Signer) (*apiv1.RevokeCredentialsResponse, error) {
+	return fleet.AtSigner(ctx, s.fleet, "", fleet.Peer.RevokeCredentials, q, func(signer roster.Signer) (*apiv1.RevokeCredentialsResponse, error) {
 		ended, err := signer.Revoke(q.GetOperator(), pki.CredentialID(q.GetId()), by, given)
 		if err != nil {
 			return nil, err

@@ -15,6 +15,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/api/local"
 	"github.com/driftdesk/driftdesk/internal/api/revision"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -38,7 +39,7 @@ func (s *server) DeleteDesktop(ctx context.Context, q *apiv1.DeleteDesktopReques
 			return nil, fault.Invalid("a desktop cannot be kept for %v", trash.For)
 		}
 	}
-	answer, err := atDesktop(ctx, s, peer.DeleteDesktop, q, func() (*apiv1.DeleteDesktopResponse, error) {
+	answer, err := fleet.AtDesktop(ctx, s.fleet, fleet.Peer.DeleteDesktop, q, func() (*apiv1.DeleteDesktopResponse, error) {
 		d, err := s.latestRecord(ctx, trash.Name)
 		switch {
 		case err != nil:
@@ -72,7 +73,7 @@ func (s *server) DeleteDesktop(ctx context.Context, q *apiv1.DeleteDesktopReques
 }
 
 func (s *server) RestoreDesktop(ctx context.Context, q *apiv1.RestoreDesktopRequest) (*apiv1.RestoreDesktopResponse, error) {
-	return atDesktop(ctx, s, peer.RestoreDesktop, q, func() (*apiv1.RestoreDesktopResponse, error) {
+	return fleet.AtDesktop(ctx, s.fleet, fleet.Peer.RestoreDesktop, q, func() (*apiv1.RestoreDesktopResponse, error) {
 		was, err := s.latestRecord(ctx, q.GetName())
 		if err == nil {
 			err = s.local.Change(ctx, q, ledger.Undelete{Name: was.Name, Epoch: was.Epoch})
@@ -87,7 +88,7 @@ func (s *server) RestoreDesktop(ctx context.Context, q *apiv1.RestoreDesktopRequ
 }
 
 func (s *server) EraseDesktop(ctx context.Context, q *apiv1.EraseDesktopRequest) (*apiv1.EraseDesktopResponse, error) {
-	answer, err := atDesktop(ctx, s, peer.EraseDesktop, q, func() (*apiv1.EraseDesktopResponse, error) {
+	answer, err := fleet.AtDesktop(ctx, s.fleet, fleet.Peer.EraseDesktop, q, func() (*apiv1.EraseDesktopResponse, error) {
 		d, err := s.latestRecord(ctx, q.GetName())
 		if err != nil {
 			return nil, err
@@ -197,22 +198,22 @@ func (s *server) ListDeleted(ctx context.Context, q *apiv1.ListDeletedRequest) (
 
 // listDeleted may leave out the sites that have nothing of a name, unless that is empty.
 func (s *server) listDeleted(ctx context.Context, q *apiv1.ListDeletedRequest, name string) (*apiv1.ListDeletedResponse, error) {
-	sites, err := s.chooseSites(q.GetSite())
+	sites, err := s.fleet.ChooseSites(q.GetSite())
 	if err != nil {
 		return nil, err
 	}
 	all := new(apiv1.ListDeletedResponse)
-	for i, r := range gather(ctx, sites, answerWithin, unlessDown(s, func(ctx context.Context, site cluster.Site) (*apiv1.ListDeletedResponse, error) {
+	for i, r := range fleet.Gather(ctx, sites, fleet.AnswerWithin, fleet.UnlessDown(s.fleet, func(ctx context.Context, site cluster.Site) (*apiv1.ListDeletedResponse, error) {
 		if site == s.self.Site() {
 			return s.deleted(ctx)
 		}
-		if has, err := s.poll(ctx, site, directory.Poll{Name: name}); err != nil || has.None {
+		if has, err := s.fleet.Poll(ctx, site, directory.Poll{Name: name}); err != nil || has.None {
 			return nil, err
 		}
-		return listAt(ctx, s, site, peer.ListDeleted, &apiv1.ListDeletedRequest{Site: string(site)})
+		return fleet.ListAt(ctx, s.fleet, site, fleet.Peer.ListDeleted, &apiv1.ListDeletedRequest{Site: string(site)})
 	})) {
-		all.Desktops, all.Waiting = append(all.Desktops, r.value.GetDesktops()...), append(all.Waiting, r.value.GetWaiting()...)
-		if all.SetAside = append(all.SetAside, r.value.GetSetAside()...); r.err != nil {
+		all.Desktops, all.Waiting = append(all.Desktops, r.Value.GetDesktops()...), append(all.Waiting, r.Value.GetWaiting()...)
+		if all.SetAside = append(all.SetAside, r.Value.GetSetAside()...); r.Err != nil {
 			all.UnreachableSites = append(all.UnreachableSites, string(sites[i]))
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/api/revision"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
@@ -17,7 +18,7 @@ import (
 const troubleAfter = 2 * time.Second
 
 func (s *server) GetDesktop(ctx context.Context, q *apiv1.GetDesktopRequest) (*apiv1.GetDesktopResponse, error) {
-	return atDesktop(ctx, s, peer.GetDesktop, q, func() (*apiv1.GetDesktopResponse, error) {
+	return fleet.AtDesktop(ctx, s.fleet, fleet.Peer.GetDesktop, q, func() (*apiv1.GetDesktopResponse, error) {
 		if err := s.awaitVerdict(ctx, q.GetName()); err != nil {
 			return nil, err
 		}
@@ -53,7 +54,7 @@ func forCaller(ctx context.Context, d *apiv1.Desktop) *apiv1.Desktop {
 }
 
 func (s *server) StartDesktop(ctx context.Context, q *apiv1.StartDesktopRequest) (*apiv1.StartDesktopResponse, error) {
-	return atDesktop(ctx, s, peer.StartDesktop, q, func() (*apiv1.StartDesktopResponse, error) {
+	return fleet.AtDesktop(ctx, s.fleet, fleet.Peer.StartDesktop, q, func() (*apiv1.StartDesktopResponse, error) {
 		if err := s.powerOn(ctx, q); err != nil {
 			return nil, err
 		}
@@ -63,7 +64,7 @@ func (s *server) StartDesktop(ctx context.Context, q *apiv1.StartDesktopRequest)
 }
 
 func (s *server) RestartDesktop(ctx context.Context, q *apiv1.RestartDesktopRequest) (*apiv1.RestartDesktopResponse, error) {
-	return atDesktop(ctx, s, peer.RestartDesktop, q, func() (*apiv1.RestartDesktopResponse, error) {
+	return fleet.AtDesktop(ctx, s.fleet, fleet.Peer.RestartDesktop, q, func() (*apiv1.RestartDesktopResponse, error) {
 		if err := s.local.Change(ctx, q, ledger.PowerCycle{Name: q.GetName(), Token: auth.CallerOf(ctx).ID}); err != nil {
 			return nil, err
 		}
@@ -99,7 +100,7 @@ func (s *server) errNotBooted(name string, trouble error) error {
 
 func (s *server) StopDesktop(ctx context.Context, q *apiv1.StopDesktopRequest) (*apiv1.StopDesktopResponse, error) {
 	began := time.Now()
-	return atDesktop(ctx, s, peer.StopDesktop, q, func() (*apiv1.StopDesktopResponse, error) {
+	return fleet.AtDesktop(ctx, s.fleet, fleet.Peer.StopDesktop, q, func() (*apiv1.StopDesktopResponse, error) {
 		if err := s.shutDown(ctx, q, began); err != nil {
 			return nil, err
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/api/revision"
 	"github.com/driftdesk/driftdesk/internal/api/tunnel"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -23,7 +24,7 @@ import (
 type download = connect.ServerStream[apiv1.ExportDiskResponse]
 
 func (s *server) ExportDisk(ctx context.Context, q *apiv1.ExportDiskRequest, out *download) error {
-	there := func(ctx context.Context, p peer) error {
+	there := func(ctx context.Context, p fleet.Peer) error {
 		in, err := p.ExportDisk(ctx, q)
 		if err != nil {
 			return err
@@ -41,7 +42,7 @@ func (s *server) ExportDisk(ctx context.Context, q *apiv1.ExportDiskRequest, out
 	} else if q.GetSince() != "" {
 		return fault.Invalid("only a snapshot can be exported as its changes since another: give NAME@SNAPSHOT")
 	}
-	return s.route(ctx, q.GetName(), func() error { return s.export(ctx, q.GetName(), out) }, there)
+	return s.fleet.Route(ctx, q.GetName(), func() error { return s.export(ctx, q.GetName(), out) }, there)
 }
 
 // hostedDisk is hosted, and refuses a disk whose requests would wait for other sites to confirm the desktop.
@@ -88,7 +89,7 @@ func (s *server) OpenDisk(ctx context.Context, stream *connect.BidiStream[apiv1.
 		return err
 	}
 	defer conn.Close()
-	there := func(ctx context.Context, p peer) error {
+	there := func(ctx context.Context, p fleet.Peer) error {
 		host, err := tunnel.Dial(ctx, p, q, conn.SetBookmark)
 		if err != nil {
 			return err
@@ -98,7 +99,7 @@ func (s *server) OpenDisk(ctx context.Context, stream *connect.BidiStream[apiv1.
 	if name, snapshot, ok := strings.Cut(q.GetName(), "@"); ok {
 		return s.serveSnapshot(ctx, name, snapshot, conn, there)
 	}
-	return s.route(ctx, q.GetName(), func() error { return s.attach(ctx, q, conn) }, there)
+	return s.fleet.Route(ctx, q.GetName(), func() error { return s.attach(ctx, q, conn) }, there)
 }
 
 func (s *server) attach(ctx context.Context, q *apiv1.OpenDiskRequest, conn tunnel.Caller) error {

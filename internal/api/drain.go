@@ -16,6 +16,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -35,7 +36,7 @@ func (s *server) StartDrain(ctx context.Context, q *apiv1.StartDrainRequest) (*a
 	case node != ledger.WholeSite && len(q.GetTo()) > 0:
 		return nil, fault.Invalid("a node's desktops stay in its site, so only a site's drain may name others")
 	case site != s.self.Site():
-		return atSite(ctx, s, site, noHedge, peer.StartDrain, q)
+		return fleet.AtSite(ctx, s.fleet, site, fleet.NoHedge, fleet.Peer.StartDrain, q)
 	}
 	order := ledger.StartDrain{Node: node, By: auth.CallerOf(ctx).Name, Removing: q.GetRemoving()}
 	if node == ledger.WholeSite {
@@ -57,11 +58,11 @@ func (s *server) StartDrain(ctx context.Context, q *apiv1.StartDrainRequest) (*a
 	return &apiv1.StartDrainResponse{Drain: &apiv1.Drain{Target: q.GetTarget(), Done: true}}, err // a lost node holds nothing that counts
 }
 
-// chooseTarget is chooseSite for a site or a node.
+// chooseTarget is ChooseSite for a site or a node.
 func (s *server) chooseTarget(target string) (cluster.Site, cluster.Node, error) {
 	site, node, err := field.ParseTarget(s.Roster, target)
 	if err == nil {
-		_, err = s.chooseSite(string(site))
+		_, err = s.fleet.ChooseSite(string(site))
 	}
 	return site, node, err
 }
@@ -69,7 +70,7 @@ func (s *server) chooseTarget(target string) (cluster.Site, cluster.Node, error)
 // refuges returns where this site's desktops may go: the named sites, or else those that can take any now.
 func (s *server) refuges(ctx context.Context, names []string) (sites []cluster.Site, err error) {
 	for _, name := range names {
-		site, err := s.chooseSite(name)
+		site, err := s.fleet.ChooseSite(name)
 		if err != nil {
 			return nil, err
 		} else if site == s.self.Site() {
@@ -78,8 +79,8 @@ func (s *server) refuges(ctx context.Context, names []string) (sites []cluster.S
 		sites = append(sites, site)
 	}
 	if len(names) == 0 {
-		for _, r := range gather(ctx, s.sites(), answerWithin, s.statusOf) {
-			if site := cluster.Site(r.value.GetName()); r.value.GetLeader() != "" && !r.value.GetDraining() && site != s.self.Site() {
+		for _, r := range fleet.Gather(ctx, s.fleet.Sites(), fleet.AnswerWithin, s.statusOf) {
+			if site := cluster.Site(r.Value.GetName()); r.Value.GetLeader() != "" && !r.Value.GetDraining() && site != s.self.Site() {
 				sites = append(sites, site)
 			}
 		}
@@ -96,7 +97,7 @@ func (s *server) EndDrain(ctx context.Context, q *apiv1.EndDrainRequest) (*apiv1
 		return nil, err
 	}
 	if site != s.self.Site() {
-		return atSite(ctx, s, site, noHedge, peer.EndDrain, q)
+		return fleet.AtSite(ctx, s.fleet, site, fleet.NoHedge, fleet.Peer.EndDrain, q)
 	}
 	return &apiv1.EndDrainResponse{}, s.local.Set(ctx, q, ledger.EndDrain{Node: node}, q.GetTarget())
 }
@@ -114,12 +115,12 @@ func (s *server) ListDrains(ctx context.Context, q *apiv1.ListDrainsRequest) (*a
 		s.Site.Do(func() { unsafe = s.Site.Agent.Snapshots().Unsafe() })
 		return &apiv1.ListDrainsResponse{UnsafeSnapshots: uint32(unsafe), UnsafeCopies: uint32(s.UnsafeCopies()), Flows: uint32(s.Exchange.Holding()), Verifying: verifying}, err
 	}
-	sites, err := s.chooseSites(q.GetSite())
+	sites, err := s.fleet.ChooseSites(q.GetSite())
 	if err != nil {
 		return nil, err
 	}
-	drains, unreachable := list(ctx, s, sites, s.drains, func(ctx context.Context, site cluster.Site) ([]*apiv1.Drain, error) {
-		answer, err := listAt(ctx, s, site, peer.ListDrains, &apiv1.ListDrainsRequest{Site: string(site)})
+	drains, unreachable := fleet.List(ctx, s.fleet, sites, s.drains, func(ctx context.Context, site cluster.Site) ([]*apiv1.Drain, error) {
+		answer, err := fleet.ListAt(ctx, s.fleet, site, fleet.Peer.ListDrains, &apiv1.ListDrainsRequest{Site: string(site)})
 		return answer.GetDrains(), err
 	})
 	return &apiv1.ListDrainsResponse{Drains: drains, UnreachableSites: unreachable}, nil
@@ -169,9 +170,9 @@ func (s *server) drains(ctx context.Context) (drains []*apiv1.Drain, err error) 
 
 // awaitCopies keeps a node's drain from being done while the node has a copy of memory that no other has yet, or disks aside that its site has not heard of. Only the node knows.
 func (s *server) awaitCopies(ctx context.Context, node cluster.Node, drain *apiv1.Drain) {
-	ctx, cancel := context.WithTimeout(ctx, hedgeAfter)
+	ctx, cancel := context.WithTimeout(ctx, fleet.HedgeAfter)
 	defer cancel()
-	answer, err := atNode(ctx, s, node, peer.ListDrains, &apiv1.ListDrainsRequest{ThisNode: true})
+	answer, err := fleet.AtNode(ctx, s.fleet, node, fleet.Peer.ListDrains, &apiv1.ListDrainsRequest{ThisNode: true})
 	drain.Standbys = answer.GetUnsafeCopies()
 	drain.Done = err == nil && drain.GetStandbys() == 0 && !answer.GetVerifying()
 	if connect.CodeOf(err) == connect.CodeFailedPrecondition {
@@ -231,10 +232,10 @@ func (s *server) waits(ctx context.Context, steps []ledger.Step) map[string]stri
 		names[i] = step.Name
 	}
 	waits := map[string]string{}
-	for i, r := range gather(ctx, names, hedgeAfter/2, func(ctx context.Context, name string) (*apiv1.GetDesktopResponse, error) {
+	for i, r := range fleet.Gather(ctx, names, fleet.HedgeAfter/2, func(ctx context.Context, name string) (*apiv1.GetDesktopResponse, error) {
 		return s.GetDesktop(ctx, &apiv1.GetDesktopRequest{Name: name, WithDeleted: true})
 	}) {
-		for _, m := range r.value.GetDesktop().GetMoves() {
+		for _, m := range r.Value.GetDesktop().GetMoves() {
 			if m.GetState() == stages[send.Waiting] && m.GetReason() != "" {
 				waits[names[i]] = fmt.Sprintf("its move to %s waits: %s", cmp.Or(m.GetToNode(), m.GetTo()), m.GetReason())
 			}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -27,7 +28,7 @@ func (s *server) askDrained(ctx context.Context, drain *apiv1.Drain) error {
 	var nodes []cluster.Node
 	err := s.local.Read(func(state *ledger.State) { nodes = mayHoldFlows(state, drain.GetTarget()) })
 	weighDuties(ctx, drain, nodes, func(ctx context.Context, node cluster.Node) (*apiv1.ListDrainsResponse, error) {
-		return atNode(ctx, s, node, peer.ListDrains, &apiv1.ListDrainsRequest{ThisNode: true})
+		return fleet.AtNode(ctx, s.fleet, node, fleet.Peer.ListDrains, &apiv1.ListDrainsRequest{ThisNode: true})
 	})
 	return err
 }
@@ -42,11 +43,11 @@ func mayHoldFlows(state *ledger.State, target string) (nodes []cluster.Node) {
 }
 
 func weighDuties(ctx context.Context, drain *apiv1.Drain, nodes []cluster.Node, ask func(context.Context, cluster.Node) (*apiv1.ListDrainsResponse, error)) {
-	for i, r := range gather(ctx, nodes, hedgeAfter/2, ask) {
-		if drain.GetDone() && r.value.GetVerifying() {
+	for i, r := range fleet.Gather(ctx, nodes, fleet.HedgeAfter/2, ask) {
+		if drain.GetDone() && r.Value.GetVerifying() {
 			drain.Done, drain.Obstacles = false, append(drain.Obstacles, fmt.Sprintf("%s is verifying the memory of desktops that have left it", nodes[i]))
 		}
-		if drain.Flows += r.value.GetFlows(); r.err != nil {
+		if drain.Flows += r.Value.GetFlows(); r.Err != nil {
 			drain.FlowsUnknown = true
 			drain.Cautions = append(drain.Cautions, fmt.Sprintf("%s has not said how many of guests' outward flows would end with it", nodes[i]))
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
@@ -24,7 +25,7 @@ const defaultEvents, maxEvents = 50, 10_000
 var desktopNouns = []string{"desktop", "move", "commute", "standby", "disk"}
 
 func (s *server) ListEvents(ctx context.Context, q *apiv1.ListEventsRequest) (*apiv1.ListEventsResponse, error) {
-	sites, err := s.chooseSites(q.GetSite())
+	sites, err := s.fleet.ChooseSites(q.GetSite())
 	if err != nil {
 		return nil, err
 	}
@@ -37,19 +38,19 @@ func (s *server) ListEvents(ctx context.Context, q *apiv1.ListEventsRequest) (*a
 		return nil, fault.Invalid("a call lists at most %d events, not %d", maxEvents, q.GetLimit())
 	}
 	answer := new(apiv1.ListEventsResponse)
-	for i, r := range gather(ctx, sites, answerWithin, unlessDown(s, func(ctx context.Context, site cluster.Site) (*apiv1.ListEventsResponse, error) {
+	for i, r := range fleet.Gather(ctx, sites, fleet.AnswerWithin, fleet.UnlessDown(s.fleet, func(ctx context.Context, site cluster.Site) (*apiv1.ListEventsResponse, error) {
 		if site == s.self.Site() {
 			s.Site.Refresh(ctx)
 			return s.eventsHere(q, auth.CallerOf(ctx).Role), nil
 		}
 		return s.eventsAt(ctx, site, q)
 	})) {
-		if r.err != nil {
+		if r.Err != nil {
 			answer.UnreachableSites = append(answer.UnreachableSites, string(sites[i]))
 		}
-		answer.Events = append(answer.Events, r.value.GetEvents()...)
-		answer.StaleSites = append(answer.StaleSites, r.value.GetStaleSites()...)
-		answer.More = answer.GetMore() || r.value.GetMore()
+		answer.Events = append(answer.Events, r.Value.GetEvents()...)
+		answer.StaleSites = append(answer.StaleSites, r.Value.GetStaleSites()...)
+		answer.More = answer.GetMore() || r.Value.GetMore()
 	}
 	if len(sites) > 1 { // one site's order is its ledger's, whatever its nodes' clocks say
 		slices.SortStableFunc(answer.Events, func(a, b *apiv1.Event) int { return a.GetTime().AsTime().Compare(b.GetTime().AsTime()) })
@@ -66,7 +67,7 @@ func (s *server) eventsAt(ctx context.Context, site cluster.Site, q *apiv1.ListE
 	q.Site = string(site)
 	var mu sync.Mutex
 	var stale *apiv1.ListEventsResponse
-	answer, err := atSite(ctx, s, site, hedgeAfter, func(p peer, ctx context.Context, q *apiv1.ListEventsRequest) (*apiv1.ListEventsResponse, error) {
+	answer, err := fleet.AtSite(ctx, s.fleet, site, fleet.HedgeAfter, func(p fleet.Peer, ctx context.Context, q *apiv1.ListEventsRequest) (*apiv1.ListEventsResponse, error) {
 		answer, err := p.ListEvents(ctx, q)
 		if err != nil || len(answer.GetStaleSites()) == 0 {
 			return answer, err
@@ -76,7 +77,7 @@ func (s *server) eventsAt(ctx context.Context, site cluster.Site, q *apiv1.ListE
 		if len(answer.GetEvents()) >= len(stale.GetEvents()) {
 			stale = answer
 		}
-		return nil, noQuorum(site)
+		return nil, fleet.NoQuorum(site)
 	}, q)
 	if err != nil && stale != nil {
 		return stale, nil

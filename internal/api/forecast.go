@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/guest"
 )
@@ -17,7 +18,7 @@ func (s *server) ForecastMove(ctx context.Context, q *apiv1.ForecastMoveRequest)
 	if err != nil {
 		return nil, err
 	}
-	return atDesktop(ctx, s, peer.ForecastMove, q, func() (*apiv1.ForecastMoveResponse, error) {
+	return fleet.AtDesktop(ctx, s.fleet, fleet.Peer.ForecastMove, q, func() (*apiv1.ForecastMoveResponse, error) {
 		switch v, err := s.view(q.GetName()); {
 		case err != nil:
 			return nil, err

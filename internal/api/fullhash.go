@@ -6,6 +6,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 )
 
 func (s *server) GetFullHash(ctx context.Context, q *apiv1.GetFullHashRequest) (*apiv1.GetFullHashResponse, error) {
@@ -16,9 +17,9 @@ func (s *server) GetFullHash(ctx context.Context, q *apiv1.GetFullHashRequest) (
 	case node == "":
 		return nil, fault.Invalid("%q is a site, and not the node that the move left", q.GetNode())
 	case node != s.self:
-		return atNode(ctx, s, node, peer.GetFullHash, q)
+		return fleet.AtNode(ctx, s.fleet, node, fleet.Peer.GetFullHash, q)
 	}
-	ctx, cancel := context.WithTimeout(ctx, hedgeAfter)
+	ctx, cancel := context.WithTimeout(ctx, fleet.HedgeAfter)
 	defer cancel()
 	root, pending := s.FullHash(ctx, q.GetName(), q.GetId())
 	answer := &apiv1.GetFullHashResponse{Pending: pending}

@@ -11,11 +11,11 @@ func (s *server) ListGateways(ctx context.Context, q *apiv1.ListGatewaysRequest)
 	if err := field.CheckName("desktop", q.GetName()); err != nil {
 		return nil, err
 	}
-	if _, err := s.find(ctx, q.GetName()); err != nil {
+	if _, err := s.fleet.Find(ctx, q.GetName()); err != nil {
 		return nil, err
 	}
 	answer := new(apiv1.ListGatewaysResponse)
-	for _, site := range s.sites() {
+	for _, site := range s.fleet.Sites() {
 		for _, node := range s.Roster.Nodes(site) {
 			contact, _ := s.Roster.Contact(node)
 			answer.Gateways = append(answer.Gateways, &apiv1.Gateway{Node: string(node), Address: contact.API, Key: contact.DatagramKey[:]})

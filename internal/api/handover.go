@@ -9,6 +9,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -58,13 +59,13 @@ func (s *server) whyNoneWouldHear(ctx context.Context, d *ledger.Desktop) string
 	}
 	ctx, answered := context.WithCancel(ctx)
 	defer answered()
-	if slices.ContainsFunc(gather(ctx, sites, answerWithin, func(ctx context.Context, site cluster.Site) (bool, error) {
+	if slices.ContainsFunc(fleet.Gather(ctx, sites, fleet.AnswerWithin, func(ctx context.Context, site cluster.Site) (bool, error) {
 		_, err := s.ListSightings(ctx, &apiv1.ListSightingsRequest{Site: string(site), Names: []string{d.Name}})
 		if err == nil {
 			answered()
 		}
 		return err == nil, err
-	}), func(r result[bool]) bool { return r.value }) {
+	}), func(r fleet.Result[bool]) bool { return r.Value }) {
 		return ""
 	}
 	return prose.Enumerate(sites) + " did not answer"
@@ -72,7 +73,7 @@ func (s *server) whyNoneWouldHear(ctx context.Context, d *ledger.Desktop) string
 
 // awaitHandover returns once another site has recorded a desktop's latest change of user, if any must.
 func (s *server) awaitHandover(ctx context.Context, name string) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, answerWithin,
+	ctx, cancel := context.WithTimeoutCause(ctx, fleet.AnswerWithin,
 		fault.Unavailable("desktop %s has its new user here, but no other site has recorded that yet, so the loss of this site would undo it", name))
 	defer cancel()
 	return s.local.Until(ctx, name, func() (heard bool, _ error) {

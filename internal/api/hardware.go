@@ -10,6 +10,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/show"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -18,7 +19,7 @@ import (
 )
 
 func (s *server) SetHardware(ctx context.Context, q *apiv1.SetHardwareRequest) (*apiv1.SetHardwareResponse, error) {
-	return atDesktop(ctx, s, peer.SetHardware, q, func() (*apiv1.SetHardwareResponse, error) {
+	return fleet.AtDesktop(ctx, s.fleet, fleet.Peer.SetHardware, q, func() (*apiv1.SetHardwareResponse, error) {
 		v, err := s.view(q.GetName())
 		if err != nil {
 			return nil, err

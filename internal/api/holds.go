@@ -12,6 +12,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
@@ -88,7 +89,7 @@ func (s *server) holders(name string) (nodes []cluster.Node) {
 func (s *server) holdAt(ctx context.Context, node cluster.Node, q *apiv1.HoldNameRequest) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer time.AfterFunc(twinsWithin, cancel).Stop()
-	return s.pass(ctx, node, func(ctx context.Context, p peer) error {
+	return s.fleet.Pass(ctx, node, func(ctx context.Context, p fleet.Peer) error {
 		stream, err := p.HoldName(ctx, q)
 		if err != nil {
 			return err

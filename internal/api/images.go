@@ -12,16 +12,17 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
 func (s *server) ListImages(ctx context.Context, q *apiv1.ListImagesRequest) (*apiv1.ListImagesResponse, error) {
-	sites, err := s.chooseSites(q.GetSite())
+	sites, err := s.fleet.ChooseSites(q.GetSite())
 	if err != nil {
 		return nil, err
 	}
-	images, unreachable := list(ctx, s, sites, s.images, s.imagesAt)
+	images, unreachable := fleet.List(ctx, s.fleet, sites, s.images, s.imagesAt)
 	slices.SortFunc(images, func(a, b *apiv1.Image) int {
 		return cmp.Or(cmp.Compare(a.GetName(), b.GetName()), cmp.Compare(a.GetSite(), b.GetSite()))
 	})
@@ -38,7 +39,7 @@ func (s *server) images(ctx context.Context) (images []*apiv1.Image, err error) 
 }
 
 func (s *server) imagesAt(ctx context.Context, site cluster.Site) ([]*apiv1.Image, error) {
-	answer, err := listAt(ctx, s, site, peer.ListImages, &apiv1.ListImagesRequest{Site: string(site)})
+	answer, err := fleet.ListAt(ctx, s.fleet, site, fleet.Peer.ListImages, &apiv1.ListImagesRequest{Site: string(site)})
 	return answer.GetImages(), err
 }
 
@@ -69,12 +70,12 @@ func (s *server) StackImage(ctx context.Context, q *apiv1.StackImageRequest) (*a
 	if err = cmp.Or(field.CheckName("image", q.GetName()), err); err != nil {
 		return nil, err
 	}
-	site, err := s.chooseSite(q.GetSite())
+	site, err := s.fleet.ChooseSite(q.GetSite())
 	if err != nil {
 		return nil, err
 	}
 	if site != s.self.Site() {
-		return atSite(ctx, s, site, noHedge, peer.StackImage, q)
+		return fleet.AtSite(ctx, s.fleet, site, fleet.NoHedge, fleet.Peer.StackImage, q)
 	}
 	fetch := auth.CallerOf(ctx).Fetch
 	if !fetch {

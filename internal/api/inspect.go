@@ -7,6 +7,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/guest/choice"
 	"github.com/driftdesk/driftdesk/internal/storage/image"
@@ -17,12 +18,12 @@ func (s *server) InspectImage(ctx context.Context, q *apiv1.InspectImageRequest)
 	if err != nil {
 		return nil, err
 	}
-	site, err := s.chooseSite(q.GetSite())
+	site, err := s.fleet.ChooseSite(q.GetSite())
 	if err != nil {
 		return nil, err
 	}
 	if site != s.self.Site() {
-		return atSite(ctx, s, site, noHedge, peer.InspectImage, q)
+		return fleet.AtSite(ctx, s.fleet, site, fleet.NoHedge, fleet.Peer.InspectImage, q)
 	}
 	content, err := s.inspect(ctx, layers)
 	return &apiv1.InspectImageResponse{Content: content.Name, Bootable: content.Bootable, Blank: content.Blank}, err

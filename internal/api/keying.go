@@ -9,6 +9,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/auth"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/memo"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -58,7 +59,7 @@ func (k *keying) try(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 2*keyEvery)
 	defer cancel()
 	c := auth.CallerOf(ctx)
-	_, err := atSigner(ctx, k.server, "", peer.ListCredentials, new(apiv1.ListCredentialsRequest), func(signer roster.Signer) (answer *apiv1.ListCredentialsResponse, err error) {
+	_, err := fleet.AtSigner(ctx, k.server.fleet, "", fleet.Peer.ListCredentials, new(apiv1.ListCredentialsRequest), func(signer roster.Signer) (answer *apiv1.ListCredentialsResponse, err error) {
 		if !k.lossesCanBeSigned(ctx) {
 			return answer, nil
 		}
@@ -85,8 +86,8 @@ func (s *server) lossesCanBeSigned(ctx context.Context) bool {
 	if err != nil || unsigned {
 		return false
 	}
-	for _, r := range gather(ctx, s.sites(), answerWithin, s.statusOf) {
-		if r.value.GetProtocol() < ledger.GuardedSince {
+	for _, r := range fleet.Gather(ctx, s.fleet.Sites(), fleet.AnswerWithin, s.statusOf) {
+		if r.Value.GetProtocol() < ledger.GuardedSince {
 			return false
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/recovery"
 	"github.com/driftdesk/driftdesk/internal/control/snapshots"
@@ -19,14 +20,14 @@ func (s *server) planLost(ctx context.Context, known recovery.Sightings, lost ..
 		return nil
 	}
 	var nodes []cluster.Node
-	for _, site := range field.Without(s.sites(), field.Texts(slices.Concat(known.At, known.Unreachable, s.local.LostSites()))) {
+	for _, site := range field.Without(s.fleet.Sites(), field.Texts(slices.Concat(known.At, known.Unreachable, s.local.LostSites()))) {
 		nodes = append(nodes, s.Roster.Nodes(site)...)
 	}
 	q, latest := &apiv1.ListCheckpointsRequest{Names: field.Each(desktops, (*apiv1.LostDesktop).GetName)}, map[string]*apiv1.LatestSnapshot{}
-	for _, r := range gather(ctx, nodes, answerWithin/2, func(ctx context.Context, node cluster.Node) (*apiv1.ListCheckpointsResponse, error) {
-		return atNode(ctx, s, node, peer.ListCheckpoints, q)
+	for _, r := range fleet.Gather(ctx, nodes, fleet.AnswerWithin/2, func(ctx context.Context, node cluster.Node) (*apiv1.ListCheckpointsResponse, error) {
+		return fleet.AtNode(ctx, s.fleet, node, fleet.Peer.ListCheckpoints, q)
 	}) {
-		for _, snap := range r.value.GetSnapshots() {
+		for _, snap := range r.Value.GetSnapshots() {
 			if id := snap.GetDesktopId(); latest[id] == nil || snap.GetSerial() > latest[id].GetSerial() {
 				latest[id] = snap
 			}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
@@ -21,8 +22,8 @@ import (
 // holdings asks nodes for their layers. One that does not answer in time has no entry.
 func (s *server) holdings(ctx context.Context, nodes []cluster.Node) map[cluster.Node][]string {
 	held := map[cluster.Node][]string{}
-	for i, r := range gather(ctx, nodes, layersWithin, s.layersOf) {
-		for _, h := range r.value.GetHoldings() {
+	for i, r := range fleet.Gather(ctx, nodes, layersWithin, s.layersOf) {
+		for _, h := range r.Value.GetHoldings() {
 			held[nodes[i]] = h.GetLayers()
 		}
 	}
@@ -51,7 +52,7 @@ func (s *server) neededLayersOf(ctx context.Context, node cluster.Node) (*apiv1.
 }
 
 func (s *server) layersOf(ctx context.Context, node cluster.Node) (*apiv1.ListLayersResponse, error) {
-	return atNode(ctx, s, node, peer.ListLayers, &apiv1.ListLayersRequest{ThisNode: true})
+	return fleet.AtNode(ctx, s.fleet, node, fleet.Peer.ListLayers, &apiv1.ListLayersRequest{ThisNode: true})
 }
 
 // awaitLayers keeps a node's removal from being done until two nodes that stay have each layer that the site needs, if the node may have it.
@@ -110,9 +111,9 @@ func (s *server) stockAlarms(ctx context.Context, layersOf func(context.Context,
 	})
 	copies, silent := map[string]int{}, 0 // a node that is silent has an alarm of its own
 	var layers []string
-	for _, r := range gather(ctx, up, neighboursWithin, layersOf) {
-		layers = append(layers, r.value.GetUnobtainable()...)
-		if countCopies(copies, r.value); r.err != nil {
+	for _, r := range fleet.Gather(ctx, up, neighboursWithin, layersOf) {
+		layers = append(layers, r.Value.GetUnobtainable()...)
+		if countCopies(copies, r.Value); r.Err != nil {
 			silent++
 		}
 	}
@@ -142,31 +143,31 @@ func countCopies(copies map[string]int, stock *apiv1.ListLayersResponse) {
 // weighLastCopies adds to the drain of this site, which has no desktops left, what would be lost if the site were removed.
 // The drain is not done while another site needs a layer that this one may have, or may need it, and two other copies are not known.
 func (s *server) weighLastCopies(ctx context.Context, drain *apiv1.Drain) {
-	others, nodes := field.Without(s.sites(), []string{string(s.self.Site())}), slices.Clone(s.Roster.Nodes(s.self.Site()))
+	others, nodes := field.Without(s.fleet.Sites(), []string{string(s.self.Site())}), slices.Clone(s.Roster.Nodes(s.self.Site()))
 	s.Site.Read(func(state *ledger.State) { nodes = slices.DeleteFunc(nodes, state.LockedOut) })
 	up := s.upNodes()
 	held := s.holdings(ctx, up)
 	ours := slices.Concat(slices.Collect(maps.Values(held))...)
 	mayHave := func(layer string) bool { return len(held) < len(nodes) || slices.Contains(ours, layer) }
-	stocks := gather(ctx, others, layersWithin+neighboursWithin, func(ctx context.Context, site cluster.Site) (*apiv1.ListLayersResponse, error) {
+	stocks := fleet.Gather(ctx, others, layersWithin+neighboursWithin, func(ctx context.Context, site cluster.Site) (*apiv1.ListLayersResponse, error) {
 		return s.ListLayers(ctx, &apiv1.ListLayersRequest{Site: string(site)})
 	})
 	lasting, elsewhere, silent := lastingImages{map[string]bool{}, map[string]int{}}, map[string]int{}, map[cluster.Site]bool{}
 	for _, r := range stocks {
-		countCopies(elsewhere, r.value)
+		countCopies(elsewhere, r.Value)
 	}
 	last := len(held) < max(len(up), 1) || slices.ContainsFunc(ours, func(layer string) bool { return elsewhere[layer] < ledger.LayerCopies })
 	for i, r := range stocks {
 		var obstacle string
-		if silent[others[i]] = r.err != nil; silent[others[i]] && last {
+		if silent[others[i]] = r.Err != nil; silent[others[i]] && last {
 			obstacle = fmt.Sprintf("site %s does not answer, and may need layers of which this site has the last copies", others[i])
-		} else if images := thinlyHeld(r.value, mayHave, elsewhere); len(images) > 0 {
+		} else if images := thinlyHeld(r.Value, mayHave, elsewhere); len(images) > 0 {
 			obstacle = fmt.Sprintf("fewer than two nodes of site %s have yet got the layers of %s, which it uses", others[i], prose.Enumerate(images))
 		}
 		if obstacle != "" {
 			drain.Done, drain.Obstacles = false, append(drain.Obstacles, obstacle)
 		}
-		lasting.add(r.value)
+		lasting.add(r.Value)
 	}
 	found := prose.Findings{}
 	s.Site.Read(func(state *ledger.State) {

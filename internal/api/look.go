@@ -13,6 +13,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/api/revision"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/directory"
@@ -26,8 +27,8 @@ const lookWithin = time.Second
 func (s *server) GetRevision(ctx context.Context, q *apiv1.GetRevisionRequest) (*apiv1.GetRevisionResponse, error) {
 	switch subject := q.GetSubject().(type) {
 	case *apiv1.GetRevisionRequest_Site:
-		site, err := s.chooseSite(subject.Site)
-		if err = cmp.Or(s.forming(cmp.Or(site, s.self.Site())), err); err != nil {
+		site, err := s.fleet.ChooseSite(subject.Site)
+		if err = cmp.Or(s.fleet.Forming(cmp.Or(site, s.self.Site())), err); err != nil {
 			return nil, err
 		}
 		return s.countAt(ctx, site, q, string(site), func(state *ledger.State) (uint64, error) { return state.Index, nil })
@@ -36,13 +37,13 @@ func (s *server) GetRevision(ctx context.Context, q *apiv1.GetRevisionRequest) (
 	case *apiv1.GetRevisionRequest_DesktopName:
 		return s.nameRevision(ctx, q)
 	case *apiv1.GetRevisionRequest_User:
-		return s.tokensRevision(ctx, s.sites(), subject.User)
+		return s.tokensRevision(ctx, s.fleet.Sites(), subject.User)
 	case *apiv1.GetRevisionRequest_Settings:
 		return s.settingsRevision(ctx), nil
 	case *apiv1.GetRevisionRequest_Recovery:
 		return s.recoveryRevision(ctx)
 	case *apiv1.GetRevisionRequest_Roster:
-		return atSigner(ctx, s, "", peer.GetRevision, q, func(signer roster.Signer) (*apiv1.GetRevisionResponse, error) {
+		return fleet.AtSigner(ctx, s.fleet, "", fleet.Peer.GetRevision, q, func(signer roster.Signer) (*apiv1.GetRevisionResponse, error) {
 			return revision.Revision{At: signer.Now()}.Answer(), nil
 		})
 	}
@@ -53,13 +54,13 @@ func (s *server) GetRevision(ctx context.Context, q *apiv1.GetRevisionRequest) (
 func (s *server) countAt(ctx context.Context, site cluster.Site, q *apiv1.GetRevisionRequest, key string, count func(*ledger.State) (uint64, error),
 ) (_ *apiv1.GetRevisionResponse, err error) {
 	if site != s.self.Site() {
-		return atSite(ctx, s, site, hedgeAfter, peer.GetRevision, q)
+		return fleet.AtSite(ctx, s.fleet, site, fleet.HedgeAfter, fleet.Peer.GetRevision, q)
 	}
 	read := s.local.Read
 	if q.GetSite() != "" { // which binds the loss of a node
 		read = s.local.ReadEvenIfOutdated
 	}
-	if err := s.crowd.admit(ctx, func() error { return read(func(*ledger.State) {}) }); err != nil {
+	if err := s.crowd.Admit(ctx, func() error { return read(func(*ledger.State) {}) }); err != nil {
 		return nil, err
 	}
 	if err := s.local.CatchUp(ctx); err != nil {
@@ -77,10 +78,10 @@ func (s *server) countAt(ctx context.Context, site cluster.Site, q *apiv1.GetRev
 
 func (s *server) everySiteRevision(ctx context.Context) *apiv1.GetRevisionResponse {
 	all := revision.Revision{Counts: map[string]uint64{}, At: time.Now()}
-	for _, answer := range gather(ctx, s.sites(), lookWithin, func(ctx context.Context, site cluster.Site) (*apiv1.GetRevisionResponse, error) {
+	for _, answer := range fleet.Gather(ctx, s.fleet.Sites(), lookWithin, func(ctx context.Context, site cluster.Site) (*apiv1.GetRevisionResponse, error) {
 		return s.GetRevision(ctx, &apiv1.GetRevisionRequest{Subject: &apiv1.GetRevisionRequest_Site{Site: string(site)}})
 	}) {
-		if r, _ := revision.Parse(answer.value.GetRevision()); answer.err == nil && r != nil {
+		if r, _ := revision.Parse(answer.Value.GetRevision()); answer.Err == nil && r != nil {
 			if maps.Copy(all.Counts, r.Counts); r.At.After(all.At) && time.Until(r.At) < maxSkew {
 				all.At = r.At
 			}
@@ -93,7 +94,7 @@ func (s *server) everySiteRevision(ctx context.Context) *apiv1.GetRevisionRespon
 func (s *server) nameRevision(ctx context.Context, q *apiv1.GetRevisionRequest) (*apiv1.GetRevisionResponse, error) {
 	name := q.GetDesktopName()
 	var registrar cluster.Site
-	if err := cmp.Or(field.CheckName("desktop", name), s.forming(s.self.Site())); err != nil {
+	if err := cmp.Or(field.CheckName("desktop", name), s.fleet.Forming(s.self.Site())); err != nil {
 		return nil, err
 	}
 	s.Site.Do(func() { registrar = cmp.Or(s.Site.Agent.State().Registrar(name), s.self.Site()) })
@@ -106,7 +107,7 @@ func (s *server) nameRevision(ctx context.Context, q *apiv1.GetRevisionRequest) 
 
 func (s *server) epochsAt(ctx context.Context, registrar cluster.Site, q *apiv1.GetRevisionRequest) (*apiv1.GetRevisionResponse, error) {
 	name := q.GetDesktopName()
-	if told, err := s.poll(ctx, registrar, directory.Poll{Name: name}); err != nil {
+	if told, err := s.fleet.Poll(ctx, registrar, directory.Poll{Name: name}); err != nil {
 		return nil, err
 	} else if told.Grants {
 		return revision.Revision{Counts: map[string]uint64{name: uint64(told.Highest)}, At: time.Now()}.Answer(), nil

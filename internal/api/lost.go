@@ -14,6 +14,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/api/revision"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
@@ -21,7 +22,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/recovery"
 )
 
-// checkWithin is how long a site that has just been silent for answerWithin has to answer again, before the order is recorded.
+// checkWithin is how long a site that has just been silent for fleet.AnswerWithin has to answer again, before the order is recorded.
 const checkWithin = 1500 * time.Millisecond
 
 func (s *server) DeclareLost(ctx context.Context, q *apiv1.DeclareLostRequest) (*apiv1.DeclareLostResponse, error) {
@@ -40,7 +41,7 @@ func (s *server) DeclareLost(ctx context.Context, q *apiv1.DeclareLostRequest) (
 		q := proto.CloneOf(q) // whole, since it is signed
 		switch q.Confirm = confirm; {
 		case node != "" && site != s.self.Site():
-			return atSite(ctx, s, site, noHedge, peer.DeclareLost, q)
+			return fleet.AtSite(ctx, s.fleet, site, fleet.NoHedge, fleet.Peer.DeclareLost, q)
 		case node != "":
 			return s.loseNode(ctx, node, confirm, q.GetSeen())
 		case passedOn:
@@ -123,19 +124,19 @@ func (s *server) loseSite(ctx context.Context, lost cluster.Site, q *apiv1.Decla
 		return nil, fault.Coded(err)
 	}
 	answer := declared(p)
-	others := slices.DeleteFunc(s.sites(), func(site cluster.Site) bool { return site == lost && site != s.self.Site() })
-	for i, r := range gather(ctx, others, 3*answerWithin, func(ctx context.Context, site cluster.Site) (*apiv1.DeclareLostResponse, error) {
+	others := slices.DeleteFunc(s.fleet.Sites(), func(site cluster.Site) bool { return site == lost && site != s.self.Site() })
+	for i, r := range fleet.Gather(ctx, others, 3*fleet.AnswerWithin, func(ctx context.Context, site cluster.Site) (*apiv1.DeclareLostResponse, error) {
 		if site == s.self.Site() {
 			return s.loseSiteHere(ctx, lost, q)
 		}
-		return atSite(ctx, s, site, noHedge, peer.DeclareLost, q)
+		return fleet.AtSite(ctx, s.fleet, site, fleet.NoHedge, fleet.Peer.DeclareLost, q)
 	}) {
 		switch {
-		case r.err == nil:
-			answer.Consequences = append(answer.Consequences, r.value.GetConsequences()...)
-			answer.Risks = append(answer.Risks, r.value.GetRisks()...)
-		case connect.CodeOf(r.err) == connect.CodeFailedPrecondition && !s.local.SiteLost(lost): // or it is too late to refuse, and that site gets the proof
-			return nil, r.err
+		case r.Err == nil:
+			answer.Consequences = append(answer.Consequences, r.Value.GetConsequences()...)
+			answer.Risks = append(answer.Risks, r.Value.GetRisks()...)
+		case connect.CodeOf(r.Err) == connect.CodeFailedPrecondition && !s.local.SiteLost(lost): // or it is too late to refuse, and that site gets the proof
+			return nil, r.Err
 		default:
 			answer.UnreachableSites = append(answer.UnreachableSites, string(others[i]))
 		}
@@ -164,7 +165,7 @@ func (s *server) loseSiteHere(ctx context.Context, lost cluster.Site, q *apiv1.D
 	known := s.sightingsOf(ctx, stranded, func(*ledger.Desktop) bool { return true })
 	switch err = s.local.Read(func(state *ledger.State) { p = recovery.PlanStranded(state, stranded, lost, known) }); {
 	case err != nil || !confirm || done && (proven || proof == cluster.Proof{}):
-	case ctx.Err() != nil || time.Since(began) > checkWithin+2*answerWithin:
+	case ctx.Err() != nil || time.Since(began) > checkWithin+2*fleet.AnswerWithin:
 		err = fault.Unavailable("node %s stood still for too long to act on the order", s.self)
 	default:
 		err = s.local.ApplyNow(ctx, ledger.LoseSilentSite{Site: lost, Look: look, Proof: proof}, string(lost))
@@ -201,9 +202,9 @@ func (s *server) proveLoss(ctx context.Context, site cluster.Site, given []byte)
 
 // answers reports whether any node of a site does.
 func (s *server) answers(ctx context.Context, site cluster.Site, again bool) bool {
-	within := answerWithin
+	within := fleet.AnswerWithin
 	if again {
 		within = checkWithin
 	}
-	return site == s.self.Site() || len(s.Roster.Nodes(site)) > 0 && gather(ctx, []cluster.Site{site}, within, s.statusOf)[0].err == nil
+	return site == s.self.Site() || len(s.Roster.Nodes(site)) > 0 && fleet.Gather(ctx, []cluster.Site{site}, within, s.statusOf)[0].Err == nil
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/api/rush"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/parallel"
@@ -35,7 +36,7 @@ func (s *server) MeasureRush(ctx context.Context, q *apiv1.MeasureRushRequest) (
 	case q.GetThisSite():
 		return s.measureSite(ctx)
 	}
-	sites := s.sites()
+	sites := s.fleet.Sites()
 	answer := &apiv1.MeasureRushResponse{Time: timestamppb.Now(), TimeScale: float64(s.Scale), DueWithin: durationpb.New(s.DueWithin()), LostSites: field.Texts(field.Without(s.local.LostSites(), []string{string(ledger.Nowhere)}))}
 	var history sync.WaitGroup
 	var failed error
@@ -44,16 +45,16 @@ func (s *server) MeasureRush(ctx context.Context, q *apiv1.MeasureRushRequest) (
 	history.Go(func() {
 		lastDay, traffic, failed = s.movesEverywhere(ctx, &apiv1.ListMovesRequest{Since: timestamppb.New(time.Now().Add(-s.Scale.Clock(policy.Day))), WithTraffic: true})
 	})
-	for i, r := range gather(ctx, sites, answerWithin, unlessDown(s, func(ctx context.Context, site cluster.Site) (*apiv1.MeasureRushResponse, error) {
+	for i, r := range fleet.Gather(ctx, sites, fleet.AnswerWithin, fleet.UnlessDown(s.fleet, func(ctx context.Context, site cluster.Site) (*apiv1.MeasureRushResponse, error) {
 		if site == s.self.Site() {
 			return s.measureSite(ctx)
 		}
-		return atSite(ctx, s, site, measureHedge, peer.MeasureRush, &apiv1.MeasureRushRequest{ThisSite: true})
+		return fleet.AtSite(ctx, s.fleet, site, measureHedge, fleet.Peer.MeasureRush, &apiv1.MeasureRushRequest{ThisSite: true})
 	})) {
-		if r.err != nil {
+		if r.Err != nil {
 			answer.UnreachableSites = append(answer.UnreachableSites, string(sites[i]))
 		}
-		answer.Sites, answer.Desktops = append(answer.Sites, r.value.GetSites()...), append(answer.Desktops, r.value.GetDesktops()...)
+		answer.Sites, answer.Desktops = append(answer.Sites, r.Value.GetSites()...), append(answer.Desktops, r.Value.GetDesktops()...)
 	}
 	answer.Desktops = latestOfEach(answer.GetDesktops())
 	history.Wait()
@@ -80,11 +81,11 @@ func (s *server) measureSite(ctx context.Context) (*apiv1.MeasureRushResponse, e
 	nodes, uplink, cores := s.Roster.Nodes(s.self.Site()), s.Uplink(), coreUse()
 	var desktops []*apiv1.DesktopMeasures
 	others := slices.DeleteFunc(slices.Clone(nodes), func(node cluster.Node) bool { return node == s.self })
-	for _, r := range gather(ctx, others, hostsWithin, func(ctx context.Context, node cluster.Node) (*apiv1.MeasureRushResponse, error) {
-		return atNode(ctx, s, node, peer.MeasureRush, &apiv1.MeasureRushRequest{ThisNode: true})
+	for _, r := range fleet.Gather(ctx, others, hostsWithin, func(ctx context.Context, node cluster.Node) (*apiv1.MeasureRushResponse, error) {
+		return fleet.AtNode(ctx, s.fleet, node, fleet.Peer.MeasureRush, &apiv1.MeasureRushRequest{ThisNode: true})
 	}) {
-		desktops = append(desktops, r.value.GetDesktops()...)
-		for _, part := range r.value.GetSites() {
+		desktops = append(desktops, r.Value.GetDesktops()...)
+		for _, part := range r.Value.GetSites() {
 			cores = append(cores, part.GetCoreUse()...)
 		}
 	}

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -15,52 +14,17 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/auth"
-	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/api/revision"
-	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
-	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/net/roster"
 	"github.com/driftdesk/driftdesk/internal/net/wan"
 )
 
 const maxInvitationLife = 7 * 24 * time.Hour
-
-// atSigner calls here if this node holds the cluster's key, and otherwise passes the call on to the nodes that have held it.
-// The node named by except is not asked. On success this node's roster has the change, unless it has just lost touch.
-func atSigner[Request, Response any](ctx context.Context, s *server, except cluster.Node,
-	call method[Request, Response], request Request, here func(roster.Signer) (Response, error),
-) (response Response, err error) {
-	signer, err := s.Members.Signer()
-	if err == nil && s.self != except {
-		return here(signer)
-	}
-	if auth.CallerOf(ctx).Sign {
-		return response, fault.Unavailable("%w", err)
-	}
-	signers := slices.DeleteFunc(s.Members.View().Signers(), func(n cluster.Node) bool { return n == s.self || n == except })
-	const advice = "run 'driftdesk key restore' on a node that can be reached"
-	if len(signers) == 0 {
-		return response, fault.Errorf(connect.CodeFailedPrecondition, "no node that could sign this holds the cluster's key: %s, and is to stay", advice)
-	}
-	// Signers are asked one at a time, so that one request is not signed by two.
-	response, err = race(ctx, signers, noHedge, func(ctx context.Context, node cluster.Node) (Response, error) {
-		response, err := atNode(ctx, s, node, call, request, auth.SignHeader)
-		if err == nil && s.self != except {
-			ctx, cancel := context.WithTimeout(ctx, answerWithin)
-			defer cancel()
-			_ = s.Members.Pull(ctx, node) // gossip makes up for a failure
-		}
-		return response, err
-	})
-	if connect.CodeOf(err) == connect.CodeUnavailable && !client.IsChallenge(err) {
-		err = fault.Unavailable("this needs the cluster's key, which is out of reach at %s (%s): wait, or %s", prose.Enumerate(signers), client.Message(err), advice)
-	}
-	return response, err
-}
 
 func (s *server) ListMembers(context.Context, *apiv1.ListMembersRequest) (*apiv1.ListMembersResponse, error) {
 	view, answer := s.Members.View(), new(apiv1.ListMembersResponse)
@@ -93,7 +57,7 @@ func (s *server) InviteNode(ctx context.Context, q *apiv1.InviteNodeRequest) (*a
 	} else if err := s.errIfSuspected(node.Site()); err != nil {
 		return nil, err
 	}
-	return atSigner(ctx, s, "", peer.InviteNode, q, func(signer roster.Signer) (*apiv1.InviteNodeResponse, error) {
+	return fleet.AtSigner(ctx, s.fleet, "", fleet.Peer.InviteNode, q, func(signer roster.Signer) (*apiv1.InviteNodeResponse, error) {
 		expires := time.Now().Add(life).Truncate(time.Second)
 		if own := auth.CallerOf(ctx).Expires; own.Before(expires) {
 			expires = own
@@ -141,7 +105,7 @@ func (s *server) ReaddressNode(ctx context.Context, q *apiv1.ReaddressNodeReques
 	if err != nil {
 		return nil, err
 	}
-	return atSigner(ctx, s, "", peer.ReaddressNode, q, func(signer roster.Signer) (*apiv1.ReaddressNodeResponse, error) {
+	return fleet.AtSigner(ctx, s.fleet, "", fleet.Peer.ReaddressNode, q, func(signer roster.Signer) (*apiv1.ReaddressNodeResponse, error) {
 		if err := signer.Readdress(c, by, given); err != nil {
 			return nil, err
 		}
@@ -161,7 +125,7 @@ func (s *server) ExpelNode(ctx context.Context, q *apiv1.ExpelNodeRequest) (*api
 	if slices.Equal(s.Roster.Nodes(node.Site()), []cluster.Node{node}) && !auth.CallerOf(ctx).Sign && !s.local.SiteLost(node.Site()) {
 		return nil, fault.Errorf(connect.CodeFailedPrecondition, "%s is the last node of its site: run 'driftdesk site declare-lost %s' first", node, node.Site())
 	}
-	return atSigner(ctx, s, node, peer.ExpelNode, q, func(signer roster.Signer) (*apiv1.ExpelNodeResponse, error) {
+	return fleet.AtSigner(ctx, s.fleet, node, fleet.Peer.ExpelNode, q, func(signer roster.Signer) (*apiv1.ExpelNodeResponse, error) {
 		if q.GetOnlyIfEmptied() && !s.Members.View().Removed(node) {
 			if err := s.errIfNotEmptied(ctx, node); err != nil {
 				return nil, err
@@ -186,16 +150,16 @@ func (s *server) ExpelNode(ctx context.Context, q *apiv1.ExpelNodeRequest) (*api
 
 // spreadRoster gives the sites their time to hear all that this node's roster says, and returns those that have not.
 func (s *server) spreadRoster(ctx context.Context) []string {
-	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	ctx, cancel := context.WithTimeout(ctx, fleet.AnswerWithin)
 	defer cancel()
 	var lost sync.Map
 	isLost := func(node cluster.Node) bool {
 		_, is := lost.Load(string(node))
 		return is
 	}
-	soon, stop := context.WithTimeout(ctx, hedgeAfter)
+	soon, stop := context.WithTimeout(ctx, fleet.HedgeAfter)
 	defer stop()
-	slow := s.Members.Spread(soon, s.sites(), isLost)
+	slow := s.Members.Spread(soon, s.fleet.Sites(), isLost)
 	if len(slow) == 0 {
 		return nil
 	}
@@ -222,7 +186,7 @@ func (s *server) errIfNotEmptied(ctx context.Context, node cluster.Node) error {
 	if err != nil {
 		return err
 	} else if len(answer.GetUnreachableSites()) > 0 {
-		return noQuorum(node.Site())
+		return fleet.NoQuorum(node.Site())
 	}
 	for _, d := range answer.GetDrains() {
 		switch {
@@ -237,27 +201,4 @@ func (s *server) errIfNotEmptied(ctx context.Context, node cluster.Node) error {
 		}
 	}
 	return fmt.Errorf("node %s %w: its removal has been taken back", node, ledger.ErrOvertaken)
-}
-
-// forming says why a site can do nothing yet, if it has nodes but has never had enough.
-func (s *server) forming(site cluster.Site) error {
-	if len(s.Roster.Founders(site)) > 0 {
-		return nil
-	}
-	nodes := s.Members.View().Nodes(site)
-	if len(nodes) == 0 {
-		return nil
-	}
-	return fault.Errorf(connect.CodeFailedPrecondition, "site %s is still forming: it has %d of the %d nodes it needs, and 'driftdesk invite %[1]s/NAME' adds one", site, len(nodes), cluster.MinNodes)
-}
-
-// formingSites describes the sites that are forming, or only the one that is named.
-func (s *server) formingSites(name string) (sites []*apiv1.Site) {
-	for _, site := range s.Members.View().Forming() {
-		if err := s.forming(site); err != nil && site == cmp.Or(cluster.Site(name), site) {
-			sites = append(sites, &apiv1.Site{Name: string(site)})
-			client.AddAlarms(sites[len(sites)-1], alarm.Alarm{Kind: alarm.SiteForming, Subjects: []string{string(site)}, Text: client.Message(err)})
-		}
-	}
-	return sites
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/api/rush"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -76,20 +77,20 @@ func (s *server) movesEverywhere(ctx context.Context, q *apiv1.ListMovesRequest)
 	}
 	q = proto.CloneOf(q)
 	q.ThisSite = true
-	sites, all, traffic := s.sites(), new(apiv1.ListMovesResponse), map[string][]*apiv1.Traffic{}
-	for i, r := range gather(ctx, sites, answerWithin, unlessDown(s, func(ctx context.Context, site cluster.Site) (*apiv1.ListMovesResponse, error) {
+	sites, all, traffic := s.fleet.Sites(), new(apiv1.ListMovesResponse), map[string][]*apiv1.Traffic{}
+	for i, r := range fleet.Gather(ctx, sites, fleet.AnswerWithin, fleet.UnlessDown(s.fleet, func(ctx context.Context, site cluster.Site) (*apiv1.ListMovesResponse, error) {
 		if site == s.self.Site() {
 			return s.movesHere(ctx, q)
 		}
-		return atSite(ctx, s, site, hedgeAfter, peer.ListMoves, q)
+		return fleet.AtSite(ctx, s.fleet, site, fleet.HedgeAfter, fleet.Peer.ListMoves, q)
 	})) {
-		if site := string(sites[i]); r.err != nil {
+		if site := string(sites[i]); r.Err != nil {
 			all.UnreachableSites = append(all.UnreachableSites, site)
 		} else {
-			traffic[site] = r.value.GetTraffic()
+			traffic[site] = r.Value.GetTraffic()
 		}
-		all.Moves, all.More = append(all.Moves, r.value.GetMoves()...), all.GetMore() || r.value.GetMore()
-		all.TruncatedSites = append(all.TruncatedSites, r.value.GetTruncatedSites()...)
+		all.Moves, all.More = append(all.Moves, r.Value.GetMoves()...), all.GetMore() || r.Value.GetMore()
+		all.TruncatedSites = append(all.TruncatedSites, r.Value.GetTruncatedSites()...)
 	}
 	all.Moves = rush.Distinct(all.GetMoves())
 	if !q.GetInFlight() {
@@ -150,10 +151,10 @@ func (s *server) askHosts(ctx context.Context, q *apiv1.ListMovesRequest, moving
 	q = proto.CloneOf(q)
 	q.ThisNode = true
 	told := map[[2]string]*apiv1.Move{}
-	for _, r := range gather(ctx, hosts, neighboursWithin, func(ctx context.Context, host cluster.Node) (*apiv1.ListMovesResponse, error) {
-		return atNode(ctx, s, host, peer.ListMoves, q)
+	for _, r := range fleet.Gather(ctx, hosts, neighboursWithin, func(ctx context.Context, host cluster.Node) (*apiv1.ListMovesResponse, error) {
+		return fleet.AtNode(ctx, s.fleet, host, fleet.Peer.ListMoves, q)
 	}) {
-		for _, m := range r.value.GetMoves() {
+		for _, m := range r.Value.GetMoves() {
 			told[[2]string{m.GetDesktop(), m.GetId()}] = m
 		}
 	}

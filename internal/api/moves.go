@@ -16,6 +16,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/api/revision"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/guest"
@@ -44,8 +45,8 @@ func (s *server) RequestMove(ctx context.Context, q *apiv1.RequestMoveRequest) (
 	if err != nil {
 		return nil, err
 	}
-	s.crowd.awaitMove(ctx)
-	return atDesktop(ctx, s, peer.RequestMove, q, func() (*apiv1.RequestMoveResponse, error) {
+	s.crowd.AwaitMove(ctx)
+	return fleet.AtDesktop(ctx, s.fleet, fleet.Peer.RequestMove, q, func() (*apiv1.RequestMoveResponse, error) {
 		record := s.Site.Record(q.GetName())
 		if err := revision.ErrIfAnother(q, record); err != nil {
 			return nil, err
@@ -104,12 +105,12 @@ func (s *server) WatchMove(ctx context.Context, q *apiv1.WatchMoveRequest, strea
 		sent, q.Id = m, m.GetId() // wherever the call goes from here, it is about this move
 		return stream.Send(&apiv1.WatchMoveResponse{Move: m})
 	}
-	return s.route(ctx, q.GetName(), func() error {
+	return s.fleet.Route(ctx, q.GetName(), func() error {
 		if err := s.awaitVerdict(ctx, q.GetName()); err != nil {
 			return err
 		}
 		return s.watch(ctx, q.GetName(), q.GetId(), send)
-	}, func(ctx context.Context, p peer) error {
+	}, func(ctx context.Context, p fleet.Peer) error {
 		states, err := p.WatchMove(ctx, q)
 		if err != nil {
 			return err
@@ -129,8 +130,8 @@ func (s *server) watch(ctx context.Context, name, id string, tell func(*apiv1.Mo
 	var progress send.Progress
 	pending, asker := time.Now(), rand.Uint64()
 	var queued bool
-	defer s.crowd.watch()()
-	return s.local.UntilEvery(ctx, name, func() time.Duration { return s.crowd.lookAgain(queued) }, func() (bool, error) {
+	defer s.crowd.Watch()()
+	return s.local.UntilEvery(ctx, name, func() time.Duration { return s.crowd.LookAgain(queued) }, func() (bool, error) {
 		v, m, err := s.move(ctx, name, id)
 		if err != nil {
 			return false, err
@@ -161,7 +162,7 @@ func (s *server) watch(ctx context.Context, name, id string, tell func(*apiv1.Mo
 }
 
 func (s *server) CancelMove(ctx context.Context, q *apiv1.CancelMoveRequest) (*apiv1.CancelMoveResponse, error) {
-	return atDesktop(ctx, s, peer.CancelMove, q, func() (*apiv1.CancelMoveResponse, error) {
+	return fleet.AtDesktop(ctx, s.fleet, fleet.Peer.CancelMove, q, func() (*apiv1.CancelMoveResponse, error) {
 		v, m, err := s.move(ctx, q.GetName(), q.GetId())
 		if err != nil {
 			return nil, err

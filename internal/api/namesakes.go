@@ -38,7 +38,7 @@ type namesakes struct {
 
 // namesakes does not wait for the sites that are known to be silent.
 func (s *server) namesakes(ctx context.Context, user string, silent ...string) namesakes {
-	found := s.listUser(ctx, field.Without(s.sites(), silent), user)
+	found := s.listUser(ctx, field.Without(s.fleet.Sites(), silent), user)
 	found.UnreachableSites = append(found.UnreachableSites, silent...)
 	unsigned := dropInvented(s.Roster, user, found)
 	n := namesakesIn(found, user, field.Texts(s.local.LostSites()), time.Now())

@@ -14,6 +14,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -24,7 +25,7 @@ const (
 	// shownMoves bounds a site's moves in flight, and those that have ended, in one observation.
 	shownMoves = 12
 
-	// neighboursWithin is how long an observation waits for the other nodes of its site. It is less than hedgeAfter.
+	// neighboursWithin is how long an observation waits for the other nodes of its site. It is less than fleet.HedgeAfter.
 	neighboursWithin = 400 * time.Millisecond
 
 	observeEvery = time.Second
@@ -37,10 +38,10 @@ func (s *server) ObserveSite(ctx context.Context, q *apiv1.ObserveSiteRequest) (
 	if q.GetThisNode() {
 		return s.observeNode(), nil
 	}
-	if forming := s.formingSites(cmp.Or(q.GetSite(), string(s.self.Site()))); len(forming) > 0 {
+	if forming := s.fleet.FormingSites(cmp.Or(q.GetSite(), string(s.self.Site()))); len(forming) > 0 {
 		return &apiv1.ObserveSiteResponse{Site: forming[0]}, nil
 	}
-	site, err := s.chooseSite(q.GetSite())
+	site, err := s.fleet.ChooseSite(q.GetSite())
 	if err != nil {
 		return nil, err
 	}
@@ -62,9 +63,9 @@ func (s *server) ObserveSite(ctx context.Context, q *apiv1.ObserveSiteRequest) (
 	}
 	slices.Sort(nodes)
 	sending := map[string]*apiv1.Move{}
-	for _, r := range gather(ctx, slices.Compact(nodes), neighboursWithin, s.observeNeighbour) {
-		answer.Out, answer.In = cmp.Or(answer.GetOut(), r.value.GetOut()), cmp.Or(answer.GetIn(), r.value.GetIn())
-		for _, m := range r.value.GetMoves() {
+	for _, r := range fleet.Gather(ctx, slices.Compact(nodes), neighboursWithin, s.observeNeighbour) {
+		answer.Out, answer.In = cmp.Or(answer.GetOut(), r.Value.GetOut()), cmp.Or(answer.GetIn(), r.Value.GetIn())
+		for _, m := range r.Value.GetMoves() {
 			sending[m.GetDesktop()] = m
 		}
 	}
@@ -84,7 +85,7 @@ func (s *server) ObserveSite(ctx context.Context, q *apiv1.ObserveSiteRequest) (
 
 // observeOther settles for a node that has no quorum only if Status would.
 func (s *server) observeOther(ctx context.Context, site cluster.Site) (*apiv1.ObserveSiteResponse, error) {
-	answer, err := atSite(ctx, s, site, hedgeAfter, peer.ObserveSite, &apiv1.ObserveSiteRequest{Site: string(site)})
+	answer, err := fleet.AtSite(ctx, s.fleet, site, fleet.HedgeAfter, fleet.Peer.ObserveSite, &apiv1.ObserveSiteRequest{Site: string(site)})
 	if err == nil && answer.GetSite().GetLeader() == "" {
 		answer.Site, err = s.statusOf(ctx, site)
 	}
@@ -95,7 +96,7 @@ func (s *server) observeNeighbour(ctx context.Context, node cluster.Node) (*apiv
 	if node == s.self {
 		return s.observeNode(), nil
 	}
-	return atNode(ctx, s, node, peer.ObserveSite, &apiv1.ObserveSiteRequest{ThisNode: true})
+	return fleet.AtNode(ctx, s.fleet, node, fleet.Peer.ObserveSite, &apiv1.ObserveSiteRequest{ThisNode: true})
 }
 
 func (s *server) observeNode() *apiv1.ObserveSiteResponse {
@@ -153,8 +154,8 @@ func (s *server) WatchSites(ctx context.Context, _ *apiv1.WatchSitesRequest, str
 	heard := make(chan *apiv1.ObserveSiteResponse)
 	due := map[cluster.Site]time.Time{} // when to ask again, which is never while a site is being asked
 	// Only the first look gives up early on a silent site. Nobody waits for the later ones.
-	for batches, observe := time.Tick(batchFor), unlessDown(s, s.observe); ; observe = s.observe {
-		sites := append(s.sites(), s.Members.View().Forming()...)
+	for batches, observe := time.Tick(batchFor), fleet.UnlessDown(s.fleet, s.observe); ; observe = s.observe {
+		sites := append(s.fleet.Sites(), s.Members.View().Forming()...)
 		slices.Sort(sites)
 		sites = slices.Compact(sites)
 		for _, site := range sites {
@@ -194,12 +195,12 @@ func (s *server) observe(ctx context.Context, site cluster.Site) (*apiv1.Observe
 // observation is observe that has what the roster says in place of an error.
 func (s *server) observation(ctx context.Context, site cluster.Site, observe func(context.Context, cluster.Site) (*apiv1.ObserveSiteResponse, error),
 ) *apiv1.ObserveSiteResponse {
-	r := gather(ctx, []cluster.Site{site}, answerWithin, observe)[0]
-	if r.err == nil {
-		client.CodeAlarms(r.value.GetSite())
-		return r.value
+	r := fleet.Gather(ctx, []cluster.Site{site}, fleet.AnswerWithin, observe)[0]
+	if r.Err == nil {
+		client.CodeAlarms(r.Value.GetSite())
+		return r.Value
 	}
-	silent := &apiv1.Site{Name: string(site), Error: client.Message(r.err)}
+	silent := &apiv1.Site{Name: string(site), Error: client.Message(r.Err)}
 	for _, node := range s.Roster.Nodes(site) {
 		silent.Nodes = append(silent.Nodes, &apiv1.Node{Name: string(node)})
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/base/page"
@@ -140,7 +141,7 @@ func (s *server) recoverFromAny(ctx context.Context, q *apiv1.RecoverDesktopRequ
 		} else {
 			one := proto.CloneOf(q)
 			one.Desktop.Checkpoints, one.OnlySound = []*apiv1.Checkpoint{c}, onlySound
-			answer, err = atNode(ctx, s, node, peer.RecoverDesktop, one)
+			answer, err = fleet.AtNode(ctx, s.fleet, node, fleet.Peer.RecoverDesktop, one)
 		}
 		if code := connect.CodeOf(fault.Coded(err)); err == nil || code != connect.CodeDataLoss && code != connect.CodeUnavailable {
 			return answer, err
@@ -203,11 +204,11 @@ func (s *server) discardAtKeeper(ctx context.Context, q *apiv1.RecoverDesktopReq
 	case slices.Contains(able, string(s.self.Site())):
 		return new(apiv1.RecoverDesktopResponse), s.discard(ctx, d)
 	}
-	site, err := s.chooseSite(able[0])
+	site, err := s.fleet.ChooseSite(able[0])
 	if err != nil {
 		return nil, err
 	}
-	return atSite(ctx, s, site, noHedge, peer.RecoverDesktop, q)
+	return fleet.AtSite(ctx, s.fleet, site, fleet.NoHedge, fleet.Peer.RecoverDesktop, q)
 }
 
 func (s *server) discard(ctx context.Context, lost *apiv1.LostDesktop) error {
@@ -251,7 +252,7 @@ func (s *server) decide(ctx context.Context, lost *apiv1.LostDesktop, discard bo
 	}
 	began := time.Now()
 	err := s.local.Until(ctx, name, func() (bool, error) {
-		if d = s.Site.Record(name); d.Recovery != nil && time.Since(began) > settleWithin {
+		if d = s.Site.Record(name); d.Recovery != nil && time.Since(began) > fleet.SettleWithin {
 			return false, fault.Passing(fmt.Errorf("desktop %s will be %s once its name's registrar agrees, for which every site must have heard of the loss, and waited out its lease: see 'driftdesk status'",
 				name, prose.Either(discard, "discarded", "recovered")))
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/api/lobby"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -77,20 +78,20 @@ func (s *server) ListOwnDesktops(ctx context.Context, _ *apiv1.ListOwnDesktopsRe
 func (s *server) rollCall(ctx context.Context, id pki.TokenID) *apiv1.ListOwnDesktopsResponse {
 	ask := func(ctx context.Context, site cluster.Site) ([]*apiv1.ListOwnDesktopsResponse, error) {
 		var found *apiv1.ListOwnDesktopsResponse
-		has, err := s.poll(ctx, site, directory.Poll{Token: id})
+		has, err := s.fleet.Poll(ctx, site, directory.Poll{Token: id})
 		switch {
 		case err != nil || has.None:
 		case site == s.self.Site():
 			found, err = s.openedHere(ctx, id)
 		default:
-			found, err = listAt(ctx, s, site, peer.ListOwnDesktops, new(apiv1.ListOwnDesktopsRequest))
+			found, err = fleet.ListAt(ctx, s.fleet, site, fleet.Peer.ListOwnDesktops, new(apiv1.ListOwnDesktopsRequest))
 		}
 		return []*apiv1.ListOwnDesktopsResponse{found}, err
 	}
-	sites := s.sites()
+	sites := s.fleet.Sites()
 	all := &apiv1.ListOwnDesktopsResponse{Sites: field.Texts(sites)}
 	all.Desktops, all.UnreachableSites = census(sites, &apiv1.ListDesktopsRequest{NamesOnly: true}, func(sites []cluster.Site, _ *apiv1.ListDesktopsRequest) *apiv1.ListDesktopsResponse {
-		answers, unreachable := collect(ctx, sites, unlessDown(s, ask))
+		answers, unreachable := fleet.Collect(ctx, sites, fleet.UnlessDown(s.fleet, ask))
 		round := &apiv1.ListDesktopsResponse{UnreachableSites: unreachable}
 		for _, answer := range answers {
 			round.Desktops, all.Issued = slices.Concat(round.GetDesktops(), answer.GetDesktops()), all.GetIssued() || answer.GetIssued()

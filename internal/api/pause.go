@@ -12,6 +12,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/api/revision"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
@@ -23,7 +24,7 @@ const maxSkew = time.Hour
 
 // PauseMoves tells each site itself. Then it leaves those that answered, and this one, owing the order to those that did not.
 func (s *server) PauseMoves(ctx context.Context, q *apiv1.PauseMovesRequest) (*apiv1.PauseMovesResponse, error) {
-	sites, err := s.chooseSites(q.GetSite())
+	sites, err := s.fleet.ChooseSites(q.GetSite())
 	if err = cmp.Or(err, checkReason(q.GetReason())); err != nil {
 		return nil, err
 	}
@@ -42,7 +43,7 @@ func (s *server) PauseMoves(ctx context.Context, q *apiv1.PauseMovesRequest) (*a
 			}
 			return []cluster.Site{site}, nil
 		}
-		return collectOrder(ctx, at, tell)
+		return fleet.CollectOrder(ctx, at, tell)
 	}
 	reached, unreachable, late := record(sites, nil)
 	if len(unreachable) > 0 && late == nil { // a silent site could tell that it is late only by its date
@@ -56,12 +57,12 @@ func (s *server) PauseMoves(ctx context.Context, q *apiv1.PauseMovesRequest) (*a
 }
 
 func (s *server) RecordPause(ctx context.Context, q *apiv1.RecordPauseRequest) (*apiv1.RecordPauseResponse, error) {
-	site, err := s.chooseSite(q.GetSite())
+	site, err := s.fleet.ChooseSite(q.GetSite())
 	if err = cmp.Or(err, checkReason(q.GetReason())); err != nil {
 		return nil, err
 	}
 	if site != s.self.Site() {
-		return atSite(ctx, s, site, hedgeAfter, peer.RecordPause, q)
+		return fleet.AtSite(ctx, s.fleet, site, fleet.HedgeAfter, fleet.Peer.RecordPause, q)
 	}
 	order := ledger.SetPause{Direct: true, Pause: ledger.Pause{On: q.GetPaused(), By: auth.CallerOf(ctx).Name, Reason: q.GetReason(), Issued: q.GetIssued().AsTime()}}
 	if time.Since(order.Pause.Issued).Abs() > maxSkew {
@@ -75,7 +76,7 @@ func (s *server) RecordPause(ctx context.Context, q *apiv1.RecordPauseRequest) (
 		return nil, err
 	}
 	order.Pause = order.Pause.Knowing(seen.Pauses())
-	order.Sites = slices.DeleteFunc(s.sites(), func(site cluster.Site) bool { return !slices.Contains(q.GetForSites(), string(site)) })
+	order.Sites = slices.DeleteFunc(s.fleet.Sites(), func(site cluster.Site) bool { return !slices.Contains(q.GetForSites(), string(site)) })
 	order.Pause.Warrant = auth.CallerOf(ctx).Warrant(q)
 	if auth.CallerOf(ctx).IsSigned() && slices.ContainsFunc(order.Sites, func(site cluster.Site) bool { return !order.Pause.Warranted(site, s.Roster, time.Now()) }) {
 		return nil, fault.Invalid("the order's signature is for another site or an earlier date: if your clock is behind, pass on the revision that GetRevision gives")

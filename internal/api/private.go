@@ -9,6 +9,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
@@ -21,10 +22,10 @@ func errPrivate(what string) error {
 // errIfPrivate refuses a caller who names a user's disk by its hash. It asks every site, since a node fetches a layer from any that answers.
 func (s *server) errIfPrivate(ctx context.Context, layers []string) error {
 	var private, public []string
-	for _, r := range gather(ctx, s.sites(), answerWithin, func(ctx context.Context, site cluster.Site) (*apiv1.FindImageResponse, error) {
+	for _, r := range fleet.Gather(ctx, s.fleet.Sites(), fleet.AnswerWithin, func(ctx context.Context, site cluster.Site) (*apiv1.FindImageResponse, error) {
 		return s.FindImage(ctx, &apiv1.FindImageRequest{Site: string(site), Layers: layers})
 	}) {
-		private, public = append(private, r.value.GetPrivateLayers()...), append(public, r.value.GetPublicLayers()...)
+		private, public = append(private, r.Value.GetPrivateLayers()...), append(public, r.Value.GetPublicLayers()...)
 	}
 	for _, layer := range private {
 		if !slices.Contains(public, layer) {

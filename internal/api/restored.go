@@ -6,6 +6,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
@@ -13,14 +14,14 @@ import (
 )
 
 func (s *server) ConfirmRestore(ctx context.Context, q *apiv1.ConfirmRestoreRequest) (*apiv1.ConfirmRestoreResponse, error) {
-	site, err := s.chooseSite(q.GetSite())
+	site, err := s.fleet.ChooseSite(q.GetSite())
 	switch {
 	case err != nil:
 		return nil, err
 	case q.Restored == nil:
 		return nil, fault.Invalid("say whether the site was restored")
 	case site != s.self.Site():
-		return atSite(ctx, s, site, noHedge, peer.ConfirmRestore, q)
+		return fleet.AtSite(ctx, s.fleet, site, fleet.NoHedge, fleet.Peer.ConfirmRestore, q)
 	}
 	answer := new(apiv1.ConfirmRestoreResponse)
 	if err := s.local.CatchUp(ctx); err != nil {

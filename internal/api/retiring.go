@@ -9,6 +9,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
@@ -48,8 +49,8 @@ func (s *server) retire(ctx context.Context, ids []pki.CredentialID) error {
 	}
 	lost := s.local.LostSites()
 	sites := field.Without(s.Roster.Sites(), field.Texts(lost))
-	for i, r := range gather(ctx, sites, answerWithin, s.statusOf) {
-		if !knowsOnly(r.value, lost) {
+	for i, r := range fleet.Gather(ctx, sites, fleet.AnswerWithin, s.statusOf) {
+		if !knowsOnly(r.Value, lost) {
 			return fmt.Errorf("site %s may know of another loss", sites[i])
 		}
 	}

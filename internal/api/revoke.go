@@ -17,6 +17,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/api/revision"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -29,18 +30,18 @@ import (
 const maxRevokedIDs = 256
 
 // catchUpWithin is how long a node has to confirm a revocation before its lease is waited out instead.
-const catchUpWithin = hedgeAfter / 3
+const catchUpWithin = fleet.HedgeAfter / 3
 
 // RevokeTokens goes round the sites twice. The first round ends the tokens wherever it can. The second leaves each site
 // that answered owing the news to those that did not, and adds the IDs that were found, which are all that a gateway knows.
 // For all of a user's tokens that news is a sweep, by which a silent site finds the rest.
 // It returns once each node of the sites that answered has heard, or has no lease to act under.
 func (s *server) RevokeTokens(ctx context.Context, q *apiv1.RevokeTokensRequest) (*apiv1.RevokeTokensResponse, error) {
-	return s.revokeAt(ctx, s.sites(), q)
+	return s.revokeAt(ctx, s.fleet.Sites(), q)
 }
 
 func (s *server) revokeAt(ctx context.Context, sites []cluster.Site, q *apiv1.RevokeTokensRequest) (*apiv1.RevokeTokensResponse, error) {
-	ctx, began := patiently(ctx), time.Now()
+	ctx, began := fleet.Patiently(ctx), time.Now()
 	seen, err := revision.Parse(q.GetSeen())
 	if err = cmp.Or(field.RequireUser(q.GetUser()), err); err != nil {
 		return nil, err
@@ -125,13 +126,13 @@ func (s *server) mayHaveDesktop(ctx context.Context, sites []cluster.Site, user 
 // recordAt joins the sites' answers, and fails only if none confirms.
 func (s *server) recordAt(ctx context.Context, sites []cluster.Site, q *apiv1.RecordRevocationRequest,
 ) (all *apiv1.RecordRevocationResponse, unreachable []string, err error) {
-	answers, unreachable := collect(ctx, sites, func(ctx context.Context, site cluster.Site) (_ []*apiv1.RecordRevocationResponse, err error) {
+	answers, unreachable := fleet.Collect(ctx, sites, func(ctx context.Context, site cluster.Site) (_ []*apiv1.RecordRevocationResponse, err error) {
 		var answer *apiv1.RecordRevocationResponse
 		q := proto.CloneOf(q)
 		if q.Site = string(site); site == s.self.Site() {
 			answer, err = s.RecordRevocation(ctx, q)
 		} else {
-			answer, err = atSite(ctx, s, site, hedgeAfter, peer.RecordRevocation, q)
+			answer, err = fleet.AtSite(ctx, s.fleet, site, fleet.HedgeAfter, fleet.Peer.RecordRevocation, q)
 		}
 		return []*apiv1.RecordRevocationResponse{answer}, err
 	})
@@ -148,12 +149,12 @@ func (s *server) recordAt(ctx context.Context, sites []cluster.Site, q *apiv1.Re
 }
 
 func (s *server) RecordRevocation(ctx context.Context, q *apiv1.RecordRevocationRequest) (*apiv1.RecordRevocationResponse, error) {
-	site, err := s.chooseSite(q.GetSite())
+	site, err := s.fleet.ChooseSite(q.GetSite())
 	if err = cmp.Or(err, field.RequireUser(q.GetUser())); err != nil {
 		return nil, err
 	}
 	if site != s.self.Site() {
-		return atSite(ctx, s, site, hedgeAfter, peer.RecordRevocation, q)
+		return fleet.AtSite(ctx, s.fleet, site, fleet.HedgeAfter, fleet.Peer.RecordRevocation, q)
 	}
 	revoke, err := s.parseRevocation(q, auth.CallerOf(ctx).Warrant(q))
 	if err != nil {
@@ -209,10 +210,10 @@ func (s *server) allCaughtUp(ctx context.Context, user string) bool {
 		others = slices.DeleteFunc(others, func(n cluster.Node) bool { return n == s.self || s.Site.Agent.State().Nodes[n].Health >= ledger.Gone })
 	})
 	q := &apiv1.ListDesktopsRequest{Site: string(s.self.Site()), User: user, NamesOnly: true}
-	return !slices.ContainsFunc(gather(ctx, others, catchUpWithin, func(ctx context.Context, node cluster.Node) (*apiv1.ListDesktopsResponse, error) {
-		return atNode(ctx, s, node, peer.ListDesktops, q)
-	}), func(r result[*apiv1.ListDesktopsResponse]) bool {
-		return r.err != nil || len(r.value.GetUnreachableSites()) > 0
+	return !slices.ContainsFunc(fleet.Gather(ctx, others, catchUpWithin, func(ctx context.Context, node cluster.Node) (*apiv1.ListDesktopsResponse, error) {
+		return fleet.AtNode(ctx, s.fleet, node, fleet.Peer.ListDesktops, q)
+	}), func(r fleet.Result[*apiv1.ListDesktopsResponse]) bool {
+		return r.Err != nil || len(r.Value.GetUnreachableSites()) > 0
 	})
 }
 

@@ -62,7 +62,7 @@ func facingSites(t *testing.T, quick, slow *fakeSite, hailed error) (*server, co
 		nodes["empty/"+n], nodes["quick/"+n], nodes["slow/"+n] = new(fakeSite), quick, slow
 	}
 	s, ctx := facing(t, nodes)
-	s.hail = func(_ context.Context, site cluster.Site) (cluster.Node, error) {
+	s.fleet.Hail = func(_ context.Context, site cluster.Site) (cluster.Node, error) {
 		if site == "slow" {
 			return "slow/1", hailed
 		}

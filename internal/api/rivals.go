@@ -8,6 +8,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -25,13 +26,13 @@ func (s *server) ChooseCopy(ctx context.Context, q *apiv1.ChooseCopyRequest) (*a
 		return nil, err
 	}
 	at := chosen
-	if !slices.Contains(s.sites(), chosen) {
+	if !slices.Contains(s.fleet.Sites(), chosen) {
 		if at, err = s.holderOf(ctx, name); err != nil {
 			return nil, err
 		}
 	}
 	if at != s.self.Site() {
-		return atSite(ctx, s, at, noHedge, peer.ChooseCopy, q)
+		return fleet.AtSite(ctx, s.fleet, at, fleet.NoHedge, fleet.Peer.ChooseCopy, q)
 	}
 	if err := s.local.CatchUp(ctx); err != nil {
 		return nil, err
@@ -64,7 +65,7 @@ func (s *server) holderOf(ctx context.Context, name string) (cluster.Site, error
 
 // awaitSole waits a while for a desktop's other copies to give way, and says what it still waits for.
 func (s *server) awaitSole(ctx context.Context, name string) (waiting string) {
-	ctx, cancel := context.WithTimeout(ctx, settleWithin)
+	ctx, cancel := context.WithTimeout(ctx, fleet.SettleWithin)
 	defer cancel()
 	waiting = "this node is stopping"
 	_ = s.local.Until(ctx, name, func() (bool, error) {

@@ -11,6 +11,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/api/revision"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
@@ -20,10 +21,10 @@ import (
 
 // PushImage returns once the sites' ledgers have the image. Their nodes do the rest.
 func (s *server) PushImage(ctx context.Context, q *apiv1.PushImageRequest) (*apiv1.PushImageResponse, error) {
-	sites := s.sites()
+	sites := s.fleet.Sites()
 	if len(q.GetSites()) > 0 {
 		for _, site := range q.GetSites() {
-			if _, err := s.chooseSite(site); err != nil || site == "" {
+			if _, err := s.fleet.ChooseSite(site); err != nil || site == "" {
 				return nil, cmp.Or(err, fault.Invalid("a site's name is empty"))
 			}
 		}
@@ -69,7 +70,7 @@ func (s *server) RemoveImage(ctx context.Context, q *apiv1.RemoveImageRequest) (
 	if err != nil {
 		return nil, err
 	}
-	sites, err := s.chooseSites(q.GetSite())
+	sites, err := s.fleet.ChooseSites(q.GetSite())
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +92,7 @@ func (s *server) findImages(ctx context.Context, seen, name, at string) (found [
 
 // searchImages is findImages for the part of each site's answer that pick returns.
 func (s *server) searchImages(ctx context.Context, seen, name, at string, pick func(*apiv1.FindImageResponse) *apiv1.Image) (found []*apiv1.Image, silent []string, _ error) {
-	sites, err := s.chooseSites(at)
+	sites, err := s.fleet.ChooseSites(at)
 	if err = cmp.Or(field.CheckName("image", name), err); err != nil {
 		return nil, nil, err
 	}
@@ -102,7 +103,7 @@ func (s *server) searchImages(ctx context.Context, seen, name, at string, pick f
 		}
 		return []*apiv1.Image{pick(answer)}, err
 	}
-	switch found, silent, err = collectOrder(ctx, sites, find); {
+	switch found, silent, err = fleet.CollectOrder(ctx, sites, find); {
 	case err != nil:
 		return nil, nil, err
 	case len(found) > 0:
@@ -114,12 +115,12 @@ func (s *server) searchImages(ctx context.Context, seen, name, at string, pick f
 }
 
 func (s *server) FindImage(ctx context.Context, q *apiv1.FindImageRequest) (*apiv1.FindImageResponse, error) {
-	site, err := s.chooseSite(q.GetSite())
+	site, err := s.fleet.ChooseSite(q.GetSite())
 	if err != nil {
 		return nil, err
 	}
 	if site != s.self.Site() {
-		return atSite(ctx, s, site, hedgeAfter, peer.FindImage, q)
+		return fleet.AtSite(ctx, s.fleet, site, fleet.HedgeAfter, fleet.Peer.FindImage, q)
 	}
 	answer := new(apiv1.FindImageResponse)
 	if err := s.local.CatchUp(ctx); err != nil {
@@ -159,7 +160,7 @@ func (s *server) recordImages(ctx context.Context, images []*apiv1.Image, how *a
 		}
 		return []*apiv1.Image{image}, nil
 	}
-	return collectOrder(ctx, sites, record)
+	return fleet.CollectOrder(ctx, sites, record)
 }
 
 func (s *server) RecordImage(ctx context.Context, q *apiv1.RecordImageRequest) (*apiv1.RecordImageResponse, error) {
@@ -173,12 +174,12 @@ func (s *server) RecordImage(ctx context.Context, q *apiv1.RecordImageRequest) (
 
 func (s *server) recordImage(ctx context.Context, q *apiv1.RecordImageRequest) (*apiv1.RecordImageResponse, error) {
 	name, size := q.GetImage().GetName(), q.GetImage().GetSizeBytes()
-	site, err := s.chooseSite(q.GetImage().GetSite())
+	site, err := s.fleet.ChooseSite(q.GetImage().GetSite())
 	switch err = cmp.Or(field.CheckName("image", name), err); {
 	case err != nil:
 		return nil, err
 	case site != s.self.Site():
-		return atSite(ctx, s, site, hedgeAfter, peer.RecordImage, q)
+		return fleet.AtSite(ctx, s.fleet, site, fleet.HedgeAfter, fleet.Peer.RecordImage, q)
 	case q.GetRemove():
 		return &apiv1.RecordImageResponse{}, s.local.Set(ctx, q, ledger.ForgetImage{Name: name, Erase: q.GetErase()}, name)
 	case size == 0 || size > maxDisk || size%page.Size != 0:

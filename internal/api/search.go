@@ -13,6 +13,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/recovery"
@@ -33,7 +34,7 @@ func (s *server) SearchDesktops(ctx context.Context, q *apiv1.SearchDesktopsRequ
 	if q.Limit = cmp.Or(q.GetLimit(), usualPage); q.GetThisSite() {
 		return s.searchHere(ctx, q)
 	}
-	wanted, err := s.chooseSites(q.GetSite())
+	wanted, err := s.fleet.ChooseSites(q.GetSite())
 	if err != nil {
 		return nil, err
 	}
@@ -47,7 +48,7 @@ func (s *server) searchAmong(ctx context.Context, wanted, doubted []cluster.Site
 		for again := true; ; again = false {
 			sites := wanted
 			if q.GetSite() != "" && isSilent(wanted[0]) {
-				sites = s.sites()
+				sites = s.fleet.Sites()
 			}
 			expected := field.Texts(slices.DeleteFunc(doubted, isSilent))
 			round.SilentSites, doubted = slices.Concat(q.GetSilentSites(), expected), nil
@@ -113,9 +114,9 @@ func (s *server) searchSites(ctx context.Context, sites []cluster.Site, q *apiv1
 	one := func(page *apiv1.SearchDesktopsResponse, err error) ([]*apiv1.SearchDesktopsResponse, error) {
 		return []*apiv1.SearchDesktopsResponse{page}, err
 	}
-	return list(ctx, s, sites, func(ctx context.Context) ([]*apiv1.SearchDesktopsResponse, error) { return one(s.searchHere(ctx, q)) },
+	return fleet.List(ctx, s.fleet, sites, func(ctx context.Context) ([]*apiv1.SearchDesktopsResponse, error) { return one(s.searchHere(ctx, q)) },
 		func(ctx context.Context, site cluster.Site) ([]*apiv1.SearchDesktopsResponse, error) {
-			return one(atSite(ctx, s, site, hedgeAfter, peer.SearchDesktops, q))
+			return one(fleet.AtSite(ctx, s.fleet, site, fleet.HedgeAfter, fleet.Peer.SearchDesktops, q))
 		})
 }
 

@@ -22,7 +22,9 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/console"
+	"github.com/driftdesk/driftdesk/internal/api/crowd"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/api/lobby"
 	"github.com/driftdesk/driftdesk/internal/api/local"
 	"github.com/driftdesk/driftdesk/internal/api/tunnel"
@@ -137,11 +139,10 @@ type server struct {
 	Config
 	self       cluster.Node
 	serving    context.Context // Serve's
-	peers      *client.Transport
+	fleet      *fleet.Fleet
 	local      *local.Ledger
 	guard      *auth.Guard
-	hail       func(context.Context, cluster.Site) (cluster.Node, error) // Members's, but for tests
-	crowd      *crowd
+	crowd      *crowd.Crowd
 	gathered   memo.Map[struct{}, []alarm.Alarm]
 	holds      holds
 	rollCalls  rollCalls
@@ -152,13 +153,17 @@ type server struct {
 
 // Serve answers calls until ctx ends, which is no error. It closes the listener, and returns once every call has.
 func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
-	s := &server{Config: cfg, self: cfg.Identity.Node(), serving: ctx, hail: cfg.Members.Hail, crowd: newCrowd(), rollCalls: newRollCalls(), peers: client.NewTransport(cfg.Identity.Trust(), cfg.Dial).As(cfg.Identity)}
+	s := &server{Config: cfg, self: cfg.Identity.Node(), serving: ctx, crowd: crowd.New(), rollCalls: newRollCalls()}
+	s.fleet = &fleet.Fleet{
+		Self: s.self, Site: s.Site, Roster: s.Roster, Members: s.Members, Peers: client.NewTransport(s.Identity.Trust(), s.Dial).As(s.Identity),
+		Hail: s.Members.Hail, Speaks: s.Speaks, Bind: s.bind,
+	}
 	s.local = &local.Ledger{Site: s.Site, Self: s.self, Notes: s.Notes, Log: s.Log}
 	s.guard = auth.NewGuard(auth.Config{
 		RosterCheck: auth.RosterCheck{Site: s.Site, Members: s.Members, RunDir: s.RunDir, KeysDoubted: s.KeysDoubted},
-		Identity:    s.Identity, MaxMessage: maxMessage, Forming: s.forming, AwaitTurn: s.awaitTurn,
+		Identity:    s.Identity, MaxMessage: maxMessage, Forming: s.fleet.Forming, AwaitTurn: s.awaitTurn,
 	})
-	defer s.peers.Close()
+	defer s.fleet.Peers.Close()
 	s.Notes.Resume()
 	var chores sync.WaitGroup
 	defer chores.Wait()
@@ -170,7 +175,7 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	defer keys.close()
 	_, handler := apiv1.NewDriftdeskServiceHandler(s, connect.WithReadMaxBytes(maxMessage), strictJSON(), connect.WithCompressMinBytes(leastCompressed),
 		connect.WithCompression("gzip", func() connect.Decompressor { return new(gzip.Reader) }, func() connect.Compressor { return gzip.NewWriter(nil) }),
-		connect.WithInterceptors(fault.Interceptor{}, auth.Signatures(), strictScopes(s.upgraded), connect.UnaryInterceptorFunc(withAnswerers),
+		connect.WithInterceptors(fault.Interceptor{}, auth.Signatures(), strictScopes(s.upgraded), connect.UnaryInterceptorFunc(rememberAnswerers),
 			connect.UnaryInterceptorFunc(s.deflect), s.guard.Users(), connect.UnaryInterceptorFunc(s.bindUnary)))
 	handler = s.monitored(console.Handler(s.guard.Handler(keys.watching(tunnel.Handler(handler)))))
 	settings, inner := cfg.Identity.APIServerTLS(), lobby.NewInner()
@@ -201,4 +206,15 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 		return fmt.Errorf("serve the API: %w", err)
 	}
 	return nil
+}
+
+// awaitTurn holds a call that needs the ledger until its turn, and then says why this node cannot take it, if it cannot.
+func (s *server) awaitTurn(ctx context.Context, evenIfOutdated bool) error {
+	return s.crowd.Admit(ctx, func() error { return s.local.Fit(evenIfOutdated) })
+}
+
+func rememberAnswerers(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		return next(fleet.WithAnswerers(ctx), request)
+	}
 }

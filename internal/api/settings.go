@@ -15,6 +15,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/api/revision"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -27,19 +28,19 @@ import (
 )
 
 func (s *server) ListSettings(ctx context.Context, q *apiv1.ListSettingsRequest) (*apiv1.ListSettingsResponse, error) {
-	sites, err := s.chooseSites(q.GetSite())
+	sites, err := s.fleet.ChooseSites(q.GetSite())
 	if err != nil {
 		return nil, err
 	}
 	answer := new(apiv1.ListSettingsResponse)
-	answer.Sites, answer.UnreachableSites = collect(ctx, sites, unlessDown(s, s.settingsAt))
+	answer.Sites, answer.UnreachableSites = fleet.Collect(ctx, sites, fleet.UnlessDown(s.fleet, s.settingsAt))
 	return answer, nil
 }
 
 // settingsAt returns a list of one.
 func (s *server) settingsAt(ctx context.Context, site cluster.Site) ([]*apiv1.SiteSettings, error) {
 	if site != s.self.Site() {
-		answer, err := listAt(ctx, s, site, peer.ListSettings, &apiv1.ListSettingsRequest{Site: string(site)})
+		answer, err := fleet.ListAt(ctx, s.fleet, site, fleet.Peer.ListSettings, &apiv1.ListSettingsRequest{Site: string(site)})
 		return answer.GetSites(), err
 	}
 	s.Site.Refresh(ctx)
@@ -75,8 +76,8 @@ func describeSettings(state *ledger.State, inForce *settings.InForce) *apiv1.Sit
 // settingsRevision is a date after every order of the sites that answer, whatever the clocks say.
 func (s *server) settingsRevision(ctx context.Context) *apiv1.GetRevisionResponse {
 	r := revision.Revision{At: time.Now()}
-	for _, answer := range gather(ctx, s.sites(), lookWithin, s.settingsAt) {
-		for _, site := range answer.value {
+	for _, answer := range fleet.Gather(ctx, s.fleet.Sites(), lookWithin, s.settingsAt) {
+		for _, site := range answer.Value {
 			if latest := site.GetLatest().AsTime(); !r.At.After(latest) {
 				r.At = latest.Add(time.Microsecond)
 			}
@@ -87,7 +88,7 @@ func (s *server) settingsRevision(ctx context.Context) *apiv1.GetRevisionRespons
 
 // SetSetting records the order here, and then watches it spread to the sites that it is for.
 func (s *server) SetSetting(ctx context.Context, q *apiv1.SetSettingRequest) (*apiv1.SetSettingResponse, error) {
-	sites, err := s.chooseSites(q.GetSite())
+	sites, err := s.fleet.ChooseSites(q.GetSite())
 	if err != nil {
 		return nil, err
 	}
@@ -103,7 +104,7 @@ func (s *server) SetSetting(ctx context.Context, q *apiv1.SetSettingRequest) (*a
 	}
 	answer := new(apiv1.SetSettingResponse)
 	var late error
-	answer.Sites, answer.UnreachableSites, late = collectOrder(ctx, sites, unlessDown(s, func(ctx context.Context, site cluster.Site) ([]*apiv1.SiteSettings, error) {
+	answer.Sites, answer.UnreachableSites, late = fleet.CollectOrder(ctx, sites, fleet.UnlessDown(s.fleet, func(ctx context.Context, site cluster.Site) ([]*apiv1.SiteSettings, error) {
 		return s.awaitSetting(ctx, site, order)
 	}))
 	return answer, late
@@ -135,7 +136,7 @@ func (s *server) errIfLengthensAlone(ctx context.Context, o ledger.SettingOrder)
 	if o.Key != settings.SiteLease || lease.UnmarshalText([]byte(o.Value)) == nil && lease <= s.Site.Agent.Settings().SiteLease {
 		return nil
 	}
-	if found, silent := collect(ctx, s.sites(), unlessDown(s, s.settingsAt)); len(found) <= len(silent) {
+	if found, silent := fleet.Collect(ctx, s.fleet.Sites(), fleet.UnlessDown(s.fleet, s.settingsAt)); len(found) <= len(silent) {
 		return fault.Errorf(connect.CodeFailedPrecondition, "%s can be lengthened or unset only while most sites answer and are upgraded, since they grant it; there is no answer from %s", o.Key, prose.Enumerate(silent))
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/recovery"
@@ -19,8 +20,8 @@ import (
 func (s *server) sightingsAt(ctx context.Context, lost []cluster.Site, names []string) recovery.Sightings {
 	known := recovery.Sightings{At: lost}
 	ask := func() {
-		sites := field.Without(s.sites(), field.Texts(slices.Concat(lost, known.Unreachable)))
-		all, silent := collect(ctx, sites, func(ctx context.Context, site cluster.Site) ([]*apiv1.Sighting, error) {
+		sites := field.Without(s.fleet.Sites(), field.Texts(slices.Concat(lost, known.Unreachable)))
+		all, silent := fleet.Collect(ctx, sites, func(ctx context.Context, site cluster.Site) ([]*apiv1.Sighting, error) {
 			answer, err := s.ListSightings(ctx, &apiv1.ListSightingsRequest{Site: string(site), AtSites: field.Texts(lost), Names: names})
 			return answer.GetSightings(), err
 		})
@@ -58,18 +59,18 @@ func (s *server) staleTwin(ctx context.Context, d *ledger.Desktop) bool {
 // tellStandbys gives the sites that hold standbys the latest word of their desktops.
 func (s *server) tellStandbys(ctx context.Context, known recovery.Sightings) {
 	news := known.News()
-	gather(ctx, slices.Collect(maps.Keys(news)), answerWithin, func(ctx context.Context, site cluster.Site) (*apiv1.RecordSightingsResponse, error) {
+	fleet.Gather(ctx, slices.Collect(maps.Keys(news)), fleet.AnswerWithin, func(ctx context.Context, site cluster.Site) (*apiv1.RecordSightingsResponse, error) {
 		return s.RecordSightings(ctx, &apiv1.RecordSightingsRequest{Site: string(site), Sightings: field.Map(news[site], describeReport)})
 	})
 }
 
 func (s *server) RecordSightings(ctx context.Context, q *apiv1.RecordSightingsRequest) (*apiv1.RecordSightingsResponse, error) {
-	site, err := s.chooseSite(q.GetSite())
+	site, err := s.fleet.ChooseSite(q.GetSite())
 	if err != nil {
 		return nil, err
 	}
 	if site != s.self.Site() {
-		return atSite(ctx, s, site, hedgeAfter, peer.RecordSightings, q)
+		return fleet.AtSite(ctx, s.fleet, site, fleet.HedgeAfter, fleet.Peer.RecordSightings, q)
 	}
 	s.Site.Do(func() {
 		for _, seen := range q.GetSightings() {
@@ -82,12 +83,12 @@ func (s *server) RecordSightings(ctx context.Context, q *apiv1.RecordSightingsRe
 }
 
 func (s *server) ListSightings(ctx context.Context, q *apiv1.ListSightingsRequest) (*apiv1.ListSightingsResponse, error) {
-	site, err := s.chooseSite(q.GetSite())
+	site, err := s.fleet.ChooseSite(q.GetSite())
 	if err != nil {
 		return nil, err
 	}
 	if site != s.self.Site() {
-		return atSite(ctx, s, site, hedgeAfter, peer.ListSightings, q)
+		return fleet.AtSite(ctx, s.fleet, site, fleet.HedgeAfter, fleet.Peer.ListSightings, q)
 	}
 	if err := s.local.CatchUp(ctx); err != nil {
 		return nil, err
@@ -118,10 +119,10 @@ func (s *server) siteCheckpoints(ctx context.Context, nodes []cluster.Node, name
 	if len(names) == 0 {
 		return nil
 	}
-	for _, r := range gather(ctx, nodes, answerWithin/2, func(ctx context.Context, node cluster.Node) (*apiv1.ListCheckpointsResponse, error) {
-		return atNode(ctx, s, node, peer.ListCheckpoints, &apiv1.ListCheckpointsRequest{Names: names})
+	for _, r := range fleet.Gather(ctx, nodes, fleet.AnswerWithin/2, func(ctx context.Context, node cluster.Node) (*apiv1.ListCheckpointsResponse, error) {
+		return fleet.AtNode(ctx, s.fleet, node, fleet.Peer.ListCheckpoints, &apiv1.ListCheckpointsRequest{Names: names})
 	}) {
-		all = append(all, r.value.GetCheckpoints()...)
+		all = append(all, r.Value.GetCheckpoints()...)
 	}
 	keepers := slices.DeleteFunc(slices.Clone(all), func(c *apiv1.Checkpoint) bool { return !c.GetKeeper() })
 	return append(keepers, slices.DeleteFunc(all, (*apiv1.Checkpoint).GetKeeper)...)

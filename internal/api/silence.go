@@ -92,7 +92,7 @@ func (s silence) advice(awaited []cluster.Node, recovery string) string {
 func (s *server) lookupAlarm(found *alarm.List) {
 	var nodes []cluster.Node
 	var cause error
-	for _, site := range s.sites() {
+	for _, site := range s.fleet.Sites() {
 		for _, node := range s.Roster.Nodes(site) {
 			contact, _ := s.Roster.Contact(node)
 			for _, address := range []string{contact.Address, contact.API} {

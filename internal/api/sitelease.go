@@ -7,6 +7,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
@@ -24,7 +25,7 @@ const (
 
 // errIfLostMayRun waits for the lost sites to be fenced, if that can take no longer than patience. Otherwise it says what the operator can do (R12).
 func (s *server) errIfLostMayRun(ctx context.Context, patience time.Duration) (err error) {
-	for deadline := time.Now().Add(settleWithin); ; {
+	for deadline := time.Now().Add(fleet.SettleWithin); ; {
 		var left time.Duration
 		var hopeless bool
 		s.Site.Do(func() {
@@ -33,7 +34,7 @@ func (s *server) errIfLostMayRun(ctx context.Context, patience time.Duration) (e
 			err = recovery.ErrIfLostMayRun(state, left)
 		})
 		if left > 0 {
-			deadline = time.Now().Add(settleWithin) // for the other sites' answers
+			deadline = time.Now().Add(fleet.SettleWithin) // for the other sites' answers
 		}
 		if err == nil || hopeless || left > patience || time.Now().After(deadline) {
 			return err

@@ -11,6 +11,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
@@ -44,8 +45,9 @@ func facing(t testing.TB, nodes map[cluster.Node]apiv1.DriftdeskServiceHandler) 
 	}
 	roster, err := cluster.NewRoster(contacts)
 	require.NoError(t, err)
-	s := &server{Config: Config{Roster: roster}, self: "near/1", peers: client.NewTransport(far.Settings.Authority, new(net.Dialer).DialContext)}
-	t.Cleanup(s.peers.Close)
+	s := &server{Config: Config{Roster: roster}, self: "near/1"}
+	s.fleet = &fleet.Fleet{Self: s.self, Roster: roster, Peers: client.NewTransport(far.Settings.Authority, new(net.Dialer).DialContext)}
+	t.Cleanup(s.fleet.Peers.Close)
 	return s, auth.WithBearer(t.Context(), far.Settings.Token)
 }
 

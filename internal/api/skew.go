@@ -9,6 +9,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
@@ -17,16 +18,16 @@ import (
 const layersWithin = 1500 * time.Millisecond
 
 func (s *server) GetImageSkew(ctx context.Context, _ *apiv1.GetImageSkewRequest) (*apiv1.GetImageSkewResponse, error) {
-	sites, stocks := s.sites(), map[string]*apiv1.ListLayersResponse{}
+	sites, stocks := s.fleet.Sites(), map[string]*apiv1.ListLayersResponse{}
 	answer := new(apiv1.GetImageSkewResponse)
-	for i, r := range gather(ctx, sites, answerWithin, unlessDown(s, func(ctx context.Context, site cluster.Site) (*apiv1.ListLayersResponse, error) {
+	for i, r := range fleet.Gather(ctx, sites, fleet.AnswerWithin, fleet.UnlessDown(s.fleet, func(ctx context.Context, site cluster.Site) (*apiv1.ListLayersResponse, error) {
 		return s.ListLayers(ctx, &apiv1.ListLayersRequest{Site: string(site)})
 	})) {
-		if r.err != nil {
+		if r.Err != nil {
 			answer.UnreachableSites = append(answer.UnreachableSites, string(sites[i]))
 			continue
 		}
-		stocks[string(sites[i])], answer.UnreachableNodes = r.value, append(answer.UnreachableNodes, r.value.GetUnreachableNodes()...)
+		stocks[string(sites[i])], answer.UnreachableNodes = r.Value, append(answer.UnreachableNodes, r.Value.GetUnreachableNodes()...)
 	}
 	answer.Images = skew(stocks)
 	return answer, nil
@@ -89,12 +90,12 @@ func (s *server) ListLayers(ctx context.Context, q *apiv1.ListLayersRequest) (*a
 			Holdings: []*apiv1.ListLayersResponse_Holding{{Node: string(s.self), Layers: field.Texts(layers)}}, Unobtainable: field.Texts(s.Maintainer.Unobtainable()),
 		}, err
 	}
-	site, err := s.chooseSite(q.GetSite())
+	site, err := s.fleet.ChooseSite(q.GetSite())
 	if err != nil {
 		return nil, err
 	}
 	if site != s.self.Site() {
-		return atSite(ctx, s, site, hedgeAfter, peer.ListLayers, q)
+		return fleet.AtSite(ctx, s.fleet, site, fleet.HedgeAfter, fleet.Peer.ListLayers, q)
 	}
 	answer := new(apiv1.ListLayersResponse)
 	s.Site.Read(func(state *ledger.State) { _, answer.Drained = state.Drains[ledger.WholeSite] })
@@ -102,8 +103,8 @@ func (s *server) ListLayers(ctx context.Context, q *apiv1.ListLayersRequest) (*a
 		return nil, err
 	}
 	nodes := s.Roster.Nodes(site)
-	for i, r := range gather(ctx, nodes, layersWithin, s.layersOf) {
-		if answer.Holdings = append(answer.Holdings, r.value.GetHoldings()...); r.err != nil {
+	for i, r := range fleet.Gather(ctx, nodes, layersWithin, s.layersOf) {
+		if answer.Holdings = append(answer.Holdings, r.Value.GetHoldings()...); r.Err != nil {
 			answer.UnreachableNodes = append(answer.UnreachableNodes, string(nodes[i]))
 		}
 	}

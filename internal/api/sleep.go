@@ -13,12 +13,13 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/net/config"
 )
 
 func (s *server) SleepDesktop(ctx context.Context, q *apiv1.SleepDesktopRequest) (*apiv1.SleepDesktopResponse, error) {
-	return atDesktop(ctx, s, peer.SleepDesktop, q, func() (*apiv1.SleepDesktopResponse, error) {
+	return fleet.AtDesktop(ctx, s.fleet, fleet.Peer.SleepDesktop, q, func() (*apiv1.SleepDesktopResponse, error) {
 		if err := s.local.Change(ctx, q, ledger.Sleep{Name: q.GetName(), Token: auth.CallerOf(ctx).ID}); err != nil {
 			return nil, err
 		}
@@ -38,7 +39,7 @@ func (s *server) StayAwake(ctx context.Context, q *apiv1.StayAwakeRequest) (*api
 	if q.GetLength() == nil || length < 0 || length > ledger.LongestVigil {
 		return nil, fault.Invalid("a desktop is kept awake for a length of time, of a week at most")
 	}
-	return atDesktop(ctx, s, peer.StayAwake, q, func() (*apiv1.StayAwakeResponse, error) {
+	return fleet.AtDesktop(ctx, s.fleet, fleet.Peer.StayAwake, q, func() (*apiv1.StayAwakeResponse, error) {
 		d, err := s.describeAfter(q.GetName(), s.local.Change(ctx, q, ledger.StayAwake{Name: q.GetName(), For: length, Token: auth.CallerOf(ctx).ID}))
 		return &apiv1.StayAwakeResponse{Desktop: forCaller(ctx, d)}, err
 	})
@@ -48,7 +49,7 @@ func (s *server) SetSleepAfter(ctx context.Context, q *apiv1.SetSleepAfterReques
 	if err := checkSleepAfter(q.GetAfter()); err != nil {
 		return nil, err
 	}
-	return atDesktop(ctx, s, peer.SetSleepAfter, q, func() (*apiv1.SetSleepAfterResponse, error) {
+	return fleet.AtDesktop(ctx, s.fleet, fleet.Peer.SetSleepAfter, q, func() (*apiv1.SetSleepAfterResponse, error) {
 		d, err := s.describeAfter(q.GetName(), s.local.Change(ctx, q, ledger.SetSleepAfter{Name: q.GetName(), After: q.GetAfter().AsDuration()}))
 		return &apiv1.SetSleepAfterResponse{Desktop: d}, err
 	})

@@ -17,6 +17,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
@@ -29,7 +30,7 @@ import (
 
 // atSnapshots is route for a call that reads snapshots of one desktop. It goes to a node that has them all, so it needs no host.
 // Only if there is none are they brought together, at the host.
-func (s *server) atSnapshots(ctx context.Context, name string, which []string, here func(context.Context, []*disk.Snapshot) error, there func(context.Context, peer) error) error {
+func (s *server) atSnapshots(ctx context.Context, name string, which []string, here func(context.Context, []*disk.Snapshot) error, there func(context.Context, fleet.Peer) error) error {
 	if c := auth.CallerOf(ctx); c.FromNode && len(c.Via) > 0 { // which has just listed them, and that takes seconds while a site is silent
 		var of snapshots.Desktop
 		ids, sound := field.Each(which, parseSnapshotID), false
@@ -66,9 +67,9 @@ func (s *server) atSnapshots(ctx context.Context, name string, which []string, h
 	case slices.Contains(nodes, string(s.self)):
 		return read()
 	case len(nodes) > 0:
-		return s.pass(ctx, cluster.Node(nodes[max(near, 0)]), there)
+		return s.fleet.Pass(ctx, cluster.Node(nodes[max(near, 0)]), there)
 	}
-	return s.route(ctx, name, func() error {
+	return s.fleet.Route(ctx, name, func() error {
 		for _, id := range ids {
 			if _, err := s.bringSnapshot(ctx, name, id.String()); err != nil {
 				return err
@@ -109,14 +110,14 @@ func (s *server) readSnapshots(ctx context.Context, of snapshots.Desktop, ids []
 	return fault.Errorf(connect.CodeOf(err), "%s", client.Message(err)) // unwrapped, so that route never repeats a call that has begun to answer
 }
 
-func (s *server) serveSnapshot(ctx context.Context, name, which string, conn net.Conn, there func(context.Context, peer) error) error {
+func (s *server) serveSnapshot(ctx context.Context, name, which string, conn net.Conn, there func(context.Context, fleet.Peer) error) error {
 	return s.atSnapshots(ctx, name, []string{which}, func(ctx context.Context, open []*disk.Snapshot) error {
 		s.local.Note(ctx, ledger.ActionOpenDisk, name, "its snapshot "+which)
 		return nbd.Serve(ctx, conn, func(string) (nbd.Device, error) { return open[0], nil })
 	}, there)
 }
 
-func (s *server) exportSnapshot(ctx context.Context, name, which, since string, out *download, there func(context.Context, peer) error) error {
+func (s *server) exportSnapshot(ctx context.Context, name, which, since string, out *download, there func(context.Context, fleet.Peer) error) error {
 	wanted := []string{which}
 	if since != "" {
 		wanted = append(wanted, since)
@@ -147,10 +148,10 @@ func (s *server) CloneSnapshot(ctx context.Context, q *apiv1.CloneSnapshotReques
 		return nil, err
 	}
 	id := desktopID(q.GetName(), q.GetRequestId())
-	if _, err := s.find(ctx, q.GetName()); errors.Is(err, directory.ErrNotFound) {
+	if _, err := s.fleet.Find(ctx, q.GetName()); errors.Is(err, directory.ErrNotFound) {
 		err = s.atSnapshots(ctx, q.GetSource(), []string{q.GetSnapshot()}, func(ctx context.Context, open []*disk.Snapshot) error {
 			return s.clone(ctx, id, q, open[0])
-		}, func(ctx context.Context, p peer) (err error) {
+		}, func(ctx context.Context, p fleet.Peer) (err error) {
 			answer, err = p.CloneSnapshot(ctx, q)
 			return err
 		})
@@ -160,7 +161,7 @@ func (s *server) CloneSnapshot(ctx context.Context, q *apiv1.CloneSnapshotReques
 	} else if err != nil {
 		return nil, err
 	}
-	return atDesktop(ctx, s, peer.CloneSnapshot, q, func() (*apiv1.CloneSnapshotResponse, error) {
+	return fleet.AtDesktop(ctx, s.fleet, fleet.Peer.CloneSnapshot, q, func() (*apiv1.CloneSnapshotResponse, error) {
 		if v, err := s.anyView(q.GetName()); err != nil || v.Spec.ID != id {
 			return nil, cmp.Or(err, s.nameKept(ctx, q.GetName()), fmt.Errorf("desktop %s %w", q.GetName(), ledger.ErrExists))
 		}

@@ -19,6 +19,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/api/local"
 	"github.com/driftdesk/driftdesk/internal/api/revision"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
@@ -116,7 +117,7 @@ func pickSnapshot(from []*apiv1.Snapshot, desktop, which string) (*apiv1.Snapsho
 
 // ListSnapshots asks every node of the cluster if the desktop's host cannot be had. A user's token cannot be checked then.
 func (s *server) ListSnapshots(ctx context.Context, q *apiv1.ListSnapshotsRequest) (*apiv1.ListSnapshotsResponse, error) {
-	answer, err := atDesktop(ctx, s, peer.ListSnapshots, q, func() (*apiv1.ListSnapshotsResponse, error) {
+	answer, err := fleet.AtDesktop(ctx, s.fleet, fleet.Peer.ListSnapshots, q, func() (*apiv1.ListSnapshotsResponse, error) {
 		l, err := s.listSnapshots(ctx, q.GetName())
 		if err != nil {
 			return nil, err
@@ -177,7 +178,7 @@ func (s *server) TakeSnapshot(ctx context.Context, q *apiv1.TakeSnapshotRequest)
 		return nil, err
 	}
 	name, id := q.GetName(), snapshots.ID(xxhash.Sum64String(q.GetSnapshot()+"/"+q.GetRequestId())|1)
-	return atDesktop(ctx, s, peer.TakeSnapshot, q, func() (*apiv1.TakeSnapshotResponse, error) {
+	return fleet.AtDesktop(ctx, s.fleet, fleet.Peer.TakeSnapshot, q, func() (*apiv1.TakeSnapshotResponse, error) {
 		v, err := s.hosted(name)
 		if err != nil {
 			return nil, err
@@ -194,7 +195,7 @@ func (s *server) TakeSnapshot(ctx context.Context, q *apiv1.TakeSnapshotRequest)
 			switch answer.Snapshot, err = pickSnapshot(l.shown, name, id.String()); {
 			case err != nil || len(l.Nodes(id)) >= 2:
 				return len(answer.GetSnapshot().GetSites()) >= min(len(l.Takers()), 2) || waited > offsiteWithin, err
-			case waited > settleWithin:
+			case waited > fleet.SettleWithin:
 				return false, fault.Unavailable("snapshot %s of desktop %s is taken, but only %s has it so far", q.GetSnapshot(), name, s.self)
 			}
 			return false, nil
@@ -227,7 +228,7 @@ func checkSnapshotName(name string) error {
 
 func (s *server) DeleteSnapshot(ctx context.Context, q *apiv1.DeleteSnapshotRequest) (*apiv1.DeleteSnapshotResponse, error) {
 	name := q.GetName()
-	return atDesktop(ctx, s, peer.DeleteSnapshot, q, func() (*apiv1.DeleteSnapshotResponse, error) {
+	return fleet.AtDesktop(ctx, s.fleet, fleet.Peer.DeleteSnapshot, q, func() (*apiv1.DeleteSnapshotResponse, error) {
 		l, err := s.listSnapshots(ctx, name)
 		if err = cmp.Or(err, revision.ErrIfAnother(q, s.Site.Record(name))); err != nil {
 			return nil, err
@@ -258,7 +259,7 @@ func (s *server) DeleteSnapshot(ctx context.Context, q *apiv1.DeleteSnapshotRequ
 // RollBackDesktop brings the snapshot to the desktop's site before it stops the desktop.
 func (s *server) RollBackDesktop(ctx context.Context, q *apiv1.RollBackDesktopRequest) (*apiv1.RollBackDesktopResponse, error) {
 	name := q.GetName()
-	return atDesktop(ctx, s, peer.RollBackDesktop, q, func() (*apiv1.RollBackDesktopResponse, error) {
+	return fleet.AtDesktop(ctx, s.fleet, fleet.Peer.RollBackDesktop, q, func() (*apiv1.RollBackDesktopResponse, error) {
 		to, err := s.prepareRollback(ctx, q)
 		if err != nil {
 			return nil, err
@@ -367,7 +368,7 @@ func (s *server) bringSnapshot(ctx context.Context, name, which string) (snap *a
 		if here := l.Sound(id, s.self.Site()); len(here) >= 2 && slices.Contains(here, s.self) {
 			return true, nil
 		}
-		if waited > settleWithin && !slices.ContainsFunc(snapshots.SitesOf(l.Nodes(id)), func(at cluster.Site) bool { return len(l.Sound(id, at)) > 0 }) {
+		if waited > fleet.SettleWithin && !slices.ContainsFunc(snapshots.SitesOf(l.Nodes(id)), func(at cluster.Site) bool { return len(l.Sound(id, at)) > 0 }) {
 			return false, fault.Errorf(connect.CodeDataLoss, "every copy of snapshot %s is damaged: 'driftdesk disk serve %s@%[1]s' reads what is left", snap.GetName(), name)
 		}
 		var able []cluster.Node

@@ -16,6 +16,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -67,7 +68,7 @@ func (s *server) taker(ctx context.Context, header *apiv1.ImportImageRequest) cl
 // tryUpload sends a node an import's header alone, since the data can be read only once.
 // One that has begun the layer then finds fault with the caller, and keeps nothing.
 func (s *server) tryUpload(ctx context.Context, node cluster.Node, header *apiv1.ImportImageRequest) error {
-	return s.pass(ctx, node, func(ctx context.Context, p peer) error {
+	return s.fleet.Pass(ctx, node, func(ctx context.Context, p fleet.Peer) error {
 		onward, err := p.ImportImage(ctx)
 		if err != nil {
 			return err
@@ -82,7 +83,7 @@ func (s *server) tryUpload(ctx context.Context, node cluster.Node, header *apiv1
 
 // passUpload has another node take an import.
 func (s *server) passUpload(ctx context.Context, node cluster.Node, stream *upload) (answer *apiv1.ImportImageResponse, err error) {
-	err = s.pass(ctx, node, func(ctx context.Context, p peer) error {
+	err = s.fleet.Pass(ctx, node, func(ctx context.Context, p fleet.Peer) error {
 		onward, err := p.ImportImage(ctx)
 		if err != nil {
 			return err
@@ -109,11 +110,11 @@ func (s *server) spread(ctx context.Context, q *apiv1.StackImageRequest) error {
 	defer fetching.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	ended := make(chan result[cluster.Node], len(left))
+	ended := make(chan fleet.Result[cluster.Node], len(left))
 	for _, node := range left {
 		fetching.Go(func() {
-			_, err := atNode(ctx, s, node, peer.StackImage, q, auth.FetchHeader)
-			ended <- result[cluster.Node]{node, err}
+			_, err := fleet.AtNode(ctx, s.fleet, node, fleet.Peer.StackImage, q, auth.FetchHeader)
+			ended <- fleet.Result[cluster.Node]{Value: node, Err: err}
 		})
 	}
 	var copied time.Time
@@ -121,9 +122,9 @@ func (s *server) spread(ctx context.Context, q *apiv1.StackImageRequest) error {
 	for hopeful := time.Now(); len(left) > 0 && time.Since(hopeful) < slowDiskPatience; {
 		select {
 		case r := <-ended:
-			left = slices.DeleteFunc(left, func(n cluster.Node) bool { return n == r.value })
-			if failure = cmp.Or(failure, r.err); r.err != nil {
-				s.Log.Warn("a node did not fetch an imported image", "image", q.GetName(), "node", r.value, "error", r.err)
+			left = slices.DeleteFunc(left, func(n cluster.Node) bool { return n == r.Value })
+			if failure = cmp.Or(failure, r.Err); r.Err != nil {
+				s.Log.Warn("a node did not fetch an imported image", "image", q.GetName(), "node", r.Value, "error", r.Err)
 			} else if copied.IsZero() {
 				copied = time.Now()
 			}

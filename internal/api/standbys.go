@@ -18,6 +18,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -32,7 +33,7 @@ func (s *server) ListStandbys(ctx context.Context, q *apiv1.ListStandbysRequest)
 	if q.GetThisSite() {
 		return s.standbyHere(ctx, q)
 	}
-	return atDesktop(ctx, s, peer.ListStandbys, q, func() (*apiv1.ListStandbysResponse, error) {
+	return fleet.AtDesktop(ctx, s.fleet, fleet.Peer.ListStandbys, q, func() (*apiv1.ListStandbysResponse, error) {
 		v, err := s.view(q.GetName())
 		if err != nil {
 			return nil, err
@@ -47,12 +48,12 @@ func (s *server) ListStandbys(ctx context.Context, q *apiv1.ListStandbysRequest)
 		sought := soughtSites(v)
 		sites := slices.Compact(slices.Sorted(slices.Values(slices.Concat(standbySites(v.Desktop, v.lost), sought))))
 		answer, before := new(apiv1.ListStandbysResponse), s.Lags(v.Name)
-		for i, r := range gather(ctx, sites, answerWithin, func(ctx context.Context, site cluster.Site) (*apiv1.ListStandbysResponse, error) {
-			return atSite(ctx, s, site, hedgeAfter, peer.ListStandbys, &apiv1.ListStandbysRequest{Name: v.Name, ThisSite: true})
+		for i, r := range fleet.Gather(ctx, sites, fleet.AnswerWithin, func(ctx context.Context, site cluster.Site) (*apiv1.ListStandbysResponse, error) {
+			return fleet.AtSite(ctx, s.fleet, site, fleet.HedgeAfter, fleet.Peer.ListStandbys, &apiv1.ListStandbysRequest{Name: v.Name, ThisSite: true})
 		}) {
 			site := sites[i]
 			standby := describeStandby(site, r, s.Lags(v.Name)[site], before[site]) // a refresh may have ended during the call
-			ahead := s.Uplink().CopyAhead && !r.value.GetNoCopyAhead()
+			ahead := s.Uplink().CopyAhead && !r.Value.GetNoCopyAhead()
 			short := strings.HasPrefix(standby.GetObstacle(), ledger.ErrShortfall.Error()) // which holds up only a running desktop's cutover
 			if short && v.Stopped {
 				standby.Obstacle = ""
@@ -73,14 +74,14 @@ func (s *server) ListStandbys(ctx context.Context, q *apiv1.ListStandbysRequest)
 }
 
 // describeStandby joins a site's answer to the first of the host's lags that its keeper confirms.
-func describeStandby(site cluster.Site, r result[*apiv1.ListStandbysResponse], lags ...send.Lag) *apiv1.Standby {
-	standby := &apiv1.Standby{Site: string(site), Obstacle: r.value.GetObstacle()}
-	if r.err != nil {
-		standby.Error = client.Message(r.err)
+func describeStandby(site cluster.Site, r fleet.Result[*apiv1.ListStandbysResponse], lags ...send.Lag) *apiv1.Standby {
+	standby := &apiv1.Standby{Site: string(site), Obstacle: r.Value.GetObstacle()}
+	if r.Err != nil {
+		standby.Error = client.Message(r.Err)
 	}
-	if held := r.value.GetStandbys(); len(held) > 0 {
+	if held := r.Value.GetStandbys(); len(held) > 0 {
 		standby.Keeper, standby.DiskAsOf = held[0].GetKeeper(), held[0].GetDiskAsOf()
-		if i := slices.IndexFunc(lags, func(lag send.Lag) bool { return confirms(r.value.GetContent(), lag) }); i >= 0 {
+		if i := slices.IndexFunc(lags, func(lag send.Lag) bool { return confirms(r.Value.GetContent(), lag) }); i >= 0 {
 			standby.BytesBehind, standby.Compared = uint64(lags[i].Bytes), timestamppb.New(lags[i].At)
 		}
 	}
@@ -112,7 +113,7 @@ func (s *server) standbyHere(ctx context.Context, q *apiv1.ListStandbysRequest) 
 	case !live:
 		obstacle = cmp.Or(obstacle, fmt.Errorf("its keeper %s is down or has restarted, and has yet to be replaced", keeper))
 	case keeper != s.self:
-		return atNode(ctx, s, keeper, peer.ListStandbys, q)
+		return fleet.AtNode(ctx, s.fleet, keeper, fleet.Peer.ListStandbys, q)
 	default:
 		held, err := s.Holding(ctx, d)
 		obstacle = cmp.Or(obstacle, err)
@@ -146,8 +147,8 @@ func (s *server) PrepareMove(ctx context.Context, q *apiv1.PrepareMoveRequest) (
 	if err != nil {
 		return nil, err
 	}
-	s.crowd.awaitMove(ctx)
-	return atDesktop(ctx, s, peer.PrepareMove, q, func() (*apiv1.PrepareMoveResponse, error) {
+	s.crowd.AwaitMove(ctx)
+	return fleet.AtDesktop(ctx, s.fleet, fleet.Peer.PrepareMove, q, func() (*apiv1.PrepareMoveResponse, error) {
 		passing := q.GetPassing() || q.Passing == nil && !auth.CallerOf(ctx).ID.IsOperator()
 		return &apiv1.PrepareMoveResponse{}, s.local.Change(ctx, q, ledger.Prepare{Name: q.GetName(), Site: site, Token: auth.CallerOf(ctx).ID, Passing: passing})
 	})
@@ -171,7 +172,7 @@ func (s *server) SetCommute(ctx context.Context, q *apiv1.SetCommuteRequest) (*a
 	if err != nil {
 		return nil, err
 	}
-	return atDesktop(ctx, s, peer.SetCommute, q, func() (*apiv1.SetCommuteResponse, error) {
+	return fleet.AtDesktop(ctx, s.fleet, fleet.Peer.SetCommute, q, func() (*apiv1.SetCommuteResponse, error) {
 		c := ledger.SetCommute{Name: q.GetName(), Commute: ledger.Commute{Home: home, Work: work, LeavesHome: leavesHome, LeavesWork: leavesWork, Days: days}}
 		return &apiv1.SetCommuteResponse{UsualDays: describeWeekdays(days)}, s.local.Change(ctx, q, c)
 	})

@@ -8,24 +8,25 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
 func (s *server) Status(ctx context.Context, q *apiv1.StatusRequest) (*apiv1.StatusResponse, error) {
-	sites, err := s.chooseSites(q.GetSite())
-	answer, forming := &apiv1.StatusResponse{Node: string(s.self)}, s.formingSites(q.GetSite())
+	sites, err := s.fleet.ChooseSites(q.GetSite())
+	answer, forming := &apiv1.StatusResponse{Node: string(s.self)}, s.fleet.FormingSites(q.GetSite())
 	if q.GetSite() != "" && len(forming) > 0 {
 		sites = nil
 	} else if err != nil {
 		return nil, err
 	}
-	for i, r := range gather(ctx, sites, answerWithin, unlessDown(s, s.statusOf)) {
-		if r.err != nil {
-			r.value = &apiv1.Site{Name: string(sites[i]), Error: client.Message(r.err)}
+	for i, r := range fleet.Gather(ctx, sites, fleet.AnswerWithin, fleet.UnlessDown(s.fleet, s.statusOf)) {
+		if r.Err != nil {
+			r.Value = &apiv1.Site{Name: string(sites[i]), Error: client.Message(r.Err)}
 		}
-		client.CodeAlarms(r.value)
-		answer.Sites = append(answer.Sites, r.value)
+		client.CodeAlarms(r.Value)
+		answer.Sites = append(answer.Sites, r.Value)
 	}
 	answer.Sites = append(answer.Sites, forming...)
 	return answer, nil
@@ -41,13 +42,13 @@ func (s *server) statusOf(ctx context.Context, site cluster.Site) (*apiv1.Site, 
 		s.Site.Do(func() { status.LostSites = field.Texts(s.Site.Agent.State().Lost()) })
 		if alarms := <-stock; status.GetLeader() != "" {
 			client.AddAlarms(status, alarms...)
-			seen := gather(ctx, []cluster.Node{cluster.Node(status.GetLeader())}, neighboursWithin, s.observeNeighbour)[0].value
+			seen := fleet.Gather(ctx, []cluster.Node{cluster.Node(status.GetLeader())}, neighboursWithin, s.observeNeighbour)[0].Value
 			status.Out, status.In = seen.GetOut(), seen.GetIn()
 		}
 		return status, nil
 	}
 	leaderless := make(chan *apiv1.Site, len(s.Roster.Nodes(site)))
-	status, err := atSite(ctx, s, site, hedgeAfter, func(p peer, ctx context.Context, q *apiv1.StatusRequest) (*apiv1.Site, error) {
+	status, err := fleet.AtSite(ctx, s.fleet, site, fleet.HedgeAfter, func(p fleet.Peer, ctx context.Context, q *apiv1.StatusRequest) (*apiv1.Site, error) {
 		answer, err := p.Status(ctx, q)
 		if err != nil {
 			return nil, err
@@ -57,7 +58,7 @@ func (s *server) statusOf(ctx context.Context, site cluster.Site) (*apiv1.Site, 
 		} else if len(sites) > 0 {
 			leaderless <- sites[0]
 		}
-		return nil, noQuorum(site)
+		return nil, fleet.NoQuorum(site)
 	}, &apiv1.StatusRequest{Site: string(site)})
 	if err == nil || len(leaderless) == 0 {
 		return status, err

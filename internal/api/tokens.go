@@ -15,6 +15,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -39,7 +40,7 @@ func (s *server) IssueToken(ctx context.Context, q *apiv1.IssueTokenRequest) (*a
 		return nil, fault.Errorf(connect.CodeFailedPrecondition, "token %s has no admin's signature, so it opens no further desktop: issue a new one", id)
 	case q.GetName() != "":
 		q.Endorsement = auth.CallerOf(ctx).Endorse(q, id)
-		return atDesktop(ctx, s, peer.IssueToken, q, func() (*apiv1.IssueTokenResponse, error) { return s.addToken(ctx, q, id) })
+		return fleet.AtDesktop(ctx, s.fleet, fleet.Peer.IssueToken, q, func() (*apiv1.IssueTokenResponse, error) { return s.addToken(ctx, q, id) })
 	}
 	found := s.namesakes(ctx, q.GetUser())
 	desktops, unreachable := found.theirs(), found.silent
@@ -105,7 +106,7 @@ func (s *server) contacts() (addresses []string) {
 		}
 	}
 	add(s.self.Site(), homeContacts)
-	others := slices.DeleteFunc(s.sites(), func(site cluster.Site) bool { return site == s.self.Site() })
+	others := slices.DeleteFunc(s.fleet.Sites(), func(site cluster.Site) bool { return site == s.self.Site() })
 	for _, i := range rand.Perm(len(others))[:min(otherContacts, len(others))] {
 		add(others[i], 1)
 	}
@@ -116,9 +117,9 @@ func (s *server) ListTokens(ctx context.Context, q *apiv1.ListTokensRequest) (*a
 	if err := field.CheckUser(q.GetUser()); err != nil {
 		return nil, err
 	}
-	found := s.listUser(ctx, s.sites(), q.GetUser())
+	found := s.listUser(ctx, s.fleet.Sites(), q.GetUser())
 	if len(found.GetDesktops())+len(found.GetTokens())+len(found.GetUnreachableSites()) == 0 {
-		if err := s.errIfMisspelt(ctx, s.sites(), q.GetUser()); err != nil {
+		if err := s.errIfMisspelt(ctx, s.fleet.Sites(), q.GetUser()); err != nil {
 			return nil, err
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -38,7 +39,7 @@ func (s *server) reserveNames(ctx context.Context, q *apiv1.CreateDesktopRequest
 	checks.Go(func() error { return s.reserveUser(ctx, q.GetUser()) })
 	checks.Go(func() error {
 		contested := s.hold(ctx, "desktop", q.GetName())
-		like := s.listAlike(ctx, s.sites(), &apiv1.ListDesktopsRequest{Name: q.GetName(), WithDeleted: true}).GetDesktops()
+		like := s.listAlike(ctx, s.fleet.Sites(), &apiv1.ListDesktopsRequest{Name: q.GetName(), WithDeleted: true}).GetDesktops()
 		return cmp.Or(errIfTwin("desktop", q.GetName(), cluster.Twin(q.GetName(), field.Each(like, (*apiv1.Desktop).GetName))), contested)
 	})
 	return checks.Wait()
@@ -71,7 +72,7 @@ func (s *server) nameImage(ctx context.Context, q client.Order, c ledger.NameIma
 func (s *server) checkNewImage(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, twinsWithin)
 	defer cancel()
-	images, _ := list(ctx, s, s.sites(), s.images, s.imagesAt)
+	images, _ := fleet.List(ctx, s.fleet, s.fleet.Sites(), s.images, s.imagesAt)
 	return errIfTwin("image", name, cluster.Twin(name, field.Each(images, (*apiv1.Image).GetName)))
 }
 
@@ -80,7 +81,7 @@ func (s *server) twinUser(ctx context.Context, user string) string {
 	if user == "" {
 		return ""
 	}
-	return twinAmong(user, s.listAlike(ctx, s.sites(), &apiv1.ListDesktopsRequest{User: user}))
+	return twinAmong(user, s.listAlike(ctx, s.fleet.Sites(), &apiv1.ListDesktopsRequest{User: user}))
 }
 
 func twinAmong(user string, like *apiv1.ListDesktopsResponse) string {

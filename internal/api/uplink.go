@@ -6,13 +6,14 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/net/config"
 	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
 func (s *server) SetUplink(ctx context.Context, q *apiv1.SetUplinkRequest) (*apiv1.SetUplinkResponse, error) {
-	site, err := s.chooseSite(q.GetSite())
+	site, err := s.fleet.ChooseSite(q.GetSite())
 	if err != nil {
 		return nil, err
 	}
@@ -23,7 +24,7 @@ func (s *server) SetUplink(ctx context.Context, q *apiv1.SetUplinkRequest) (*api
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	if site != s.self.Site() {
-		return atSite(ctx, s, site, noHedge, peer.SetUplink, q)
+		return fleet.AtSite(ctx, s.fleet, site, fleet.NoHedge, fleet.Peer.SetUplink, q)
 	}
 	if q.Mbit == nil && q.DownlinkMbit == nil && q.CopyAhead == nil && q.MoveAhead == nil { // a look at the settings is no order
 		err = s.local.CatchUp(ctx)

@@ -10,6 +10,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/api/revision"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
@@ -27,7 +28,7 @@ func (s *server) AssignDesktop(ctx context.Context, q *apiv1.AssignDesktopReques
 	if err := field.CheckUser(q.GetUser()); err != nil {
 		return nil, err
 	}
-	return atDesktop(ctx, s, peer.AssignDesktop, q, func() (*apiv1.AssignDesktopResponse, error) {
+	return fleet.AtDesktop(ctx, s.fleet, fleet.Peer.AssignDesktop, q, func() (*apiv1.AssignDesktopResponse, error) {
 		holding, release := context.WithCancel(ctx)
 		defer release()
 		if err := s.reserveUser(holding, q.GetUser()); err != nil {
@@ -125,7 +126,7 @@ func (s *server) PinDesktop(ctx context.Context, q *apiv1.PinDesktopRequest) (*a
 	if err := checkReason(q.GetReason()); err != nil {
 		return nil, err
 	}
-	return atDesktop(ctx, s, peer.PinDesktop, q, func() (*apiv1.PinDesktopResponse, error) {
+	return fleet.AtDesktop(ctx, s.fleet, fleet.Peer.PinDesktop, q, func() (*apiv1.PinDesktopResponse, error) {
 		pin := ledger.SetPin{Name: q.GetName(), Pinned: q.GetPinned(), By: auth.CallerOf(ctx).Name, Reason: q.GetReason()}
 		d, err := s.describeAfter(q.GetName(), s.local.Change(ctx, q, pin))
 		return &apiv1.PinDesktopResponse{Desktop: d}, err

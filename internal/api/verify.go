@@ -9,6 +9,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/storage/image"
@@ -19,7 +20,7 @@ const verifyWithin = 6 * time.Hour
 
 // VerifyImage takes a name to mean its layers at every site, since desktops carry layers to sites that lack the name.
 func (s *server) VerifyImage(ctx context.Context, q *apiv1.VerifyImageRequest) (*apiv1.VerifyImageResponse, error) {
-	sites, err := s.chooseSites(q.GetSite())
+	sites, err := s.fleet.ChooseSites(q.GetSite())
 	if err != nil {
 		return nil, err
 	}
@@ -44,10 +45,10 @@ func (s *server) VerifyImage(ctx context.Context, q *apiv1.VerifyImageRequest) (
 	for _, site := range sites {
 		nodes = append(nodes, s.Roster.Nodes(site)...)
 	}
-	for i, r := range gather(ctx, nodes, verifyWithin, func(ctx context.Context, node cluster.Node) (*apiv1.VerifyLayersResponse, error) {
-		return atNode(ctx, s, node, peer.VerifyLayers, request)
+	for i, r := range fleet.Gather(ctx, nodes, verifyWithin, func(ctx context.Context, node cluster.Node) (*apiv1.VerifyLayersResponse, error) {
+		return fleet.AtNode(ctx, s.fleet, node, fleet.Peer.VerifyLayers, request)
 	}) {
-		if answer.Checks = append(answer.Checks, r.value.GetChecks()...); r.err != nil {
+		if answer.Checks = append(answer.Checks, r.Value.GetChecks()...); r.Err != nil {
 			answer.Unreachable = append(answer.Unreachable, string(nodes[i]))
 		}
 	}
@@ -68,7 +69,7 @@ func (s *server) missingImages(ctx context.Context, images []*apiv1.Image, check
 		return nil
 	}
 	var nodes []cluster.Node
-	for _, site := range s.sites() {
+	for _, site := range s.fleet.Sites() {
 		nodes = append(nodes, s.Roster.Nodes(site)...)
 	}
 	for _, layers := range s.holdings(ctx, nodes) {

@@ -1,4 +1,4 @@
-package api
+package fleet
 
 import (
 	"context"
@@ -27,7 +27,7 @@ func TestASiteThatIsDownCostsAListUnderASecondAndASlowOneIsWaitedFor(t *testing.
 	ask := func(sites ...cluster.Site) (unreachable []string, took time.Duration) {
 		synctest.Test(t, func(t *testing.T) {
 			began := time.Now()
-			s := &server{self: "here/1", Config: Config{Roster: members}, hail: func(ctx context.Context, site cluster.Site) (cluster.Node, error) {
+			f := &Fleet{Self: "here/1", Roster: members, Hail: func(ctx context.Context, site cluster.Site) (cluster.Node, error) {
 				if site == "down" {
 					return "", clock.Sleep(ctx, time.Hour)
 				}
@@ -38,7 +38,7 @@ func TestASiteThatIsDownCostsAListUnderASecondAndASlowOneIsWaitedFor(t *testing.
 				return cluster.Node(site + "/2"), clock.Sleep(ctx, 20*time.Millisecond)
 			}}
 			ctx := context.WithValue(t.Context(), answerersKey{}, new(answerers))
-			_, unreachable = collect(ctx, sites, unlessDown(s, func(ctx context.Context, site cluster.Site) ([]int, error) {
+			_, unreachable = Collect(ctx, sites, UnlessDown(f, func(ctx context.Context, site cluster.Site) ([]int, error) {
 				if first, _ := answerersOf(ctx).Load(site); site == "quick" && first != cluster.Node("quick/2") {
 					return nil, fmt.Errorf("%v would be asked first", first)
 				}
@@ -60,5 +60,5 @@ func TestASiteThatIsDownCostsAListUnderASecondAndASlowOneIsWaitedFor(t *testing.
 	require.Equal(t, []string{"down"}, unreachable)
 
 	_, took = ask("here", "down")
-	require.Equal(t, answerWithin, took, "this node may be the one that is cut off")
+	require.Equal(t, AnswerWithin, took, "this node may be the one that is cut off")
 }

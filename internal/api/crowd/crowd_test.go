@@ -1,4 +1,4 @@
-package api
+package crowd
 
 import (
 	"errors"
@@ -13,13 +13,13 @@ import (
 
 func TestEagerClientsOfANodeWithoutALeaseAreHeldBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, lapsed, began := newCrowd(), errors.New("no lease"), time.Now()
+		c, lapsed, began := New(), errors.New("no lease"), time.Now()
 		for range promptRefusals {
-			require.ErrorIs(t, c.admit(t.Context(), func() error { return lapsed }), lapsed)
+			require.ErrorIs(t, c.Admit(t.Context(), func() error { return lapsed }), lapsed)
 		}
 		require.Zero(t, time.Since(began), "a few clients are refused at once")
 
-		require.NoError(t, c.admit(t.Context(), func() error {
+		require.NoError(t, c.Admit(t.Context(), func() error {
 			if time.Since(began) < holdFor/2 {
 				return lapsed
 			}
@@ -30,17 +30,17 @@ func TestEagerClientsOfANodeWithoutALeaseAreHeldBack(t *testing.T) {
 }
 
 func TestWatchesOfWaitingMovesShareABudget(t *testing.T) {
-	c := newCrowd()
-	c.watch()
-	require.Equal(t, local.LookEvery, c.lookAgain(true), "a lone watch is prompt")
+	c := New()
+	c.Watch()
+	require.Equal(t, local.LookEvery, c.LookAgain(true), "a lone watch is prompt")
 	var ends []func()
 	for range 299 {
-		ends = append(ends, c.watch())
+		ends = append(ends, c.Watch())
 	}
-	require.InDelta(t, waitingLooks, 300/c.lookAgain(true).Seconds(), 1)
-	require.Equal(t, local.LookEvery, c.lookAgain(false), "so is that of a move under way")
+	require.InDelta(t, waitingLooks, 300/c.LookAgain(true).Seconds(), 1)
+	require.Equal(t, local.LookEvery, c.LookAgain(false), "so is that of a move under way")
 	for _, end := range ends {
 		end()
 	}
-	require.Equal(t, local.LookEvery, c.lookAgain(true))
+	require.Equal(t, local.LookEvery, c.LookAgain(true))
 }

@@ -1,4 +1,4 @@
-package api
+package fleet
 
 import (
 	"context"
@@ -16,22 +16,22 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
-// poll spares a call to another site, unless its answer is empty. Each new desktop has a question for its name's registrar, and each
+// Poll spares a call to another site, unless its answer is empty. Each new desktop has a question for its name's registrar, and each
 // erasure may have one for every site. A connection for each would swamp a large cluster. In a small one they are mostly open already.
-func (s *server) poll(ctx context.Context, site cluster.Site, q directory.Poll) (directory.Polled, error) {
-	if q == (directory.Poll{}) || site == s.self.Site() || len(s.Roster.Sites()) <= manySites {
+func (f *Fleet) Poll(ctx context.Context, site cluster.Site, q directory.Poll) (directory.Polled, error) {
+	if q == (directory.Poll{}) || site == f.Self.Site() || len(f.Roster.Sites()) <= manySites {
 		return directory.Polled{}, nil
 	}
-	return s.pollUnlessOlder(ctx, site, func(ctx context.Context, nodes []cluster.Node) (directory.Polled, error) {
-		return loop.Await(ctx, s.Site.Real, func(done func(directory.Polled, error)) { s.Site.Agent.Directory().Poll(nodes, q, done) })
+	return f.pollUnlessOlder(ctx, site, func(ctx context.Context, nodes []cluster.Node) (directory.Polled, error) {
+		return loop.Await(ctx, f.Site.Real, func(done func(directory.Polled, error)) { f.Site.Agent.Directory().Poll(nodes, q, done) })
 	})
 }
 
 // pollUnlessOlder gives up as soon as the site is heard to have a node of the release before, which answers no poll.
-func (s *server) pollUnlessOlder(ctx context.Context, site cluster.Site, ask func(context.Context, []cluster.Node) (directory.Polled, error)) (directory.Polled, error) {
-	nodes := s.nodesToAsk(ctx, site)
+func (f *Fleet) pollUnlessOlder(ctx context.Context, site cluster.Site, ask func(context.Context, []cluster.Node) (directory.Polled, error)) (directory.Polled, error) {
+	nodes := f.nodesToAsk(ctx, site)
 	speaks := func(version int) bool {
-		return slices.ContainsFunc(nodes, func(n cluster.Node) bool { return s.Speaks(n) == version })
+		return slices.ContainsFunc(nodes, func(n cluster.Node) bool { return f.Speaks(n) == version })
 	}
 	if speaks(ledger.Version6 - 1) {
 		return directory.Polled{}, nil

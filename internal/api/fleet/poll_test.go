@@ -1,4 +1,4 @@
-package api
+package fleet
 
 import (
 	"context"
@@ -20,14 +20,14 @@ func TestAPollEndsOnceItsSiteIsHeardToRunTheReleaseBefore(t *testing.T) {
 	require.NoError(t, err)
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
-		s := &server{Config: Config{Roster: members, Speaks: func(n cluster.Node) int {
+		f := &Fleet{Roster: members, Speaks: func(n cluster.Node) int {
 			if n == "old/1" && time.Since(began) > heardAfter {
 				return ledger.Version6 - 1
 			}
 			return 0
-		}}}
-		answer, err := s.pollUnlessOlder(t.Context(), "old", func(ctx context.Context, _ []cluster.Node) (directory.Polled, error) {
-			return directory.Polled{}, clock.Sleep(ctx, answerWithin)
+		}}
+		answer, err := f.pollUnlessOlder(t.Context(), "old", func(ctx context.Context, _ []cluster.Node) (directory.Polled, error) {
+			return directory.Polled{}, clock.Sleep(ctx, AnswerWithin)
 		})
 		require.NoError(t, err)
 		require.Zero(t, answer)

@@ -1,4 +1,4 @@
-package api
+package fleet
 
 import (
 	"cmp"
@@ -7,8 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -35,10 +33,9 @@ type answerers struct{ sync.Map }
 
 type answerersKey struct{}
 
-func withAnswerers(next connect.UnaryFunc) connect.UnaryFunc {
-	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		return next(context.WithValue(ctx, answerersKey{}, new(answerers)), request)
-	}
+// WithAnswerers makes the context of a call that remembers which nodes have answered it.
+func WithAnswerers(ctx context.Context) context.Context {
+	return context.WithValue(ctx, answerersKey{}, new(answerers))
 }
 
 // answerersOf remembers none for a stream, which may outlast them.
@@ -49,18 +46,18 @@ func answerersOf(ctx context.Context) *answerers {
 
 type patienceKey struct{}
 
-// patiently gives every site its whole answerWithin. It is for a call whose sites have just answered.
-func patiently(ctx context.Context) context.Context {
+// Patiently gives every site its whole AnswerWithin. It is for a call whose sites have just answered.
+func Patiently(ctx context.Context) context.Context {
 	return context.WithValue(ctx, patienceKey{}, true)
 }
 
-// unlessDown wraps one question to many sites, so that it gives up within a second on those that are off, cut off or paused.
-// A daemon answers a hail however long its calls take, so a site that is only slow keeps its whole answerWithin.
+// UnlessDown wraps one question to many sites, so that it gives up within a second on those that are off, cut off or paused.
+// A daemon answers a hail however long its calls take, so a site that is only slow keeps its whole AnswerWithin.
 // One whose link has just become slow is left out, so nothing may be concluded from an answer without its list of silent sites.
-func unlessDown[T any](s *server, ask func(context.Context, cluster.Site) (T, error)) func(context.Context, cluster.Site) (T, error) {
+func UnlessDown[T any](f *Fleet, ask func(context.Context, cluster.Site) (T, error)) func(context.Context, cluster.Site) (T, error) {
 	var alive atomic.Int64
 	return func(ctx context.Context, site cluster.Site) (T, error) {
-		if site == s.self.Site() || len(s.Roster.Sites()) < 3 || ctx.Value(patienceKey{}) != nil { // with two, no other can be alive
+		if site == f.Self.Site() || len(f.Roster.Sites()) < 3 || ctx.Value(patienceKey{}) != nil { // with two, no other can be alive
 			return ask(ctx, site)
 		}
 		var hailing sync.WaitGroup
@@ -71,7 +68,7 @@ func unlessDown[T any](s *server, ask func(context.Context, cluster.Site) (T, er
 		count := sync.OnceFunc(func() { alive.Add(1) })
 		hailing.Go(func() {
 			defer close(hailed)
-			if s.answersHails(ctx, site, &alive) {
+			if f.answersHails(ctx, site, &alive) {
 				count()
 			} else {
 				cancel(down)
@@ -91,10 +88,10 @@ func unlessDown[T any](s *server, ask func(context.Context, cluster.Site) (T, er
 }
 
 // answersHails gives up only once another site is alive, since until then the fault may be this node's, which a detour will mend.
-func (s *server) answersHails(ctx context.Context, site cluster.Site, alive *atomic.Int64) bool {
+func (f *Fleet) answersHails(ctx context.Context, site cluster.Site, alive *atomic.Int64) bool {
 	for missed := 0; ctx.Err() == nil && missed < mostHails && (missed < fewestHails || alive.Load() < manySites); {
 		once, cancel := context.WithTimeout(ctx, hailEvery)
-		node, err := s.hail(once, site)
+		node, err := f.Hail(once, site)
 		if cancel(); err == nil {
 			answerersOf(ctx).LoadOrStore(site, node)
 			return true
