@@ -14,29 +14,12 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/copies"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/control/recovery"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu"
 	"github.com/driftdesk/driftdesk/internal/host/disk"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
 // A copy of a silent site's desktop is a new desktop, on a private image that is made of a standby's checkpoint as an import's is of a file.
-
-func (s *server) PlanCopy(ctx context.Context, q *apiv1.PlanCopyRequest) (*apiv1.PlanCopyResponse, error) {
-	if err := cmp.Or(field.CheckName("desktop", q.GetName()), field.CheckName("desktop", q.GetNewName()), s.local.CatchUp(ctx)); err != nil {
-		return nil, err
-	}
-	known := s.sightingsAt(ctx, s.local.LostSites(), []string{q.GetName()})
-	var lost recovery.Lost
-	var refusal error
-	err := s.local.Read(func(state *ledger.State) {
-		lost, refusal = recovery.PlanCopy(state, known, q.GetName(), q.GetNewName())
-	})
-	if err := cmp.Or(err, refusal); err != nil {
-		return nil, fault.Coded(err)
-	}
-	return &apiv1.PlanCopyResponse{Desktop: s.planLost(ctx, known, lost)[0]}, nil
-}
 
 func (s *server) CopyCheckpoint(ctx context.Context, q *apiv1.CopyCheckpointRequest) (*apiv1.CopyCheckpointResponse, error) {
 	c, name := q.GetCheckpoint(), q.GetImage()

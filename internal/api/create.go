@@ -95,7 +95,7 @@ func (s *server) handOver(ctx context.Context, q *apiv1.CreateDesktopRequest, id
 	if notice, err = s.assignCreated(ctx, first); err != nil {
 		return nil, "", err
 	}
-	d, err := s.booted(ctx, q.GetName())
+	d, err := s.Booted(ctx, q.GetName())
 	return d, notice, err
 }
 
@@ -136,7 +136,7 @@ func (s *server) create(ctx context.Context, givenUp func() error, spec ledger.S
 		return err
 	}
 	name, id := q.GetName(), spec.ID
-	if err := s.errIfRecoverable(ctx, name); err != nil {
+	if err := s.rescue.ErrIfRecoverable(ctx, name); err != nil {
 		return err
 	}
 	order := ledger.Create{Name: name, Spec: spec, User: q.GetUser(), Assign: assign, SleepAfter: time.Duration(s.Site.Agent.Settings().SleepAfter)}

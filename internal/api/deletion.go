@@ -25,8 +25,6 @@ import (
 )
 
 const (
-	// eraseWithin is how long a call waits for the copies to go, and for the name's registrars to hear.
-	eraseWithin = 3 * time.Second
 
 	// overdueAfter is how long an erasure may take before it is an alarm.
 	overdueAfter = time.Minute
@@ -152,7 +150,7 @@ func (s *server) erase(ctx context.Context, q removal, d *ledger.Desktop, c ledg
 	if err := s.local.Change(ctx, q, c); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, eraseWithin)
+	ctx, cancel := context.WithTimeout(ctx, local.EraseWithin)
 	defer cancel()
 	waiting := &apiv1.Erasure{Desktop: name, Site: string(s.self.Site()), Sites: []string{string(s.self.Site())}} // if the daemon is ending
 	_ = s.local.Until(ctx, name, func() (done bool, _ error) {
@@ -171,10 +169,10 @@ func (s *server) erase(ctx context.Context, q removal, d *ledger.Desktop, c ledg
 
 // awaitHeard waits a while for a deletion to outlive this site, and returns the sites that it still waits for.
 func (s *server) awaitHeard(ctx context.Context, d *ledger.Desktop) []string {
-	if s.staleTwin(ctx, d) {
+	if s.rescue.StaleTwin(ctx, d) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, eraseWithin)
+	ctx, cancel := context.WithTimeout(ctx, local.EraseWithin)
 	defer cancel()
 	unheard := []cluster.Site{s.self.Site()} // if the daemon is ending
 	look := func() { unheard = s.Site.Agent.State().Unheard(d.Name, d.Spec.ID) }

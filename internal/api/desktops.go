@@ -58,7 +58,7 @@ func (s *server) StartDesktop(ctx context.Context, q *apiv1.StartDesktopRequest)
 		if err := s.powerOn(ctx, q); err != nil {
 			return nil, err
 		}
-		d, err := s.booted(ctx, q.GetName())
+		d, err := s.Booted(ctx, q.GetName())
 		return &apiv1.StartDesktopResponse{Desktop: forCaller(ctx, d)}, err
 	})
 }
@@ -68,13 +68,13 @@ func (s *server) RestartDesktop(ctx context.Context, q *apiv1.RestartDesktopRequ
 		if err := s.local.Change(ctx, q, ledger.PowerCycle{Name: q.GetName(), Token: auth.CallerOf(ctx).ID}); err != nil {
 			return nil, err
 		}
-		d, err := s.booted(ctx, q.GetName())
+		d, err := s.Booted(ctx, q.GetName())
 		return &apiv1.RestartDesktopResponse{Desktop: forCaller(ctx, d)}, err
 	})
 }
 
-// booted waits until the desktop has booted, or a later call has stopped it. That takes as long as fetching its layers does.
-func (s *server) booted(ctx context.Context, name string) (*apiv1.Desktop, error) {
+// Booted waits until the desktop has booted, or a later call has stopped it. That takes as long as fetching its layers does.
+func (s *server) Booted(ctx context.Context, name string) (*apiv1.Desktop, error) {
 	well := time.Now()
 	v, err := s.follow(ctx, name, func(v view) (bool, error) {
 		switch {

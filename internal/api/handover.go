@@ -52,7 +52,7 @@ func (s *server) whyNoneWouldHear(ctx context.Context, d *ledger.Desktop) string
 	s.Site.Do(func() {
 		sites, alone = s.Site.Agent.State().HandoverSites(d), s.Site.Agent.Directory().ReviewAwaitsNode()
 	})
-	if len(sites) == 0 || s.staleTwin(ctx, d) {
+	if len(sites) == 0 || s.rescue.StaleTwin(ctx, d) {
 		return ""
 	} else if alone {
 		return "its site tells no other until it has a second node"
@@ -60,7 +60,7 @@ func (s *server) whyNoneWouldHear(ctx context.Context, d *ledger.Desktop) string
 	ctx, answered := context.WithCancel(ctx)
 	defer answered()
 	if slices.ContainsFunc(fleet.Gather(ctx, sites, fleet.AnswerWithin, func(ctx context.Context, site cluster.Site) (bool, error) {
-		_, err := s.ListSightings(ctx, &apiv1.ListSightingsRequest{Site: string(site), Names: []string{d.Name}})
+		_, err := s.rescue.ListSightings(ctx, &apiv1.ListSightingsRequest{Site: string(site), Names: []string{d.Name}})
 		if err == nil {
 			answered()
 		}

@@ -229,17 +229,3 @@ func thinlyHeld(there *apiv1.ListLayersResponse, mayHave func(layer string) bool
 	slices.Sort(images)
 	return images
 }
-
-// noteLackedLayers marks the lost desktops that could not boot.
-func (s *server) noteLackedLayers(ctx context.Context, lost []*apiv1.LostDesktop) {
-	var stacks []*apiv1.Image
-	for _, d := range lost {
-		if kept := d.GetCheckpoints(); len(kept) > 0 {
-			stacks = append(stacks, &apiv1.Image{Name: d.GetName(), Layers: kept[0].GetLayers()})
-		}
-	}
-	missing := s.missingImages(ctx, stacks, nil)
-	for _, d := range lost {
-		d.LacksLayers = slices.ContainsFunc(missing, func(stack *apiv1.Image) bool { return stack.GetName() == d.GetName() })
-	}
-}

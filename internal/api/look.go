@@ -41,7 +41,7 @@ func (s *server) GetRevision(ctx context.Context, q *apiv1.GetRevisionRequest) (
 	case *apiv1.GetRevisionRequest_Settings:
 		return s.settingsRevision(ctx), nil
 	case *apiv1.GetRevisionRequest_Recovery:
-		return s.recoveryRevision(ctx)
+		return s.rescue.Revision(ctx)
 	case *apiv1.GetRevisionRequest_Roster:
 		return fleet.AtSigner(ctx, s.fleet, "", fleet.Peer.GetRevision, q, func(signer roster.Signer) (*apiv1.GetRevisionResponse, error) {
 			return revision.Revision{At: signer.Now()}.Answer(), nil

@@ -1,37 +1,13 @@
 package api
 
 import (
-	"context"
 	"fmt"
 
-	"github.com/driftdesk/driftdesk/internal/api/apiv1"
-	"github.com/driftdesk/driftdesk/internal/api/fault"
-	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
-
-func (s *server) ConfirmRestore(ctx context.Context, q *apiv1.ConfirmRestoreRequest) (*apiv1.ConfirmRestoreResponse, error) {
-	site, err := s.fleet.ChooseSite(q.GetSite())
-	switch {
-	case err != nil:
-		return nil, err
-	case q.Restored == nil:
-		return nil, fault.Invalid("say whether the site was restored")
-	case site != s.self.Site():
-		return fleet.AtSite(ctx, s.fleet, site, fleet.NoHedge, fleet.Peer.ConfirmRestore, q)
-	}
-	answer := new(apiv1.ConfirmRestoreResponse)
-	if err := s.local.CatchUp(ctx); err != nil {
-		return nil, err
-	}
-	if err := s.local.Read(func(state *ledger.State) { answer.Tokens = int64(len(state.Suspicion.Tokens)) }); err != nil {
-		return nil, err
-	}
-	return answer, s.local.Give(ctx, s.local.Order(ctx, ledger.Confirm{Restored: q.GetRestored()}, string(site)))
-}
 
 // errIfSuspected refuses a new site while this one has suspended tokens, or may yet, which that would be told of as live.
 func (s *server) errIfSuspected(joining cluster.Site) (err error) {

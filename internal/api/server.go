@@ -27,6 +27,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/api/lobby"
 	"github.com/driftdesk/driftdesk/internal/api/local"
+	"github.com/driftdesk/driftdesk/internal/api/rescue"
 	"github.com/driftdesk/driftdesk/internal/api/tunnel"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -137,18 +138,23 @@ type Config struct {
 
 type server struct {
 	Config
-	self       cluster.Node
-	serving    context.Context // Serve's
-	fleet      *fleet.Fleet
-	local      *local.Ledger
-	guard      *auth.Guard
-	crowd      *crowd.Crowd
-	gathered   memo.Map[struct{}, []alarm.Alarm]
-	holds      holds
-	rollCalls  rollCalls
-	recovering sync.Mutex                    // held by the call that is surveying the site
-	accepted   memo.Map[uint64, *acceptance] // by the count in their revisions
-	uploads    []string                      // the names of the imports under way; used on the loop
+	self      cluster.Node
+	serving   context.Context // Serve's
+	fleet     *fleet.Fleet
+	local     *local.Ledger
+	guard     *auth.Guard
+	crowd     *crowd.Crowd
+	gathered  memo.Map[struct{}, []alarm.Alarm]
+	holds     holds
+	rollCalls rollCalls
+	rescue    *rescue.Rescuer
+	uploads   []string // the names of the imports under way; used on the loop
+}
+
+// A service has every procedure, each from one of its parts.
+type service struct {
+	*server
+	*rescue.Rescuer
 }
 
 // Serve answers calls until ctx ends, which is no error. It closes the listener, and returns once every call has.
@@ -163,6 +169,10 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 		RosterCheck: auth.RosterCheck{Site: s.Site, Members: s.Members, RunDir: s.RunDir, KeysDoubted: s.KeysDoubted},
 		Identity:    s.Identity, MaxMessage: maxMessage, Forming: s.fleet.Forming, AwaitTurn: s.awaitTurn,
 	})
+	s.rescue = &rescue.Rescuer{
+		Self: s.self, Site: s.Site, Roster: s.Roster, Ledger: s.local, Fleet: s.fleet, Maintainer: s.Maintainer, Log: s.Log,
+		Desktops: s, StatusOf: s.statusOf, Listening: s.listening, MissingImages: s.unheldImages, DescribeSnapshot: describeSnapshot,
+	}
 	defer s.fleet.Peers.Close()
 	s.Notes.Resume()
 	var chores sync.WaitGroup
@@ -173,7 +183,7 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	chores.Go(func() { s.retireKeys(serving) })
 	keys := s.newKeying(ctx)
 	defer keys.close()
-	_, handler := apiv1.NewDriftdeskServiceHandler(s, connect.WithReadMaxBytes(maxMessage), strictJSON(), connect.WithCompressMinBytes(leastCompressed),
+	_, handler := apiv1.NewDriftdeskServiceHandler(service{s, s.rescue}, connect.WithReadMaxBytes(maxMessage), strictJSON(), connect.WithCompressMinBytes(leastCompressed),
 		connect.WithCompression("gzip", func() connect.Decompressor { return new(gzip.Reader) }, func() connect.Compressor { return gzip.NewWriter(nil) }),
 		connect.WithInterceptors(fault.Interceptor{}, auth.Signatures(), strictScopes(s.upgraded), connect.UnaryInterceptorFunc(rememberAnswerers),
 			connect.UnaryInterceptorFunc(s.deflect), s.guard.Users(), connect.UnaryInterceptorFunc(s.bindUnary)))

@@ -39,6 +39,11 @@ func (s *server) probeSilence(ctx context.Context) silence {
 	return s.probe(ctx, nodes)
 }
 
+// listening returns those of the site's nodes on which a daemon takes connections.
+func (s *server) listening(ctx context.Context, nodes []cluster.Node) []cluster.Node {
+	return s.probe(ctx, nodes).listening
+}
+
 func (s *server) probe(ctx context.Context, nodes []cluster.Node) (found silence) {
 	ctx, cancel := context.WithTimeout(ctx, probeWithin)
 	defer cancel()

@@ -285,7 +285,7 @@ func (s *server) RollBackDesktop(ctx context.Context, q *apiv1.RollBackDesktopRe
 		if l, err := s.listSnapshots(ctx, name); err == nil {
 			answer.Undo, _ = pickSnapshot(l.shown, name, snapshots.ID(v.Rollback.Undo).String())
 		}
-		d, err := s.booted(ctx, name)
+		d, err := s.Booted(ctx, name)
 		if errors.Is(err, ledger.ErrDeleted) {
 			if v, err = s.anyView(name); err == nil {
 				d = s.describe(v)

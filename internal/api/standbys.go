@@ -118,7 +118,7 @@ func (s *server) standbyHere(ctx context.Context, q *apiv1.ListStandbysRequest) 
 		held, err := s.Holding(ctx, d)
 		obstacle = cmp.Or(obstacle, err)
 		answer.Standbys = []*apiv1.Standby{{Site: string(keeper.Site()), Keeper: string(keeper)}}
-		for _, c := range s.checkpoints(d.Name) {
+		for _, c := range s.rescue.Checkpoints(d.Name) {
 			answer.Standbys[0].DiskAsOf = c.GetAsOf()
 		}
 		answer.Content = &apiv1.StandbyContent{DiskRoot: held.Roots[protocol.Disk][:], MemoryRoot: held.Roots[protocol.Memory][:], Receiving: held.Receiving}

@@ -14,6 +14,8 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/local"
+	"github.com/driftdesk/driftdesk/internal/api/rescue"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
@@ -207,7 +209,7 @@ func (s *server) surveyDesktops(status *apiv1.Site, silent silence, found *alarm
 	for _, e := range state.ErasuresOf(func(e ledger.Erasure) bool { return time.Since(e.Since) > overdueAfter }) {
 		found.Note(alarm.ErasureOverdue, fmt.Sprintf("deleted desktops' copies wait to be erased on %s", prose.Enumerate(append(field.Texts(e.Nodes), field.Texts(e.Sites)...))), e.Name)
 	}
-	for _, e := range state.ErasuresOf(func(e ledger.Erasure) bool { return time.Since(e.Since) > eraseWithin }) {
+	for _, e := range state.ErasuresOf(func(e ledger.Erasure) bool { return time.Since(e.Since) > local.EraseWithin }) {
 		if unheard := state.Unheard(e.Name, e.ID); len(unheard) > 0 {
 			found.Note(alarm.DeletionUnheard, "no other site has confirmed the deletion of these, so losing this site would let them be recovered", e.Name)
 		}
@@ -378,4 +380,56 @@ func rotAdvice(state *ledger.State, d *ledger.Desktop, silent silence) string {
 		return silent.advice(away, advice)
 	}
 	return advice
+}
+
+// leaseAlarms says what the leases between sites hold up, or will. It is called on the loop.
+func (s *server) leaseAlarms(found *alarm.List) {
+	agent, state := s.Site.Agent, s.Site.Agent.State()
+	for _, text := range recovery.Unheard(state) {
+		found.Raise(alarm.LeaseWithheld, state.Site, "%s", text)
+	}
+	if refusal := rescue.FenceRefusal(agent); refusal != "" {
+		found.RaiseAll(alarm.RecoveryWaits, field.Texts(state.Lost()), "%s", refusal)
+	}
+	if silent, left := agent.LeaseWanes(); len(silent) > 0 {
+		found.Raise(alarm.LeaseWaning, state.Site, "this site's lease is not being renewed by %s; it works on for %s, and then keeps its users out and pauses the desktops that have standbys there",
+			prose.Enumerate(silent), prose.Length(left))
+	}
+}
+
+// silentSiteAlarms names the sites whose silence this one has recorded. Status shows that as their own error instead.
+func silentSiteAlarms(state *ledger.State, found *alarm.List) {
+	for _, site := range ledger.Except(state.Silent, state.Lost()...) {
+		found.Note(alarm.SiteSilent, "these sites do not answer", string(site))
+	}
+}
+
+// twinTroubles says what keeps a resident from being its desktop's only copy. Until it is overdue, that is only what waits for an operator.
+func twinTroubles(state *ledger.State, d *ledger.Desktop, overdue bool) (troubles []string) {
+	const choose = "'driftdesk desktop choose NAME SITE'"
+	lost, left := state.LeftForLost(d)
+	if left {
+		troubles = append(troubles, fmt.Sprintf("a restore has brought back copies of these, which had left for the lost site %s, so they are held "+
+			"(run %s with this site to go on from them, or with that one to recover from a checkpoint)", lost, choose))
+	}
+	for _, twin := range d.Twins {
+		switch rival, confirmed := d.Rival(twin.Site); {
+		case left && twin.Site == lost:
+		case rival.Loses && overdue:
+			troubles = append(troubles, fmt.Sprintf("this site's copies of these were chosen, and site %s has yet to give its own up", twin.Site))
+		case confirmed && !rival.Loses, !confirmed && twin.Site == d.Contested:
+			runs := "neither site's can be used"
+			if confirmed && !d.Rivalled {
+				runs = "only this site's can be used"
+			} else if confirmed && !rival.Rivalled {
+				runs = "only that site's can be used"
+			}
+			troubles = append(troubles, fmt.Sprintf("site %s has these desktops too, left by a restore, and each disk may have writes that the other lacks, so %s "+
+				"(keep one with %s, which sets the other's disk aside)", twin.Site, runs, choose))
+		case overdue:
+			troubles = append(troubles, fmt.Sprintf("site %s may have desktops of the same names, left by a restore or a recovery "+
+				"(if it answers and that lasts, export the one that you do not want and erase it, with a client file that lists only its own site's nodes)", twin.Site))
+		}
+	}
+	return troubles
 }

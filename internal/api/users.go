@@ -106,8 +106,8 @@ func (s *server) assignRestored(ctx context.Context, d *ledger.Desktop) (notice 
 	return notice, s.changeUnlessOvertaken(ctx, &apiv1.AssignDesktopRequest{Name: d.Name, Seen: revision.Of(d)}, c)
 }
 
-// assignRecovered gives a desktop that has just been recovered to nobody, if its user has been succeeded.
-func (s *server) assignRecovered(ctx context.Context, d *ledger.Desktop) error {
+// AssignRecovered gives a desktop that has just been recovered to nobody, if its user has been succeeded.
+func (s *server) AssignRecovered(ctx context.Context, d *ledger.Desktop) error {
 	if d.User == "" || !d.InUse() || d.AssignedSinceRestore() || !s.namesakes(ctx, d.User).apartFrom(d).succeeded(d.Generation) {
 		return nil
 	}

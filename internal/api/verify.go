@@ -56,6 +56,11 @@ func (s *server) VerifyImage(ctx context.Context, q *apiv1.VerifyImageRequest) (
 	return answer, nil
 }
 
+// unheldImages returns those of the images that have a layer which no node that answers has.
+func (s *server) unheldImages(ctx context.Context, images []*apiv1.Image) []*apiv1.Image {
+	return s.missingImages(ctx, images, nil)
+}
+
 // missingImages returns those with a layer that no check has found, and that no other node has either.
 func (s *server) missingImages(ctx context.Context, images []*apiv1.Image, checks []*apiv1.LayerCheck) []*apiv1.Image {
 	held := map[string]bool{}

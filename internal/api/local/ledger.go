@@ -32,6 +32,9 @@ const (
 
 	// LookEvery is how often a waiting call looks at what changes without the ledger's notice.
 	LookEvery = 100 * time.Millisecond
+
+	// EraseWithin is how long a call waits for a desktop's copies to go, and for its name's registrars to hear.
+	EraseWithin = 3 * time.Second
 )
 
 // Read calls f on the site's loop, unless this node's ledger may be more than a lease old. f must not keep the state.

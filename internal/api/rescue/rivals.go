@@ -1,4 +1,4 @@
-package api
+package rescue
 
 import (
 	"context"
@@ -16,7 +16,7 @@ import (
 )
 
 // ChooseCopy is carried out by the site that is chosen. For a lost one, that is by the site whose copy gives way.
-func (s *server) ChooseCopy(ctx context.Context, q *apiv1.ChooseCopyRequest) (*apiv1.ChooseCopyResponse, error) {
+func (s *Rescuer) ChooseCopy(ctx context.Context, q *apiv1.ChooseCopyRequest) (*apiv1.ChooseCopyResponse, error) {
 	name := q.GetName()
 	if err := field.CheckName("desktop", name); err != nil {
 		return nil, err
@@ -26,15 +26,15 @@ func (s *server) ChooseCopy(ctx context.Context, q *apiv1.ChooseCopyRequest) (*a
 		return nil, err
 	}
 	at := chosen
-	if !slices.Contains(s.fleet.Sites(), chosen) {
+	if !slices.Contains(s.Fleet.Sites(), chosen) {
 		if at, err = s.holderOf(ctx, name); err != nil {
 			return nil, err
 		}
 	}
-	if at != s.self.Site() {
-		return fleet.AtSite(ctx, s.fleet, at, fleet.NoHedge, fleet.Peer.ChooseCopy, q)
+	if at != s.Self.Site() {
+		return fleet.AtSite(ctx, s.Fleet, at, fleet.NoHedge, fleet.Peer.ChooseCopy, q)
 	}
-	if err := s.local.CatchUp(ctx); err != nil {
+	if err := s.Ledger.CatchUp(ctx); err != nil {
 		return nil, err
 	}
 	if d := s.Site.Record(name); d.Presence != ledger.Resident {
@@ -42,7 +42,7 @@ func (s *server) ChooseCopy(ctx context.Context, q *apiv1.ChooseCopyRequest) (*a
 	} else if chosen == at && !d.Held && len(d.Twins) == 0 { // as for a repeat
 		return &apiv1.ChooseCopyResponse{NoUser: d.User == ""}, nil
 	}
-	if err := s.local.Give(ctx, s.local.Order(ctx, ledger.Choose{Name: name, Site: chosen}, name)); err != nil {
+	if err := s.Ledger.Give(ctx, s.Ledger.Order(ctx, ledger.Choose{Name: name, Site: chosen}, name)); err != nil {
 		return nil, err
 	}
 	waiting := s.awaitSole(ctx, name)
@@ -50,9 +50,9 @@ func (s *server) ChooseCopy(ctx context.Context, q *apiv1.ChooseCopyRequest) (*a
 }
 
 // holderOf returns a site that has the desktop, and is not lost.
-func (s *server) holderOf(ctx context.Context, name string) (cluster.Site, error) {
+func (s *Rescuer) holderOf(ctx context.Context, name string) (cluster.Site, error) {
 	if s.Site.Record(name).Presence == ledger.Resident {
-		return s.self.Site(), nil
+		return s.Self.Site(), nil
 	}
 	known := s.sightingsAt(ctx, nil, []string{name})
 	if i := slices.IndexFunc(known.ByName[name], func(r recovery.Report) bool { return r.Owned }); i >= 0 {
@@ -64,12 +64,12 @@ func (s *server) holderOf(ctx context.Context, name string) (cluster.Site, error
 }
 
 // awaitSole waits a while for a desktop's other copies to give way, and says what it still waits for.
-func (s *server) awaitSole(ctx context.Context, name string) (waiting string) {
+func (s *Rescuer) awaitSole(ctx context.Context, name string) (waiting string) {
 	ctx, cancel := context.WithTimeout(ctx, fleet.SettleWithin)
 	defer cancel()
 	waiting = "this node is stopping"
-	_ = s.local.Until(ctx, name, func() (bool, error) {
-		err := s.local.Read(func(state *ledger.State) {
+	_ = s.Ledger.Until(ctx, name, func() (bool, error) {
+		err := s.Ledger.Read(func(state *ledger.State) {
 			switch d := state.Desktop(name); {
 			case len(d.Twins) > 0:
 				waiting = fmt.Sprintf("site %s has yet to give its copy up", d.Twins[0].Site)
@@ -84,32 +84,22 @@ func (s *server) awaitSole(ctx context.Context, name string) (waiting string) {
 	return waiting
 }
 
-// twinTroubles says what keeps a resident from being its desktop's only copy. Until it is overdue, that is only what waits for an operator.
-func twinTroubles(state *ledger.State, d *ledger.Desktop, overdue bool) (troubles []string) {
-	const choose = "'driftdesk desktop choose NAME SITE'"
-	lost, left := state.LeftForLost(d)
-	if left {
-		troubles = append(troubles, fmt.Sprintf("a restore has brought back copies of these, which had left for the lost site %s, so they are held "+
-			"(run %s with this site to go on from them, or with that one to recover from a checkpoint)", lost, choose))
+func (s *Rescuer) ConfirmRestore(ctx context.Context, q *apiv1.ConfirmRestoreRequest) (*apiv1.ConfirmRestoreResponse, error) {
+	site, err := s.Fleet.ChooseSite(q.GetSite())
+	switch {
+	case err != nil:
+		return nil, err
+	case q.Restored == nil:
+		return nil, fault.Invalid("say whether the site was restored")
+	case site != s.Self.Site():
+		return fleet.AtSite(ctx, s.Fleet, site, fleet.NoHedge, fleet.Peer.ConfirmRestore, q)
 	}
-	for _, twin := range d.Twins {
-		switch rival, confirmed := d.Rival(twin.Site); {
-		case left && twin.Site == lost:
-		case rival.Loses && overdue:
-			troubles = append(troubles, fmt.Sprintf("this site's copies of these were chosen, and site %s has yet to give its own up", twin.Site))
-		case confirmed && !rival.Loses, !confirmed && twin.Site == d.Contested:
-			runs := "neither site's can be used"
-			if confirmed && !d.Rivalled {
-				runs = "only this site's can be used"
-			} else if confirmed && !rival.Rivalled {
-				runs = "only that site's can be used"
-			}
-			troubles = append(troubles, fmt.Sprintf("site %s has these desktops too, left by a restore, and each disk may have writes that the other lacks, so %s "+
-				"(keep one with %s, which sets the other's disk aside)", twin.Site, runs, choose))
-		case overdue:
-			troubles = append(troubles, fmt.Sprintf("site %s may have desktops of the same names, left by a restore or a recovery "+
-				"(if it answers and that lasts, export the one that you do not want and erase it, with a client file that lists only its own site's nodes)", twin.Site))
-		}
+	answer := new(apiv1.ConfirmRestoreResponse)
+	if err := s.Ledger.CatchUp(ctx); err != nil {
+		return nil, err
 	}
-	return troubles
+	if err := s.Ledger.Read(func(state *ledger.State) { answer.Tokens = int64(len(state.Suspicion.Tokens)) }); err != nil {
+		return nil, err
+	}
+	return answer, s.Ledger.Give(ctx, s.Ledger.Order(ctx, ledger.Confirm{Restored: q.GetRestored()}, string(site)))
 }

@@ -1,4 +1,4 @@
-package api
+package rescue
 
 import (
 	"context"
@@ -17,10 +17,10 @@ import (
 
 // sightingsAt asks the other sites what each knows of some names, since one may have heard of a later move or an erasure.
 // Without names, it first asks which desktops they last heard to be at the lost sites.
-func (s *server) sightingsAt(ctx context.Context, lost []cluster.Site, names []string) recovery.Sightings {
+func (s *Rescuer) sightingsAt(ctx context.Context, lost []cluster.Site, names []string) recovery.Sightings {
 	known := recovery.Sightings{At: lost}
 	ask := func() {
-		sites := field.Without(s.fleet.Sites(), field.Texts(slices.Concat(lost, known.Unreachable)))
+		sites := field.Without(s.Fleet.Sites(), field.Texts(slices.Concat(lost, known.Unreachable)))
 		all, silent := fleet.Collect(ctx, sites, func(ctx context.Context, site cluster.Site) ([]*apiv1.Sighting, error) {
 			answer, err := s.ListSightings(ctx, &apiv1.ListSightingsRequest{Site: string(site), AtSites: field.Texts(lost), Names: names})
 			return answer.GetSightings(), err
@@ -40,7 +40,7 @@ func (s *server) sightingsAt(ctx context.Context, lost []cluster.Site, names []s
 
 // sightingsOf asks the other sites about the desktops that match in a state which nothing else uses meanwhile.
 // A site keeps a record of every desktop that it has had, so one that moves while they answer is not missed.
-func (s *server) sightingsOf(ctx context.Context, state *ledger.State, match func(*ledger.Desktop) bool) recovery.Sightings {
+func (s *Rescuer) sightingsOf(ctx context.Context, state *ledger.State, match func(*ledger.Desktop) bool) recovery.Sightings {
 	names := slices.DeleteFunc(state.Names(), func(name string) bool { return !match(state.Desktop(name)) })
 	if len(names) == 0 {
 		return recovery.Sightings{}
@@ -48,29 +48,29 @@ func (s *server) sightingsOf(ctx context.Context, state *ledger.State, match fun
 	return s.sightingsAt(ctx, append(state.Lost(), state.Site), names)
 }
 
-// staleTwin reports whether this site was recovered to one node, and another owns the desktop. The end of such a twin is nobody else's business.
-func (s *server) staleTwin(ctx context.Context, d *ledger.Desktop) bool {
+// StaleTwin reports whether this site was recovered to one node, and another owns the desktop. The end of such a twin is nobody else's business.
+func (s *Rescuer) StaleTwin(ctx context.Context, d *ledger.Desktop) bool {
 	var alone bool
 	s.Site.Do(func() { alone = s.Site.Agent.Directory().ReviewAwaitsNode() })
 	owns := func(r recovery.Report) bool { return r.Owned && r.ID == d.Spec.ID }
-	return alone && slices.ContainsFunc(s.sightingsAt(ctx, []cluster.Site{s.self.Site()}, []string{d.Name}).ByName[d.Name], owns)
+	return alone && slices.ContainsFunc(s.sightingsAt(ctx, []cluster.Site{s.Self.Site()}, []string{d.Name}).ByName[d.Name], owns)
 }
 
 // tellStandbys gives the sites that hold standbys the latest word of their desktops.
-func (s *server) tellStandbys(ctx context.Context, known recovery.Sightings) {
+func (s *Rescuer) tellStandbys(ctx context.Context, known recovery.Sightings) {
 	news := known.News()
 	fleet.Gather(ctx, slices.Collect(maps.Keys(news)), fleet.AnswerWithin, func(ctx context.Context, site cluster.Site) (*apiv1.RecordSightingsResponse, error) {
 		return s.RecordSightings(ctx, &apiv1.RecordSightingsRequest{Site: string(site), Sightings: field.Map(news[site], describeReport)})
 	})
 }
 
-func (s *server) RecordSightings(ctx context.Context, q *apiv1.RecordSightingsRequest) (*apiv1.RecordSightingsResponse, error) {
-	site, err := s.fleet.ChooseSite(q.GetSite())
+func (s *Rescuer) RecordSightings(ctx context.Context, q *apiv1.RecordSightingsRequest) (*apiv1.RecordSightingsResponse, error) {
+	site, err := s.Fleet.ChooseSite(q.GetSite())
 	if err != nil {
 		return nil, err
 	}
-	if site != s.self.Site() {
-		return fleet.AtSite(ctx, s.fleet, site, fleet.HedgeAfter, fleet.Peer.RecordSightings, q)
+	if site != s.Self.Site() {
+		return fleet.AtSite(ctx, s.Fleet, site, fleet.HedgeAfter, fleet.Peer.RecordSightings, q)
 	}
 	s.Site.Do(func() {
 		for _, seen := range q.GetSightings() {
@@ -79,23 +79,23 @@ func (s *server) RecordSightings(ctx context.Context, q *apiv1.RecordSightingsRe
 			}
 		}
 	})
-	return new(apiv1.RecordSightingsResponse), s.local.CatchUp(ctx)
+	return new(apiv1.RecordSightingsResponse), s.Ledger.CatchUp(ctx)
 }
 
-func (s *server) ListSightings(ctx context.Context, q *apiv1.ListSightingsRequest) (*apiv1.ListSightingsResponse, error) {
-	site, err := s.fleet.ChooseSite(q.GetSite())
+func (s *Rescuer) ListSightings(ctx context.Context, q *apiv1.ListSightingsRequest) (*apiv1.ListSightingsResponse, error) {
+	site, err := s.Fleet.ChooseSite(q.GetSite())
 	if err != nil {
 		return nil, err
 	}
-	if site != s.self.Site() {
-		return fleet.AtSite(ctx, s.fleet, site, fleet.HedgeAfter, fleet.Peer.ListSightings, q)
+	if site != s.Self.Site() {
+		return fleet.AtSite(ctx, s.Fleet, site, fleet.HedgeAfter, fleet.Peer.ListSightings, q)
 	}
-	if err := s.local.CatchUp(ctx); err != nil {
+	if err := s.Ledger.CatchUp(ctx); err != nil {
 		return nil, err
 	}
 	answer, standbys := new(apiv1.ListSightingsResponse), map[string]*apiv1.LostDesktop{}
 	var up []cluster.Node
-	if err := s.local.Read(func(state *ledger.State) {
+	if err := s.Ledger.Read(func(state *ledger.State) {
 		up = slices.DeleteFunc(slices.Clone(s.Roster.Nodes(site)), func(n cluster.Node) bool { return state.Nodes[n].Health >= ledger.Gone })
 		answer.Sightings = field.Map(recovery.Reports(state, s.Roster.Nodes(site), field.Names[cluster.Site](q.GetAtSites()), q.GetNames()), describeReport)
 	}); err != nil {
@@ -115,12 +115,12 @@ func (s *server) ListSightings(ctx context.Context, q *apiv1.ListSightingsReques
 }
 
 // siteCheckpoints returns what those of the nodes that answer have kept, the keepers' first.
-func (s *server) siteCheckpoints(ctx context.Context, nodes []cluster.Node, names []string) (all []*apiv1.Checkpoint) {
+func (s *Rescuer) siteCheckpoints(ctx context.Context, nodes []cluster.Node, names []string) (all []*apiv1.Checkpoint) {
 	if len(names) == 0 {
 		return nil
 	}
 	for _, r := range fleet.Gather(ctx, nodes, fleet.AnswerWithin/2, func(ctx context.Context, node cluster.Node) (*apiv1.ListCheckpointsResponse, error) {
-		return fleet.AtNode(ctx, s.fleet, node, fleet.Peer.ListCheckpoints, &apiv1.ListCheckpointsRequest{Names: names})
+		return fleet.AtNode(ctx, s.Fleet, node, fleet.Peer.ListCheckpoints, &apiv1.ListCheckpointsRequest{Names: names})
 	}) {
 		all = append(all, r.Value.GetCheckpoints()...)
 	}
@@ -128,19 +128,19 @@ func (s *server) siteCheckpoints(ctx context.Context, nodes []cluster.Node, name
 	return append(keepers, slices.DeleteFunc(all, (*apiv1.Checkpoint).GetKeeper)...)
 }
 
-func (s *server) ListCheckpoints(_ context.Context, q *apiv1.ListCheckpointsRequest) (*apiv1.ListCheckpointsResponse, error) {
-	return &apiv1.ListCheckpointsResponse{Checkpoints: s.checkpoints(q.GetNames()...), Snapshots: s.latestSnapshots(q.GetNames())}, nil
+func (s *Rescuer) ListCheckpoints(_ context.Context, q *apiv1.ListCheckpointsRequest) (*apiv1.ListCheckpointsResponse, error) {
+	return &apiv1.ListCheckpointsResponse{Checkpoints: s.Checkpoints(q.GetNames()...), Snapshots: s.latestSnapshots(q.GetNames())}, nil
 }
 
-// checkpoints describes those that this node has kept.
-func (s *server) checkpoints(names ...string) (kept []*apiv1.Checkpoint) {
+// Checkpoints describes those that this node has kept.
+func (s *Rescuer) Checkpoints(names ...string) (kept []*apiv1.Checkpoint) {
 	s.Site.Do(func() {
 		for _, name := range names {
 			d := s.Site.Agent.State().Desktop(name)
 			if c, ok := s.Site.Agent.Copies().Checkpoint(name, d.Spec.ID); ok {
 				kept = append(kept, &apiv1.Checkpoint{
-					Desktop: name, Node: string(s.self), AsOf: timestamppb.New(c.At), Epoch: uint64(c.Epoch),
-					Root: c.Root.String(), User: d.RecoveredAccess(c).User, Keeper: d.Host.Node == s.self, Deleted: c.Deleted, EarlierUser: d.EarlierUser(c),
+					Desktop: name, Node: string(s.Self), AsOf: timestamppb.New(c.At), Epoch: uint64(c.Epoch),
+					Root: c.Root.String(), User: d.RecoveredAccess(c).User, Keeper: d.Host.Node == s.Self, Deleted: c.Deleted, EarlierUser: d.EarlierUser(c),
 				})
 				if !s.Maintainer.Holds(d.Spec.Layers) {
 					kept[len(kept)-1].Layers = field.Texts(d.Spec.Layers)

@@ -1,4 +1,4 @@
-package api
+package rescue
 
 import (
 	"testing"
@@ -12,9 +12,11 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/recovery"
 )
 
+var one, two, three = cluster.Member{Node: "a/1", Incarnation: 1}, cluster.Member{Node: "a/2", Incarnation: 1}, cluster.Member{Node: "a/3", Incarnation: 1}
+
 func planWithout(silent ...cluster.Node) *recovery.Plan {
 	state := ledger.NewState("a")
-	state.Desktops["d"] = resident()
+	state.Desktops["d"] = &ledger.Desktop{Name: "d", Presence: ledger.Resident, Host: two, Replicas: []cluster.Member{one, two, three}}
 	survey := &recovery.Survey{Restart: ledger.Restart{Silent: silent, LockOut: len(silent) > 1}, State: state, Present: map[cluster.Member]bool{one: true, two: true, three: true}}
 	return new(recovery.PlanRestart(survey, recovery.Sightings{}, func(cluster.Node) bool { return false }))
 }

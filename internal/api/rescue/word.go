@@ -1,4 +1,4 @@
-package api
+package rescue
 
 import (
 	"cmp"
@@ -30,7 +30,7 @@ func wordOn(state *ledger.State) word {
 }
 
 // takeWord carries the order out. With nothing accepted it only says what it would do.
-func (s *server) takeWord(ctx context.Context, accepted *acceptance, q *apiv1.RecoverSiteRequest) (*apiv1.RecoverSiteResponse, error) {
+func (s *Rescuer) takeWord(ctx context.Context, accepted *acceptance, q *apiv1.RecoverSiteRequest) (*apiv1.RecoverSiteResponse, error) {
 	var p recovery.Plan
 	expires := time.Now().Add(acceptedFor)
 	restart, err := s.surveySite(ctx, func(r *recovery.Survey) error {
@@ -40,7 +40,7 @@ func (s *server) takeWord(ctx context.Context, accepted *acceptance, q *apiv1.Re
 		if p = recovery.PlanRestartOnWord(r, q.GetNotLost()); accepted == nil {
 			return nil
 		} else if time.Now().After(expires) {
-			return fault.Unavailable("node %s stood still for too long to act on the order", s.self)
+			return fault.Unavailable("node %s stood still for too long to act on the order", s.Self)
 		}
 		return s.forceOnWord(ctx, r, &p, accepted, q)
 	})
@@ -57,7 +57,7 @@ func (s *server) takeWord(ctx context.Context, accepted *acceptance, q *apiv1.Re
 }
 
 // forceOnWord restarts the ledger, if that was without the same nodes when the order was bound. It is called on the loop.
-func (s *server) forceOnWord(ctx context.Context, r *recovery.Survey, p *recovery.Plan, accepted *acceptance, q consent) error {
+func (s *Rescuer) forceOnWord(ctx context.Context, r *recovery.Survey, p *recovery.Plan, accepted *acceptance, q consent) error {
 	if err := cmp.Or(errIfUnaccepted(p, q, p.Risks), errIfWorse(p, accepted.restartOnWord.Risks)); err != nil {
 		return err
 	}
@@ -66,13 +66,13 @@ func (s *server) forceOnWord(ctx context.Context, r *recovery.Survey, p *recover
 	return nil
 }
 
-func (s *server) endWaitsAfter(ctx context.Context, restart *recovery.Survey, bound clock.Time, notLost bool) error {
-	s.local.Note(ctx, "site.recover", string(s.self.Site()), "forced the ledger to go on without its silent nodes")
+func (s *Rescuer) endWaitsAfter(ctx context.Context, restart *recovery.Survey, bound clock.Time, notLost bool) error {
+	s.Ledger.Note(ctx, "site.recover", string(s.Self.Site()), "forced the ledger to go on without its silent nodes")
 	accepted := &acceptance{bound: bound}
 	if err := s.awaitRestart(ctx, restart); err != nil {
 		return err
 	}
-	err := s.local.Read(func(state *ledger.State) { accepted.word = wordOn(state) })
+	err := s.Ledger.Read(func(state *ledger.State) { accepted.word = wordOn(state) })
 	if err == nil {
 		_, err = s.endWaits(ctx, accepted, &apiv1.RecoverSiteRequest{AnyPlan: true, NotLost: notLost})
 	}
@@ -83,10 +83,10 @@ func (s *server) endWaitsAfter(ctx context.Context, restart *recovery.Survey, bo
 }
 
 // endWaits ends those for other sites (N5, R10) and for silent replicas and listeners (Q3). With nothing accepted it only returns the plan.
-func (s *server) endWaits(ctx context.Context, accepted *acceptance, q *apiv1.RecoverSiteRequest) (p recovery.Plan, err error) {
+func (s *Rescuer) endWaits(ctx context.Context, accepted *acceptance, q *apiv1.RecoverSiteRequest) (p recovery.Plan, err error) {
 	var held, stuck bool
 	var refusal error
-	err = s.local.Read(func(state *ledger.State) {
+	err = s.Ledger.Read(func(state *ledger.State) {
 		p, held, refusal = recovery.PlanVouch(state)
 		if stuck = p.Assure(state); held || auth.CallerOf(ctx).Role.Allows(pki.Admin) { // a lease that has run out is no matter of a restart
 			p.Waive(state, q.GetNotLost(), time.Duration(s.Site.Agent.Settings().SiteLease), s.Site.Agent.CutOff, s.Site.Agent.ShutsOut)
@@ -96,10 +96,10 @@ func (s *server) endWaits(ctx context.Context, accepted *acceptance, q *apiv1.Re
 		return p, err
 	}
 	if err = errIfUnaccepted(&p, q, p.Risks); err == nil && held { // the order names all that it does
-		err = s.local.ApplyNow(ctx, accepted.word.vouch, string(s.self.Site()))
+		err = s.Ledger.ApplyNow(ctx, accepted.word.vouch, string(s.Self.Site()))
 	}
 	if err == nil && stuck {
-		err = s.local.ApplyNow(ctx, accepted.word.assure, string(s.self.Site()))
+		err = s.Ledger.ApplyNow(ctx, accepted.word.assure, string(s.Self.Site()))
 	}
 	if err == nil {
 		err = s.waive(ctx, p.Risks, accepted.bound)

@@ -1,4 +1,4 @@
-package api
+package rescue
 
 import (
 	"context"
@@ -14,18 +14,18 @@ import (
 
 // planLost describes lost desktops for an operator who is to decide about them, each with its latest snapshot.
 // A snapshot may be later than every checkpoint, and at a site that has no standby, so every node that may answer is asked.
-func (s *server) planLost(ctx context.Context, known recovery.Sightings, lost ...recovery.Lost) []*apiv1.LostDesktop {
+func (s *Rescuer) planLost(ctx context.Context, known recovery.Sightings, lost ...recovery.Lost) []*apiv1.LostDesktop {
 	desktops := field.Map(lost, describeLost)
 	if len(desktops) == 0 {
 		return nil
 	}
 	var nodes []cluster.Node
-	for _, site := range field.Without(s.fleet.Sites(), field.Texts(slices.Concat(known.At, known.Unreachable, s.local.LostSites()))) {
+	for _, site := range field.Without(s.Fleet.Sites(), field.Texts(slices.Concat(known.At, known.Unreachable, s.Ledger.LostSites()))) {
 		nodes = append(nodes, s.Roster.Nodes(site)...)
 	}
 	q, latest := &apiv1.ListCheckpointsRequest{Names: field.Each(desktops, (*apiv1.LostDesktop).GetName)}, map[string]*apiv1.LatestSnapshot{}
 	for _, r := range fleet.Gather(ctx, nodes, fleet.AnswerWithin/2, func(ctx context.Context, node cluster.Node) (*apiv1.ListCheckpointsResponse, error) {
-		return fleet.AtNode(ctx, s.fleet, node, fleet.Peer.ListCheckpoints, q)
+		return fleet.AtNode(ctx, s.Fleet, node, fleet.Peer.ListCheckpoints, q)
 	}) {
 		for _, snap := range r.Value.GetSnapshots() {
 			if id := snap.GetDesktopId(); latest[id] == nil || snap.GetSerial() > latest[id].GetSerial() {
@@ -45,12 +45,12 @@ func (s *server) planLost(ctx context.Context, known recovery.Sightings, lost ..
 }
 
 // latestSnapshots describes the latest that this node has of each desktop that has had one of the names.
-func (s *server) latestSnapshots(names []string) (latest []*apiv1.LatestSnapshot) {
+func (s *Rescuer) latestSnapshots(names []string) (latest []*apiv1.LatestSnapshot) {
 	s.Site.Do(func() {
 		for _, name := range names {
 			for id, snap := range s.Site.Agent.Snapshots().Latest(name) {
 				latest = append(latest, &apiv1.LatestSnapshot{
-					DesktopId: id, Snapshot: describeSnapshot(snap, snapshots.Hourly), Serial: snap.Serial, Epoch: uint64(snap.Position.Term.Epoch), Root: snap.Root.String(),
+					DesktopId: id, Snapshot: s.DescribeSnapshot(snap, snapshots.Hourly), Serial: snap.Serial, Epoch: uint64(snap.Position.Term.Epoch), Root: snap.Root.String(),
 				})
 			}
 		}

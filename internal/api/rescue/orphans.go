@@ -1,4 +1,4 @@
-package api
+package rescue
 
 import (
 	"cmp"
@@ -15,6 +15,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/api/fleet"
+	"github.com/driftdesk/driftdesk/internal/api/local"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/base/page"
@@ -24,13 +25,13 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/snapshots"
 )
 
-func (s *server) ListLostDesktops(ctx context.Context, q *apiv1.ListLostDesktopsRequest) (*apiv1.ListLostDesktopsResponse, error) {
-	if err := s.local.CatchUp(ctx); err != nil {
+func (s *Rescuer) ListLostDesktops(ctx context.Context, q *apiv1.ListLostDesktopsRequest) (*apiv1.ListLostDesktopsResponse, error) {
+	if err := s.Ledger.CatchUp(ctx); err != nil {
 		return nil, err
 	}
-	lost := s.local.LostSites()
+	lost := s.Ledger.LostSites()
 	answer := &apiv1.ListLostDesktopsResponse{LostSites: field.Texts(lost)}
-	s.Site.Do(func() { answer.Refusal = s.fenceRefusal() })
+	s.Site.Do(func() { answer.Refusal = FenceRefusal(s.Site.Agent) })
 	if site := cluster.Site(q.GetSite()); slices.Contains(lost, site) {
 		lost = []cluster.Site{site}
 	} else if site != "" {
@@ -53,10 +54,10 @@ func (s *server) ListLostDesktops(ctx context.Context, q *apiv1.ListLostDesktops
 	return answer, nil
 }
 
-// errIfRecoverable refuses a new desktop the name of a lost one that has a standby, which it would displace (R2), or snapshots, which it would hide.
+// ErrIfRecoverable refuses a new desktop the name of a lost one that has a standby, which it would displace (R2), or snapshots, which it would hide.
 // Only a name that its registrar has at a lost site costs a question to every site.
-func (s *server) errIfRecoverable(ctx context.Context, name string) error {
-	lost := s.local.LostSites()
+func (s *Rescuer) ErrIfRecoverable(ctx context.Context, name string) error {
+	lost := s.Ledger.LostSites()
 	if len(lost) == 0 {
 		return nil
 	}
@@ -87,7 +88,7 @@ func (s *server) errIfRecoverable(ctx context.Context, name string) error {
 }
 
 // snapshotKeepers returns the sites that have snapshots of a lost desktop. No ledger that is left knows them.
-func (s *server) snapshotKeepers(ctx context.Context, name, id string) ([]cluster.Site, error) {
+func (s *Rescuer) snapshotKeepers(ctx context.Context, name, id string) ([]cluster.Site, error) {
 	return loop.Await(ctx, s.Site.Real, func(done func([]cluster.Site, error)) {
 		s.Site.Agent.Snapshots().Keepers(snapshots.Desktop{Name: name, ID: id}, func(keepers, silent []cluster.Site) {
 			if len(silent) > 0 {
@@ -101,7 +102,7 @@ func (s *server) snapshotKeepers(ctx context.Context, name, id string) ([]cluste
 
 // RecoverDesktop goes to a node that has the checkpoint, and to the next that has the same if that one's is unsound or it is away.
 // The name's registrar grants only one of the recoveries that this may leave under way (R3).
-func (s *server) RecoverDesktop(ctx context.Context, q *apiv1.RecoverDesktopRequest) (answer *apiv1.RecoverDesktopResponse, err error) {
+func (s *Rescuer) RecoverDesktop(ctx context.Context, q *apiv1.RecoverDesktopRequest) (answer *apiv1.RecoverDesktopResponse, err error) {
 	d := q.GetDesktop()
 	if d.GetSite() != string(ledger.Nowhere) {
 		err = field.CheckName("site", d.GetSite())
@@ -109,7 +110,7 @@ func (s *server) RecoverDesktop(ctx context.Context, q *apiv1.RecoverDesktopRequ
 	if err := cmp.Or(field.CheckName("desktop", d.GetName()), err); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(s.local.CatchUp(ctx), s.errIfLostMayRun(ctx, recoveryWaits)); err != nil {
+	if err := cmp.Or(s.Ledger.CatchUp(ctx), s.errIfLostMayRun(ctx, recoveryWaits)); err != nil {
 		return nil, fault.Coded(err)
 	}
 	switch {
@@ -128,7 +129,7 @@ func (s *server) RecoverDesktop(ctx context.Context, q *apiv1.RecoverDesktopRequ
 	return answer, err
 }
 
-func (s *server) recoverFromAny(ctx context.Context, q *apiv1.RecoverDesktopRequest, onlySound bool) (answer *apiv1.RecoverDesktopResponse, err error) {
+func (s *Rescuer) recoverFromAny(ctx context.Context, q *apiv1.RecoverDesktopRequest, onlySound bool) (answer *apiv1.RecoverDesktopResponse, err error) {
 	d := q.GetDesktop()
 	best := d.GetCheckpoints()[0]
 	var away error
@@ -136,12 +137,12 @@ func (s *server) recoverFromAny(ctx context.Context, q *apiv1.RecoverDesktopRequ
 		if c.GetRoot() != best.GetRoot() {
 			continue
 		}
-		if node := cluster.Node(c.GetNode()); node == s.self {
+		if node := cluster.Node(c.GetNode()); node == s.Self {
 			answer, err = s.recoverHere(ctx, d, c, onlySound)
 		} else {
 			one := proto.CloneOf(q)
 			one.Desktop.Checkpoints, one.OnlySound = []*apiv1.Checkpoint{c}, onlySound
-			answer, err = fleet.AtNode(ctx, s.fleet, node, fleet.Peer.RecoverDesktop, one)
+			answer, err = fleet.AtNode(ctx, s.Fleet, node, fleet.Peer.RecoverDesktop, one)
 		}
 		if code := connect.CodeOf(fault.Coded(err)); err == nil || code != connect.CodeDataLoss && code != connect.CodeUnavailable {
 			return answer, err
@@ -152,19 +153,19 @@ func (s *server) recoverFromAny(ctx context.Context, q *apiv1.RecoverDesktopRequ
 	return nil, cmp.Or(away, err) // a node that is away may have it sound
 }
 
-func (s *server) recoverHere(ctx context.Context, lost *apiv1.LostDesktop, c *apiv1.Checkpoint, onlySound bool) (*apiv1.RecoverDesktopResponse, error) {
+func (s *Rescuer) recoverHere(ctx context.Context, lost *apiv1.LostDesktop, c *apiv1.Checkpoint, onlySound bool) (*apiv1.RecoverDesktopResponse, error) {
 	root, err := page.ParseHash(c.GetRoot())
 	if err != nil {
 		return nil, fault.Invalid("the checkpoint's root: %.200s", err.Error())
 	}
 	d, err := s.decide(ctx, lost, false, func() (ledger.Recover, error) {
-		if layers := s.Site.Record(lost.GetName()).Spec.Layers; !s.Maintainer.Holds(layers) && len(s.missingImages(ctx, []*apiv1.Image{{Layers: field.Texts(layers)}}, nil)) > 0 {
+		if layers := s.Site.Record(lost.GetName()).Spec.Layers; !s.Maintainer.Holds(layers) && len(s.MissingImages(ctx, []*apiv1.Image{{Layers: field.Texts(layers)}})) > 0 {
 			return ledger.Recover{}, fault.Errorf(connect.CodeFailedPrecondition, "desktop %s could not boot, since no node that answers has all the layers under its disk: "+
 				"start a node that has them, or import the same disk again as an image", lost.GetName())
 		}
 		var adopt ledger.Adopt
 		s.Site.Do(func() { adopt = s.Site.Agent.Copies().Adoption(lostOf(lost).Sighting()) })
-		if err := s.local.Commit(ctx, adopt); err != nil {
+		if err := s.Ledger.Commit(ctx, adopt); err != nil {
 			return ledger.Recover{}, err
 		}
 		return loop.Await(ctx, s.Site.Real, func(done func(ledger.Recover, error)) {
@@ -177,19 +178,19 @@ func (s *server) recoverHere(ctx context.Context, lost *apiv1.LostDesktop, c *ap
 	if d.Presence != ledger.Resident || d.Spec.ID != lost.GetId() {
 		return nil, errDecided(d.Name)
 	}
-	if err := s.assignRecovered(ctx, d); err != nil {
+	if err := s.Desktops.AssignRecovered(ctx, d); err != nil {
 		return nil, err
 	}
-	if d.Host.Node != s.self || d.Deletion != nil { // the host alone knows how its boot goes
-		answer, err := s.GetDesktop(ctx, &apiv1.GetDesktopRequest{Name: d.Name, WithDeleted: true})
+	if d.Host.Node != s.Self || d.Deletion != nil { // the host alone knows how its boot goes
+		answer, err := s.Desktops.GetDesktop(ctx, &apiv1.GetDesktopRequest{Name: d.Name, WithDeleted: true})
 		return &apiv1.RecoverDesktopResponse{Desktop: answer.GetDesktop()}, err
 	}
-	desktop, err := s.booted(ctx, d.Name)
+	desktop, err := s.Desktops.Booted(ctx, d.Name)
 	return &apiv1.RecoverDesktopResponse{Desktop: desktop}, err
 }
 
 // discardAtKeeper goes to a site that has a standby, or else snapshots. That has every other such site erase its own.
-func (s *server) discardAtKeeper(ctx context.Context, q *apiv1.RecoverDesktopRequest) (*apiv1.RecoverDesktopResponse, error) {
+func (s *Rescuer) discardAtKeeper(ctx context.Context, q *apiv1.RecoverDesktopRequest) (*apiv1.RecoverDesktopResponse, error) {
 	d := proto.CloneOf(q.GetDesktop())
 	keepers, err := s.snapshotKeepers(ctx, d.GetName(), d.GetId())
 	able := d.GetStandbySites()
@@ -201,19 +202,19 @@ func (s *server) discardAtKeeper(ctx context.Context, q *apiv1.RecoverDesktopReq
 		return nil, err
 	case len(able) == 0:
 		return nil, fault.Errorf(connect.CodeFailedPrecondition, "desktop %s has no standby, and its name is free already", d.GetName())
-	case slices.Contains(able, string(s.self.Site())):
+	case slices.Contains(able, string(s.Self.Site())):
 		return new(apiv1.RecoverDesktopResponse), s.discard(ctx, d)
 	}
-	site, err := s.fleet.ChooseSite(able[0])
+	site, err := s.Fleet.ChooseSite(able[0])
 	if err != nil {
 		return nil, err
 	}
-	return fleet.AtSite(ctx, s.fleet, site, fleet.NoHedge, fleet.Peer.RecoverDesktop, q)
+	return fleet.AtSite(ctx, s.Fleet, site, fleet.NoHedge, fleet.Peer.RecoverDesktop, q)
 }
 
-func (s *server) discard(ctx context.Context, lost *apiv1.LostDesktop) error {
+func (s *Rescuer) discard(ctx context.Context, lost *apiv1.LostDesktop) error {
 	d, err := s.decide(ctx, lost, true, func() (ledger.Recover, error) {
-		known := s.sightingsAt(ctx, s.local.LostSites(), []string{lost.GetName()})
+		known := s.sightingsAt(ctx, s.Ledger.LostSites(), []string{lost.GetName()})
 		return ledger.Recover{Sighting: lostOf(lost).Sighting(), Recovery: ledger.Recovery{Discard: true}}, known.ErrIfAside(lost.GetName(), lost.GetId())
 	})
 	if err == nil && d.Presence != ledger.Deleted {
@@ -228,35 +229,49 @@ func errDecided(name string) error {
 
 // decide records the command that prepare returns, unless a repeat of the call has. It returns the record
 // once the name's registrar has answered, and the other sites have had a while to hear of the outcome.
-func (s *server) decide(ctx context.Context, lost *apiv1.LostDesktop, discard bool, prepare func() (ledger.Recover, error)) (d *ledger.Desktop, _ error) {
+func (s *Rescuer) decide(ctx context.Context, lost *apiv1.LostDesktop, discard bool, prepare func() (ledger.Recover, error)) (d *ledger.Desktop, _ error) {
 	name := lost.GetName()
-	if err := s.local.CatchUp(ctx); err != nil {
+	if err := s.Ledger.CatchUp(ctx); err != nil {
 		return nil, err
 	}
 	if d = s.Site.Record(name); d.Recovery != nil && d.Recovery.Discard != discard {
 		return nil, fault.Errorf(connect.CodeFailedPrecondition, "desktop %s is already being %s", name, prose.Either(discard, "recovered", "discarded"))
 	} else if d.Recovery == nil && d.Presence == ledger.Away {
 		c, err := prepare()
-		c.Recovery.KeepFor = s.local.KeepDeleted()
+		c.Recovery.KeepFor = s.Ledger.KeepDeleted()
 		for _, site := range s.Roster.Sites() {
 			if slices.Contains(lost.GetStandbySites(), string(site)) {
 				c.Recovery.Standbys = append(c.Recovery.Standbys, site)
 			}
 		}
 		if err == nil {
-			err = s.local.Apply(ctx, c, name)
+			err = s.Ledger.Apply(ctx, c, name)
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
 	began := time.Now()
-	err := s.local.Until(ctx, name, func() (bool, error) {
+	err := s.Ledger.Until(ctx, name, func() (bool, error) {
 		if d = s.Site.Record(name); d.Recovery != nil && time.Since(began) > fleet.SettleWithin {
 			return false, fault.Passing(fmt.Errorf("desktop %s will be %s once its name's registrar agrees, for which every site must have heard of the loss, and waited out its lease: see 'driftdesk status'",
 				name, prose.Either(discard, "discarded", "recovered")))
 		}
-		return d.Recovery == nil && (len(d.Tell) == 0 || time.Since(began) > eraseWithin), nil
+		return d.Recovery == nil && (len(d.Tell) == 0 || time.Since(began) > local.EraseWithin), nil
 	})
 	return d, err
+}
+
+// noteLackedLayers marks the lost desktops that could not boot.
+func (s *Rescuer) noteLackedLayers(ctx context.Context, lost []*apiv1.LostDesktop) {
+	var stacks []*apiv1.Image
+	for _, d := range lost {
+		if kept := d.GetCheckpoints(); len(kept) > 0 {
+			stacks = append(stacks, &apiv1.Image{Name: d.GetName(), Layers: kept[0].GetLayers()})
+		}
+	}
+	missing := s.MissingImages(ctx, stacks)
+	for _, d := range lost {
+		d.LacksLayers = slices.ContainsFunc(missing, func(stack *apiv1.Image) bool { return stack.GetName() == d.GetName() })
+	}
 }

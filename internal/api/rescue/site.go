@@ -1,4 +1,4 @@
-package api
+package rescue
 
 import (
 	"cmp"
@@ -46,7 +46,7 @@ type acceptance struct {
 
 // RecoverSite first gives the ledger a quorum again, if it has none, and then frees the failovers that are stuck, and the disks that wait for a rotten block.
 // It gives up nothing but what the plan that it is bound to did (X5).
-func (s *server) RecoverSite(ctx context.Context, q *apiv1.RecoverSiteRequest) (*apiv1.RecoverSiteResponse, error) {
+func (s *Rescuer) RecoverSite(ctx context.Context, q *apiv1.RecoverSiteRequest) (*apiv1.RecoverSiteResponse, error) {
 	if !q.GetNotRestored() && !auth.CallerOf(ctx).Role.Allows(pki.Admin) {
 		return nil, fault.Errorf(connect.CodePermissionDenied, "without --not-restored this may give up data, and needs the role %s", pki.Admin)
 	}
@@ -70,7 +70,7 @@ func (s *server) RecoverSite(ctx context.Context, q *apiv1.RecoverSiteRequest) (
 	if err != nil {
 		return nil, err
 	}
-	ticket := seen.Counts[string(s.self)]
+	ticket := seen.Counts[string(s.Self)]
 	accepted, ok := s.accepted.Get(ticket)
 	if !ok {
 		accepted = new(acceptance)
@@ -88,11 +88,11 @@ func (s *server) RecoverSite(ctx context.Context, q *apiv1.RecoverSiteRequest) (
 	return &apiv1.RecoverSiteResponse{Consequences: consequences}, err
 }
 
-func (s *server) errRecovering() error {
-	return fault.Unavailable("another call is recovering site %s", s.self.Site())
+func (s *Rescuer) errRecovering() error {
+	return fault.Unavailable("another call is recovering site %s", s.Self.Site())
 }
 
-func (s *server) recoveryRevision(ctx context.Context) (*apiv1.GetRevisionResponse, error) {
+func (s *Rescuer) Revision(ctx context.Context) (*apiv1.GetRevisionResponse, error) {
 	if !s.recovering.TryLock() {
 		return nil, s.errRecovering()
 	}
@@ -105,7 +105,7 @@ func (s *server) recoveryRevision(ctx context.Context) (*apiv1.GetRevisionRespon
 }
 
 // acceptRecovery returns a revision that stands for the present plan, for a while and at this daemon alone.
-func (s *server) acceptRecovery(ctx context.Context) (*revision.Revision, error) {
+func (s *Rescuer) acceptRecovery(ctx context.Context) (*revision.Revision, error) {
 	now := clock.Now()
 	p, err := s.planRecovery(ctx, false) // an order that waives the lease names that itself
 	if err != nil {
@@ -114,12 +114,12 @@ func (s *server) acceptRecovery(ctx context.Context) (*revision.Revision, error)
 	p.bound = now
 	ticket := rand.Uint64N(1<<63-1) + 1
 	s.accepted.Put(ticket, p, acceptedFor)
-	return &revision.Revision{Counts: map[string]uint64{string(s.self): ticket}, At: time.Now()}, nil
+	return &revision.Revision{Counts: map[string]uint64{string(s.Self): ticket}, At: time.Now()}, nil
 }
 
 // surveySite returns a plan to restart the ledger, or nil if that has a quorum. It calls act, on the loop, while the plan holds.
-func (s *server) surveySite(ctx context.Context, act func(*recovery.Survey) error) (*recovery.Survey, error) {
-	if s.local.Current() == nil {
+func (s *Rescuer) surveySite(ctx context.Context, act func(*recovery.Survey) error) (*recovery.Survey, error) {
+	if s.Ledger.Current() == nil {
 		return nil, nil //nolint:nilnil // as documented
 	}
 	restart, err := loop.Await(ctx, s.Site.Real, func(done func(*recovery.Survey, error)) {
@@ -131,13 +131,13 @@ func (s *server) surveySite(ctx context.Context, act func(*recovery.Survey) erro
 		})
 	})
 	if errors.Is(err, site.ErrNoNeed) {
-		err = fault.Unavailable("%v; if %s stays without a quorum, see 'driftdesk status'", err, s.self)
+		err = fault.Unavailable("%v; if %s stays without a quorum, see 'driftdesk status'", err, s.Self)
 	}
 	return restart, err
 }
 
 // planRecovery changes nothing.
-func (s *server) planRecovery(ctx context.Context, notLost bool) (*acceptance, error) {
+func (s *Rescuer) planRecovery(ctx context.Context, notLost bool) (*acceptance, error) {
 	restart, err := s.surveySite(ctx, func(*recovery.Survey) error { return nil })
 	if err != nil {
 		return nil, err
@@ -157,8 +157,8 @@ func (s *server) planRecovery(ctx context.Context, notLost bool) (*acceptance, e
 	return &acceptance{Plan: recovery.PlanRestart(restart, known, s.Roster.Removed), known: known, restartOnWord: recovery.PlanRestartOnWord(restart, notLost)}, nil
 }
 
-func (s *server) planRepairs(notLost bool) (p *recovery.Repairs, w word, err error) {
-	err = s.local.Read(func(state *ledger.State) {
+func (s *Rescuer) planRepairs(notLost bool) (p *recovery.Repairs, w word, err error) {
+	err = s.Ledger.Read(func(state *ledger.State) {
 		p, w = recovery.PlanRepairs(state, s.Site.Agent.Look(), s.Site.Agent.Unsettled), wordOn(state)
 		if s.Site.Agent.Directory().ErrIfUnwitnessed() != nil {
 			p.Dismiss(state)
@@ -169,26 +169,26 @@ func (s *server) planRepairs(notLost bool) (p *recovery.Repairs, w word, err err
 }
 
 // errIfListening refuses to lock out a node whose daemon is there, and only slow.
-func (s *server) errIfListening(ctx context.Context, r *recovery.Survey) error {
+func (s *Rescuer) errIfListening(ctx context.Context, r *recovery.Survey) error {
 	if !r.LockOut {
 		return nil
 	}
 	members := slices.DeleteFunc(slices.Clone(r.Silent), s.Roster.Removed)
-	if slow := s.probe(ctx, members).listening; len(slow) > 0 {
+	if slow := s.Listening(ctx, members); len(slow) > 0 {
 		return fault.Unavailable("a daemon takes connections on %s, but has not answered, and a node that is up is never locked out: "+
 			"wait for it, check the network with 'driftdesk doctor', or switch it off", prose.Enumerate(slow))
 	}
 	return nil
 }
 
-func (s *server) recoverSite(ctx context.Context, accepted *acceptance, notLost bool) (consequences []string, err error) {
+func (s *Rescuer) recoverSite(ctx context.Context, accepted *acceptance, notLost bool) (consequences []string, err error) {
 	expires := time.Now().Add(acceptedFor)
 	restart, err := s.surveySite(ctx, func(r *recovery.Survey) error {
 		p := recovery.PlanRestart(r, accepted.known, s.Roster.Removed)
 		if err := errIfWorse(&p, accepted.Risks); err != nil {
 			return err
 		} else if time.Now().After(expires) {
-			return fault.Unavailable("node %s stood still for too long to act on the order", s.self)
+			return fault.Unavailable("node %s stood still for too long to act on the order", s.Self)
 		}
 		s.Log.Warn("an operator is forcing the ledger", "operator", auth.CallerOf(ctx).Name, "silent", r.Silent, "locked_out", r.LockOut)
 		consequences = p.Consequences
@@ -196,14 +196,14 @@ func (s *server) recoverSite(ctx context.Context, accepted *acceptance, notLost 
 		return nil
 	})
 	if err == nil && restart != nil {
-		s.local.Note(ctx, "site.recover", string(s.self.Site()), "forced the ledger to go on without its silent nodes")
+		s.Ledger.Note(ctx, "site.recover", string(s.Self.Site()), "forced the ledger to go on without its silent nodes")
 		err = s.awaitRestart(ctx, restart)
 	}
 	if err != nil {
 		return nil, err
 	}
 	var outdated error
-	if s.Site.Do(func() { outdated = s.Site.Agent.ErrIfOutdated(s.self.Site()) }); outdated != nil && restart != nil {
+	if s.Site.Do(func() { outdated = s.Site.Agent.ErrIfOutdated(s.Self.Site()) }); outdated != nil && restart != nil {
 		return append(consequences, outdated.Error()), nil
 	}
 	p, _, err := s.planRepairs(notLost)
@@ -225,10 +225,10 @@ func (s *server) recoverSite(ctx context.Context, accepted *acceptance, notLost 
 }
 
 // awaitRestart returns once the survivors have joined the forced ledger, and the failovers that this starts have had time to end.
-func (s *server) awaitRestart(ctx context.Context, r *recovery.Survey) error {
+func (s *Rescuer) awaitRestart(ctx context.Context, r *recovery.Survey) error {
 	for began := time.Now(); ; {
 		joined := true
-		err := s.local.ReadEvenIfOutdated(func(state *ledger.State) {
+		err := s.Ledger.ReadEvenIfOutdated(func(state *ledger.State) {
 			for m := range r.Present {
 				joined = joined && (state.Live(m) || state.LockedOut(m.Node) || !slices.Contains(r.Survivors, m.Node))
 			}
@@ -247,13 +247,13 @@ func (s *server) awaitRestart(ctx context.Context, r *recovery.Survey) error {
 }
 
 // repair carries out those of the repairs whose risks have been accepted, and says what it did and what it left.
-func (s *server) repair(ctx context.Context, p *recovery.Repairs, accepted recovery.Risks) (_ []string, err error) {
+func (s *Rescuer) repair(ctx context.Context, p *recovery.Repairs, accepted recovery.Risks) (_ []string, err error) {
 	steps, said := p.Steps(accepted)
 	for _, step := range steps {
 		if step.Desktop != nil {
-			err = s.local.ApplyTo(ctx, step.Desktop, step.Command)
+			err = s.Ledger.ApplyTo(ctx, step.Desktop, step.Command)
 		} else {
-			err = s.local.ApplyNow(ctx, step.Command, string(s.self.Site()))
+			err = s.Ledger.ApplyNow(ctx, step.Command, string(s.Self.Site()))
 		}
 		if err != nil {
 			return nil, err

@@ -1,4 +1,4 @@
-package api
+package rescue
 
 import (
 	"google.golang.org/protobuf/types/known/timestamppb"

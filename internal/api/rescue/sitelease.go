@@ -1,4 +1,4 @@
-package api
+package rescue
 
 import (
 	"context"
@@ -6,14 +6,12 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
-	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/api/fleet"
-	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
-	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/port"
 	"github.com/driftdesk/driftdesk/internal/control/recovery"
+	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/control/sitelease"
 )
 
@@ -24,7 +22,7 @@ const (
 )
 
 // errIfLostMayRun waits for the lost sites to be fenced, if that can take no longer than patience. Otherwise it says what the operator can do (R12).
-func (s *server) errIfLostMayRun(ctx context.Context, patience time.Duration) (err error) {
+func (s *Rescuer) errIfLostMayRun(ctx context.Context, patience time.Duration) (err error) {
 	for deadline := time.Now().Add(fleet.SettleWithin); ; {
 		var left time.Duration
 		var hopeless bool
@@ -46,7 +44,7 @@ func (s *server) errIfLostMayRun(ctx context.Context, patience time.Duration) (e
 }
 
 // fence follows the declaration of a site's loss, and says what recoveries still wait for.
-func (s *server) fence(ctx context.Context, answer *apiv1.DeclareLostResponse) {
+func (s *Rescuer) fence(ctx context.Context, answer *apiv1.DeclareLostResponse) {
 	var err error
 	if len(answer.GetUnreachableSites()) == 0 {
 		err = s.errIfLostMayRun(ctx, leaseWithin)
@@ -57,39 +55,17 @@ func (s *server) fence(ctx context.Context, answer *apiv1.DeclareLostResponse) {
 	s.Site.Do(func() { answer.Consequences = append(answer.Consequences, recovery.Unheard(s.Site.Agent.State())...) })
 }
 
-// fenceRefusal says why a recovery would be refused at once, if it would. It is called on the loop.
-func (s *server) fenceRefusal() string {
-	state, left := s.Site.Agent.State(), s.Site.Agent.LeaseLeft()
+// FenceRefusal says why a recovery would be refused at once, if it would. It is called on the loop.
+func FenceRefusal(agent *site.Agent) string {
+	state, left := agent.State(), agent.LeaseLeft()
 	if left <= recoveryWaits && !state.SiteLeases.Unfenced {
 		return ""
 	}
 	return recovery.ErrIfLostMayRun(state, left).Error()
 }
 
-// leaseAlarms says what the leases between sites hold up, or will. It is called on the loop.
-func (s *server) leaseAlarms(found *alarm.List) {
-	agent, state := s.Site.Agent, s.Site.Agent.State()
-	for _, text := range recovery.Unheard(state) {
-		found.Raise(alarm.LeaseWithheld, state.Site, "%s", text)
-	}
-	if refusal := s.fenceRefusal(); refusal != "" {
-		found.RaiseAll(alarm.RecoveryWaits, field.Texts(state.Lost()), "%s", refusal)
-	}
-	if silent, left := agent.LeaseWanes(); len(silent) > 0 {
-		found.Raise(alarm.LeaseWaning, state.Site, "this site's lease is not being renewed by %s; it works on for %s, and then keeps its users out and pauses the desktops that have standbys there",
-			prose.Enumerate(silent), prose.Length(left))
-	}
-}
-
-// silentSiteAlarms names the sites whose silence this one has recorded. Status shows that as their own error instead.
-func silentSiteAlarms(state *ledger.State, found *alarm.List) {
-	for _, site := range ledger.Except(state.Silent, state.Lost()...) {
-		found.Note(alarm.SiteSilent, "these sites do not answer", string(site))
-	}
-}
-
 // waive lets the site go on without its lease, if a plan that says so has been accepted. The waiver counts from when the order was bound (R14).
-func (s *server) waive(ctx context.Context, accepted recovery.Risks, bound clock.Time) error {
+func (s *Rescuer) waive(ctx context.Context, accepted recovery.Risks, bound clock.Time) error {
 	if !accepted.Has(recovery.RiskUnleased) {
 		return nil
 	} else if bound == 0 {
@@ -97,7 +73,7 @@ func (s *server) waive(ctx context.Context, accepted recovery.Risks, bound clock
 	}
 	var waiver ledger.Command
 	s.Site.Do(func() { waiver = s.Site.Agent.Waive(bound) })
-	if err := s.local.ApplyNow(ctx, waiver, string(s.self.Site())); err != nil {
+	if err := s.Ledger.ApplyNow(ctx, waiver, string(s.Self.Site())); err != nil {
 		return err
 	}
 	return clock.Sleep(ctx, sitelease.SharedWithin)
