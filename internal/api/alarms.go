@@ -6,20 +6,16 @@ import (
 	"sync"
 	"time"
 
-	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/api/fleet"
+	"github.com/driftdesk/driftdesk/internal/api/survey"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
-	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
 // gatheredFor is how long a console makes do with the alarms that take a question to every node of the site.
 const gatheredFor = 5 * time.Second
-
-// datesWithin is how far a node's date may be from the others' with no alarm.
-const datesWithin = 5 * time.Minute
 
 // gatherAlarms returns the alarms that only the site's other nodes can tell of.
 func (s *server) gatherAlarms(ctx context.Context) []alarm.Alarm {
@@ -54,30 +50,13 @@ func (s *server) meteredAlarms(ctx context.Context) []alarm.Alarm {
 		found.Raise(alarm.SiteForming, s.self.Site(), "%v", err)
 		return found.All()
 	}
-	status := new(apiv1.Site)
-	s.Site.Do(func() { s.surveyLedger(status, silence{}, &found) })
-	s.ownAlarms(&found)
-	if status.GetLeader() == string(s.self) {
+	if s.survey.Glance(&found).GetLeader() == string(s.self) {
 		s.stockAlarms(ctx, s.neededLayersOf, &found)
 	}
 	unobtainable := field.Texts(s.Maintainer.Unobtainable())
 	s.Site.Read(func(state *ledger.State) {
 		imageAlarms(state.Images, unobtainable, &found)
-		silentSiteAlarms(state, &found)
+		survey.SilentSiteAlarms(state, &found)
 	})
 	return found.All()
-}
-
-// ownAlarms adds what no ledger knows of this node.
-func (s *server) ownAlarms(found *alarm.List) {
-	s.Members.Alarms(found)
-	s.lookupAlarm(found)
-	s.Site.Do(func() {
-		if s.Site.Agent.Doubled() {
-			found.Raise(alarm.NodeDoubled, s.self, "another machine runs with the name and the keys of %s", s.self)
-		}
-		if off := s.Site.Agent.DateError(); off.Abs() > datesWithin {
-			found.Raise(alarm.DateWrong, s.self, "the clock of %s is %s %s the other nodes' of its site", s.self, prose.Length(off.Abs()), prose.Either(off > 0, "ahead of", "behind"))
-		}
-	})
 }

@@ -3,14 +3,9 @@ package api
 import (
 	"context"
 	"fmt"
-	"maps"
-	"slices"
-	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
-	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/roster"
 )
 
@@ -35,12 +30,4 @@ func (s *server) bar(ctx context.Context, q *apiv1.RevokeCredentialsRequest) (*a
 func (s *server) barred() (barred ledger.Barred) {
 	s.Site.Do(func() { barred = s.Site.Agent.State().Barred })
 	return barred
-}
-
-// barAlarms names the live credentials that only this site refuses. Viewers read alarms, so it names no operator.
-func barAlarms(state *ledger.State, view *roster.View, now time.Time, found *alarm.List) {
-	ids := slices.DeleteFunc(slices.Sorted(maps.Keys(state.Barred)), func(id pki.CredentialID) bool { return view.Revoked[id] || state.Barred[id].Before(now) })
-	for _, id := range ids {
-		found.Note(alarm.CredentialBarred, "these operators' credentials are revoked only at this site, so run 'driftdesk operator revoke' once a signer can be reached", string(id))
-	}
 }

@@ -24,12 +24,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
-const (
-
-	// overdueAfter is how long an erasure may take before it is an alarm.
-	overdueAfter = time.Minute
-)
-
 func (s *server) DeleteDesktop(ctx context.Context, q *apiv1.DeleteDesktopRequest) (*apiv1.DeleteDesktopResponse, error) {
 	trash := ledger.Trash{Name: q.GetName(), For: s.local.KeepDeleted()}
 	if keep := q.GetKeep(); keep != nil {

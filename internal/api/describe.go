@@ -221,3 +221,17 @@ func describeChecksums(c ledger.Checksums) *apiv1.Checksums {
 func describeImage(name string, site cluster.Site, image ledger.Image) *apiv1.Image {
 	return &apiv1.Image{Name: name, Site: string(site), Layers: field.Texts(image.Layers), SizeBytes: uint64(image.Size), Pushed: image.Pushed, Private: image.Private}
 }
+
+// describeOffsite returns nil for a desktop of which the ledger says nothing.
+func (v view) describeOffsite() *apiv1.OffsiteCopy {
+	if v.Offsite.At.IsZero() {
+		return nil
+	}
+	c := &apiv1.OffsiteCopy{Site: string(v.Offsite.Site), MissesGoal: v.offsiteGoal.MissedBy(v.Desktop, time.Now())}
+	if c.Site == "" {
+		c.NoneSince = timestamppb.New(v.Offsite.At)
+	} else {
+		c.AsOf = timestamppb.New(v.Offsite.At)
+	}
+	return c
+}

@@ -51,7 +51,7 @@ func (s *server) ObserveSite(ctx context.Context, q *apiv1.ObserveSiteRequest) (
 	answer := &apiv1.ObserveSiteResponse{Site: &apiv1.Site{Name: string(site)}}
 	gathered := make(chan []alarm.Alarm, 1) // it too may wait for a silent node
 	go func() { gathered <- s.recentlyGathered(ctx) }()
-	s.survey(ctx, answer.GetSite())
+	s.survey.Status(ctx, answer.GetSite())
 	var moving, ended []view
 	nodes := []cluster.Node{cluster.Node(answer.GetSite().GetLeader())}
 	for _, v := range s.residentViews(func(d *ledger.Desktop) bool { return len(d.Moves) > 0 }) {
@@ -102,7 +102,7 @@ func (s *server) observeNeighbour(ctx context.Context, node cluster.Node) (*apiv
 func (s *server) observeNode() *apiv1.ObserveSiteResponse {
 	answer := &apiv1.ObserveSiteResponse{Site: new(apiv1.Site)}
 	var own alarm.List
-	s.ownAlarms(&own)
+	s.survey.OwnAlarms(&own)
 	client.AddAlarms(answer.GetSite(), own.All()...)
 	if out, in, ok := s.Load(); ok {
 		out.From = nil

@@ -14,6 +14,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/api/fleet"
+	"github.com/driftdesk/driftdesk/internal/api/survey"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/recovery"
@@ -179,9 +180,9 @@ func candidates(state *ledger.State, q *apiv1.SearchDesktopsRequest) []record {
 	for _, d := range state.Desktops {
 		switch {
 		case q.GetSite() != "" && q.GetSite() != string(d.Site):
-		case d.Presence == ledger.Resident && q.GetFilter() == apiv1.DesktopFilter_DESKTOP_FILTER_UNREACHABLE && !outOfReach(state, d):
+		case d.Presence == ledger.Resident && q.GetFilter() == apiv1.DesktopFilter_DESKTOP_FILTER_UNREACHABLE && !survey.OutOfReach(state, d):
 		case d.Presence == ledger.Resident:
-			records = append(records, record{Desktop: d, degraded: q.GetFilter() == apiv1.DesktopFilter_DESKTOP_FILTER_TROUBLED && (state.LacksCurrentCopy(d) || outOfReach(state, d))})
+			records = append(records, record{Desktop: d, degraded: q.GetFilter() == apiv1.DesktopFilter_DESKTOP_FILTER_TROUBLED && (state.LacksCurrentCopy(d) || survey.OutOfReach(state, d))})
 		case heardDeleted(d):
 		case d.Presence == ledger.Away && slices.Contains(q.GetSilentSites(), string(d.Site)),
 			state.Orphaned(d) && q.GetFilter() != apiv1.DesktopFilter_DESKTOP_FILTER_UNREACHABLE:
@@ -233,7 +234,7 @@ func (r record) passes(filter apiv1.DesktopFilter) bool {
 	case apiv1.DesktopFilter_DESKTOP_FILTER_ASLEEP:
 		return resident && r.Asleep()
 	case apiv1.DesktopFilter_DESKTOP_FILTER_REBOOTED:
-		return rebootedLately(r.Desktop)
+		return survey.RebootedLately(r.Desktop)
 	case apiv1.DesktopFilter_DESKTOP_FILTER_TROUBLED:
 		m := r.Move("")
 		return !resident || r.degraded || r.troubled || r.HeldUp() != "" || r.CrashLoop() != "" || m != nil && (m.Outcome == ledger.Refused || m.Outcome == ledger.Failed)

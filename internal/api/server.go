@@ -28,6 +28,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/lobby"
 	"github.com/driftdesk/driftdesk/internal/api/local"
 	"github.com/driftdesk/driftdesk/internal/api/rescue"
+	"github.com/driftdesk/driftdesk/internal/api/survey"
 	"github.com/driftdesk/driftdesk/internal/api/tunnel"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -147,6 +148,7 @@ type server struct {
 	gathered  memo.Map[struct{}, []alarm.Alarm]
 	holds     holds
 	rollCalls rollCalls
+	survey    *survey.Surveyor
 	rescue    *rescue.Rescuer
 	uploads   []string // the names of the imports under way; used on the loop
 }
@@ -169,9 +171,10 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 		RosterCheck: auth.RosterCheck{Site: s.Site, Members: s.Members, RunDir: s.RunDir, KeysDoubted: s.KeysDoubted},
 		Identity:    s.Identity, MaxMessage: maxMessage, Forming: s.fleet.Forming, AwaitTurn: s.awaitTurn,
 	})
+	s.survey = &survey.Surveyor{Self: s.self, Site: s.Site, Roster: s.Roster, Members: s.Members, Fleet: s.fleet, Scale: s.Scale, KeysDoubted: s.KeysDoubted}
 	s.rescue = &rescue.Rescuer{
 		Self: s.self, Site: s.Site, Roster: s.Roster, Ledger: s.local, Fleet: s.fleet, Maintainer: s.Maintainer, Log: s.Log,
-		Desktops: s, StatusOf: s.statusOf, Listening: s.listening, MissingImages: s.unheldImages, DescribeSnapshot: describeSnapshot,
+		Desktops: s, StatusOf: s.statusOf, Listening: s.survey.Listening, MissingImages: s.unheldImages, DescribeSnapshot: describeSnapshot,
 	}
 	defer s.fleet.Peers.Close()
 	s.Notes.Resume()

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -14,10 +13,8 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
-	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/api/revision"
-	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
@@ -161,19 +158,6 @@ func (s *server) awaitSetting(ctx context.Context, site cluster.Site, order ledg
 		}
 		if err := clock.Sleep(ctx, port.Repeat); err != nil {
 			return nil, err
-		}
-	}
-}
-
-// settingAlarms names the nodes whose files have a value that is ignored, unless an operator has since chosen another.
-func settingAlarms(state *ledger.State, found *alarm.List) {
-	for _, setting := range settings.All {
-		var nodes []cluster.Node
-		for _, d := range slices.DeleteFunc(setting.Dissents(state), func(d settings.Dissent) bool { return d.Overruled }) {
-			nodes = append(nodes, d.Node)
-		}
-		if len(nodes) > 0 {
-			found.RaiseAll(alarm.SettingIgnored, field.Texts(nodes), "the site goes by %s = %.80s, and ignores another value in the file of %s", setting.Key, setting.Choose(state).Text, prose.Enumerate(nodes))
 		}
 	}
 }

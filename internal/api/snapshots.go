@@ -22,7 +22,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/api/local"
 	"github.com/driftdesk/driftdesk/internal/api/revision"
-	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
@@ -35,9 +34,6 @@ import (
 
 // offsiteWithin is how long a call that has taken a snapshot waits for a second site to have it.
 const offsiteWithin = 3 * time.Second
-
-// rollbackWithin is how long one may keep a desktop stopped before that raises an alarm.
-const rollbackWithin = 5 * time.Minute
 
 // A listing is the snapshots of one desktop that the caller may see.
 type listing struct {
@@ -383,15 +379,4 @@ func (s *server) bringSnapshot(ctx context.Context, name, which string) (snap *a
 		return false, nil
 	})
 	return snap, err
-}
-
-// shortageAlarms says what a lack of space has done to a node's snapshots.
-func shortageAlarms(node cluster.Node, n ledger.Node, found *alarm.List) {
-	if short := n.Shortage; short.Dropped > 0 && time.Since(short.At) < ledger.ThinnedFor {
-		found.Raise(alarm.SnapshotsThinned, node, "%s has run short of disk space within the last day, and has dropped %d of its copies of snapshots before their time; "+
-			"'driftdesk snapshot list' shows what is left", node, short.Dropped)
-	}
-	if n.Shortage.Cramped && n.Health == ledger.Up {
-		found.Raise(alarm.SnapshotsThinned, node, "%s is short of disk space, so it takes no more snapshots, and drops only scheduled ones before writes wait; free some space, delete other snapshots, or erase or move desktops", node)
-	}
 }

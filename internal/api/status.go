@@ -38,7 +38,7 @@ func (s *server) statusOf(ctx context.Context, site cluster.Site) (*apiv1.Site, 
 		status := &apiv1.Site{Name: string(site)}
 		stock := make(chan []alarm.Alarm, 1) // both may wait for a silent node
 		go func() { stock <- s.gatherAlarms(ctx) }()
-		s.survey(ctx, status)
+		s.survey.Status(ctx, status)
 		s.Site.Do(func() { status.LostSites = field.Texts(s.Site.Agent.State().Lost()) })
 		if alarms := <-stock; status.GetLeader() != "" {
 			client.AddAlarms(status, alarms...)

@@ -1,4 +1,4 @@
-package api
+package survey
 
 import (
 	"strings"
@@ -11,6 +11,12 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
+
+var one, two, three = cluster.Member{Node: "a/1", Incarnation: 1}, cluster.Member{Node: "a/2", Incarnation: 1}, cluster.Member{Node: "a/3", Incarnation: 1}
+
+func resident() *ledger.Desktop {
+	return &ledger.Desktop{Name: "d", Presence: ledger.Resident, Host: two, Replicas: []cluster.Member{one, two, three}}
+}
 
 // stuckFailover returns a site whose nodes all have the health, and a desktop that waits for a host there.
 func stuckFailover(health ledger.Health) (*ledger.State, *ledger.Desktop) {
@@ -106,4 +112,12 @@ func TestTheAlarmOfAForgottenCutoverNamesTheSiteThatHasGoneBack(t *testing.T) {
 	require.Contains(t, stuckOn(state, d, silence{}), "put that site's newer disks back")
 	d.Attempt.Returned = true
 	require.Contains(t, stuckOn(state, d, silence{}), "put this site's newer disks back")
+}
+
+func TestAMoveThatStaysUnverifiedIsAnAlarmForADay(t *testing.T) {
+	moved, d := time.Now(), new(ledger.Desktop)
+	d.Moves = []ledger.Move{{Outcome: ledger.Arrived, Ended: moved, Unverified: ledger.Handoff{Epoch: 2, From: "a/1"}}}
+	require.False(t, longUnverified(d, moved.Add(time.Second)))
+	require.True(t, longUnverified(d, moved.Add(time.Minute)))
+	require.False(t, longUnverified(d, moved.Add(25*time.Hour)))
 }

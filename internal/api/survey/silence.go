@@ -1,4 +1,4 @@
-package api
+package survey
 
 import (
 	"context"
@@ -28,23 +28,23 @@ type silence struct {
 }
 
 // probeSilence dials the nodes that this one has no reason to think are up.
-func (s *server) probeSilence(ctx context.Context) silence {
+func (s *Surveyor) probeSilence(ctx context.Context) silence {
 	var nodes []cluster.Node
 	s.Site.Do(func() {
 		state := s.Site.Agent.State()
-		nodes = slices.DeleteFunc(slices.Clone(s.Roster.Nodes(s.self.Site())), func(n cluster.Node) bool {
-			return n == s.self || state.LockedOut(n) || s.Site.Agent.Current() && state.Nodes[n].Health == ledger.Up
+		nodes = slices.DeleteFunc(slices.Clone(s.Roster.Nodes(s.Self.Site())), func(n cluster.Node) bool {
+			return n == s.Self || state.LockedOut(n) || s.Site.Agent.Current() && state.Nodes[n].Health == ledger.Up
 		})
 	})
 	return s.probe(ctx, nodes)
 }
 
-// listening returns those of the site's nodes on which a daemon takes connections.
-func (s *server) listening(ctx context.Context, nodes []cluster.Node) []cluster.Node {
+// Listening returns those of the site's nodes on which a daemon takes connections.
+func (s *Surveyor) Listening(ctx context.Context, nodes []cluster.Node) []cluster.Node {
 	return s.probe(ctx, nodes).listening
 }
 
-func (s *server) probe(ctx context.Context, nodes []cluster.Node) (found silence) {
+func (s *Surveyor) probe(ctx context.Context, nodes []cluster.Node) (found silence) {
 	ctx, cancel := context.WithTimeout(ctx, probeWithin)
 	defer cancel()
 	errs := make([]error, len(nodes))
@@ -94,10 +94,10 @@ func (s silence) advice(awaited []cluster.Node, recovery string) string {
 }
 
 // lookupAlarm names the nodes whose host names this one cannot look up, if there are any.
-func (s *server) lookupAlarm(found *alarm.List) {
+func (s *Surveyor) lookupAlarm(found *alarm.List) {
 	var nodes []cluster.Node
 	var cause error
-	for _, site := range s.fleet.Sites() {
+	for _, site := range s.Fleet.Sites() {
 		for _, node := range s.Roster.Nodes(site) {
 			contact, _ := s.Roster.Contact(node)
 			for _, address := range []string{contact.Address, contact.API} {
@@ -109,6 +109,6 @@ func (s *server) lookupAlarm(found *alarm.List) {
 		}
 	}
 	if cause != nil {
-		found.Raise(alarm.LookupFails, s.self, "%s cannot look up the host names of %s, and uses the addresses that it last had, if any; check the name server: %v", s.self, prose.Enumerate(nodes), cause)
+		found.Raise(alarm.LookupFails, s.Self, "%s cannot look up the host names of %s, and uses the addresses that it last had, if any; check the name server: %v", s.Self, prose.Enumerate(nodes), cause)
 	}
 }

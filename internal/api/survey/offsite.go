@@ -1,11 +1,10 @@
-package api
+package survey
 
 import (
 	"fmt"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
@@ -14,7 +13,7 @@ import (
 )
 
 // surveyOffsite adds a site's off-site copies to its status.
-func (s *server) surveyOffsite(state *ledger.State, status *apiv1.Site, found *alarm.List) {
+func (s *Surveyor) surveyOffsite(state *ledger.State, status *apiv1.Site, found *alarm.List) {
 	if state.Version < ledger.Version6 {
 		return
 	}
@@ -38,18 +37,4 @@ func whyUncopied(state *ledger.State, d *ledger.Desktop) string {
 		return err.Error()
 	}
 	return "a copy needs time on both links, and a site that answers, has disk free, runs this release and grants a site_lease of a day or more"
-}
-
-// describeOffsite returns nil for a desktop of which the ledger says nothing.
-func (v view) describeOffsite() *apiv1.OffsiteCopy {
-	if v.Offsite.At.IsZero() {
-		return nil
-	}
-	c := &apiv1.OffsiteCopy{Site: string(v.Offsite.Site), MissesGoal: v.offsiteGoal.MissedBy(v.Desktop, time.Now())}
-	if c.Site == "" {
-		c.NoneSince = timestamppb.New(v.Offsite.At)
-	} else {
-		c.AsOf = timestamppb.New(v.Offsite.At)
-	}
-	return c
 }

@@ -1,6 +1,7 @@
-package api
+package survey
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -44,5 +45,13 @@ func credentialAlarms(site cluster.Site, view *roster.View, now time.Time, found
 		if !slices.ContainsFunc(lasting[c.Operator], func(r pki.Role) bool { return r.Allows(c.Role) }) {
 			found.Note(alarm.CredentialsEnding, "these operators' credentials end within a week, and have no successors ('driftdesk operator list' says whose they are)", string(c.ID))
 		}
+	}
+}
+
+// barAlarms names the live credentials that only this site refuses. Viewers read alarms, so it names no operator.
+func barAlarms(state *ledger.State, view *roster.View, now time.Time, found *alarm.List) {
+	ids := slices.DeleteFunc(slices.Sorted(maps.Keys(state.Barred)), func(id pki.CredentialID) bool { return view.Revoked[id] || state.Barred[id].Before(now) })
+	for _, id := range ids {
+		found.Note(alarm.CredentialBarred, "these operators' credentials are revoked only at this site, so run 'driftdesk operator revoke' once a signer can be reached", string(id))
 	}
 }

@@ -1,4 +1,4 @@
-package api
+package survey
 
 import (
 	"errors"
@@ -47,4 +47,21 @@ func reviewAlarms(state *ledger.State, dir *directory.Directory, found *alarm.Li
 	case len(held) > 0:
 		waits("these were on their way to a site that has not answered since this one restarted, and cannot leave until it has: %s", prose.Enumerate(held))
 	}
+}
+
+// suspicionAlarms says what waits for 'site confirm'. It is called on the loop.
+func (s *Surveyor) suspicionAlarms(found *alarm.List) {
+	state := s.Site.Agent.State()
+	var held []string
+	if len(state.Suspicion.Tokens) > 0 {
+		held = append(held, "its users' tokens")
+	}
+	if state.Suspected() && s.KeysDoubted != nil && s.KeysDoubted(true) && (len(state.Directory.Sites) <= 1 || state.Suspicion.Everywhere) {
+		held = append(held, "operators' credentials")
+	}
+	if len(held) == 0 {
+		return
+	}
+	found.Raise(alarm.TokensSuspended, state.Site, "the site's files have been copied or have changed owner, and a restore may have undone revocations, so %s are suspended "+
+		"(run 'driftdesk site confirm %s' with --restored or --not-restored)", prose.Enumerate(held), state.Site)
 }
