@@ -189,19 +189,9 @@ func (v view) describeMove(m *ledger.Move, p send.Progress) *apiv1.Move {
 
 func describeToken(user string, t ledger.Token, doubted bool, desktops ...string) *apiv1.Token {
 	return &apiv1.Token{
-		Id: t.ID.String(), User: user, UserGeneration: t.Generation, State: tokenState(t.Revoked, t.ID.Expires()), Desktops: desktops,
+		Id: t.ID.String(), User: user, UserGeneration: t.Generation, State: field.TokenState(t.Revoked, t.ID.Expires()), Desktops: desktops,
 		Issued: timestamppb.New(t.Issued), IssuedBy: t.IssuedBy, Expires: timestamppb.New(t.ID.Expires()), Endorsement: t.Endorsement, Doubted: doubted,
 	}
-}
-
-func tokenState(revoked bool, expires time.Time) apiv1.TokenState {
-	switch {
-	case revoked:
-		return apiv1.TokenState_TOKEN_STATE_REVOKED
-	case time.Now().Before(expires):
-		return apiv1.TokenState_TOKEN_STATE_LIVE
-	}
-	return apiv1.TokenState_TOKEN_STATE_EXPIRED
 }
 
 func describeRounds(curve ledger.Curve) (rounds []*apiv1.Round) {

@@ -22,7 +22,7 @@ func (s *server) withPage(settings *tls.Config, next http.Handler) http.Handler 
 	p := portal.New(portal.Config{Page: *s.Page, Host: host, Log: s.Log})
 	page := p.Handler(portal.Cluster{
 		Settings: func() config.Client {
-			return config.Client{API: s.contacts(), Authority: s.Identity.Trust()}
+			return config.Client{API: s.fleet.Contacts(), Authority: s.Identity.Trust()}
 		},
 		Sources: s.pageSources,
 	})

@@ -27,6 +27,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/api/lobby"
 	"github.com/driftdesk/driftdesk/internal/api/local"
+	"github.com/driftdesk/driftdesk/internal/api/members"
 	"github.com/driftdesk/driftdesk/internal/api/rescue"
 	"github.com/driftdesk/driftdesk/internal/api/survey"
 	"github.com/driftdesk/driftdesk/internal/api/tunnel"
@@ -149,6 +150,7 @@ type server struct {
 	holds     holds
 	rollCalls rollCalls
 	survey    *survey.Surveyor
+	members   *members.Registry
 	rescue    *rescue.Rescuer
 	uploads   []string // the names of the imports under way; used on the loop
 }
@@ -156,6 +158,7 @@ type server struct {
 // A service has every procedure, each from one of its parts.
 type service struct {
 	*server
+	*members.Registry
 	*rescue.Rescuer
 }
 
@@ -172,6 +175,9 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 		Identity:    s.Identity, MaxMessage: maxMessage, Forming: s.fleet.Forming, AwaitTurn: s.awaitTurn,
 	})
 	s.survey = &survey.Surveyor{Self: s.self, Site: s.Site, Roster: s.Roster, Members: s.Members, Fleet: s.fleet, Scale: s.Scale, KeysDoubted: s.KeysDoubted}
+	s.members = &members.Registry{
+		Self: s.self, Site: s.Site, Roster: s.Roster, Members: s.Members, Ledger: s.local, Fleet: s.fleet, Log: s.Log, StatusOf: s.statusOf, Drains: s.ListDrains,
+	}
 	s.rescue = &rescue.Rescuer{
 		Self: s.self, Site: s.Site, Roster: s.Roster, Ledger: s.local, Fleet: s.fleet, Maintainer: s.Maintainer, Log: s.Log,
 		Desktops: s, StatusOf: s.statusOf, Listening: s.survey.Listening, MissingImages: s.unheldImages, DescribeSnapshot: describeSnapshot,
@@ -183,14 +189,14 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	serving, stop := context.WithCancel(ctx)
 	defer stop()
 	chores.Go(func() { s.endUploads(serving) })
-	chores.Go(func() { s.retireKeys(serving) })
-	keys := s.newKeying(ctx)
-	defer keys.close()
-	_, handler := apiv1.NewDriftdeskServiceHandler(service{s, s.rescue}, connect.WithReadMaxBytes(maxMessage), strictJSON(), connect.WithCompressMinBytes(leastCompressed),
+	chores.Go(func() { s.members.RetireKeys(serving) })
+	listKeys, endListing := s.members.ListKeys(ctx)
+	defer endListing()
+	_, handler := apiv1.NewDriftdeskServiceHandler(service{s, s.members, s.rescue}, connect.WithReadMaxBytes(maxMessage), strictJSON(), connect.WithCompressMinBytes(leastCompressed),
 		connect.WithCompression("gzip", func() connect.Decompressor { return new(gzip.Reader) }, func() connect.Compressor { return gzip.NewWriter(nil) }),
 		connect.WithInterceptors(fault.Interceptor{}, auth.Signatures(), strictScopes(s.upgraded), connect.UnaryInterceptorFunc(rememberAnswerers),
 			connect.UnaryInterceptorFunc(s.deflect), s.guard.Users(), connect.UnaryInterceptorFunc(s.bindUnary)))
-	handler = s.monitored(console.Handler(s.guard.Handler(keys.watching(tunnel.Handler(handler)))))
+	handler = s.monitored(console.Handler(s.guard.Handler(listKeys(tunnel.Handler(handler)))))
 	settings, inner := cfg.Identity.APIServerTLS(), lobby.NewInner()
 	handler = lobby.Handler(s.sockets(inner, s.withPage(settings, handler)))
 

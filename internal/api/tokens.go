@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -21,9 +20,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
-
-// A user's client file lists this many nodes of one site, and a node each of this many others.
-const homeContacts, otherContacts = 3, 5
 
 func (s *server) IssueToken(ctx context.Context, q *apiv1.IssueTokenRequest) (*apiv1.IssueTokenResponse, error) {
 	id, err := parseTokenID(q.GetTokenId())
@@ -90,27 +86,10 @@ func (s *server) addToken(ctx context.Context, q *apiv1.IssueTokenRequest, id pk
 	}
 	for _, t := range d.GetTokens() {
 		if t.GetId() == q.GetTokenId() {
-			return &apiv1.IssueTokenResponse{Token: t, Addresses: s.contacts(), Page: s.pageAddress()}, nil
+			return &apiv1.IssueTokenResponse{Token: t, Addresses: s.fleet.Contacts(), Page: s.pageAddress()}, nil
 		}
 	}
 	return nil, ledger.ErrStale
-}
-
-// contacts chooses the addresses for a user's client file, this site's first.
-func (s *server) contacts() (addresses []string) {
-	add := func(site cluster.Site, count int) {
-		nodes := s.Roster.Nodes(site)
-		for _, i := range rand.Perm(len(nodes))[:min(count, len(nodes))] {
-			contact, _ := s.Roster.Contact(nodes[i])
-			addresses = append(addresses, contact.API)
-		}
-	}
-	add(s.self.Site(), homeContacts)
-	others := slices.DeleteFunc(s.fleet.Sites(), func(site cluster.Site) bool { return site == s.self.Site() })
-	for _, i := range rand.Perm(len(others))[:min(otherContacts, len(others))] {
-		add(others[i], 1)
-	}
-	return addresses
 }
 
 func (s *server) ListTokens(ctx context.Context, q *apiv1.ListTokensRequest) (*apiv1.ListTokensResponse, error) {

@@ -1,4 +1,4 @@
-package api
+package members
 
 import (
 	"context"
@@ -22,22 +22,21 @@ const keyEvery = 5 * time.Second
 
 // keying has the roster list the key of each admin's credential from an earlier release, as that is used, so that it can sign the loss of a site (N3).
 type keying struct {
-	*server
+	*Registry
 	begin func(auth.Caller)
-	close func()
 	tried memo.Map[pki.TokenID, bool]
 }
 
-func (s *server) newKeying(ctx context.Context) *keying {
+// ListKeys returns what watches the calls that have passed the guard for such credentials. Its work lasts until end returns.
+func (s *Registry) ListKeys(ctx context.Context) (watch func(http.Handler) http.Handler, end func()) {
 	ctx, cancel := context.WithCancel(ctx)
-	k := &keying{server: s}
+	k := &keying{Registry: s}
 	var tries sync.WaitGroup
 	k.begin = func(c auth.Caller) { tries.Go(func() { k.try(auth.WithCaller(ctx, c)) }) }
-	k.close = func() {
+	return k.watching, func() {
 		cancel()
 		tries.Wait()
 	}
-	return k
 }
 
 // watching makes no call wait.
@@ -59,13 +58,13 @@ func (k *keying) try(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 2*keyEvery)
 	defer cancel()
 	c := auth.CallerOf(ctx)
-	_, err := fleet.AtSigner(ctx, k.server.fleet, "", fleet.Peer.ListCredentials, new(apiv1.ListCredentialsRequest), func(signer roster.Signer) (answer *apiv1.ListCredentialsResponse, err error) {
+	_, err := fleet.AtSigner(ctx, k.Registry.Fleet, "", fleet.Peer.ListCredentials, new(apiv1.ListCredentialsRequest), func(signer roster.Signer) (answer *apiv1.ListCredentialsResponse, err error) {
 		if !k.lossesCanBeSigned(ctx) {
 			return answer, nil
 		}
 		listed, err := signer.ListKey(c.Operator)
 		if listed {
-			k.local.Note(ctx, "operator.keyed", c.Name, "credential "+string(c.ID.Credential())+" can now sign the loss of a site")
+			k.Ledger.Note(ctx, "operator.keyed", c.Name, "credential "+string(c.ID.Credential())+" can now sign the loss of a site")
 		}
 		return answer, err
 	})
@@ -76,9 +75,9 @@ func (k *keying) try(ctx context.Context) {
 
 // lossesCanBeSigned reports whether every ledger keeps signatures, and every earlier loss has one or needs none.
 // Once all admins have keys no site believes a loss without one, so a lost site that came back would run on.
-func (s *server) lossesCanBeSigned(ctx context.Context) bool {
+func (s *Registry) lossesCanBeSigned(ctx context.Context) bool {
 	unsigned := false
-	err := s.local.Read(func(state *ledger.State) {
+	err := s.Ledger.Read(func(state *ledger.State) {
 		unsigned = slices.ContainsFunc(state.Lost(), func(site cluster.Site) bool {
 			return state.LossProofs[site] == cluster.Proof{} && !s.Roster.Emptied(site)
 		})
@@ -86,7 +85,7 @@ func (s *server) lossesCanBeSigned(ctx context.Context) bool {
 	if err != nil || unsigned {
 		return false
 	}
-	for _, r := range fleet.Gather(ctx, s.fleet.Sites(), fleet.AnswerWithin, s.statusOf) {
+	for _, r := range fleet.Gather(ctx, s.Fleet.Sites(), fleet.AnswerWithin, s.StatusOf) {
 		if r.Value.GetProtocol() < ledger.GuardedSince {
 			return false
 		}

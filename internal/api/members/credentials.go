@@ -1,4 +1,4 @@
-package api
+package members
 
 import (
 	"cmp"
@@ -24,7 +24,7 @@ const (
 	minSecret, maxSecret = 26, 64
 )
 
-func (s *server) IssueCredential(ctx context.Context, q *apiv1.IssueCredentialRequest) (*apiv1.IssueCredentialResponse, error) {
+func (s *Registry) IssueCredential(ctx context.Context, q *apiv1.IssueCredentialRequest) (*apiv1.IssueCredentialResponse, error) {
 	by := auth.CallerOf(ctx).Name
 	o := pki.Operator{Name: q.GetOperator(), Role: pki.Role(q.GetRole()), Expires: q.GetExpires().AsTime().Truncate(time.Second), Secret: q.GetSecret()}
 	if err := o.Check(); err != nil {
@@ -44,30 +44,30 @@ func (s *server) IssueCredential(ctx context.Context, q *apiv1.IssueCredentialRe
 	if err != nil {
 		return nil, err
 	}
-	answer, err := fleet.AtSigner(ctx, s.fleet, "", fleet.Peer.IssueCredential, q, func(signer roster.Signer) (*apiv1.IssueCredentialResponse, error) {
+	answer, err := fleet.AtSigner(ctx, s.Fleet, "", fleet.Peer.IssueCredential, q, func(signer roster.Signer) (*apiv1.IssueCredentialResponse, error) {
 		token, c, err := signer.Issue(o, by, given)
 		if err != nil {
 			return nil, err
 		}
 		s.Log.Info("an operator issued a credential", "operator", by, "to", o.Name, "role", o.Role, "id", c.ID)
-		s.local.Note(ctx, "operator.issue", o.Name, string(o.Role)+", credential "+string(c.ID))
+		s.Ledger.Note(ctx, "operator.issue", o.Name, string(o.Role)+", credential "+string(c.ID))
 		return &apiv1.IssueCredentialResponse{Credential: s.describeCredentials(c)[0], Token: token}, nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	if answer.Addresses = s.contacts(); len(answer.Addresses) == 0 { // no site has formed
-		answer.Addresses = []string{s.Members.View().Members[s.self].API}
+	if answer.Addresses = s.Fleet.Contacts(); len(answer.Addresses) == 0 { // no site has formed
+		answer.Addresses = []string{s.Members.View().Members[s.Self].API}
 	}
 	return answer, nil
 }
 
-func (s *server) ListCredentials(context.Context, *apiv1.ListCredentialsRequest) (*apiv1.ListCredentialsResponse, error) {
+func (s *Registry) ListCredentials(context.Context, *apiv1.ListCredentialsRequest) (*apiv1.ListCredentialsResponse, error) {
 	all := slices.Collect(maps.Values(s.Members.View().Credentials))
 	return &apiv1.ListCredentialsResponse{Credentials: s.describeCredentials(all...)}, nil
 }
 
-func (s *server) RevokeCredentials(ctx context.Context, q *apiv1.RevokeCredentialsRequest) (*apiv1.RevokeCredentialsResponse, error) {
+func (s *Registry) RevokeCredentials(ctx context.Context, q *apiv1.RevokeCredentialsRequest) (*apiv1.RevokeCredentialsResponse, error) {
 	by := auth.CallerOf(ctx).Name
 	given, err := revision.GivenAt(q)
 	if err = cmp.Or(field.CheckName("operator", q.GetOperator()), err); err != nil {
@@ -76,19 +76,19 @@ func (s *server) RevokeCredentials(ctx context.Context, q *apiv1.RevokeCredentia
 		return s.bar(ctx, q)
 	}
 	ctx = context.WithoutCancel(ctx) // the caller's own credential may end long before all sites have heard
-	return fleet.AtSigner(ctx, s.fleet, "", fleet.Peer.RevokeCredentials, q, func(signer roster.Signer) (*apiv1.RevokeCredentialsResponse, error) {
+	return fleet.AtSigner(ctx, s.Fleet, "", fleet.Peer.RevokeCredentials, q, func(signer roster.Signer) (*apiv1.RevokeCredentialsResponse, error) {
 		ended, err := signer.Revoke(q.GetOperator(), pki.CredentialID(q.GetId()), by, given)
 		if err != nil {
 			return nil, err
 		}
 		s.Log.Info("an operator revoked credentials", "operator", by, "of", q.GetOperator(), "count", len(ended))
-		s.local.Note(ctx, "operator.revoke", q.GetOperator(), q.GetId())
+		s.Ledger.Note(ctx, "operator.revoke", q.GetOperator(), q.GetId())
 		return &apiv1.RevokeCredentialsResponse{Credentials: s.describeCredentials(ended...), UnreachableSites: s.spreadRoster(ctx)}, nil
 	})
 }
 
 // describeCredentials sorts by operator, and then oldest first.
-func (s *server) describeCredentials(all ...roster.Credential) (described []*apiv1.Credential) {
+func (s *Registry) describeCredentials(all ...roster.Credential) (described []*apiv1.Credential) {
 	slices.SortFunc(all, func(a, b roster.Credential) int {
 		return cmp.Or(cmp.Compare(a.Operator, b.Operator), a.At.Compare(b.At))
 	})
@@ -96,7 +96,7 @@ func (s *server) describeCredentials(all ...roster.Credential) (described []*api
 	for _, c := range all {
 		_, here := barred[c.ID]
 		described = append(described, &apiv1.Credential{
-			Id: string(c.ID), Operator: c.Operator, Role: string(c.Role), State: tokenState(revoked[c.ID] || here, c.Expires),
+			Id: string(c.ID), Operator: c.Operator, Role: string(c.Role), State: field.TokenState(revoked[c.ID] || here, c.Expires),
 			Issued: timestamppb.New(c.At), IssuedBy: c.By, Expires: timestamppb.New(c.Expires), Signs: c.Signs,
 		})
 	}

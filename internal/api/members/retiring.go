@@ -1,4 +1,4 @@
-package api
+package members
 
 import (
 	"context"
@@ -20,8 +20,8 @@ import (
 // retireEvery is how often a signer tries again while some site is silent.
 const retireEvery = 5 * time.Second
 
-// retireKeys has a signer take from each revoked admin's key the power to sign new losses (N3). It returns when ctx ends.
-func (s *server) retireKeys(ctx context.Context) {
+// RetireKeys has a signer take from each revoked admin's key the power to sign new losses (N3). It returns when ctx ends.
+func (s *Registry) RetireKeys(ctx context.Context) {
 	for ctx.Err() == nil {
 		view := s.Members.View()
 		if ids := view.Unretired(); len(ids) > 0 {
@@ -34,7 +34,7 @@ func (s *server) retireKeys(ctx context.Context) {
 }
 
 // retire first sees that every site has heard of the revocations, and then that none knows of a loss which this one does not.
-func (s *server) retire(ctx context.Context, ids []pki.CredentialID) error {
+func (s *Registry) retire(ctx context.Context, ids []pki.CredentialID) error {
 	signer, err := s.Members.Signer()
 	if err != nil {
 		return err
@@ -47,9 +47,9 @@ func (s *server) retire(ctx context.Context, ids []pki.CredentialID) error {
 	if unheard := s.spreadRoster(ctx); len(unheard) > 0 {
 		return fmt.Errorf("%s may not have heard", prose.Enumerate(unheard))
 	}
-	lost := s.local.LostSites()
+	lost := s.Ledger.LostSites()
 	sites := field.Without(s.Roster.Sites(), field.Texts(lost))
-	for i, r := range fleet.Gather(ctx, sites, fleet.AnswerWithin, s.statusOf) {
+	for i, r := range fleet.Gather(ctx, sites, fleet.AnswerWithin, s.StatusOf) {
 		if !knowsOnly(r.Value, lost) {
 			return fmt.Errorf("site %s may know of another loss", sites[i])
 		}
@@ -58,7 +58,7 @@ func (s *server) retire(ctx context.Context, ids []pki.CredentialID) error {
 		return err
 	}
 	for _, id := range ids {
-		s.local.Note(ctx, "operator.retired", s.Members.View().Credentials[id].Operator, "credential "+string(id)+" can no longer sign the loss of a site")
+		s.Ledger.Note(ctx, "operator.retired", s.Members.View().Credentials[id].Operator, "credential "+string(id)+" can no longer sign the loss of a site")
 	}
 	return nil
 }

@@ -1,4 +1,4 @@
-package api
+package members
 
 import (
 	"context"
@@ -10,7 +10,7 @@ import (
 )
 
 // bar is RevokeCredentials for this site alone.
-func (s *server) bar(ctx context.Context, q *apiv1.RevokeCredentialsRequest) (*apiv1.RevokeCredentialsResponse, error) {
+func (s *Registry) bar(ctx context.Context, q *apiv1.RevokeCredentialsRequest) (*apiv1.RevokeCredentialsResponse, error) {
 	var ended []roster.Credential
 	bar := ledger.BarCredentials{Credentials: ledger.Barred{}}
 	for id, c := range s.Members.View().Credentials {
@@ -21,13 +21,13 @@ func (s *server) bar(ctx context.Context, q *apiv1.RevokeCredentialsRequest) (*a
 	if len(ended) == 0 {
 		return nil, fmt.Errorf("such a credential of operator %s %w", q.GetOperator(), roster.ErrUnknown)
 	}
-	if err := s.local.ApplyNow(ctx, bar, q.GetOperator()); err != nil {
+	if err := s.Ledger.ApplyNow(ctx, bar, q.GetOperator()); err != nil {
 		return nil, err
 	}
 	return &apiv1.RevokeCredentialsResponse{Credentials: s.describeCredentials(ended...)}, nil
 }
 
-func (s *server) barred() (barred ledger.Barred) {
+func (s *Registry) barred() (barred ledger.Barred) {
 	s.Site.Do(func() { barred = s.Site.Agent.State().Barred })
 	return barred
 }

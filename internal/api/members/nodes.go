@@ -1,4 +1,4 @@
-package api
+package members
 
 import (
 	"context"
@@ -26,7 +26,7 @@ import (
 
 const maxInvitationLife = 7 * 24 * time.Hour
 
-func (s *server) ListMembers(context.Context, *apiv1.ListMembersRequest) (*apiv1.ListMembersResponse, error) {
+func (s *Registry) ListMembers(context.Context, *apiv1.ListMembersRequest) (*apiv1.ListMembersResponse, error) {
 	view, answer := s.Members.View(), new(apiv1.ListMembersResponse)
 	forming, signers := view.Forming(), view.Signers()
 	for _, node := range slices.Sorted(maps.Keys(view.Members)) {
@@ -44,7 +44,7 @@ func (s *server) ListMembers(context.Context, *apiv1.ListMembersRequest) (*apiv1
 	return answer, nil
 }
 
-func (s *server) InviteNode(ctx context.Context, q *apiv1.InviteNodeRequest) (*apiv1.InviteNodeResponse, error) {
+func (s *Registry) InviteNode(ctx context.Context, q *apiv1.InviteNodeRequest) (*apiv1.InviteNodeResponse, error) {
 	node, life, by := cluster.Node(q.GetNode()), q.GetLife().AsDuration(), auth.CallerOf(ctx).Name
 	if err := cluster.CheckNode(node); err != nil {
 		return nil, fault.Invalid("%w", err)
@@ -52,12 +52,12 @@ func (s *server) InviteNode(ctx context.Context, q *apiv1.InviteNodeRequest) (*a
 	if life < time.Second || life > maxInvitationLife {
 		return nil, fault.Invalid("a join token lasts from a second to a week, not %v", life)
 	}
-	if s.local.SiteLost(node.Site()) {
+	if s.Ledger.SiteLost(node.Site()) {
 		return nil, fmt.Errorf("site %s was %w, and its name cannot be used again", node.Site(), ledger.ErrLost)
 	} else if err := s.errIfSuspected(node.Site()); err != nil {
 		return nil, err
 	}
-	return fleet.AtSigner(ctx, s.fleet, "", fleet.Peer.InviteNode, q, func(signer roster.Signer) (*apiv1.InviteNodeResponse, error) {
+	return fleet.AtSigner(ctx, s.Fleet, "", fleet.Peer.InviteNode, q, func(signer roster.Signer) (*apiv1.InviteNodeResponse, error) {
 		expires := time.Now().Add(life).Truncate(time.Second)
 		if own := auth.CallerOf(ctx).Expires; own.Before(expires) {
 			expires = own
@@ -67,12 +67,12 @@ func (s *server) InviteNode(ctx context.Context, q *apiv1.InviteNodeRequest) (*a
 			return nil, err
 		}
 		s.Log.Info("an operator invited a node", "operator", by, "node", node, "expires", expires)
-		s.local.Note(ctx, "node.invite", string(node), "")
+		s.Ledger.Note(ctx, "node.invite", string(node), "")
 		return &apiv1.InviteNodeResponse{Token: token, Expires: timestamppb.New(expires)}, nil
 	})
 }
 
-func (s *server) JoinCluster(ctx context.Context, q *apiv1.JoinClusterRequest) (*apiv1.JoinClusterResponse, error) {
+func (s *Registry) JoinCluster(ctx context.Context, q *apiv1.JoinClusterRequest) (*apiv1.JoinClusterResponse, error) {
 	c := auth.CallerOf(ctx)
 	a := roster.Applicant{Contact: cluster.Contact{Address: q.GetAddress(), API: q.GetApi()}, TLSKey: q.GetTlsKey()}
 	if copy(a.DatagramKey[:], q.GetDatagramKey()); len(q.GetDatagramKey()) != len(a.DatagramKey) {
@@ -81,7 +81,7 @@ func (s *server) JoinCluster(ctx context.Context, q *apiv1.JoinClusterRequest) (
 	var reached int // clients go by that, and take it for the whole cluster's for good
 	s.Site.Read(func(state *ledger.State) { reached = state.Version })
 	if theirs := int(q.GetProtocol()); !wan.Compatible(wan.Version, theirs) || theirs < reached {
-		return nil, fault.Errorf(connect.CodeFailedPrecondition, "the new node speaks protocol version %d, and %s speaks %d: %w", theirs, s.self, wan.Version, wan.ErrVersion)
+		return nil, fault.Errorf(connect.CodeFailedPrecondition, "the new node speaks protocol version %d, and %s speaks %d: %w", theirs, s.Self, wan.Version, wan.ErrVersion)
 	}
 	signer, err := s.Members.Signer()
 	if err != nil {
@@ -96,7 +96,7 @@ func (s *server) JoinCluster(ctx context.Context, q *apiv1.JoinClusterRequest) (
 	return &apiv1.JoinClusterResponse{Certificate: grant.Certificate, Roster: grant.Entries}, nil
 }
 
-func (s *server) ReaddressNode(ctx context.Context, q *apiv1.ReaddressNodeRequest) (*apiv1.ReaddressNodeResponse, error) {
+func (s *Registry) ReaddressNode(ctx context.Context, q *apiv1.ReaddressNodeRequest) (*apiv1.ReaddressNodeResponse, error) {
 	c, by := cluster.Contact{Node: cluster.Node(q.GetNode()), Address: q.GetAddress(), API: q.GetApi()}, auth.CallerOf(ctx).Name
 	if err := roster.CheckContact(c); err != nil {
 		return nil, fault.Invalid("%w", err)
@@ -105,27 +105,27 @@ func (s *server) ReaddressNode(ctx context.Context, q *apiv1.ReaddressNodeReques
 	if err != nil {
 		return nil, err
 	}
-	return fleet.AtSigner(ctx, s.fleet, "", fleet.Peer.ReaddressNode, q, func(signer roster.Signer) (*apiv1.ReaddressNodeResponse, error) {
+	return fleet.AtSigner(ctx, s.Fleet, "", fleet.Peer.ReaddressNode, q, func(signer roster.Signer) (*apiv1.ReaddressNodeResponse, error) {
 		if err := signer.Readdress(c, by, given); err != nil {
 			return nil, err
 		}
 		s.Log.Info("an operator changed a node's addresses", "operator", by, "node", c.Node, "address", c.Address, "api", c.API)
-		s.local.Note(ctx, "node.readdress", string(c.Node), c.Address+" and "+c.API)
+		s.Ledger.Note(ctx, "node.readdress", string(c.Node), c.Address+" and "+c.API)
 		return new(apiv1.ReaddressNodeResponse), nil
 	})
 }
 
 // ExpelNode leaves the rest to each node that hears of it: see site.Agent.RosterChanged and package wan.
-func (s *server) ExpelNode(ctx context.Context, q *apiv1.ExpelNodeRequest) (*apiv1.ExpelNodeResponse, error) {
+func (s *Registry) ExpelNode(ctx context.Context, q *apiv1.ExpelNodeRequest) (*apiv1.ExpelNodeResponse, error) {
 	node, by := cluster.Node(q.GetNode()), auth.CallerOf(ctx).Name
 	if err := cluster.CheckNode(node); err != nil {
 		return nil, fault.Invalid("%w", err)
 	}
 	// Other sites would wait for ever for the word of a site that has no node.
-	if slices.Equal(s.Roster.Nodes(node.Site()), []cluster.Node{node}) && !auth.CallerOf(ctx).Sign && !s.local.SiteLost(node.Site()) {
+	if slices.Equal(s.Roster.Nodes(node.Site()), []cluster.Node{node}) && !auth.CallerOf(ctx).Sign && !s.Ledger.SiteLost(node.Site()) {
 		return nil, fault.Errorf(connect.CodeFailedPrecondition, "%s is the last node of its site: run 'driftdesk site declare-lost %s' first", node, node.Site())
 	}
-	return fleet.AtSigner(ctx, s.fleet, node, fleet.Peer.ExpelNode, q, func(signer roster.Signer) (*apiv1.ExpelNodeResponse, error) {
+	return fleet.AtSigner(ctx, s.Fleet, node, fleet.Peer.ExpelNode, q, func(signer roster.Signer) (*apiv1.ExpelNodeResponse, error) {
 		if q.GetOnlyIfEmptied() && !s.Members.View().Removed(node) {
 			if err := s.errIfNotEmptied(ctx, node); err != nil {
 				return nil, err
@@ -140,7 +140,7 @@ func (s *server) ExpelNode(ctx context.Context, q *apiv1.ExpelNodeRequest) (*api
 			return nil, err
 		}
 		s.Log.Info("an operator removed a node from the cluster", "operator", by, "node", node)
-		s.local.Note(ctx, "node.expel", string(node), "")
+		s.Ledger.Note(ctx, "node.expel", string(node), "")
 		if !through && !q.GetOnlyIfEmptied() {
 			answer.UnreachableSites = s.spreadRoster(ctx)
 		}
@@ -149,7 +149,7 @@ func (s *server) ExpelNode(ctx context.Context, q *apiv1.ExpelNodeRequest) (*api
 }
 
 // spreadRoster gives the sites their time to hear all that this node's roster says, and returns those that have not.
-func (s *server) spreadRoster(ctx context.Context) []string {
+func (s *Registry) spreadRoster(ctx context.Context) []string {
 	ctx, cancel := context.WithTimeout(ctx, fleet.AnswerWithin)
 	defer cancel()
 	var lost sync.Map
@@ -159,14 +159,14 @@ func (s *server) spreadRoster(ctx context.Context) []string {
 	}
 	soon, stop := context.WithTimeout(ctx, fleet.HedgeAfter)
 	defer stop()
-	slow := s.Members.Spread(soon, s.fleet.Sites(), isLost)
+	slow := s.Members.Spread(soon, s.Fleet.Sites(), isLost)
 	if len(slow) == 0 {
 		return nil
 	}
 	var asking sync.WaitGroup
 	for _, site := range slow { // only its own ledger knows which of its nodes are lost
 		asking.Go(func() {
-			status, _ := s.statusOf(ctx, site)
+			status, _ := s.StatusOf(ctx, site)
 			for _, node := range status.GetNodes() {
 				if node.GetLost() && cluster.Node(node.GetName()).Site() == site {
 					lost.Store(node.GetName(), true)
@@ -181,8 +181,8 @@ func (s *server) spreadRoster(ctx context.Context) []string {
 }
 
 // errIfNotEmptied refuses the last step of a removal that is not done, or has been taken back.
-func (s *server) errIfNotEmptied(ctx context.Context, node cluster.Node) error {
-	answer, err := s.ListDrains(ctx, &apiv1.ListDrainsRequest{Site: string(node.Site())})
+func (s *Registry) errIfNotEmptied(ctx context.Context, node cluster.Node) error {
+	answer, err := s.Drains(ctx, &apiv1.ListDrainsRequest{Site: string(node.Site())})
 	if err != nil {
 		return err
 	} else if len(answer.GetUnreachableSites()) > 0 {
@@ -201,4 +201,14 @@ func (s *server) errIfNotEmptied(ctx context.Context, node cluster.Node) error {
 		}
 	}
 	return fmt.Errorf("node %s %w: its removal has been taken back", node, ledger.ErrOvertaken)
+}
+
+// errIfSuspected refuses a new site while this one has suspended tokens, or may yet, which that would be told of as live.
+func (s *Registry) errIfSuspected(joining cluster.Site) (err error) {
+	s.Site.Do(func() {
+		if state := s.Site.Agent.State(); (len(state.Suspicion.Tokens) > 0 || state.MayHaveForgotten()) && len(s.Roster.Nodes(joining)) == 0 {
+			err = fmt.Errorf("site %s %w", state.Site, ledger.ErrSuspected)
+		}
+	})
+	return err
 }
