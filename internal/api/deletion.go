@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/census"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
@@ -209,7 +210,7 @@ func (s *server) listDeleted(ctx context.Context, q *apiv1.ListDeletedRequest, n
 			all.UnreachableSites = append(all.UnreachableSites, string(sites[i]))
 		}
 	}
-	all.Desktops = latest(all.GetDesktops())
+	all.Desktops = census.Latest(all.GetDesktops())
 	slices.SortStableFunc(all.Waiting, func(a, b *apiv1.Erasure) int { return cmp.Compare(a.GetDesktop(), b.GetDesktop()) })
 	return all, nil
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/census"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -113,7 +114,7 @@ func (w *town) namesakes() namesakes {
 		for _, token := range l.Users[sam] {
 			found.Tokens = append(found.Tokens, describeToken(sam, token, l.MayHaveForgotten()))
 		}
-		addTraces(found, tracesIn(l.State, sam))
+		census.AddTraces(found, census.TracesIn(l.State, sam))
 	}
 	return namesakesIn(found, sam, w.lost, w.now)
 }
@@ -374,7 +375,7 @@ func TestADeletedDesktopIsNotListedInALaterEpoch(t *testing.T) {
 	listedAfter := func(c ledger.Command) bool {
 		s.do("a", c)
 		s.deliver()
-		return len(candidates(registrar.State, &apiv1.SearchDesktopsRequest{SilentSites: []string{"a"}})) > 0
+		return len(census.Candidates(registrar.State, &apiv1.SearchDesktopsRequest{SilentSites: []string{"a"}})) > 0
 	}
 	require.False(t, listedAfter(ledger.Trash{Name: "desk", For: time.Hour}))
 	require.False(t, listedAfter(ledger.Trash{Name: "desk", For: time.Hour, Renew: true}))

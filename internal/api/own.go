@@ -12,6 +12,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/auth"
+	"github.com/driftdesk/driftdesk/internal/api/census"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/api/fleet"
@@ -90,7 +91,7 @@ func (s *server) rollCall(ctx context.Context, id pki.TokenID) *apiv1.ListOwnDes
 	}
 	sites := s.fleet.Sites()
 	all := &apiv1.ListOwnDesktopsResponse{Sites: field.Texts(sites)}
-	all.Desktops, all.UnreachableSites = census(sites, &apiv1.ListDesktopsRequest{NamesOnly: true}, func(sites []cluster.Site, _ *apiv1.ListDesktopsRequest) *apiv1.ListDesktopsResponse {
+	all.Desktops, all.UnreachableSites = census.Take(sites, &apiv1.ListDesktopsRequest{NamesOnly: true}, func(sites []cluster.Site, _ *apiv1.ListDesktopsRequest) *apiv1.ListDesktopsResponse {
 		answers, unreachable := fleet.Collect(ctx, sites, fleet.UnlessDown(s.fleet, ask))
 		round := &apiv1.ListDesktopsResponse{UnreachableSites: unreachable}
 		for _, answer := range answers {

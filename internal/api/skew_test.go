@@ -29,3 +29,21 @@ func TestAUsersDiskThatStillHasItsNameIsNeitherMissedElsewhereNorPushed(t *testi
 		require.Equal(t, private, checkPushable([]*apiv1.Image{image}) != nil)
 	}
 }
+
+func TestSkewTellsANodesLackFromASites(t *testing.T) {
+	type (
+		use     = apiv1.ListLayersResponse_Use
+		holding = apiv1.ListLayersResponse_Holding
+	)
+	old, now := &apiv1.Image{Name: "os", Layers: []string{"a"}}, &apiv1.Image{Name: "os", Layers: []string{"a", "b"}}
+	images := skew(map[string]*apiv1.ListLayersResponse{
+		"x": {Uses: []*use{{Image: now, Named: true}}, Holdings: []*holding{{Node: "x/1", Layers: []string{"a", "b"}}, {Node: "x/2", Layers: []string{"a"}}}},
+		"y": {Uses: []*use{{Image: old, Desktops: 3}}, Holdings: []*holding{{Node: "y/1", Layers: []string{"a"}}}},
+	})
+	require.Len(t, images, 2)
+	require.Equal(t, []*apiv1.SiteSkew{{Site: "x"}, {Site: "y", Desktops: 3}}, images[0].GetSites())
+	require.Equal(t, []*apiv1.SiteSkew{
+		{Site: "x", Named: true, Lacks: []*apiv1.Lack{{Layer: "b", Nodes: []string{"x/2"}}}},
+		{Site: "y", Lacks: []*apiv1.Lack{{Layer: "b", Nodes: []string{"y/1"}, WholeSite: true}}},
+	}, images[1].GetSites())
+}

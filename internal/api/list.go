@@ -3,14 +3,13 @@ package api
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/auth"
+	"github.com/driftdesk/driftdesk/internal/api/census"
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -45,15 +44,15 @@ func (s *server) listUser(ctx context.Context, sites []cluster.Site, user string
 
 func (s *server) listAs(ctx context.Context, sites []cluster.Site, q *apiv1.ListDesktopsRequest) *apiv1.ListDesktopsResponse {
 	all := new(apiv1.ListDesktopsResponse)
-	merge := census
+	merge := census.Take
 	if q.GetBrief() {
-		merge = briefCensus
+		merge = census.TakeBriefly
 	}
 	all.Desktops, all.UnreachableSites = merge(sites, q, func(sites []cluster.Site, q *apiv1.ListDesktopsRequest) *apiv1.ListDesktopsResponse {
 		round := s.listOnce(ctx, sites, q)
 		all.Tokens = tokensOf(nil, slices.Concat(all.GetTokens(), round.GetTokens())...)
 		if all.UserSites == nil { // those of the first round, so that the next shows any desktop which has only just left one
-			addTraces(all, round)
+			census.AddTraces(all, round)
 		}
 		all.Departed = round.GetDeparted()
 		return round
@@ -69,7 +68,7 @@ func (s *server) listOnce(ctx context.Context, sites []cluster.Site, q *apiv1.Li
 			answer, err = fleet.ListAt(ctx, s.fleet, site, fleet.Peer.ListDesktops, q)
 		} else if answer.Desktops, err = s.residents(ctx, q); q.GetWithTokens() {
 			answer.Tokens = s.recordedTokens(q.GetUser())
-			s.Site.Do(func() { addTraces(answer, tracesIn(s.Site.Agent.State(), q.GetUser())) })
+			s.Site.Do(func() { census.AddTraces(answer, census.TracesIn(s.Site.Agent.State(), q.GetUser())) })
 		}
 		if site == s.self.Site() {
 			answer.Departed = s.leavers(q)
@@ -84,109 +83,13 @@ func (s *server) listOnce(ctx context.Context, sites []cluster.Site, q *apiv1.Li
 	for _, answer := range answers {
 		all.Desktops, all.Tokens = append(all.Desktops, answer.GetDesktops()...), append(all.Tokens, answer.GetTokens()...)
 		all.Departed = append(all.Departed, answer.GetDeparted()...)
-		addTraces(all, answer)
+		census.AddTraces(all, answer)
 	}
 	return all
 }
 
-// tracesIn returns what a ledger knows of a user's name, apart from its own desktops and tokens.
-func tracesIn(state *ledger.State, user string) *apiv1.ListDesktopsResponse {
-	return &apiv1.ListDesktopsResponse{
-		UserSites: state.KeptElsewhere(user), UserGeneration: state.Generations[user], UserSequels: state.Sequels[user],
-	}
-}
-
-func addTraces(all, answer *apiv1.ListDesktopsResponse) {
-	if all.UserSites == nil {
-		all.UserSites, all.UserSequels = map[string]uint64{}, map[uint64]uint64{}
-	}
-	maps.Copy(all.UserSequels, answer.GetUserSequels())
-	for site, generation := range answer.GetUserSites() {
-		all.UserSites[site] = max(all.GetUserSites()[site], generation)
-	}
-	all.UserGeneration = max(all.GetUserGeneration(), answer.GetUserGeneration())
-}
-
-// census merges the sites' lists. They answer at different times, so a desktop that moves meanwhile may be in two, where the higher epoch
-// counts, or in none. So those that answered are asked again. One that is in neither round has left some site in between, and that says so.
-func census(sites []cluster.Site, q *apiv1.ListDesktopsRequest, ask func([]cluster.Site, *apiv1.ListDesktopsRequest) *apiv1.ListDesktopsResponse,
-) (desktops []*apiv1.Desktop, unreachable []string) {
-	var moved []*apiv1.Desktop // since the round before
-	epochs := map[string]uint64{}
-	round := func(q *apiv1.ListDesktopsRequest) []*apiv1.Desktop {
-		answer := ask(field.Without(sites, unreachable), q)
-		unreachable = append(unreachable, answer.GetUnreachableSites()...)
-		moved = slices.DeleteFunc(latest(slices.Clone(answer.GetDeparted())), func(d *apiv1.Desktop) bool { return d.GetEpoch() <= epochs[d.GetName()] })
-		for _, d := range moved {
-			epochs[d.GetName()] = d.GetEpoch()
-		}
-		return answer.GetDesktops()
-	}
-	if desktops = latest(round(q)); len(sites) < 2 {
-		return desktops, unreachable
-	}
-	missing := func(d *apiv1.Desktop) bool { return !isListed(desktops, d.GetName()) }
-	var named []*apiv1.Desktop
-	names := proto.CloneOf(q)
-	if names.NamesOnly = true; q.GetUser() != "" || q.GetNamesOnly() { // which is no longer than that
-		desktops = latest(append(round(q), desktops...))
-	} else {
-		named = round(names)
-	}
-	for try := 0; try < maxRecounts && slices.ContainsFunc(slices.Concat(named, moved), missing); try++ {
-		desktops = latest(append(round(q), desktops...))
-	}
-	for _, d := range moved {
-		if missing(d) && !slices.Contains(unreachable, d.GetSite()) { // so that the list does not pass for whole
-			unreachable = append(unreachable, d.GetSite())
-		}
-	}
-	return desktops, unreachable
-}
-
-// maxRecounts ends the search for a desktop that has been deleted since it was named, or that keeps moving.
-const maxRecounts = 3
-
-// latest sorts desktops by name, and keeps the highest epoch of each.
-func latest(desktops []*apiv1.Desktop) []*apiv1.Desktop {
-	desktops = withoutHeldTwins(desktops, func(*apiv1.Desktop) bool { return false })
-	slices.SortStableFunc(desktops, func(a, b *apiv1.Desktop) int {
-		return cmp.Or(cmp.Compare(a.GetName(), b.GetName()), cmp.Compare(b.GetEpoch(), a.GetEpoch()))
-	})
-	return slices.CompactFunc(desktops, func(a, b *apiv1.Desktop) bool { return a.GetName() == b.GetName() })
-}
-
-type listed interface {
-	GetName() string
-	GetSite() string
-	GetHeldForTwin() bool
-}
-
-// withoutHeldTwins drops each held copy whose usable twin is listed by its own site. The held one often has the higher epoch.
-func withoutHeldTwins[D listed](desktops []D, hearsay func(D) bool) []D {
-	if !slices.ContainsFunc(desktops, D.GetHeldForTwin) {
-		return desktops
-	}
-	usableAt := map[string]string{}
-	for _, d := range desktops {
-		if !d.GetHeldForTwin() && !hearsay(d) {
-			usableAt[d.GetName()] = d.GetSite()
-		}
-	}
-	return slices.DeleteFunc(desktops, func(d D) bool {
-		site, ok := usableAt[d.GetName()]
-		return d.GetHeldForTwin() && ok && site != d.GetSite()
-	})
-}
-
-func matcher(q *apiv1.ListDesktopsRequest) func(wanted, name string) bool {
-	return func(wanted, name string) bool {
-		return wanted == "" || wanted == name || q.GetAnyCase() && strings.EqualFold(wanted, name)
-	}
-}
-
 func (s *server) leavers(q *apiv1.ListDesktopsRequest) (left []*apiv1.Desktop) {
-	wanted := wantedBy(q)
+	wanted := census.WantedBy(q)
 	s.Site.Do(func() {
 		for _, d := range s.Site.Agent.State().Leavers {
 			if wanted(d.Name, d.User) {
@@ -198,7 +101,7 @@ func (s *server) leavers(q *apiv1.ListDesktopsRequest) (left []*apiv1.Desktop) {
 }
 
 func (s *server) residents(ctx context.Context, q *apiv1.ListDesktopsRequest) ([]*apiv1.Desktop, error) {
-	wanted, stuck := wantedBy(q), !q.GetNamesOnly() && !q.GetWithTokens() && s.local.Stuck(ctx)
+	wanted, stuck := census.WantedBy(q), !q.GetNamesOnly() && !q.GetWithTokens() && s.local.Stuck(ctx)
 	var views []view
 	var desktops []*apiv1.Desktop
 	err := s.local.ReadLatest(ctx, func(state *ledger.State) {
@@ -226,4 +129,15 @@ func (s *server) residents(ctx context.Context, q *apiv1.ListDesktopsRequest) ([
 		desktops = append(desktops, describe(v))
 	}
 	return desktops, err
+}
+
+func (s *server) describeBriefly(v view) *apiv1.Desktop {
+	d := &apiv1.Desktop{
+		Name: v.Name, State: v.state(), Site: string(v.Site), Host: string(v.Host.Node), Epoch: uint64(v.Epoch), MemoryBytes: uint64(v.Spec.MemoryBytes),
+		Image: v.Spec.Image, User: v.User, Guest: v.Spec.Guest, Pin: describePin(v.Pin), Trouble: v.trouble(), HeldForTwin: v.twinned,
+	}
+	if m := v.Pending(); m != nil {
+		d.Moves = []*apiv1.Move{v.describeMove(m, s.progress(v))}
+	}
+	return d
 }
