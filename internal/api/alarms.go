@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/api/fleet"
+	"github.com/driftdesk/driftdesk/internal/api/images"
 	"github.com/driftdesk/driftdesk/internal/api/survey"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -21,9 +22,9 @@ const gatheredFor = 5 * time.Second
 func (s *server) gatherAlarms(ctx context.Context) []alarm.Alarm {
 	var found alarm.List
 	var stocking sync.WaitGroup
-	stocking.Go(func() { s.stockAlarms(ctx, s.layersOf, &found) })
-	others := slices.DeleteFunc(s.upNodes(), func(n cluster.Node) bool { return n == s.self })
-	answers := fleet.Gather(ctx, others, neighboursWithin, s.observeNeighbour)
+	stocking.Go(func() { s.images.Alarms(ctx, &found) })
+	others := slices.DeleteFunc(s.local.UpNodes(), func(n cluster.Node) bool { return n == s.self })
+	answers := fleet.Gather(ctx, others, fleet.NeighboursWithin, s.observeNeighbour)
 	stocking.Wait()
 	for _, r := range answers {
 		for _, a := range r.Value.GetSite().GetAlarmDetails() {
@@ -51,11 +52,11 @@ func (s *server) meteredAlarms(ctx context.Context) []alarm.Alarm {
 		return found.All()
 	}
 	if s.survey.Glance(&found).GetLeader() == string(s.self) {
-		s.stockAlarms(ctx, s.neededLayersOf, &found)
+		s.images.NeededAlarms(ctx, &found)
 	}
 	unobtainable := field.Texts(s.Maintainer.Unobtainable())
 	s.Site.Read(func(state *ledger.State) {
-		imageAlarms(state.Images, unobtainable, &found)
+		images.UnobtainableAlarms(state.Images, unobtainable, &found)
 		survey.SilentSiteAlarms(state, &found)
 	})
 	return found.All()

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/images"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/guest/choice"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu"
@@ -27,7 +28,7 @@ func (s *server) fitBoard(ctx context.Context, spec *ledger.Spec, sized bool) er
 	}
 	var brought bool // the disk ends in the firmware's area already, which no guest may see
 	var needed qemu.Firmware
-	err = s.readImage(ctx, spec.Layers, func(disk *image.Image) (err error) {
+	err = s.images.Read(ctx, spec.Layers, func(disk *image.Image) (err error) {
 		if needed, err = choice.Firmware(disk); err == nil {
 			brought, err = choice.HasFirmwareArea(disk)
 		}
@@ -53,7 +54,7 @@ func (s *server) fitBoard(ctx context.Context, spec *ledger.Spec, sized bool) er
 	if settings.Board = settings.Brief(); spec.Args != "" || settings.IsUEFI() || settings.Processor != "" {
 		spec.Args = settings.Args()
 	}
-	if spec.DiskBytes > maxDisk {
+	if spec.DiskBytes > images.MaxDisk {
 		return fault.Invalid("image %s leaves no room for the firmware's state", spec.Image)
 	}
 	return s.errIfTooNew(settings)

@@ -83,11 +83,10 @@ func (s *server) imageOfCheckpoint(ctx context.Context, name string, spec ledger
 	if spec.Private {
 		shared = shared[:len(shared)-1]
 	}
-	defer s.uploading(name)()
-	errands := s.newErrands()
-	defer errands.end()
+	draft := s.images.Draft(name)
+	defer draft.End()
 	stack := ledger.Image{Size: checkpoint.DiskBytes, Private: true}
-	stack.Layers, err = s.store(ctx, errands, name, stack, func() ([]page.Hash, error) { return shared, nil }, func(write func(int64, []byte) error) error {
+	stack.Layers, err = draft.Store(ctx, stack.Size, shared, func(write func(int64, []byte) error) error {
 		block := make([]byte, page.Size)
 		for n := range disk.Held(base, overlay, stack.Size) {
 			hashes, err := overlay.Read(n, block)
@@ -108,7 +107,7 @@ func (s *server) imageOfCheckpoint(ctx context.Context, name string, spec ledger
 	if err != nil {
 		return err
 	}
-	if err := s.spread(ctx, &apiv1.StackImageRequest{Name: name, Layers: field.Texts(stack.Layers)}); err != nil {
+	if err := s.images.Spread(ctx, &apiv1.StackImageRequest{Name: name, Layers: field.Texts(stack.Layers)}); err != nil {
 		return err
 	}
 	return s.local.Apply(ctx, ledger.NameImage{Name: name, Image: stack}, name)

@@ -19,6 +19,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/api/fleet"
+	"github.com/driftdesk/driftdesk/internal/api/images"
 	"github.com/driftdesk/driftdesk/internal/api/revision"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/pace"
@@ -186,12 +187,12 @@ func (s *server) create(ctx context.Context, givenUp func() error, spec ledger.S
 
 // specify writes a virtual machine that it has chosen into the request, for whichever node that is passed on to.
 func (s *server) specify(ctx context.Context, id string, q *apiv1.CreateDesktopRequest) (spec ledger.Spec, err error) {
-	image, err := s.resolve(ctx, q.GetImage())
+	image, err := s.images.Resolve(ctx, q.GetImage())
 	if err != nil {
 		return spec, err
 	}
 	if image.Private && !q.GetPrivateImage() {
-		return spec, errPrivate(q.GetImage())
+		return spec, images.ErrPrivate(q.GetImage())
 	}
 	spec = ledger.Spec{
 		ID: id, Guest: q.GetGuest(), Args: q.GetGuestArgs(), Image: q.GetImage(), Private: q.GetPrivateImage(), Layers: image.Layers, DiskBytes: image.Size,
@@ -200,7 +201,7 @@ func (s *server) specify(ctx context.Context, id string, q *apiv1.CreateDesktopR
 	if spec.Guest == "" && choice.Harmless(spec.Args) {
 		spec.Guest = standin.Command
 	} else if spec.Guest == "" {
-		content, err := s.inspect(ctx, image.Layers)
+		content, err := s.images.Inspect(ctx, image.Layers)
 		if err != nil {
 			return spec, err
 		}

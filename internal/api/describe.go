@@ -12,7 +12,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/api/revision"
-	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu"
@@ -206,10 +205,6 @@ func describeChecksums(c ledger.Checksums) *apiv1.Checksums {
 		return nil
 	}
 	return &apiv1.Checksums{Memory: c.Memory.String(), Disk: c.Disk.String()}
-}
-
-func describeImage(name string, site cluster.Site, image ledger.Image) *apiv1.Image {
-	return &apiv1.Image{Name: name, Site: string(site), Layers: field.Texts(image.Layers), SizeBytes: uint64(image.Size), Pushed: image.Pushed, Private: image.Private}
 }
 
 // describeOffsite returns nil for a desktop of which the ledger says nothing.

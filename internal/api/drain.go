@@ -159,10 +159,10 @@ func (s *server) drains(ctx context.Context) (drains []*apiv1.Drain, err error) 
 			s.awaitCopies(ctx, node, drains[i])
 		}
 		if drains[i].GetTarget() == string(s.self.Site()) && drains[i].GetDesktops() == 0 {
-			s.weighLastCopies(ctx, drains[i])
+			s.images.WeighLastCopies(ctx, drains[i])
 		}
 		if drains[i].GetDone() && drains[i].GetRemoving() {
-			err = cmp.Or(err, s.awaitLayers(ctx, cluster.Node(drains[i].GetTarget()), drains[i]))
+			err = cmp.Or(err, s.images.AwaitLayers(ctx, cluster.Node(drains[i].GetTarget()), drains[i]))
 		}
 	}
 	return drains, err

@@ -11,6 +11,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/fleet"
+	"github.com/driftdesk/driftdesk/internal/api/images"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/show"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -35,8 +36,8 @@ func (s *server) SetHardware(ctx context.Context, q *apiv1.SetHardwareRequest) (
 
 // hardware returns what a request makes of a desktop, unless that could not boot.
 func (s *server) hardware(d *ledger.Desktop, q *apiv1.SetHardwareRequest) (set ledger.SetHardware, _ error) {
-	if q.GetDiskBytes() > maxDisk {
-		return set, fault.Invalid("a disk is at most %s", show.Bytes(maxDisk))
+	if q.GetDiskBytes() > images.MaxDisk {
+		return set, fault.Invalid("a disk is at most %s", show.Bytes(images.MaxDisk))
 	}
 	set = ledger.SetHardware{
 		Name: d.Name, Args: d.Spec.Args, MemoryBytes: cmp.Or(int64(min(q.GetMemoryBytes(), math.MaxInt64)), d.Spec.MemoryBytes),

@@ -25,9 +25,6 @@ const (
 	// shownMoves bounds a site's moves in flight, and those that have ended, in one observation.
 	shownMoves = 12
 
-	// neighboursWithin is how long an observation waits for the other nodes of its site. It is less than fleet.HedgeAfter.
-	neighboursWithin = 400 * time.Millisecond
-
 	observeEvery = time.Second
 
 	// batchFor is how long a watch collects observations into one message.
@@ -63,7 +60,7 @@ func (s *server) ObserveSite(ctx context.Context, q *apiv1.ObserveSiteRequest) (
 	}
 	slices.Sort(nodes)
 	sending := map[string]*apiv1.Move{}
-	for _, r := range fleet.Gather(ctx, slices.Compact(nodes), neighboursWithin, s.observeNeighbour) {
+	for _, r := range fleet.Gather(ctx, slices.Compact(nodes), fleet.NeighboursWithin, s.observeNeighbour) {
 		answer.Out, answer.In = cmp.Or(answer.GetOut(), r.Value.GetOut()), cmp.Or(answer.GetIn(), r.Value.GetIn())
 		for _, m := range r.Value.GetMoves() {
 			sending[m.GetDesktop()] = m

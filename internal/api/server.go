@@ -25,10 +25,12 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/crowd"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/fleet"
+	"github.com/driftdesk/driftdesk/internal/api/images"
 	"github.com/driftdesk/driftdesk/internal/api/lobby"
 	"github.com/driftdesk/driftdesk/internal/api/local"
 	"github.com/driftdesk/driftdesk/internal/api/members"
 	"github.com/driftdesk/driftdesk/internal/api/rescue"
+	"github.com/driftdesk/driftdesk/internal/api/spelling"
 	"github.com/driftdesk/driftdesk/internal/api/survey"
 	"github.com/driftdesk/driftdesk/internal/api/tunnel"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
@@ -147,17 +149,19 @@ type server struct {
 	guard     *auth.Guard
 	crowd     *crowd.Crowd
 	gathered  memo.Map[struct{}, []alarm.Alarm]
-	holds     holds
+	spelling  *spelling.Holder
 	rollCalls rollCalls
 	survey    *survey.Surveyor
 	members   *members.Registry
 	rescue    *rescue.Rescuer
-	uploads   []string // the names of the imports under way; used on the loop
+	images    *images.Library
 }
 
 // A service has every procedure, each from one of its parts.
 type service struct {
 	*server
+	*spelling.Holder
+	*images.Library
 	*members.Registry
 	*rescue.Rescuer
 }
@@ -175,12 +179,16 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 		Identity:    s.Identity, MaxMessage: maxMessage, Forming: s.fleet.Forming, AwaitTurn: s.awaitTurn,
 	})
 	s.survey = &survey.Surveyor{Self: s.self, Site: s.Site, Roster: s.Roster, Members: s.Members, Fleet: s.fleet, Scale: s.Scale, KeysDoubted: s.KeysDoubted}
+	s.spelling = &spelling.Holder{Site: s.Site, Roster: s.Roster, Fleet: s.fleet}
+	s.images = &images.Library{
+		Self: s.self, Site: s.Site, Roster: s.Roster, Ledger: s.local, Fleet: s.fleet, Spelling: s.spelling, Depot: s.Depot, Maintainer: s.Maintainer, Log: s.Log,
+	}
 	s.members = &members.Registry{
 		Self: s.self, Site: s.Site, Roster: s.Roster, Members: s.Members, Ledger: s.local, Fleet: s.fleet, Log: s.Log, StatusOf: s.statusOf, Drains: s.ListDrains,
 	}
 	s.rescue = &rescue.Rescuer{
 		Self: s.self, Site: s.Site, Roster: s.Roster, Ledger: s.local, Fleet: s.fleet, Maintainer: s.Maintainer, Log: s.Log,
-		Desktops: s, StatusOf: s.statusOf, Listening: s.survey.Listening, MissingImages: s.unheldImages, DescribeSnapshot: describeSnapshot,
+		Desktops: s, StatusOf: s.statusOf, Listening: s.survey.Listening, MissingImages: s.images.Unheld, DescribeSnapshot: describeSnapshot,
 	}
 	defer s.fleet.Peers.Close()
 	s.Notes.Resume()
@@ -188,11 +196,11 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	defer chores.Wait()
 	serving, stop := context.WithCancel(ctx)
 	defer stop()
-	chores.Go(func() { s.endUploads(serving) })
+	chores.Go(func() { s.images.EndUploads(serving) })
 	chores.Go(func() { s.members.RetireKeys(serving) })
 	listKeys, endListing := s.members.ListKeys(ctx)
 	defer endListing()
-	_, handler := apiv1.NewDriftdeskServiceHandler(service{s, s.members, s.rescue}, connect.WithReadMaxBytes(maxMessage), strictJSON(), connect.WithCompressMinBytes(leastCompressed),
+	_, handler := apiv1.NewDriftdeskServiceHandler(service{s, s.spelling, s.images, s.members, s.rescue}, connect.WithReadMaxBytes(maxMessage), strictJSON(), connect.WithCompressMinBytes(leastCompressed),
 		connect.WithCompression("gzip", func() connect.Decompressor { return new(gzip.Reader) }, func() connect.Compressor { return gzip.NewWriter(nil) }),
 		connect.WithInterceptors(fault.Interceptor{}, auth.Signatures(), strictScopes(s.upgraded), connect.UnaryInterceptorFunc(rememberAnswerers),
 			connect.UnaryInterceptorFunc(s.deflect), s.guard.Users(), connect.UnaryInterceptorFunc(s.bindUnary)))

@@ -12,6 +12,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/fleet"
+	"github.com/driftdesk/driftdesk/internal/api/images"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
@@ -47,6 +48,7 @@ func facing(t testing.TB, nodes map[cluster.Node]apiv1.DriftdeskServiceHandler) 
 	require.NoError(t, err)
 	s := &server{Config: Config{Roster: roster}, self: "near/1"}
 	s.fleet = &fleet.Fleet{Self: s.self, Roster: roster, Peers: client.NewTransport(far.Settings.Authority, new(net.Dialer).DialContext)}
+	s.images = &images.Library{Fleet: s.fleet}
 	t.Cleanup(s.fleet.Peers.Close)
 	return s, auth.WithBearer(t.Context(), far.Settings.Token)
 }
@@ -56,7 +58,7 @@ func TestASiteThatCannotReadItsLedgerIsUnreachableAndNotEmpty(t *testing.T) {
 
 	_, unreachable := s.listDesktops(ctx, []cluster.Site{"far"}, "")
 	require.Equal(t, []string{"far"}, unreachable)
-	_, err := s.imagesAt(ctx, "far")
+	_, err := s.images.At(ctx, "far")
 	require.ErrorContains(t, err, "no quorum")
 }
 

@@ -20,7 +20,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
-	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/snapshots"
@@ -204,15 +203,13 @@ func (s *server) clone(ctx context.Context, id string, q *apiv1.CloneSnapshotReq
 		parent = parent[:len(parent)-1]
 	}
 	defer s.Depot.Hold(old.Layers...)()
-	defer s.uploading(spec.Image)()
-	errands := s.newErrands()
-	defer errands.end()
-	spec.Layers, err = s.store(ctx, errands, spec.Image, ledger.Image{Size: spec.DiskBytes, Private: true},
-		func() ([]page.Hash, error) { return parent, nil }, func(write func(int64, []byte) error) error { return from.Export(ctx, write) })
+	draft := s.images.Draft(spec.Image)
+	defer draft.End()
+	spec.Layers, err = draft.Store(ctx, spec.DiskBytes, parent, func(write func(int64, []byte) error) error { return from.Export(ctx, write) })
 	if err != nil {
 		return err
 	}
-	if err := s.spread(ctx, &apiv1.StackImageRequest{Name: q.GetName(), Layers: field.Texts(spec.Layers)}); err != nil { // the name that the caller has signed
+	if err := s.images.Spread(ctx, &apiv1.StackImageRequest{Name: q.GetName(), Layers: field.Texts(spec.Layers)}); err != nil { // the name that the caller has signed
 		return err
 	}
 	return s.create(ctx, ctx.Err, spec, creationOf(q))

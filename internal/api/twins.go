@@ -3,32 +3,17 @@ package api
 import (
 	"cmp"
 	"context"
-	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/auth"
-	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
-	"github.com/driftdesk/driftdesk/internal/api/fleet"
-	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/api/spelling"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
-	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
-
-// Names are exact, since stored data may have alice and Alice as two people. But nobody means that, so a new name is
-// refused if it has a twin: one in use that differs only in letter case. No promise rests on this, so a site has only so long to answer.
-const twinsWithin = time.Second
-
-func errIfTwin(kind, name, twin string) error {
-	if twin == "" {
-		return nil
-	}
-	return fault.Errorf(connect.CodeAlreadyExists, "%s %s differs only in letter case from %s, which exists: use that spelling, or another name", kind, name, twin)
-}
 
 // reserveNames refuses a desktop whose name, or whose user's, has a twin. No twin of either is made until ctx ends.
 func (s *server) reserveNames(ctx context.Context, q *apiv1.CreateDesktopRequest) error {
@@ -38,9 +23,9 @@ func (s *server) reserveNames(ctx context.Context, q *apiv1.CreateDesktopRequest
 	var checks errgroup.Group
 	checks.Go(func() error { return s.reserveUser(ctx, q.GetUser()) })
 	checks.Go(func() error {
-		contested := s.hold(ctx, "desktop", q.GetName())
+		contested := s.spelling.Hold(ctx, "desktop", q.GetName())
 		like := s.listAlike(ctx, s.fleet.Sites(), &apiv1.ListDesktopsRequest{Name: q.GetName(), WithDeleted: true}).GetDesktops()
-		return cmp.Or(errIfTwin("desktop", q.GetName(), cluster.Twin(q.GetName(), field.Each(like, (*apiv1.Desktop).GetName))), contested)
+		return cmp.Or(spelling.ErrIfTwin("desktop", q.GetName(), cluster.Twin(q.GetName(), field.Each(like, (*apiv1.Desktop).GetName))), contested)
 	})
 	return checks.Wait()
 }
@@ -50,30 +35,8 @@ func (s *server) reserveUser(ctx context.Context, user string) error {
 	if user == "" {
 		return nil
 	}
-	contested := s.hold(ctx, "user", user)
-	return cmp.Or(errIfTwin("user", user, s.twinUser(ctx, user)), contested)
-}
-
-// nameImage refuses an image that has a twin by now, or is about to.
-func (s *server) nameImage(ctx context.Context, q client.Order, c ledger.NameImage) error {
-	ctx, release := context.WithCancel(ctx)
-	defer release()
-	for s.hold(ctx, "image", c.Name) != nil { // an upload cannot be repeated, so it waits for the other order's outcome
-		if err := clock.Sleep(ctx, twinsWithin/10); err != nil {
-			return err
-		}
-	}
-	if err := s.checkNewImage(ctx, c.Name); err != nil {
-		return err
-	}
-	return s.local.Set(ctx, q, c, c.Name)
-}
-
-func (s *server) checkNewImage(ctx context.Context, name string) error {
-	ctx, cancel := context.WithTimeout(ctx, twinsWithin)
-	defer cancel()
-	images, _ := fleet.List(ctx, s.fleet, s.fleet.Sites(), s.images, s.imagesAt)
-	return errIfTwin("image", name, cluster.Twin(name, field.Each(images, (*apiv1.Image).GetName)))
+	contested := s.spelling.Hold(ctx, "user", user)
+	return cmp.Or(spelling.ErrIfTwin("user", user, s.twinUser(ctx, user)), contested)
 }
 
 // twinUser returns the user who was probably meant by a name that no desktop has, or "".
@@ -102,7 +65,7 @@ func (s *server) errIfMisspelt(ctx context.Context, sites []cluster.Site, user s
 }
 
 func (s *server) listAlike(ctx context.Context, sites []cluster.Site, q *apiv1.ListDesktopsRequest) *apiv1.ListDesktopsResponse {
-	ctx, cancel := context.WithTimeout(ctx, twinsWithin)
+	ctx, cancel := context.WithTimeout(ctx, spelling.Within)
 	defer cancel()
 	q.AnyCase, q.NamesOnly = true, true
 	return s.listOnce(ctx, sites, q)

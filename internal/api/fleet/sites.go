@@ -124,3 +124,6 @@ func (f *Fleet) FormingSites(name string) (sites []*apiv1.Site) {
 	}
 	return sites
 }
+
+// NeighboursWithin is how long an observation waits for the other nodes of its site. It is less than fleet.HedgeAfter.
+const NeighboursWithin = 400 * time.Millisecond

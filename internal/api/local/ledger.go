@@ -182,3 +182,9 @@ func (l *Ledger) SiteLost(site cluster.Site) (lost bool) {
 func (l *Ledger) KeepDeleted() time.Duration {
 	return time.Duration(l.Site.Agent.Settings().KeepDeleted)
 }
+
+// UpNodes returns those of this site's nodes that are likely to answer.
+func (l *Ledger) UpNodes() (nodes []cluster.Node) {
+	l.Site.Read(func(state *ledger.State) { _, nodes = state.Rollout() })
+	return nodes
+}

@@ -1,4 +1,4 @@
-package api
+package images
 
 import (
 	"cmp"
@@ -33,24 +33,24 @@ const (
 )
 
 // neighbours returns the site's other nodes that are up.
-func (s *server) neighbours() []cluster.Node {
-	return slices.DeleteFunc(s.upNodes(), func(n cluster.Node) bool { return n == s.self })
+func (s *Library) neighbours() []cluster.Node {
+	return slices.DeleteFunc(s.Ledger.UpNodes(), func(n cluster.Node) bool { return n == s.Self })
 }
 
 // quick returns those of the nodes whose disks are not known to be slow.
-func (s *server) quick(nodes ...cluster.Node) []cluster.Node {
+func (s *Library) quick(nodes ...cluster.Node) []cluster.Node {
 	s.Site.Read(func(state *ledger.State) { nodes = slices.DeleteFunc(slices.Clone(nodes), state.SlowToStore) })
 	return nodes
 }
 
 // relief returns the neighbour that should take an upload in this node's place, if any.
-func (s *server) relief(neighbours []cluster.Node, bytes int64) (node cluster.Node) {
-	s.Site.Read(func(state *ledger.State) { node = state.Relief(s.self, neighbours, bytes) })
+func (s *Library) relief(neighbours []cluster.Node, bytes int64) (node cluster.Node) {
+	s.Site.Read(func(state *ledger.State) { node = state.Relief(s.Self, neighbours, bytes) })
 	return node
 }
 
 // taker is relief among the neighbours that can begin the import. The ledger may not know that a disk refuses new files.
-func (s *server) taker(ctx context.Context, header *apiv1.ImportImageRequest) cluster.Node {
+func (s *Library) taker(ctx context.Context, header *apiv1.ImportImageRequest) cluster.Node {
 	for left := s.neighbours(); ; {
 		node := s.relief(left, int64(header.GetHeader().GetSizeBytes()))
 		if node == "" {
@@ -67,8 +67,8 @@ func (s *server) taker(ctx context.Context, header *apiv1.ImportImageRequest) cl
 
 // tryUpload sends a node an import's header alone, since the data can be read only once.
 // One that has begun the layer then finds fault with the caller, and keeps nothing.
-func (s *server) tryUpload(ctx context.Context, node cluster.Node, header *apiv1.ImportImageRequest) error {
-	return s.fleet.Pass(ctx, node, func(ctx context.Context, p fleet.Peer) error {
+func (s *Library) tryUpload(ctx context.Context, node cluster.Node, header *apiv1.ImportImageRequest) error {
+	return s.Fleet.Pass(ctx, node, func(ctx context.Context, p fleet.Peer) error {
 		onward, err := p.ImportImage(ctx)
 		if err != nil {
 			return err
@@ -82,8 +82,8 @@ func (s *server) tryUpload(ctx context.Context, node cluster.Node, header *apiv1
 }
 
 // passUpload has another node take an import.
-func (s *server) passUpload(ctx context.Context, node cluster.Node, stream *upload) (answer *apiv1.ImportImageResponse, err error) {
-	err = s.fleet.Pass(ctx, node, func(ctx context.Context, p fleet.Peer) error {
+func (s *Library) passUpload(ctx context.Context, node cluster.Node, stream *upload) (answer *apiv1.ImportImageResponse, err error) {
+	err = s.Fleet.Pass(ctx, node, func(ctx context.Context, p fleet.Peer) error {
 		onward, err := p.ImportImage(ctx)
 		if err != nil {
 			return err
@@ -100,11 +100,11 @@ func (s *server) passUpload(ctx context.Context, node cluster.Node, stream *uplo
 	return answer, err
 }
 
-// spread has the site's other nodes that are up fetch an image's layers. It fails unless one of them has.
-func (s *server) spread(ctx context.Context, q *apiv1.StackImageRequest) error {
+// Spread has the site's other nodes that are up fetch an image's layers. It fails unless one of them has.
+func (s *Library) Spread(ctx context.Context, q *apiv1.StackImageRequest) error {
 	left := s.neighbours()
 	if len(left) == 0 {
-		return cmp.Or(s.local.Current(), fmt.Errorf("image %s needs a second copy, and site %s %w", q.GetName(), s.self.Site(), ledger.ErrDegraded))
+		return cmp.Or(s.Ledger.Current(), fmt.Errorf("image %s needs a second copy, and site %s %w", q.GetName(), s.Self.Site(), ledger.ErrDegraded))
 	}
 	var fetching sync.WaitGroup
 	defer fetching.Wait()
@@ -113,7 +113,7 @@ func (s *server) spread(ctx context.Context, q *apiv1.StackImageRequest) error {
 	ended := make(chan fleet.Result[cluster.Node], len(left))
 	for _, node := range left {
 		fetching.Go(func() {
-			_, err := fleet.AtNode(ctx, s.fleet, node, fleet.Peer.StackImage, q, auth.FetchHeader)
+			_, err := fleet.AtNode(ctx, s.Fleet, node, fleet.Peer.StackImage, q, auth.FetchHeader)
 			ended <- fleet.Result[cluster.Node]{Value: node, Err: err}
 		})
 	}

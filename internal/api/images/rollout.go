@@ -1,4 +1,4 @@
-package api
+package images
 
 import (
 	"cmp"
@@ -20,11 +20,11 @@ import (
 )
 
 // PushImage returns once the sites' ledgers have the image. Their nodes do the rest.
-func (s *server) PushImage(ctx context.Context, q *apiv1.PushImageRequest) (*apiv1.PushImageResponse, error) {
-	sites := s.fleet.Sites()
+func (s *Library) PushImage(ctx context.Context, q *apiv1.PushImageRequest) (*apiv1.PushImageResponse, error) {
+	sites := s.Fleet.Sites()
 	if len(q.GetSites()) > 0 {
 		for _, site := range q.GetSites() {
-			if _, err := s.fleet.ChooseSite(site); err != nil || site == "" {
+			if _, err := s.Fleet.ChooseSite(site); err != nil || site == "" {
 				return nil, cmp.Or(err, fault.Invalid("a site's name is empty"))
 			}
 		}
@@ -54,7 +54,7 @@ func checkPushable(found []*apiv1.Image) error {
 	for _, image := range found {
 		switch {
 		case image.GetPrivate():
-			return errPrivate(image.GetName())
+			return ErrPrivate(image.GetName())
 		case !slices.Equal(image.GetLayers(), found[0].GetLayers()):
 			return fault.Errorf(connect.CodeFailedPrecondition, "image %s differs between %s and %s: say which site to push it from", image.GetName(), found[0].GetSite(), image.GetSite())
 		}
@@ -63,14 +63,14 @@ func checkPushable(found []*apiv1.Image) error {
 }
 
 // RemoveImage also tells the sites that lack the name, so that they refuse a push which is still on its way.
-func (s *server) RemoveImage(ctx context.Context, q *apiv1.RemoveImageRequest) (*apiv1.RemoveImageResponse, error) {
+func (s *Library) RemoveImage(ctx context.Context, q *apiv1.RemoveImageRequest) (*apiv1.RemoveImageResponse, error) {
 	found, silent, err := s.searchImages(ctx, q.GetSeen(), q.GetName(), q.GetSite(), func(answer *apiv1.FindImageResponse) *apiv1.Image {
 		return cmp.Or(answer.GetImage(), answer.GetRemoved()) // as by a try whose answer was lost
 	})
 	if err != nil {
 		return nil, err
 	}
-	sites, err := s.fleet.ChooseSites(q.GetSite())
+	sites, err := s.Fleet.ChooseSites(q.GetSite())
 	if err != nil {
 		return nil, err
 	}
@@ -86,13 +86,13 @@ func (s *server) RemoveImage(ctx context.Context, q *apiv1.RemoveImageRequest) (
 
 // findImages returns what a name means at one site, or if that is empty, at each that has it. It fails unless it finds one,
 // and if any has changed since the revision that was seen.
-func (s *server) findImages(ctx context.Context, seen, name, at string) (found []*apiv1.Image, silent []string, _ error) {
+func (s *Library) findImages(ctx context.Context, seen, name, at string) (found []*apiv1.Image, silent []string, _ error) {
 	return s.searchImages(ctx, seen, name, at, (*apiv1.FindImageResponse).GetImage)
 }
 
 // searchImages is findImages for the part of each site's answer that pick returns.
-func (s *server) searchImages(ctx context.Context, seen, name, at string, pick func(*apiv1.FindImageResponse) *apiv1.Image) (found []*apiv1.Image, silent []string, _ error) {
-	sites, err := s.fleet.ChooseSites(at)
+func (s *Library) searchImages(ctx context.Context, seen, name, at string, pick func(*apiv1.FindImageResponse) *apiv1.Image) (found []*apiv1.Image, silent []string, _ error) {
+	sites, err := s.Fleet.ChooseSites(at)
 	if err = cmp.Or(field.CheckName("image", name), err); err != nil {
 		return nil, nil, err
 	}
@@ -114,21 +114,21 @@ func (s *server) searchImages(ctx context.Context, seen, name, at string, pick f
 	return nil, nil, fault.Errorf(connect.CodeNotFound, "no image is named %s at %s", name, cmp.Or(at, "any site"))
 }
 
-func (s *server) FindImage(ctx context.Context, q *apiv1.FindImageRequest) (*apiv1.FindImageResponse, error) {
-	site, err := s.fleet.ChooseSite(q.GetSite())
+func (s *Library) FindImage(ctx context.Context, q *apiv1.FindImageRequest) (*apiv1.FindImageResponse, error) {
+	site, err := s.Fleet.ChooseSite(q.GetSite())
 	if err != nil {
 		return nil, err
 	}
-	if site != s.self.Site() {
-		return fleet.AtSite(ctx, s.fleet, site, fleet.HedgeAfter, fleet.Peer.FindImage, q)
+	if site != s.Self.Site() {
+		return fleet.AtSite(ctx, s.Fleet, site, fleet.HedgeAfter, fleet.Peer.FindImage, q)
 	}
 	answer := new(apiv1.FindImageResponse)
-	if err := s.local.CatchUp(ctx); err != nil {
+	if err := s.Ledger.CatchUp(ctx); err != nil {
 		return nil, err
 	} else if len(q.GetLayers()) > 0 {
 		return s.privacyOf(q.GetLayers())
 	}
-	failed := s.local.Read(func(state *ledger.State) {
+	failed := s.Ledger.Read(func(state *ledger.State) {
 		image, ok := state.Images[q.GetName()]
 		if !ok {
 			var seen *revision.Revision
@@ -140,7 +140,7 @@ func (s *server) FindImage(ctx context.Context, q *apiv1.FindImageRequest) (*api
 		}
 		answer.Image, image.Pushed = describeImage(q.GetName(), site, image), true
 		var push ledger.Order // which changes no layers, and may be the first try of the very order that asks
-		if push, err = s.local.SettingOrder(ctx, q.GetUnchangedSince(), ledger.NameImage{Name: q.GetName(), Image: image}, q.GetName()); err == nil {
+		if push, err = s.Ledger.SettingOrder(ctx, q.GetUnchangedSince(), ledger.NameImage{Name: q.GetName(), Image: image}, q.GetName()); err == nil {
 			err = state.Overtaken(push)
 		}
 	})
@@ -148,7 +148,7 @@ func (s *server) FindImage(ctx context.Context, q *apiv1.FindImageRequest) (*api
 }
 
 // recordImages pushes each image to its site, or removes it from there.
-func (s *server) recordImages(ctx context.Context, images []*apiv1.Image, how *apiv1.RecordImageRequest) (done []*apiv1.Image, missed []string, late error) {
+func (s *Library) recordImages(ctx context.Context, images []*apiv1.Image, how *apiv1.RecordImageRequest) (done []*apiv1.Image, missed []string, late error) {
 	var sites []cluster.Site
 	for _, image := range images {
 		sites = append(sites, cluster.Site(image.GetSite()))
@@ -163,7 +163,7 @@ func (s *server) recordImages(ctx context.Context, images []*apiv1.Image, how *a
 	return fleet.CollectOrder(ctx, sites, record)
 }
 
-func (s *server) RecordImage(ctx context.Context, q *apiv1.RecordImageRequest) (*apiv1.RecordImageResponse, error) {
+func (s *Library) RecordImage(ctx context.Context, q *apiv1.RecordImageRequest) (*apiv1.RecordImageResponse, error) {
 	if len(auth.CallerOf(ctx).Via) == 0 && !q.GetRemove() { // and so no part of a push, which has looked at the image
 		if err := s.errIfPrivate(ctx, q.GetImage().GetLayers()); err != nil {
 			return nil, err
@@ -172,23 +172,23 @@ func (s *server) RecordImage(ctx context.Context, q *apiv1.RecordImageRequest) (
 	return s.recordImage(ctx, q)
 }
 
-func (s *server) recordImage(ctx context.Context, q *apiv1.RecordImageRequest) (*apiv1.RecordImageResponse, error) {
+func (s *Library) recordImage(ctx context.Context, q *apiv1.RecordImageRequest) (*apiv1.RecordImageResponse, error) {
 	name, size := q.GetImage().GetName(), q.GetImage().GetSizeBytes()
-	site, err := s.fleet.ChooseSite(q.GetImage().GetSite())
+	site, err := s.Fleet.ChooseSite(q.GetImage().GetSite())
 	switch err = cmp.Or(field.CheckName("image", name), err); {
 	case err != nil:
 		return nil, err
-	case site != s.self.Site():
-		return fleet.AtSite(ctx, s.fleet, site, fleet.HedgeAfter, fleet.Peer.RecordImage, q)
+	case site != s.Self.Site():
+		return fleet.AtSite(ctx, s.Fleet, site, fleet.HedgeAfter, fleet.Peer.RecordImage, q)
 	case q.GetRemove():
-		return &apiv1.RecordImageResponse{}, s.local.Set(ctx, q, ledger.ForgetImage{Name: name, Erase: q.GetErase()}, name)
-	case size == 0 || size > maxDisk || size%page.Size != 0:
-		return nil, fault.Invalid("an image is whole blocks of %d bytes, up to %d bytes, not %d", page.Size, maxDisk, size)
+		return &apiv1.RecordImageResponse{}, s.Ledger.Set(ctx, q, ledger.ForgetImage{Name: name, Erase: q.GetErase()}, name)
+	case size == 0 || size > MaxDisk || size%page.Size != 0:
+		return nil, fault.Invalid("an image is whole blocks of %d bytes, up to %d bytes, not %d", page.Size, MaxDisk, size)
 	}
 	layers, err := field.ParseLayers(q.GetImage().GetLayers())
 	if err != nil {
 		return nil, err
 	}
 	image := ledger.Image{Layers: layers, Size: int64(size), Pushed: true}
-	return &apiv1.RecordImageResponse{}, s.local.Set(ctx, q, ledger.NameImage{Name: name, Image: image}, name)
+	return &apiv1.RecordImageResponse{}, s.Ledger.Set(ctx, q, ledger.NameImage{Name: name, Image: image}, name)
 }

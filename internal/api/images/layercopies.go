@@ -1,4 +1,4 @@
-package api
+package images
 
 import (
 	"context"
@@ -20,7 +20,7 @@ import (
 // The ledger says which layers a site needs, and only the nodes know who has them.
 
 // holdings asks nodes for their layers. One that does not answer in time has no entry.
-func (s *server) holdings(ctx context.Context, nodes []cluster.Node) map[cluster.Node][]string {
+func (s *Library) holdings(ctx context.Context, nodes []cluster.Node) map[cluster.Node][]string {
 	held := map[cluster.Node][]string{}
 	for i, r := range fleet.Gather(ctx, nodes, layersWithin, s.layersOf) {
 		for _, h := range r.Value.GetHoldings() {
@@ -30,15 +30,9 @@ func (s *server) holdings(ctx context.Context, nodes []cluster.Node) map[cluster
 	return held
 }
 
-// upNodes returns those of this site's nodes that are likely to answer.
-func (s *server) upNodes() (nodes []cluster.Node) {
-	s.Site.Read(func(state *ledger.State) { _, nodes = state.Rollout() })
-	return nodes
-}
-
 // neededLayersOf is layersOf for a caller who has no token to pass on. It leaves out the layers that the site does not need.
-func (s *server) neededLayersOf(ctx context.Context, node cluster.Node) (*apiv1.ListLayersResponse, error) {
-	if node == s.self {
+func (s *Library) neededLayersOf(ctx context.Context, node cluster.Node) (*apiv1.ListLayersResponse, error) {
+	if node == s.Self {
 		return s.ListLayers(ctx, &apiv1.ListLayersRequest{ThisNode: true})
 	}
 	var needed []page.Hash
@@ -51,16 +45,16 @@ func (s *server) neededLayersOf(ctx context.Context, node cluster.Node) (*apiv1.
 	return &apiv1.ListLayersResponse{Holdings: []*apiv1.ListLayersResponse_Holding{{Node: string(node), Layers: field.Texts(held)}}}, nil
 }
 
-func (s *server) layersOf(ctx context.Context, node cluster.Node) (*apiv1.ListLayersResponse, error) {
-	return fleet.AtNode(ctx, s.fleet, node, fleet.Peer.ListLayers, &apiv1.ListLayersRequest{ThisNode: true})
+func (s *Library) layersOf(ctx context.Context, node cluster.Node) (*apiv1.ListLayersResponse, error) {
+	return fleet.AtNode(ctx, s.Fleet, node, fleet.Peer.ListLayers, &apiv1.ListLayersRequest{ThisNode: true})
 }
 
-// awaitLayers keeps a node's removal from being done until two nodes that stay have each layer that the site needs, if the node may have it.
-func (s *server) awaitLayers(ctx context.Context, node cluster.Node, drain *apiv1.Drain) error {
+// AwaitLayers keeps a node's removal from being done until two nodes that stay have each layer that the site needs, if the node may have it.
+func (s *Library) AwaitLayers(ctx context.Context, node cluster.Node, drain *apiv1.Drain) error {
 	var staying, asked []cluster.Node
 	var needed map[page.Hash]bool
 	var images map[string]ledger.Image
-	if err := s.local.Read(func(state *ledger.State) {
+	if err := s.Ledger.Read(func(state *ledger.State) {
 		needed, images = state.Needed(), maps.Clone(state.Images)
 		asked = slices.DeleteFunc(slices.Clone(s.Roster.Nodes(state.Site)), func(n cluster.Node) bool { return state.Nodes[n].Health > ledger.Sick })
 		staying = slices.DeleteFunc(slices.Clone(asked), state.Removing)
@@ -92,8 +86,18 @@ func imagesWith(images map[string]ledger.Image, layers []string) []string {
 	})
 }
 
+// Alarms asks the site's nodes for their layers on a caller's behalf, and adds the alarms that those give.
+func (s *Library) Alarms(ctx context.Context, found *alarm.List) {
+	s.stockAlarms(ctx, s.layersOf, found)
+}
+
+// NeededAlarms is Alarms for a caller who has no token to pass on.
+func (s *Library) NeededAlarms(ctx context.Context, found *alarm.List) {
+	s.stockAlarms(ctx, s.neededLayersOf, found)
+}
+
 // stockAlarms names the site's images that no desktop could boot from and the desktops whose layers it could lose, and says if it could not fail a node over.
-func (s *server) stockAlarms(ctx context.Context, layersOf func(context.Context, cluster.Node) (*apiv1.ListLayersResponse, error), found *alarm.List) {
+func (s *Library) stockAlarms(ctx context.Context, layersOf func(context.Context, cluster.Node) (*apiv1.ListLayersResponse, error), found *alarm.List) {
 	var up []cluster.Node
 	var images map[string]ledger.Image
 	desktops := map[string][]page.Hash{}
@@ -111,7 +115,7 @@ func (s *server) stockAlarms(ctx context.Context, layersOf func(context.Context,
 	})
 	copies, silent := map[string]int{}, 0 // a node that is silent has an alarm of its own
 	var layers []string
-	for _, r := range fleet.Gather(ctx, up, neighboursWithin, layersOf) {
+	for _, r := range fleet.Gather(ctx, up, fleet.NeighboursWithin, layersOf) {
 		layers = append(layers, r.Value.GetUnobtainable()...)
 		if countCopies(copies, r.Value); r.Err != nil {
 			silent++
@@ -122,10 +126,10 @@ func (s *server) stockAlarms(ctx context.Context, layersOf func(context.Context,
 			found.Note(alarm.LayerScarce, "a layer of the disk is on fewer than two nodes that are up (if that lasts, look at their free disk and their logs)", name)
 		}
 	}
-	imageAlarms(images, layers, found)
+	UnobtainableAlarms(images, layers, found)
 }
 
-func imageAlarms(images map[string]ledger.Image, unobtainable []string, found *alarm.List) {
+func UnobtainableAlarms(images map[string]ledger.Image, unobtainable []string, found *alarm.List) {
 	for _, name := range imagesWith(images, unobtainable) {
 		found.Note(alarm.ImageMissing, "images have no whole copy at this site, because no node that answers has supplied one or no node here has the room "+
 			"(import the same disk again, free some space, or run 'driftdesk image rm')", name)
@@ -140,16 +144,16 @@ func countCopies(copies map[string]int, stock *apiv1.ListLayersResponse) {
 	}
 }
 
-// weighLastCopies adds to the drain of this site, which has no desktops left, what would be lost if the site were removed.
+// WeighLastCopies adds to the drain of this site, which has no desktops left, what would be lost if the site were removed.
 // The drain is not done while another site needs a layer that this one may have, or may need it, and two other copies are not known.
-func (s *server) weighLastCopies(ctx context.Context, drain *apiv1.Drain) {
-	others, nodes := field.Without(s.fleet.Sites(), []string{string(s.self.Site())}), slices.Clone(s.Roster.Nodes(s.self.Site()))
+func (s *Library) WeighLastCopies(ctx context.Context, drain *apiv1.Drain) {
+	others, nodes := field.Without(s.Fleet.Sites(), []string{string(s.Self.Site())}), slices.Clone(s.Roster.Nodes(s.Self.Site()))
 	s.Site.Read(func(state *ledger.State) { nodes = slices.DeleteFunc(nodes, state.LockedOut) })
-	up := s.upNodes()
+	up := s.Ledger.UpNodes()
 	held := s.holdings(ctx, up)
 	ours := slices.Concat(slices.Collect(maps.Values(held))...)
 	mayHave := func(layer string) bool { return len(held) < len(nodes) || slices.Contains(ours, layer) }
-	stocks := fleet.Gather(ctx, others, layersWithin+neighboursWithin, func(ctx context.Context, site cluster.Site) (*apiv1.ListLayersResponse, error) {
+	stocks := fleet.Gather(ctx, others, layersWithin+fleet.NeighboursWithin, func(ctx context.Context, site cluster.Site) (*apiv1.ListLayersResponse, error) {
 		return s.ListLayers(ctx, &apiv1.ListLayersRequest{Site: string(site)})
 	})
 	lasting, elsewhere, silent := lastingImages{map[string]bool{}, map[string]int{}}, map[string]int{}, map[cluster.Site]bool{}

@@ -1,4 +1,4 @@
-package api
+package images
 
 import (
 	"slices"
@@ -19,12 +19,12 @@ type errands struct {
 }
 
 // newErrands gives an errand up once another node could take the repeat of the call.
-func (s *server) newErrands() *errands {
+func (s *Library) newErrands() *errands {
 	return &errands{hung: func() error {
-		if replaceable := len(s.quick(s.self)) == 0 && s.relief(s.neighbours(), 0) != ""; !replaceable && s.local.Current() == nil {
+		if replaceable := len(s.quick(s.Self)) == 0 && s.relief(s.neighbours(), 0) != ""; !replaceable && s.Ledger.Current() == nil {
 			return nil
 		}
-		return fault.Unavailable("the disk of %s is too slow to take the import", s.self)
+		return fault.Unavailable("the disk of %s is too slow to take the import", s.Self)
 	}}
 }
 

@@ -1,4 +1,4 @@
-package api
+package spelling
 
 import (
 	"context"
@@ -15,6 +15,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/site"
 )
 
 // Two calls that make twins at one moment would each find none. So each first holds its spelling at a node that the name's lower case picks.
@@ -22,6 +23,15 @@ import (
 
 // maxHold ends the hold of a node that has been cut off.
 const maxHold = time.Minute
+
+// A Holder holds spellings for other nodes, and has them hold its own. It must not be copied.
+type Holder struct {
+	Site   *site.Handle
+	Roster *cluster.Roster
+	Fleet  *fleet.Fleet
+
+	holds holds
+}
 
 // holds are the spellings that a node is holding for others.
 type holds struct {
@@ -46,7 +56,7 @@ func (h *holds) take(q *apiv1.HoldNameRequest) (release func(), _ error) {
 	}, nil
 }
 
-func (s *server) HoldName(ctx context.Context, q *apiv1.HoldNameRequest, out *connect.ServerStream[apiv1.HoldNameResponse]) error {
+func (s *Holder) HoldName(ctx context.Context, q *apiv1.HoldNameRequest, out *connect.ServerStream[apiv1.HoldNameResponse]) error {
 	release, err := s.holds.take(q)
 	if err != nil {
 		return err
@@ -58,14 +68,14 @@ func (s *server) HoldName(ctx context.Context, q *apiv1.HoldNameRequest, out *co
 	return clock.Sleep(ctx, maxHold)
 }
 
-// hold keeps a name's other spellings from being held until ctx ends. Like the search for twins, it does without nodes that do not answer.
-func (s *server) hold(ctx context.Context, kind, name string) error {
+// Hold keeps a name's other spellings from being held until ctx ends. Like the search for twins, it does without nodes that do not answer.
+func (s *Holder) Hold(ctx context.Context, kind, name string) error {
 	began := time.Now()
 	for _, node := range s.holders(strings.ToLower(name)) {
 		err := s.holdAt(ctx, node, &apiv1.HoldNameRequest{Kind: kind, Name: name})
 		if connect.CodeOf(err) == connect.CodeAborted { // the other order may yet fail
 			return fault.Unavailable("%s", client.Message(err))
-		} else if err == nil || time.Since(began) >= 2*twinsWithin {
+		} else if err == nil || time.Since(began) >= 2*Within {
 			break
 		}
 	}
@@ -73,7 +83,7 @@ func (s *server) hold(ctx context.Context, kind, name string) error {
 }
 
 // holders returns the nodes of a name's registrars, in an order that all agree on. The sites take turns, so a silent one costs one try.
-func (s *server) holders(name string) (nodes []cluster.Node) {
+func (s *Holder) holders(name string) (nodes []cluster.Node) {
 	var sites []cluster.Site
 	s.Site.Do(func() { sites = s.Site.Agent.State().Registrars(name) })
 	turn := map[cluster.Node]int{}
@@ -86,10 +96,10 @@ func (s *server) holders(name string) (nodes []cluster.Node) {
 	return nodes
 }
 
-func (s *server) holdAt(ctx context.Context, node cluster.Node, q *apiv1.HoldNameRequest) error {
+func (s *Holder) holdAt(ctx context.Context, node cluster.Node, q *apiv1.HoldNameRequest) error {
 	ctx, cancel := context.WithCancel(ctx)
-	defer time.AfterFunc(twinsWithin, cancel).Stop()
-	return s.fleet.Pass(ctx, node, func(ctx context.Context, p fleet.Peer) error {
+	defer time.AfterFunc(Within, cancel).Stop()
+	return s.Fleet.Pass(ctx, node, func(ctx context.Context, p fleet.Peer) error {
 		stream, err := p.HoldName(ctx, q)
 		if err != nil {
 			return err

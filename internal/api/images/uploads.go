@@ -1,4 +1,4 @@
-package api
+package images
 
 import (
 	"context"
@@ -17,7 +17,7 @@ const (
 )
 
 // uploading keeps this node's uploads of a name from being ended, until done is called.
-func (s *server) uploading(name string) (done func()) {
+func (s *Library) uploading(name string) (done func()) {
 	s.Site.Do(func() { s.uploads = append(s.uploads, name) })
 	return func() {
 		s.Site.Do(func() {
@@ -28,8 +28,8 @@ func (s *server) uploading(name string) (done func()) {
 	}
 }
 
-// endUploads has the site erase users' disks whose imports have failed, or whose senders have not come back. It returns when ctx ends.
-func (s *server) endUploads(ctx context.Context) {
+// EndUploads has the site erase users' disks whose imports have failed, or whose senders have not come back. It returns when ctx ends.
+func (s *Library) EndUploads(ctx context.Context) {
 	for seen := map[ledger.Upload]time.Time{}; clock.Sleep(ctx, endUploadsEvery) == nil; {
 		var over []ledger.Upload
 		s.Site.Read(func(state *ledger.State) { over, seen = s.uploadsOver(state, seen, time.Now()) })
@@ -40,10 +40,10 @@ func (s *server) endUploads(ctx context.Context) {
 }
 
 // uploadsOver takes and returns when this node first saw each upload with its name. It is called on the loop.
-func (s *server) uploadsOver(state *ledger.State, before map[ledger.Upload]time.Time, now time.Time) (over []ledger.Upload, seen map[ledger.Upload]time.Time) {
+func (s *Library) uploadsOver(state *ledger.State, before map[ledger.Upload]time.Time, now time.Time) (over []ledger.Upload, seen map[ledger.Upload]time.Time) {
 	seen = map[ledger.Upload]time.Time{}
 	for _, u := range state.Uploads {
-		ended := state.Deserted(u) || u.Node == s.self && !slices.Contains(s.uploads, u.Name)
+		ended := state.Deserted(u) || u.Node == s.Self && !slices.Contains(s.uploads, u.Name)
 		if state.Named(u) {
 			if seen[u] = before[u]; seen[u].IsZero() {
 				seen[u] = now

@@ -1,4 +1,4 @@
-package api
+package images
 
 import (
 	"context"
@@ -19,8 +19,8 @@ import (
 const verifyWithin = 6 * time.Hour
 
 // VerifyImage takes a name to mean its layers at every site, since desktops carry layers to sites that lack the name.
-func (s *server) VerifyImage(ctx context.Context, q *apiv1.VerifyImageRequest) (*apiv1.VerifyImageResponse, error) {
-	sites, err := s.fleet.ChooseSites(q.GetSite())
+func (s *Library) VerifyImage(ctx context.Context, q *apiv1.VerifyImageRequest) (*apiv1.VerifyImageResponse, error) {
+	sites, err := s.Fleet.ChooseSites(q.GetSite())
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +46,7 @@ func (s *server) VerifyImage(ctx context.Context, q *apiv1.VerifyImageRequest) (
 		nodes = append(nodes, s.Roster.Nodes(site)...)
 	}
 	for i, r := range fleet.Gather(ctx, nodes, verifyWithin, func(ctx context.Context, node cluster.Node) (*apiv1.VerifyLayersResponse, error) {
-		return fleet.AtNode(ctx, s.fleet, node, fleet.Peer.VerifyLayers, request)
+		return fleet.AtNode(ctx, s.Fleet, node, fleet.Peer.VerifyLayers, request)
 	}) {
 		if answer.Checks = append(answer.Checks, r.Value.GetChecks()...); r.Err != nil {
 			answer.Unreachable = append(answer.Unreachable, string(nodes[i]))
@@ -56,13 +56,13 @@ func (s *server) VerifyImage(ctx context.Context, q *apiv1.VerifyImageRequest) (
 	return answer, nil
 }
 
-// unheldImages returns those of the images that have a layer which no node that answers has.
-func (s *server) unheldImages(ctx context.Context, images []*apiv1.Image) []*apiv1.Image {
+// Unheld returns those of the images that have a layer which no node that answers has.
+func (s *Library) Unheld(ctx context.Context, images []*apiv1.Image) []*apiv1.Image {
 	return s.missingImages(ctx, images, nil)
 }
 
 // missingImages returns those with a layer that no check has found, and that no other node has either.
-func (s *server) missingImages(ctx context.Context, images []*apiv1.Image, checks []*apiv1.LayerCheck) []*apiv1.Image {
+func (s *Library) missingImages(ctx context.Context, images []*apiv1.Image, checks []*apiv1.LayerCheck) []*apiv1.Image {
 	held := map[string]bool{}
 	for _, check := range checks {
 		held[check.GetLayer()] = held[check.GetLayer()] || check.GetState() != apiv1.LayerState_LAYER_STATE_ABSENT
@@ -74,7 +74,7 @@ func (s *server) missingImages(ctx context.Context, images []*apiv1.Image, check
 		return nil
 	}
 	var nodes []cluster.Node
-	for _, site := range s.fleet.Sites() {
+	for _, site := range s.Fleet.Sites() {
 		nodes = append(nodes, s.Roster.Nodes(site)...)
 	}
 	for _, layers := range s.holdings(ctx, nodes) {
@@ -85,7 +85,7 @@ func (s *server) missingImages(ctx context.Context, images []*apiv1.Image, check
 	return slices.DeleteFunc(images, whole)
 }
 
-func (s *server) VerifyLayers(ctx context.Context, q *apiv1.VerifyLayersRequest) (*apiv1.VerifyLayersResponse, error) {
+func (s *Library) VerifyLayers(ctx context.Context, q *apiv1.VerifyLayersRequest) (*apiv1.VerifyLayersResponse, error) {
 	var layers []page.Hash
 	for _, text := range q.GetLayers() {
 		layer, err := page.ParseHash(text)
@@ -107,9 +107,9 @@ func (s *server) VerifyLayers(ctx context.Context, q *apiv1.VerifyLayersRequest)
 	return answer, context.Cause(ctx)
 }
 
-func (s *server) verifyLayer(ctx context.Context, layer page.Hash) *apiv1.LayerCheck {
+func (s *Library) verifyLayer(ctx context.Context, layer page.Hash) *apiv1.LayerCheck {
 	damage, err := s.Depot.Mend(image.Unhurried(ctx), layer)
-	check := &apiv1.LayerCheck{Node: string(s.self), Layer: layer.String(), SizeBytes: uint64(s.Depot.Bytes(layer))}
+	check := &apiv1.LayerCheck{Node: string(s.Self), Layer: layer.String(), SizeBytes: uint64(s.Depot.Bytes(layer))}
 	missing := errors.As(err, new(*image.MissingError))
 	switch {
 	case damage == nil && err == nil:

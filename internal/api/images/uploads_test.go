@@ -1,4 +1,4 @@
-package api
+package images
 
 import (
 	"errors"
@@ -16,9 +16,9 @@ import (
 func TestAnUploadEndsWithItsCallItsDaemonOrItsSender(t *testing.T) {
 	state, now := ledger.NewState("a"), time.Now()
 	state.Uploads = []ledger.Upload{{Name: "import", Layer: page.Hash{1}, Node: "a/1"}}
-	taker, other := &server{self: "a/1", uploads: []string{"import"}}, &server{self: "a/2"}
+	taker, other := &Library{Self: "a/1", uploads: []string{"import"}}, &Library{Self: "a/2"}
 	var seen map[ledger.Upload]time.Time
-	ends := func(s *server, after time.Duration) bool {
+	ends := func(s *Library, after time.Duration) bool {
 		var over []ledger.Upload
 		now = now.Add(after)
 		over, seen = s.uploadsOver(state, seen, now)

@@ -1,4 +1,4 @@
-package api
+package images
 
 import (
 	"cmp"
@@ -18,13 +18,13 @@ import (
 
 const (
 	maxExtent = 1 << 20
-	maxDisk   = math.MaxUint32 * page.Size
+	MaxDisk   = math.MaxUint32 * page.Size
 )
 
 type upload = connect.ClientStream[apiv1.ImportImageRequest]
 
 // ImportImage names the image only once its layers are on two nodes of the site.
-func (s *server) ImportImage(ctx context.Context, stream *upload) (*apiv1.ImportImageResponse, error) {
+func (s *Library) ImportImage(ctx context.Context, stream *upload) (*apiv1.ImportImageResponse, error) {
 	if !stream.Receive() || stream.Msg().GetHeader() == nil {
 		return nil, cmp.Or(stream.Err(), fault.Invalid("an import must begin with its header"))
 	}
@@ -33,10 +33,10 @@ func (s *server) ImportImage(ctx context.Context, stream *upload) (*apiv1.Import
 	if err := field.CheckName("image", name); err != nil {
 		return nil, err
 	}
-	if size == 0 || size > maxDisk {
-		return nil, fault.Invalid("an image has 1 to %d bytes, not %d", maxDisk, size)
+	if size == 0 || size > MaxDisk {
+		return nil, fault.Invalid("an image has 1 to %d bytes, not %d", MaxDisk, size)
 	}
-	if err := s.bind(ctx, header); err != nil {
+	if err := s.Fleet.Bind(ctx, header); err != nil {
 		return nil, err
 	}
 	if err := s.checkNewImage(ctx, name); err != nil {
@@ -46,7 +46,7 @@ func (s *server) ImportImage(ctx context.Context, stream *upload) (*apiv1.Import
 		return s.passUpload(ctx, node, stream)
 	}
 	stack := ledger.Image{Size: int64(page.Count(int64(size))) * page.Size, Private: header.GetPrivate()}
-	if err := s.local.Current(); err != nil {
+	if err := s.Ledger.Current(); err != nil {
 		return nil, err
 	}
 	defer s.uploading(name)()
@@ -61,15 +61,15 @@ func (s *server) ImportImage(ctx context.Context, stream *upload) (*apiv1.Import
 	if stack.Layers = layers; err != nil {
 		return nil, err
 	}
-	if err := s.spread(ctx, &apiv1.StackImageRequest{Name: name, Layers: field.Texts(stack.Layers), Seen: header.GetSeen()}); err != nil {
+	if err := s.Spread(ctx, &apiv1.StackImageRequest{Name: name, Layers: field.Texts(stack.Layers), Seen: header.GetSeen()}); err != nil {
 		return nil, err
 	}
 	err = s.nameImage(ctx, header, ledger.NameImage{Name: name, Image: stack})
-	return &apiv1.ImportImageResponse{Image: describeImage(name, s.self.Site(), stack)}, err
+	return &apiv1.ImportImageResponse{Image: describeImage(name, s.Self.Site(), stack)}, err
 }
 
 // store makes a layer of what fill writes, on the layers that beneath returns, and returns the image's layers. They are held until the errands end.
-func (s *server) store(ctx context.Context, disk *errands, name string, stack ledger.Image,
+func (s *Library) store(ctx context.Context, disk *errands, name string, stack ledger.Image,
 	beneath func() ([]page.Hash, error), fill func(write func(offset int64, data []byte) error) error,
 ) ([]page.Hash, error) {
 	var importer *image.Importer
@@ -99,25 +99,25 @@ func (s *server) store(ctx context.Context, disk *errands, name string, stack le
 		})
 		return err
 	}); err != nil {
-		return nil, fmt.Errorf("store the layer on %s: %w", s.self, err)
+		return nil, fmt.Errorf("store the layer on %s: %w", s.Self, err)
 	}
 	return layers, nil
 }
 
 // parent fetches the layers of the image, if any, that one of the given size is to be stacked on.
-func (s *server) parent(ctx context.Context, name string, size int64) ([]page.Hash, error) {
+func (s *Library) parent(ctx context.Context, name string, size int64) ([]page.Hash, error) {
 	if name == "" {
 		return nil, nil
 	}
 	if err := field.CheckName("parent image", name); err != nil {
 		return nil, err
 	}
-	parent, err := s.resolve(ctx, name)
+	parent, err := s.Resolve(ctx, name)
 	switch {
 	case err != nil:
 		return nil, err
 	case parent.Private:
-		return nil, errPrivate(name)
+		return nil, ErrPrivate(name)
 	case size < parent.Size:
 		return nil, fault.Invalid("an image of %d bytes cannot be stacked on %s, which has %d", size, name, parent.Size)
 	case len(parent.Layers) >= field.MaxLayers:

@@ -1,4 +1,4 @@
-package api
+package images
 
 import (
 	"context"
@@ -13,27 +13,27 @@ import (
 	"github.com/driftdesk/driftdesk/internal/storage/image"
 )
 
-func (s *server) InspectImage(ctx context.Context, q *apiv1.InspectImageRequest) (*apiv1.InspectImageResponse, error) {
+func (s *Library) InspectImage(ctx context.Context, q *apiv1.InspectImageRequest) (*apiv1.InspectImageResponse, error) {
 	layers, err := field.ParseLayers(q.GetLayers())
 	if err != nil {
 		return nil, err
 	}
-	site, err := s.fleet.ChooseSite(q.GetSite())
+	site, err := s.Fleet.ChooseSite(q.GetSite())
 	if err != nil {
 		return nil, err
 	}
-	if site != s.self.Site() {
-		return fleet.AtSite(ctx, s.fleet, site, fleet.NoHedge, fleet.Peer.InspectImage, q)
+	if site != s.Self.Site() {
+		return fleet.AtSite(ctx, s.Fleet, site, fleet.NoHedge, fleet.Peer.InspectImage, q)
 	}
-	content, err := s.inspect(ctx, layers)
+	content, err := s.Inspect(ctx, layers)
 	return &apiv1.InspectImageResponse{Content: content.Name, Bootable: content.Bootable, Blank: content.Blank}, err
 }
 
-// inspect reads the layers themselves, so it makes no difference which release has imported them.
-func (s *server) inspect(ctx context.Context, layers []page.Hash) (choice.Content, error) {
+// Inspect reads the layers themselves, so it makes no difference which release has imported them.
+func (s *Library) Inspect(ctx context.Context, layers []page.Hash) (choice.Content, error) {
 	head := make([]byte, choice.HeadBytes)
 	var content choice.Content
-	err := s.readImage(ctx, layers, func(disk *image.Image) error {
+	err := s.Read(ctx, layers, func(disk *image.Image) error {
 		err := disk.Read(0, head)
 		content = contentOf(head, disk.Next)
 		return err
@@ -41,8 +41,8 @@ func (s *server) inspect(ctx context.Context, layers []page.Hash) (choice.Conten
 	return content, err
 }
 
-// readImage calls read, and once more if the layers had to be fetched or mended.
-func (s *server) readImage(ctx context.Context, layers []page.Hash, read func(*image.Image) error) error {
+// Read calls read, and once more if the layers had to be fetched or mended.
+func (s *Library) Read(ctx context.Context, layers []page.Hash, read func(*image.Image) error) error {
 	defer s.Depot.Hold(layers...)()
 	if disk, err := s.Depot.Open(layers); err == nil && read(disk) == nil {
 		return nil
@@ -52,7 +52,7 @@ func (s *server) readImage(ctx context.Context, layers []page.Hash, read func(*i
 		err = read(disk)
 	}
 	if err != nil {
-		return fault.Passing(fmt.Errorf("read the image at %s, to choose a guest: %w", s.self, err))
+		return fault.Passing(fmt.Errorf("read the image at %s, to choose a guest: %w", s.Self, err))
 	}
 	return nil
 }

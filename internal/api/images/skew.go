@@ -1,4 +1,4 @@
-package api
+package images
 
 import (
 	"context"
@@ -17,10 +17,10 @@ import (
 // layersWithin is how long a node has to list its layers. It leaves its site the time to answer without it.
 const layersWithin = 1500 * time.Millisecond
 
-func (s *server) GetImageSkew(ctx context.Context, _ *apiv1.GetImageSkewRequest) (*apiv1.GetImageSkewResponse, error) {
-	sites, stocks := s.fleet.Sites(), map[string]*apiv1.ListLayersResponse{}
+func (s *Library) GetImageSkew(ctx context.Context, _ *apiv1.GetImageSkewRequest) (*apiv1.GetImageSkewResponse, error) {
+	sites, stocks := s.Fleet.Sites(), map[string]*apiv1.ListLayersResponse{}
 	answer := new(apiv1.GetImageSkewResponse)
-	for i, r := range fleet.Gather(ctx, sites, fleet.AnswerWithin, fleet.UnlessDown(s.fleet, func(ctx context.Context, site cluster.Site) (*apiv1.ListLayersResponse, error) {
+	for i, r := range fleet.Gather(ctx, sites, fleet.AnswerWithin, fleet.UnlessDown(s.Fleet, func(ctx context.Context, site cluster.Site) (*apiv1.ListLayersResponse, error) {
 		return s.ListLayers(ctx, &apiv1.ListLayersRequest{Site: string(site)})
 	})) {
 		if r.Err != nil {
@@ -83,19 +83,19 @@ func lacks(layers []string, holdings []*apiv1.ListLayersResponse_Holding) (all [
 	return all
 }
 
-func (s *server) ListLayers(ctx context.Context, q *apiv1.ListLayersRequest) (*apiv1.ListLayersResponse, error) {
+func (s *Library) ListLayers(ctx context.Context, q *apiv1.ListLayersRequest) (*apiv1.ListLayersResponse, error) {
 	if q.GetThisNode() {
 		layers, err := s.Depot.Sound()
 		return &apiv1.ListLayersResponse{
-			Holdings: []*apiv1.ListLayersResponse_Holding{{Node: string(s.self), Layers: field.Texts(layers)}}, Unobtainable: field.Texts(s.Maintainer.Unobtainable()),
+			Holdings: []*apiv1.ListLayersResponse_Holding{{Node: string(s.Self), Layers: field.Texts(layers)}}, Unobtainable: field.Texts(s.Maintainer.Unobtainable()),
 		}, err
 	}
-	site, err := s.fleet.ChooseSite(q.GetSite())
+	site, err := s.Fleet.ChooseSite(q.GetSite())
 	if err != nil {
 		return nil, err
 	}
-	if site != s.self.Site() {
-		return fleet.AtSite(ctx, s.fleet, site, fleet.HedgeAfter, fleet.Peer.ListLayers, q)
+	if site != s.Self.Site() {
+		return fleet.AtSite(ctx, s.Fleet, site, fleet.HedgeAfter, fleet.Peer.ListLayers, q)
 	}
 	answer := new(apiv1.ListLayersResponse)
 	s.Site.Read(func(state *ledger.State) { _, answer.Drained = state.Drains[ledger.WholeSite] })
@@ -112,13 +112,13 @@ func (s *server) ListLayers(ctx context.Context, q *apiv1.ListLayersRequest) (*a
 }
 
 // imageUses returns the images that this site names, and those that its desktops were made from.
-func (s *server) imageUses(ctx context.Context) ([]*apiv1.ListLayersResponse_Use, error) {
+func (s *Library) imageUses(ctx context.Context) ([]*apiv1.ListLayersResponse_Use, error) {
 	named, err := s.images(ctx)
 	uses := map[string]*apiv1.ListLayersResponse_Use{}
 	for _, image := range named {
 		uses[version(image)] = &apiv1.ListLayersResponse_Use{Image: image, Named: true, Private: image.GetPrivate()}
 	}
-	for _, v := range s.residentViews(func(*ledger.Desktop) bool { return true }) {
+	for _, v := range s.allResidents() {
 		image := describeImage(v.Spec.Image, v.Site, ledger.Image{Layers: v.Spec.Layers, Size: v.Spec.DiskBytes - v.Spec.Grown})
 		key := version(image)
 		if uses[key] == nil {
@@ -129,4 +129,16 @@ func (s *server) imageUses(ctx context.Context) ([]*apiv1.ListLayersResponse_Use
 		}
 	}
 	return slices.Collect(maps.Values(uses)), err
+}
+
+// allResidents returns the site's desktops, however old this node's ledger is.
+func (s *Library) allResidents() (all []*ledger.Desktop) {
+	s.Site.Do(func() {
+		for _, d := range s.Site.Agent.State().Desktops {
+			if d.Presence == ledger.Resident {
+				all = append(all, d)
+			}
+		}
+	})
+	return all
 }

@@ -1,4 +1,4 @@
-package api
+package images
 
 import (
 	"context"
@@ -14,35 +14,35 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
-// errPrivate refuses to share a user's disk, since no erasure would reach the copies.
-func errPrivate(what string) error {
+// ErrPrivate refuses to share a user's disk, since no erasure would reach the copies.
+func ErrPrivate(what string) error {
 	return fault.Errorf(connect.CodeFailedPrecondition, "%s is a user's disk, which only the desktop that it was imported for may use: to share a disk, run 'driftdesk image import'", what)
 }
 
 // errIfPrivate refuses a caller who names a user's disk by its hash. It asks every site, since a node fetches a layer from any that answers.
-func (s *server) errIfPrivate(ctx context.Context, layers []string) error {
+func (s *Library) errIfPrivate(ctx context.Context, layers []string) error {
 	var private, public []string
-	for _, r := range fleet.Gather(ctx, s.fleet.Sites(), fleet.AnswerWithin, func(ctx context.Context, site cluster.Site) (*apiv1.FindImageResponse, error) {
+	for _, r := range fleet.Gather(ctx, s.Fleet.Sites(), fleet.AnswerWithin, func(ctx context.Context, site cluster.Site) (*apiv1.FindImageResponse, error) {
 		return s.FindImage(ctx, &apiv1.FindImageRequest{Site: string(site), Layers: layers})
 	}) {
 		private, public = append(private, r.Value.GetPrivateLayers()...), append(public, r.Value.GetPublicLayers()...)
 	}
 	for _, layer := range private {
 		if !slices.Contains(public, layer) {
-			return errPrivate("layer " + layer)
+			return ErrPrivate("layer " + layer)
 		}
 	}
 	return nil
 }
 
 // privacyOf is this site's part of errIfPrivate.
-func (s *server) privacyOf(asked []string) (*apiv1.FindImageResponse, error) {
+func (s *Library) privacyOf(asked []string) (*apiv1.FindImageResponse, error) {
 	layers, err := field.ParseLayers(asked)
 	if err != nil {
 		return nil, err
 	}
 	answer := new(apiv1.FindImageResponse)
-	return answer, s.local.Read(func(state *ledger.State) {
+	return answer, s.Ledger.Read(func(state *ledger.State) {
 		for i, layer := range layers {
 			if private, public := state.Privacy(layer); public {
 				answer.PublicLayers = append(answer.PublicLayers, asked[i])
