@@ -1,15 +1,13 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"time"
 	_ "time/tzdata" // a node's machine may have no time zones
 
-	"google.golang.org/protobuf/types/known/timestamppb"
-
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/auth"
+	"github.com/driftdesk/driftdesk/internal/api/describe"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/api/fleet"
@@ -29,7 +27,7 @@ func (s *server) Book(ctx context.Context, q *apiv1.BookRequest) (*apiv1.BookRes
 		return nil, fault.Invalid("a call books or cancels from 1 to %d dates, not %d", 2*travel.MostBookings, n)
 	}
 	return fleet.AtDesktop(ctx, s.fleet, fleet.Peer.Book, q, func() (*apiv1.BookResponse, error) {
-		v, err := s.view(q.GetName())
+		v, err := s.views.View(q.GetName())
 		if err != nil {
 			return nil, err
 		}
@@ -40,8 +38,8 @@ func (s *server) Book(ctx context.Context, q *apiv1.BookRequest) (*apiv1.BookRes
 		if err := s.local.Change(ctx, q, c); err != nil {
 			return nil, err
 		}
-		v, err = s.view(v.Name)
-		return &apiv1.BookResponse{Bookings: describeBookings(v.Bookings, time.Now())}, err
+		v, err = s.views.View(v.Name)
+		return &apiv1.BookResponse{Bookings: describe.Bookings(v.Bookings, time.Now())}, err
 	})
 }
 
@@ -108,18 +106,6 @@ func parseDate(given *apiv1.Booking, zone string, now time.Time) (b travel.Booki
 	return b, nil
 }
 
-// describeBookings leaves out the dates that have ended.
-func describeBookings(bookings []travel.Booking, now time.Time) (all []*apiv1.Booking) {
-	for _, b := range bookings {
-		if b.Until.Time().After(now) {
-			all = append(all, &apiv1.Booking{
-				Date: cmp.Or(b.Date, b.From.Time().UTC().Format(time.DateOnly)), Site: string(b.Site), Home: b.Site == "", Begins: timestamppb.New(b.From.Time()), Ends: timestamppb.New(b.Until.Time()),
-			})
-		}
-	}
-	return all
-}
-
 func (s *server) ExpectReboot(ctx context.Context, q *apiv1.ExpectRebootRequest) (*apiv1.ExpectRebootResponse, error) {
 	var due travel.Reboot
 	if span := q.GetReboot(); span != nil {
@@ -137,14 +123,6 @@ func (s *server) ExpectReboot(ctx context.Context, q *apiv1.ExpectRebootRequest)
 	})
 }
 
-// describeReboot returns nil unless one is still to come.
-func (v view) describeReboot() *apiv1.Span {
-	if due := v.RebootDue; due.Until.After(time.Now()) && v.BootedAt.Before(due.From) {
-		return &apiv1.Span{From: timestamppb.New(due.From), Until: timestamppb.New(due.Until)}
-	}
-	return nil
-}
-
 func parseWeekdays(given *apiv1.Weekdays) (travel.Weekdays, error) {
 	if given == nil {
 		return 0, nil
@@ -157,17 +135,4 @@ func parseWeekdays(given *apiv1.Weekdays) (travel.Weekdays, error) {
 		days = append(days, time.Weekday(day))
 	}
 	return travel.WeekdaysOf(days...), nil
-}
-
-func describeWeekdays(set travel.Weekdays) *apiv1.Weekdays {
-	if set == 0 {
-		return nil
-	}
-	out := new(apiv1.Weekdays)
-	for day := time.Sunday; day <= time.Saturday; day++ {
-		if set.Has(day) {
-			out.Days = append(out.Days, uint32(day))
-		}
-	}
-	return out
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -14,6 +13,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/census"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/api/describe"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/api/fleet"
@@ -50,13 +50,13 @@ func (s *server) DeleteDesktop(ctx context.Context, q *apiv1.DeleteDesktopReques
 		if err != nil {
 			return nil, err
 		}
-		v, err := s.anyView(trash.Name)
+		v, err := s.views.AnyView(trash.Name)
 		if err != nil {
 			return nil, err
 		} else if v.Deletion == nil {
 			return nil, fault.Errorf(connect.CodeAborted, "desktop %s was deleted, and has just been restored", trash.Name)
 		}
-		return &apiv1.DeleteDesktopResponse{Deletion: describeDeletion(v.Deletion), UnreachableSites: s.awaitHeard(ctx, d)}, nil
+		return &apiv1.DeleteDesktopResponse{Deletion: describe.Deletion(v.Deletion), UnreachableSites: s.awaitHeard(ctx, d)}, nil
 	})
 	if trash.For == 0 && s.erasedSince(ctx, q, err) {
 		erased, err := s.erasureOf(ctx, trash.Name)
@@ -75,7 +75,7 @@ func (s *server) RestoreDesktop(ctx context.Context, q *apiv1.RestoreDesktopRequ
 		if now := s.Site.Record(q.GetName()); err == nil && now.User != "" && !now.AssignedSinceRestore() { // a repeat changes nothing
 			notice, err = s.assignRestored(ctx, now)
 		}
-		d, err := s.describeAfter(q.GetName(), err)
+		d, err := s.views.DescribeAfter(q.GetName(), err)
 		return &apiv1.RestoreDesktopResponse{Desktop: d, Notice: notice}, err
 	})
 }
@@ -129,7 +129,7 @@ func (s *server) latestRecord(ctx context.Context, name string) (*ledger.Desktop
 	if err := s.local.CatchUp(ctx); err != nil {
 		return nil, err
 	}
-	v, err := s.anyView(name)
+	v, err := s.views.AnyView(name)
 	return v.Desktop, err
 }
 
@@ -221,8 +221,8 @@ func (s *server) deleted(ctx context.Context) (*apiv1.ListDeletedResponse, error
 		return nil, err
 	}
 	answer := new(apiv1.ListDeletedResponse)
-	for _, v := range s.residentViews(func(d *ledger.Desktop) bool { return d.Deletion != nil }) {
-		answer.Desktops = append(answer.Desktops, s.describe(v))
+	for _, v := range s.views.Residents(func(d *ledger.Desktop) bool { return d.Deletion != nil }) {
+		answer.Desktops = append(answer.Desktops, s.views.Describe(v))
 	}
 	return answer, s.local.Read(func(state *ledger.State) {
 		answer.SetAside = describeAside(state)
@@ -230,13 +230,6 @@ func (s *server) deleted(ctx context.Context) (*apiv1.ListDeletedResponse, error
 			answer.Waiting = append(answer.Waiting, describeErasure(state, e))
 		}
 	})
-}
-
-func describeDeletion(d *ledger.Deletion) *apiv1.Deletion {
-	if d == nil {
-		return nil
-	}
-	return &apiv1.Deletion{Operator: d.By, Deleted: timestamppb.New(d.At), Until: timestamppb.New(d.Ends(time.Now()))}
 }
 
 func describeErasure(state *ledger.State, e ledger.Erasure) *apiv1.Erasure {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/auth"
+	"github.com/driftdesk/driftdesk/internal/api/describe"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/api/revision"
@@ -19,14 +20,14 @@ const troubleAfter = 2 * time.Second
 
 func (s *server) GetDesktop(ctx context.Context, q *apiv1.GetDesktopRequest) (*apiv1.GetDesktopResponse, error) {
 	return fleet.AtDesktop(ctx, s.fleet, fleet.Peer.GetDesktop, q, func() (*apiv1.GetDesktopResponse, error) {
-		if err := s.awaitVerdict(ctx, q.GetName()); err != nil {
+		if err := s.views.AwaitVerdict(ctx, q.GetName()); err != nil {
 			return nil, err
 		}
-		v, err := s.view(q.GetName())
+		v, err := s.views.View(q.GetName())
 		if err != nil && (!errors.Is(err, ledger.ErrDeleted) || !q.GetWithDeleted()) {
 			return nil, err
 		}
-		d := forCaller(ctx, s.describe(v))
+		d := forCaller(ctx, s.views.Describe(v))
 		if d.Outlook = s.outlook(v); auth.CallerOf(ctx).IsUser() {
 			d.Outlook.StaysBecause = "" // which may name operators and nodes
 		}
@@ -76,21 +77,21 @@ func (s *server) RestartDesktop(ctx context.Context, q *apiv1.RestartDesktopRequ
 // Booted waits until the desktop has booted, or a later call has stopped it. That takes as long as fetching its layers does.
 func (s *server) Booted(ctx context.Context, name string) (*apiv1.Desktop, error) {
 	well := time.Now()
-	v, err := s.follow(ctx, name, func(v view) (bool, error) {
+	v, err := s.views.Follow(ctx, name, func(v describe.View) (bool, error) {
 		switch {
 		case v.Started || v.Stopped:
 			return true, nil
-		case v.hosting.Trouble == nil && v.unproven == nil:
+		case v.Hosting.Trouble == nil && v.Withheld == nil:
 			well = time.Now()
 		case time.Since(well) > troubleAfter:
-			return false, s.errNotBooted(name, cmp.Or(v.unproven, v.hosting.Trouble))
+			return false, s.errNotBooted(name, cmp.Or(v.Withheld, v.Hosting.Trouble))
 		}
 		return false, nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	return s.describe(v), nil
+	return s.views.Describe(v), nil
 }
 
 // errNotBooted is never a refusal, whatever the trouble, since the order has taken effect.
@@ -108,12 +109,12 @@ func (s *server) StopDesktop(ctx context.Context, q *apiv1.StopDesktopRequest) (
 			return nil, err
 		}
 		// A host ends the process as it applies the change. Any other node knows of that once the new epoch has begun.
-		v, err := s.follow(ctx, q.GetName(), func(v view) (bool, error) {
-			return v.Started || !v.Stopped || v.hosting.Epoch != 0 && v.Overlap == 0, nil
+		v, err := s.views.Follow(ctx, q.GetName(), func(v describe.View) (bool, error) {
+			return v.Started || !v.Stopped || v.Hosting.Epoch != 0 && v.Overlap == 0, nil
 		})
 		if err != nil {
 			return nil, err
 		}
-		return &apiv1.StopDesktopResponse{Desktop: s.describe(v)}, nil
+		return &apiv1.StopDesktopResponse{Desktop: s.views.Describe(v)}, nil
 	})
 }

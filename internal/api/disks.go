@@ -12,6 +12,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/api/describe"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/api/revision"
@@ -46,8 +47,8 @@ func (s *server) ExportDisk(ctx context.Context, q *apiv1.ExportDiskRequest, out
 }
 
 // hostedDisk is hosted, and refuses a disk whose requests would wait for other sites to confirm the desktop.
-func (s *server) hostedDisk(name string) (view, error) {
-	v, err := s.hosted(name)
+func (s *server) hostedDisk(name string) (describe.View, error) {
+	v, err := s.views.Hosted(name)
 	if err != nil {
 		return v, err
 	}
@@ -62,7 +63,7 @@ func (s *server) export(ctx context.Context, name string, out *download) error {
 	if err != nil {
 		return err
 	}
-	device, err := disk.Open(ctx, s.Site, s.Depot, v.Desktop, disk.User{Epoch: func() cluster.Epoch { return v.hosting.Epoch }})
+	device, err := disk.Open(ctx, s.Site, s.Depot, v.Desktop, disk.User{Epoch: func() cluster.Epoch { return v.Hosting.Epoch }})
 	if err != nil {
 		return fault.Passing(err)
 	}

@@ -20,7 +20,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/move/send"
 )
 
 // maxAsked bounds the moves whose hosts one description of a site's drains asks what holds them up.
@@ -236,7 +235,7 @@ func (s *server) waits(ctx context.Context, steps []ledger.Step) map[string]stri
 		return s.GetDesktop(ctx, &apiv1.GetDesktopRequest{Name: name, WithDeleted: true})
 	}) {
 		for _, m := range r.Value.GetDesktop().GetMoves() {
-			if m.GetState() == stages[send.Waiting] && m.GetReason() != "" {
+			if m.GetState() == apiv1.MoveState_MOVE_STATE_WAITING && m.GetReason() != "" {
 				waits[names[i]] = fmt.Sprintf("its move to %s waits: %s", cmp.Or(m.GetToNode(), m.GetTo()), m.GetReason())
 			}
 		}

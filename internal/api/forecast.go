@@ -19,17 +19,17 @@ func (s *server) ForecastMove(ctx context.Context, q *apiv1.ForecastMoveRequest)
 		return nil, err
 	}
 	return fleet.AtDesktop(ctx, s.fleet, fleet.Peer.ForecastMove, q, func() (*apiv1.ForecastMoveResponse, error) {
-		switch v, err := s.view(q.GetName()); {
+		switch v, err := s.views.View(q.GetName()); {
 		case err != nil:
 			return nil, err
 		case v.Attempt != nil:
 			return nil, fmt.Errorf("desktop %s is %w", v.Name, ledger.ErrBusy)
 		case v.Site == site && (node == "" || node == v.Host.Node):
 			return &apiv1.ForecastMoveResponse{AlreadyThere: true}, nil
-		case !v.hostLive && v.hosting.Epoch == 0:
+		case !v.HostLive && v.Hosting.Epoch == 0:
 			return &apiv1.ForecastMoveResponse{Wait: fmt.Sprintf("its host %s is down, and must return or be replaced first", v.Host.Node)}, nil
-		case v.Recovering() || !v.Started && v.trouble() != "":
-			return &apiv1.ForecastMoveResponse{Wait: v.trouble()}, nil
+		case v.Recovering() || !v.Started && v.Trouble() != "":
+			return &apiv1.ForecastMoveResponse{Wait: v.Trouble()}, nil
 		case v.GuestTrouble() == guest.Hung || v.GuestTrouble() == guest.EmulatorHung:
 			return &apiv1.ForecastMoveResponse{Refusal: v.GuestTrouble() + ", so it cannot be paused"}, nil
 		}

@@ -21,7 +21,7 @@ import (
 
 func (s *server) SetHardware(ctx context.Context, q *apiv1.SetHardwareRequest) (*apiv1.SetHardwareResponse, error) {
 	return fleet.AtDesktop(ctx, s.fleet, fleet.Peer.SetHardware, q, func() (*apiv1.SetHardwareResponse, error) {
-		v, err := s.view(q.GetName())
+		v, err := s.views.View(q.GetName())
 		if err != nil {
 			return nil, err
 		}
@@ -29,7 +29,7 @@ func (s *server) SetHardware(ctx context.Context, q *apiv1.SetHardwareRequest) (
 		if err == nil {
 			err = s.local.Change(ctx, q, set)
 		}
-		d, err := s.describeAfter(v.Name, err)
+		d, err := s.views.DescribeAfter(v.Name, err)
 		return &apiv1.SetHardwareResponse{Desktop: d, Notice: s.Immobile(int64(d.GetMemoryBytes()))}, err
 	})
 }

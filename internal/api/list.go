@@ -10,6 +10,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/census"
+	"github.com/driftdesk/driftdesk/internal/api/describe"
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -102,7 +103,7 @@ func (s *server) leavers(q *apiv1.ListDesktopsRequest) (left []*apiv1.Desktop) {
 
 func (s *server) residents(ctx context.Context, q *apiv1.ListDesktopsRequest) ([]*apiv1.Desktop, error) {
 	wanted, stuck := census.WantedBy(q), !q.GetNamesOnly() && !q.GetWithTokens() && s.local.Stuck(ctx)
-	var views []view
+	var views []describe.View
 	var desktops []*apiv1.Desktop
 	err := s.local.ReadLatest(ctx, func(state *ledger.State) {
 		for _, d := range state.Desktops {
@@ -111,7 +112,7 @@ func (s *server) residents(ctx context.Context, q *apiv1.ListDesktopsRequest) ([
 			case q.GetNamesOnly():
 				desktops = append(desktops, &apiv1.Desktop{Name: d.Name, User: d.User, Epoch: uint64(d.Epoch)})
 			default:
-				views = append(views, s.viewOf(state, d))
+				views = append(views, s.views.Of(state, d))
 			}
 		}
 		for name, claim := range state.Claims { // a search for twins must find a desktop that is about to exist
@@ -120,24 +121,13 @@ func (s *server) residents(ctx context.Context, q *apiv1.ListDesktopsRequest) ([
 			}
 		}
 	})
-	describe := s.describe
+	describe := s.views.Describe
 	if q.GetBrief() {
-		describe = s.describeBriefly
+		describe = s.views.DescribeBriefly
 	}
 	for _, v := range views {
-		v.stuck = stuck
+		v.Stuck = stuck
 		desktops = append(desktops, describe(v))
 	}
 	return desktops, err
-}
-
-func (s *server) describeBriefly(v view) *apiv1.Desktop {
-	d := &apiv1.Desktop{
-		Name: v.Name, State: v.state(), Site: string(v.Site), Host: string(v.Host.Node), Epoch: uint64(v.Epoch), MemoryBytes: uint64(v.Spec.MemoryBytes),
-		Image: v.Spec.Image, User: v.User, Guest: v.Spec.Guest, Pin: describePin(v.Pin), Trouble: v.trouble(), HeldForTwin: v.twinned,
-	}
-	if m := v.Pending(); m != nil {
-		d.Moves = []*apiv1.Move{v.describeMove(m, s.progress(v))}
-	}
-	return d
 }

@@ -104,7 +104,7 @@ func latestOfEach(desktops []*apiv1.DesktopMeasures) []*apiv1.DesktopMeasures {
 }
 
 func (s *server) measure(match func(*ledger.Desktop) bool) (all []*apiv1.DesktopMeasures) {
-	views, overlays := s.residentViews(func(d *ledger.Desktop) bool { return d.InUse() && match(d) }), map[string]int64{}
+	views, overlays := s.views.Residents(func(d *ledger.Desktop) bool { return d.InUse() && match(d) }), map[string]int64{}
 	free := map[string]bool{}
 	s.Site.Do(func() {
 		for _, v := range views {

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/describe"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/api/fleet"
@@ -103,7 +104,7 @@ func (s *server) movesEverywhere(ctx context.Context, q *apiv1.ListMovesRequest)
 func (s *server) movesHere(ctx context.Context, q *apiv1.ListMovesRequest) (*apiv1.ListMovesResponse, error) {
 	var history ledger.Events
 	var traffic []ledger.Traffic
-	var moving []view
+	var moving []describe.View
 	since := q.GetSince().AsTime()
 	if err := s.local.ReadLatest(ctx, func(state *ledger.State) { // all at one instant, so that a move which is ending is seen once
 		if history = state.Events; q.GetWithTraffic() {
@@ -111,7 +112,7 @@ func (s *server) movesHere(ctx context.Context, q *apiv1.ListMovesRequest) (*api
 		}
 		for _, d := range state.Desktops {
 			if d.Presence == ledger.Resident && s.wantedInFlight(q, d) {
-				moving = append(moving, s.viewOf(state, d))
+				moving = append(moving, s.views.Of(state, d))
 			}
 		}
 	}); err != nil {
@@ -123,9 +124,9 @@ func (s *server) movesHere(ctx context.Context, q *apiv1.ListMovesRequest) (*api
 			break
 		}
 		if s.wanted(q, m) {
-			v := view{Desktop: &ledger.Desktop{Name: m.Desktop}, due: s.DueWithin()}
+			v := describe.View{Desktop: &ledger.Desktop{Name: m.Desktop}, Due: s.DueWithin()}
 			v.User = m.User
-			answer.Moves = append(answer.Moves, v.describeMove(&m.Move, send.Progress{}))
+			answer.Moves = append(answer.Moves, v.DescribeMove(&m.Move, send.Progress{}))
 		}
 	}
 	if q.GetSince() != nil && !history.Complete(since) {
@@ -141,10 +142,10 @@ func (s *server) movesHere(ctx context.Context, q *apiv1.ListMovesRequest) (*api
 }
 
 // askHosts describes moves in flight as their hosts do, or failing that as the ledger does.
-func (s *server) askHosts(ctx context.Context, q *apiv1.ListMovesRequest, moving []view) (moves []*apiv1.Move) {
+func (s *server) askHosts(ctx context.Context, q *apiv1.ListMovesRequest, moving []describe.View) (moves []*apiv1.Move) {
 	var hosts []cluster.Node
 	for _, v := range moving {
-		if v.hostLive && v.Host.Node != s.self && !slices.Contains(hosts, v.Host.Node) {
+		if v.HostLive && v.Host.Node != s.self && !slices.Contains(hosts, v.Host.Node) {
 			hosts = append(hosts, v.Host.Node)
 		}
 	}
@@ -166,7 +167,7 @@ func (s *server) askHosts(ctx context.Context, q *apiv1.ListMovesRequest, moving
 
 func (s *server) movesSentHere(q *apiv1.ListMovesRequest) *apiv1.ListMovesResponse {
 	answer := new(apiv1.ListMovesResponse)
-	for _, v := range s.residentViews(func(d *ledger.Desktop) bool { return d.Host.Node == s.self && s.wantedInFlight(q, d) }) {
+	for _, v := range s.views.Residents(func(d *ledger.Desktop) bool { return d.Host.Node == s.self && s.wantedInFlight(q, d) }) {
 		answer.Moves = append(answer.Moves, s.outline(v))
 	}
 	return answer

@@ -14,6 +14,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/auth"
+	"github.com/driftdesk/driftdesk/internal/api/describe"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/api/fleet"
@@ -26,7 +27,7 @@ import (
 )
 
 // reportWithin is how long an arrival waits for its figures. They come in a later entry when a poll gave the verdict, and for a virtual machine.
-func (v view) reportWithin() time.Duration {
+func reportWithin(v describe.View) time.Duration {
 	const commit = 500 * time.Millisecond
 	if v.Spec.Guest == qemu.Command && !v.Stopped {
 		return guest.WarmsUpWithin + 4*commit
@@ -61,7 +62,7 @@ func (s *server) RequestMove(ctx context.Context, q *apiv1.RequestMoveRequest) (
 			}); err != nil {
 				return nil, err
 			}
-		} else if err := s.awaitVerdict(ctx, q.GetName()); err != nil {
+		} else if err := s.views.AwaitVerdict(ctx, q.GetName()); err != nil {
 			return nil, err
 		}
 		v, m, err := s.move(ctx, q.GetName(), q.GetId())
@@ -71,15 +72,15 @@ func (s *server) RequestMove(ctx context.Context, q *apiv1.RequestMoveRequest) (
 		if m.To != site || m.ToNode != node {
 			return nil, fault.Errorf(connect.CodeAlreadyExists, "desktop %s already has a move %q, to somewhere else", v.Name, m.ID)
 		}
-		return &apiv1.RequestMoveResponse{Move: v.describeMove(m, s.progress(v))}, nil
+		return &apiv1.RequestMoveResponse{Move: v.DescribeMove(m, s.views.ProgressOf(v))}, nil
 	})
 }
 
 // move finds one of the moves of a desktop that this node answers for, or for an empty ID the latest.
-func (s *server) move(ctx context.Context, name, id string) (v view, m *ledger.Move, err error) {
-	if v, err = s.view(name); err == nil && v.Move(id) == nil {
+func (s *server) move(ctx context.Context, name, id string) (v describe.View, m *ledger.Move, err error) {
+	if v, err = s.views.View(name); err == nil && v.Move(id) == nil {
 		if err = s.local.CatchUp(ctx); err == nil {
-			v, err = s.view(name)
+			v, err = s.views.View(name)
 		}
 	}
 	if err != nil {
@@ -106,7 +107,7 @@ func (s *server) WatchMove(ctx context.Context, q *apiv1.WatchMoveRequest, strea
 		return stream.Send(&apiv1.WatchMoveResponse{Move: m})
 	}
 	return s.fleet.Route(ctx, q.GetName(), func() error {
-		if err := s.awaitVerdict(ctx, q.GetName()); err != nil {
+		if err := s.views.AwaitVerdict(ctx, q.GetName()); err != nil {
 			return err
 		}
 		return s.watch(ctx, q.GetName(), q.GetId(), send)
@@ -145,14 +146,14 @@ func (s *server) watch(ctx context.Context, name, id string, tell func(*apiv1.Mo
 		if m.Outcome == ledger.Pending {
 			pending = time.Now()
 		}
-		if m.Outcome == ledger.Arrived && m.Report.Freeze == 0 && time.Since(pending) < v.reportWithin() {
+		if m.Outcome == ledger.Arrived && m.Report.Freeze == 0 && time.Since(pending) < reportWithin(v) {
 			return false, nil
 		}
 		// The sender may be done before the ledger has the verdict, and its last figures then stand.
-		if p := s.progress(v); p.MoveID != "" || v.Attempt == nil {
+		if p := s.views.ProgressOf(v); p.MoveID != "" || v.Attempt == nil {
 			progress = p
 		}
-		described := v.describeMove(m, progress)
+		described := v.DescribeMove(m, progress)
 		if m.Outcome == ledger.Pending { // or each look would be news
 			described.Took, described.TimeSpent = nil, nil
 		}
@@ -175,7 +176,7 @@ func (s *server) CancelMove(ctx context.Context, q *apiv1.CancelMoveRequest) (*a
 		if m.Outcome == ledger.Pending || m.Outcome == ledger.Superseded && m.ID == v.MeantBy("") {
 			end := ledger.EndMove{
 				Name: v.Name, ID: m.ID, Outcome: ledger.Cancelled, Reason: "at the request of " + auth.CallerOf(ctx).Name,
-				Report: s.progress(v).Report(),
+				Report: s.views.ProgressOf(v).Report(),
 			}
 			if err := s.local.Change(ctx, q, end); err != nil {
 				return nil, err

@@ -15,6 +15,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/census"
+	"github.com/driftdesk/driftdesk/internal/api/describe"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -108,11 +109,11 @@ func (w *town) namesakes() namesakes {
 		}
 		for _, name := range l.Names() {
 			if d := l.Desktop(name); d.InUse() && d.User == sam {
-				found.Desktops = append(found.Desktops, view{Desktop: d}.describe(send.Progress{}))
+				found.Desktops = append(found.Desktops, describe.View{Desktop: d}.Describe(send.Progress{}))
 			}
 		}
 		for _, token := range l.Users[sam] {
-			found.Tokens = append(found.Tokens, describeToken(sam, token, l.MayHaveForgotten()))
+			found.Tokens = append(found.Tokens, describe.Token(sam, token, l.MayHaveForgotten()))
 		}
 		census.AddTraces(found, census.TracesIn(l.State, sam))
 	}
@@ -294,7 +295,7 @@ func TestANewcomerCanTurnOutToBeTheUserBefore(t *testing.T) {
 	_, second := pki.NewBearerToken(time.Now().Add(time.Hour))
 	found := namesakes{
 		user: sam, latest: 9, desktops: []*apiv1.Desktop{{Name: "desk", UserGeneration: 9}},
-		recorded: []*apiv1.Token{describeToken(sam, ledger.Token{ID: first, Generation: 1}, false), describeToken(sam, ledger.Token{ID: second, Generation: 2}, false)},
+		recorded: []*apiv1.Token{describe.Token(sam, ledger.Token{ID: first, Generation: 1}, false), describe.Token(sam, ledger.Token{ID: second, Generation: 2}, false)},
 	}
 	d := &ledger.Desktop{Name: "desk"}
 	d.Access = ledger.Access{User: sam, Tenancy: ledger.Tenancy{Generation: 9, Earlier: 2}}
@@ -309,8 +310,8 @@ func TestAUserFromBeforeGenerationsHasOnlyTheTokensThatTheirDesktopsList(t *test
 	_, leavers := pki.NewBearerToken(time.Now().Add(time.Hour))
 	_, own := pki.NewBearerToken(time.Now().Add(time.Hour))
 	found := namesakes{
-		user: sam, recorded: []*apiv1.Token{describeToken(sam, ledger.Token{ID: leavers}, false)},
-		desktops: []*apiv1.Desktop{{Name: "first", Tokens: []*apiv1.Token{describeToken(sam, ledger.Token{ID: own}, false)}}},
+		user: sam, recorded: []*apiv1.Token{describe.Token(sam, ledger.Token{ID: leavers}, false)},
+		desktops: []*apiv1.Desktop{{Name: "first", Tokens: []*apiv1.Token{describe.Token(sam, ledger.Token{ID: own}, false)}}},
 	}
 	c, err := found.assign(&ledger.Desktop{Name: "second"}, false)
 	require.NoError(t, err)

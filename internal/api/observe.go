@@ -12,6 +12,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/api/describe"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/api/fleet"
@@ -49,12 +50,12 @@ func (s *server) ObserveSite(ctx context.Context, q *apiv1.ObserveSiteRequest) (
 	gathered := make(chan []alarm.Alarm, 1) // it too may wait for a silent node
 	go func() { gathered <- s.recentlyGathered(ctx) }()
 	s.survey.Status(ctx, answer.GetSite())
-	var moving, ended []view
+	var moving, ended []describe.View
 	nodes := []cluster.Node{cluster.Node(answer.GetSite().GetLeader())}
-	for _, v := range s.residentViews(func(d *ledger.Desktop) bool { return len(d.Moves) > 0 }) {
+	for _, v := range s.views.Residents(func(d *ledger.Desktop) bool { return len(d.Moves) > 0 }) {
 		if v.Pending() == nil {
 			ended = append(ended, v)
-		} else if moving = append(moving, v); v.hostLive {
+		} else if moving = append(moving, v); v.HostLive {
 			nodes = append(nodes, v.Host.Node)
 		}
 	}
@@ -70,7 +71,7 @@ func (s *server) ObserveSite(ctx context.Context, q *apiv1.ObserveSiteRequest) (
 		answer.Moves = append(answer.Moves, cmp.Or(sending[v.Name], s.outline(v)))
 	}
 	answer.Moves = nearest(answer.GetMoves())
-	slices.SortFunc(ended, func(a, b view) int { return b.Move("").Ended.Compare(a.Move("").Ended) })
+	slices.SortFunc(ended, func(a, b describe.View) int { return b.Move("").Ended.Compare(a.Move("").Ended) })
 	for _, v := range ended[:min(len(ended), shownMoves)] {
 		answer.Moves = append(answer.Moves, s.outline(v))
 	}
@@ -105,7 +106,7 @@ func (s *server) observeNode() *apiv1.ObserveSiteResponse {
 		out.From = nil
 		answer.Out, answer.In = describeLoad(out), describeLoad(in)
 	}
-	for _, v := range s.residentViews(func(d *ledger.Desktop) bool { return d.Host.Node == s.self && d.Pending() != nil }) {
+	for _, v := range s.views.Residents(func(d *ledger.Desktop) bool { return d.Host.Node == s.self && d.Pending() != nil }) {
 		answer.Moves = append(answer.Moves, s.outline(v))
 	}
 	answer.Moves = nearest(answer.GetMoves())
@@ -113,11 +114,11 @@ func (s *server) observeNode() *apiv1.ObserveSiteResponse {
 }
 
 // outline describes a desktop's latest move, if it has one, without the parts that a list has no room for.
-func (s *server) outline(v view) *apiv1.Move {
+func (s *server) outline(v describe.View) *apiv1.Move {
 	if len(v.Moves) == 0 {
 		return nil
 	}
-	m := v.describeMove(v.Move(""), s.progress(v))
+	m := v.DescribeMove(v.Move(""), s.views.ProgressOf(v))
 	m.Rounds, m.Source, m.Destination, m.SourceReplicas, m.DestinationReplicas = nil, nil, nil, nil, nil
 	return m
 }

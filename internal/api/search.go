@@ -10,6 +10,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/census"
+	"github.com/driftdesk/driftdesk/internal/api/describe"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/api/fleet"
@@ -85,7 +86,7 @@ func (s *server) searchHere(ctx context.Context, q *apiv1.SearchDesktopsRequest)
 	if err := s.local.ReadLatest(ctx, func(state *ledger.State) {
 		records, goal = census.Candidates(state, q), recovery.GoalOf(state, s.Roster, s.Scale.OffsiteGoal(s.Site.Agent.OffsiteGoal()))
 		for i, r := range records {
-			records[i].Troubled = q.GetFilter() == apiv1.DesktopFilter_DESKTOP_FILTER_TROUBLED && r.Presence == ledger.Resident && s.viewOf(state, r.Desktop).trouble() != ""
+			records[i].Troubled = q.GetFilter() == apiv1.DesktopFilter_DESKTOP_FILTER_TROUBLED && r.Presence == ledger.Resident && s.views.Of(state, r.Desktop).Trouble() != ""
 		}
 	}); err != nil {
 		return nil, err
@@ -94,11 +95,11 @@ func (s *server) searchHere(ctx context.Context, q *apiv1.SearchDesktopsRequest)
 		records = slices.DeleteFunc(records, func(r census.Record) bool { return !goal.MissedBy(r.Desktop, now) })
 	}
 	page, matches, more := census.Search(records, q)
-	views := make([]view, len(page))
+	views := make([]describe.View, len(page))
 	err := s.local.Read(func(state *ledger.State) {
 		for i, r := range page {
-			views[i] = s.viewOf(state, r.Desktop)
-			views[i].stuck, page[i].Degraded = stuck, state.LacksCurrentCopy(r.Desktop)
+			views[i] = s.views.Of(state, r.Desktop)
+			views[i].Stuck, page[i].Degraded = stuck, state.LacksCurrentCopy(r.Desktop)
 		}
 	})
 	if err != nil {
@@ -109,9 +110,9 @@ func (s *server) searchHere(ctx context.Context, q *apiv1.SearchDesktopsRequest)
 	for i, v := range views {
 		d := &apiv1.DesktopSummary{Name: v.Name, Site: string(v.Site), Epoch: uint64(v.Epoch), Hearsay: v.Presence != ledger.Resident}
 		if answer.Desktops = append(answer.Desktops, d); !d.GetHearsay() {
-			d.State, d.Host, d.User, d.Image, d.MemoryBytes = v.state(), string(v.Host.Node), v.User, v.Spec.Image, uint64(v.Spec.MemoryBytes)
+			d.State, d.Host, d.User, d.Image, d.MemoryBytes = v.State(), string(v.Host.Node), v.User, v.Spec.Image, uint64(v.Spec.MemoryBytes)
 			d.StandbySites, d.Move, d.Degraded, d.Pinned = field.Texts(standbySites(v.Desktop, lost)), s.outline(v), page[i].Degraded, v.Pin != nil
-			d.Deletion, d.Trouble, d.HeldForTwin, d.Offsite = describeDeletion(v.Deletion), v.trouble(), v.twinned, v.describeOffsite()
+			d.Deletion, d.Trouble, d.HeldForTwin, d.Offsite = describe.Deletion(v.Deletion), v.Trouble(), v.Twinned, v.DescribeOffsite()
 		} else if slices.Contains(lost, v.Site) {
 			d.Trouble = "its site was lost: see 'driftdesk desktop recover'"
 		}

@@ -23,6 +23,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/console"
 	"github.com/driftdesk/driftdesk/internal/api/crowd"
+	"github.com/driftdesk/driftdesk/internal/api/describe"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/api/images"
@@ -153,6 +154,7 @@ type server struct {
 	rollCalls rollCalls
 	survey    *survey.Surveyor
 	members   *members.Registry
+	views     *describe.Viewer
 	rescue    *rescue.Rescuer
 	images    *images.Library
 }
@@ -179,6 +181,7 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 		Identity:    s.Identity, MaxMessage: maxMessage, Forming: s.fleet.Forming, AwaitTurn: s.awaitTurn,
 	})
 	s.survey = &survey.Surveyor{Self: s.self, Site: s.Site, Roster: s.Roster, Members: s.Members, Fleet: s.fleet, Scale: s.Scale, KeysDoubted: s.KeysDoubted}
+	s.views = &describe.Viewer{Self: s.self, Site: s.Site, Roster: s.Roster, Ledger: s.local, Scale: s.Scale, DueWithin: s.DueWithin, Progress: s.Progress}
 	s.spelling = &spelling.Holder{Site: s.Site, Roster: s.Roster, Fleet: s.fleet}
 	s.images = &images.Library{
 		Self: s.self, Site: s.Site, Roster: s.Roster, Ledger: s.local, Fleet: s.fleet, Spelling: s.spelling, Depot: s.Depot, Maintainer: s.Maintainer, Log: s.Log,
@@ -188,7 +191,7 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	}
 	s.rescue = &rescue.Rescuer{
 		Self: s.self, Site: s.Site, Roster: s.Roster, Ledger: s.local, Fleet: s.fleet, Maintainer: s.Maintainer, Log: s.Log,
-		Desktops: s, StatusOf: s.statusOf, Listening: s.survey.Listening, MissingImages: s.images.Unheld, DescribeSnapshot: describeSnapshot,
+		Desktops: s, StatusOf: s.statusOf, Listening: s.survey.Listening, MissingImages: s.images.Unheld,
 	}
 	defer s.fleet.Peers.Close()
 	s.Notes.Resume()

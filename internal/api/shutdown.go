@@ -9,6 +9,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/auth"
+	"github.com/driftdesk/driftdesk/internal/api/describe"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -46,11 +47,11 @@ func (s *server) shutDown(ctx context.Context, q *apiv1.StopDesktopRequest, bega
 	}
 	var asked cluster.Epoch
 	var pressed time.Time
-	_, err = s.follow(ctx, q.GetName(), func(v view) (bool, error) {
+	_, err = s.views.Follow(ctx, q.GetName(), func(v describe.View) (bool, error) {
 		if err := s.local.ErrIfOvertaken(ctx, q, ledger.SetPower{Name: v.Name}); err != nil {
 			return false, err
 		}
-		m, _ := v.hosting.Machine.(*machine.Machine)
+		m, _ := v.Hosting.Machine.(*machine.Machine)
 		switch {
 		case v.Spec.Guest != qemu.Command || v.Save == nil && (v.Stopped || !v.Started || v.Recovering()):
 			return true, nil
@@ -63,7 +64,7 @@ func (s *server) shutDown(ctx context.Context, q *apiv1.StopDesktopRequest, bega
 			return false, fault.Errorf(connect.CodeFailedPrecondition, "desktop %s could not be asked to shut down within %v, since it is paused or its host is down: %s", v.Name, timeout, forceAdvice)
 		case time.Since(began) > timeout:
 			return false, fault.Errorf(connect.CodeFailedPrecondition, "desktop %s was asked to shut down, and still runs after %v: wait longer with --timeout, or %s", v.Name, timeout, forceAdvice)
-		case !v.hosting.Running || time.Since(pressed) < pressEvery:
+		case !v.Hosting.Running || time.Since(pressed) < pressEvery:
 			return false, nil
 		}
 		brief, cancel := context.WithTimeout(ctx, time.Second)
@@ -82,7 +83,7 @@ func (s *server) powerOn(ctx context.Context, q *apiv1.StartDesktopRequest) erro
 	if !auth.CallerOf(ctx).IsUser() {
 		return s.local.Change(ctx, q, ledger.SetPower{Name: q.GetName(), On: true})
 	}
-	v, err := s.view(q.GetName())
+	v, err := s.views.View(q.GetName())
 	if err != nil {
 		return err
 	}

@@ -3,16 +3,14 @@ package api
 import (
 	"cmp"
 	"context"
-	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/durationpb"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/auth"
+	"github.com/driftdesk/driftdesk/internal/api/describe"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
-	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/net/config"
@@ -23,14 +21,14 @@ func (s *server) SleepDesktop(ctx context.Context, q *apiv1.SleepDesktopRequest)
 		if err := s.local.Change(ctx, q, ledger.Sleep{Name: q.GetName(), Token: auth.CallerOf(ctx).ID}); err != nil {
 			return nil, err
 		}
-		v, err := s.follow(ctx, q.GetName(), func(v view) (bool, error) { return !v.Dozing(), nil })
+		v, err := s.views.Follow(ctx, q.GetName(), func(v describe.View) (bool, error) { return !v.Dozing(), nil })
 		if err != nil {
 			return nil, err
 		}
 		if !v.Asleep() {
 			return nil, fault.Errorf(connect.CodeFailedPrecondition, "desktop %s is not asleep: %s", v.Name, cmp.Or(v.Doze.Failure, "it has been woken or stopped again"))
 		}
-		return &apiv1.SleepDesktopResponse{Desktop: forCaller(ctx, s.describe(v))}, nil
+		return &apiv1.SleepDesktopResponse{Desktop: forCaller(ctx, s.views.Describe(v))}, nil
 	})
 }
 
@@ -40,7 +38,7 @@ func (s *server) StayAwake(ctx context.Context, q *apiv1.StayAwakeRequest) (*api
 		return nil, fault.Invalid("a desktop is kept awake for a length of time, of a week at most")
 	}
 	return fleet.AtDesktop(ctx, s.fleet, fleet.Peer.StayAwake, q, func() (*apiv1.StayAwakeResponse, error) {
-		d, err := s.describeAfter(q.GetName(), s.local.Change(ctx, q, ledger.StayAwake{Name: q.GetName(), For: length, Token: auth.CallerOf(ctx).ID}))
+		d, err := s.views.DescribeAfter(q.GetName(), s.local.Change(ctx, q, ledger.StayAwake{Name: q.GetName(), For: length, Token: auth.CallerOf(ctx).ID}))
 		return &apiv1.StayAwakeResponse{Desktop: forCaller(ctx, d)}, err
 	})
 }
@@ -50,7 +48,7 @@ func (s *server) SetSleepAfter(ctx context.Context, q *apiv1.SetSleepAfterReques
 		return nil, err
 	}
 	return fleet.AtDesktop(ctx, s.fleet, fleet.Peer.SetSleepAfter, q, func() (*apiv1.SetSleepAfterResponse, error) {
-		d, err := s.describeAfter(q.GetName(), s.local.Change(ctx, q, ledger.SetSleepAfter{Name: q.GetName(), After: q.GetAfter().AsDuration()}))
+		d, err := s.views.DescribeAfter(q.GetName(), s.local.Change(ctx, q, ledger.SetSleepAfter{Name: q.GetName(), After: q.GetAfter().AsDuration()}))
 		return &apiv1.SetSleepAfterResponse{Desktop: d}, err
 	})
 }
@@ -65,16 +63,4 @@ func checkSleepAfter(after *durationpb.Duration) error {
 func (s *server) errIfNoSleep() (err error) {
 	unread := s.local.Read(func(state *ledger.State) { err = state.ErrIfNoSleep() })
 	return cmp.Or(unread, err)
-}
-
-func (v view) describeSleep(d *apiv1.Desktop) {
-	if v.SleepAfter > 0 {
-		d.SleepAfter = durationpb.New(v.SleepAfter)
-	}
-	if v.AwakeUntil.After(time.Now()) {
-		d.AwakeUntil = timestamppb.New(v.AwakeUntil)
-	}
-	if v.Save != nil {
-		d.AsleepSince, d.SavedOn = timestamppb.New(v.Save.At), field.Texts(ledger.NodesOf(v.Bed.Holders))
-	}
 }

@@ -161,7 +161,7 @@ func (s *server) CloneSnapshot(ctx context.Context, q *apiv1.CloneSnapshotReques
 		return nil, err
 	}
 	return fleet.AtDesktop(ctx, s.fleet, fleet.Peer.CloneSnapshot, q, func() (*apiv1.CloneSnapshotResponse, error) {
-		if v, err := s.anyView(q.GetName()); err != nil || v.Spec.ID != id {
+		if v, err := s.views.AnyView(q.GetName()); err != nil || v.Spec.ID != id {
 			return nil, cmp.Or(err, s.nameKept(ctx, q.GetName()), fmt.Errorf("desktop %s %w", q.GetName(), ledger.ErrExists))
 		}
 		d, notice, err := s.handOver(ctx, creationOf(q), id)

@@ -12,11 +12,11 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/cespare/xxhash/v2"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/api/describe"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/api/fleet"
@@ -52,8 +52,8 @@ func parseSnapshotID(text string) snapshots.ID {
 
 // listSnapshots surveys the nodes for a desktop that this one hosts.
 func (s *server) listSnapshots(ctx context.Context, name string) (listing, error) {
-	v, err := s.anyView(name)
-	if err == nil && v.hosting.Epoch == 0 {
+	v, err := s.views.AnyView(name)
+	if err == nil && v.Hosting.Epoch == 0 {
 		err = fault.Unavailable("desktop %s has no host that is up", name)
 	}
 	if err != nil {
@@ -74,7 +74,7 @@ func (s *server) listingOf(ctx context.Context, d *ledger.Desktop, found *snapsh
 	tiers := schedule.Tiers(found.Spec.ID, found.Snapshots)
 	for _, snap := range found.Snapshots {
 		nodes := found.Nodes(snap.ID)
-		out := describeSnapshot(snap, tiers[snap.ID])
+		out := describe.Snapshot(snap, tiers[snap.ID])
 		out.Nodes, out.Sites, out.Stray = field.Texts(nodes), field.Texts(snapshots.SitesOf(nodes)), snap.Stray(d.Lineage)
 		out.OtherUser = !snap.IsOf(d)
 		if l.user {
@@ -87,13 +87,6 @@ func (s *server) listingOf(ctx context.Context, d *ledger.Desktop, found *snapsh
 		}
 	}
 	return l
-}
-
-func describeSnapshot(snap snapshots.Snapshot, tier snapshots.Tier) *apiv1.Snapshot {
-	return &apiv1.Snapshot{
-		Id: snap.ID.String(), Name: snap.Name, Taken: timestamppb.New(snap.At), By: snap.By.Name, ByUser: snap.By.User, User: snap.User, DiskBytes: uint64(snap.DiskBytes),
-		Kind: map[snapshots.Kind]string{snapshots.Named: "named", snapshots.Undo: "undo", snapshots.Scheduled: max(tier, snapshots.Hourly).String()}[snap.Kind],
-	}
 }
 
 // pickSnapshot returns the one with an ID or a name.
@@ -175,7 +168,7 @@ func (s *server) TakeSnapshot(ctx context.Context, q *apiv1.TakeSnapshotRequest)
 	}
 	name, id := q.GetName(), snapshots.ID(xxhash.Sum64String(q.GetSnapshot()+"/"+q.GetRequestId())|1)
 	return fleet.AtDesktop(ctx, s.fleet, fleet.Peer.TakeSnapshot, q, func() (*apiv1.TakeSnapshotResponse, error) {
-		v, err := s.hosted(name)
+		v, err := s.views.Hosted(name)
 		if err != nil {
 			return nil, err
 		}
@@ -264,9 +257,9 @@ func (s *server) RollBackDesktop(ctx context.Context, q *apiv1.RollBackDesktopRe
 		if err := s.local.Change(ctx, q, c); err != nil {
 			return nil, err
 		}
-		var v view
+		var v describe.View
 		err = s.local.Until(ctx, name, func() (_ bool, err error) {
-			v, err = s.anyView(name) // a deletion does not end it
+			v, err = s.views.AnyView(name) // a deletion does not end it
 			return err == nil && !v.RollingBack(), err
 		})
 		switch {
@@ -283,8 +276,8 @@ func (s *server) RollBackDesktop(ctx context.Context, q *apiv1.RollBackDesktopRe
 		}
 		d, err := s.Booted(ctx, name)
 		if errors.Is(err, ledger.ErrDeleted) {
-			if v, err = s.anyView(name); err == nil {
-				d = s.describe(v)
+			if v, err = s.views.AnyView(name); err == nil {
+				d = s.views.Describe(v)
 			}
 		}
 		answer.Desktop = forCaller(ctx, d)
@@ -293,7 +286,7 @@ func (s *server) RollBackDesktop(ctx context.Context, q *apiv1.RollBackDesktopRe
 }
 
 func (s *server) prepareRollback(ctx context.Context, q *apiv1.RollBackDesktopRequest) (*apiv1.Snapshot, error) {
-	v, err := s.anyView(q.GetName())
+	v, err := s.views.AnyView(q.GetName())
 	if err == nil {
 		err = revision.ErrIfAnother(q, v.Desktop)
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/api/describe"
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -34,7 +35,7 @@ func (s *server) ListStandbys(ctx context.Context, q *apiv1.ListStandbysRequest)
 		return s.standbyHere(ctx, q)
 	}
 	return fleet.AtDesktop(ctx, s.fleet, fleet.Peer.ListStandbys, q, func() (*apiv1.ListStandbysResponse, error) {
-		v, err := s.view(q.GetName())
+		v, err := s.views.View(q.GetName())
 		if err != nil {
 			return nil, err
 		}
@@ -46,7 +47,7 @@ func (s *server) ListStandbys(ctx context.Context, q *apiv1.ListStandbysRequest)
 			pinned = fmt.Errorf("it %w", ledger.ErrPinned)
 		}
 		sought := soughtSites(v)
-		sites := slices.Compact(slices.Sorted(slices.Values(slices.Concat(standbySites(v.Desktop, v.lost), sought))))
+		sites := slices.Compact(slices.Sorted(slices.Values(slices.Concat(standbySites(v.Desktop, v.Lost), sought))))
 		answer, before := new(apiv1.ListStandbysResponse), s.Lags(v.Name)
 		for i, r := range fleet.Gather(ctx, sites, fleet.AnswerWithin, func(ctx context.Context, site cluster.Site) (*apiv1.ListStandbysResponse, error) {
 			return fleet.AtSite(ctx, s.fleet, site, fleet.HedgeAfter, fleet.Peer.ListStandbys, &apiv1.ListStandbysRequest{Name: v.Name, ThisSite: true})
@@ -64,7 +65,7 @@ func (s *server) ListStandbys(ctx context.Context, q *apiv1.ListStandbysRequest)
 			}
 			answer.Standbys = append(answer.Standbys, standby)
 		}
-		for _, site := range v.lost {
+		for _, site := range v.Lost {
 			if site == v.Commute.Home || site == v.Commute.Work { // which is for an operator to change
 				answer.Standbys = append(answer.Standbys, &apiv1.Standby{Site: string(site), Obstacle: fmt.Sprintf("site %s was %v, and is still in its commute", site, ledger.ErrLost)})
 			}
@@ -130,11 +131,11 @@ func (s *server) standbyHere(ctx context.Context, q *apiv1.ListStandbysRequest) 
 }
 
 // soughtSites returns the other sites to which a resident's host has reason to copy it.
-func soughtSites(d view) []cluster.Site {
+func soughtSites(d describe.View) []cluster.Site {
 	if m := d.Pending(); m != nil {
 		return slices.DeleteFunc([]cluster.Site{m.To}, func(site cluster.Site) bool { return site == d.Site })
 	}
-	return d.likelySites()
+	return d.LikelySites()
 }
 
 // standbySites returns the other sites to which a resident has been copied, except those that are lost.
@@ -174,7 +175,7 @@ func (s *server) SetCommute(ctx context.Context, q *apiv1.SetCommuteRequest) (*a
 	}
 	return fleet.AtDesktop(ctx, s.fleet, fleet.Peer.SetCommute, q, func() (*apiv1.SetCommuteResponse, error) {
 		c := ledger.SetCommute{Name: q.GetName(), Commute: ledger.Commute{Home: home, Work: work, LeavesHome: leavesHome, LeavesWork: leavesWork, Days: days}}
-		return &apiv1.SetCommuteResponse{UsualDays: describeWeekdays(days)}, s.local.Change(ctx, q, c)
+		return &apiv1.SetCommuteResponse{UsualDays: describe.Weekdays(days)}, s.local.Change(ctx, q, c)
 	})
 }
 
@@ -188,11 +189,4 @@ func parseTimeOfDay(sinceMidnight *durationpb.Duration) (policy.DayTime, error) 
 		return policy.Day, nil
 	}
 	return t, nil
-}
-
-func describeTimeOfDay(t policy.DayTime) *durationpb.Duration {
-	if t == 0 {
-		return nil
-	}
-	return durationpb.New(time.Duration(t % policy.Day))
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/auth"
+	"github.com/driftdesk/driftdesk/internal/api/describe"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/api/fleet"
@@ -80,7 +81,7 @@ func (s *server) addToken(ctx context.Context, q *apiv1.IssueTokenRequest, id pk
 			return nil, err
 		}
 	}
-	d, err := s.describeAfter(add.Name, s.local.Change(ctx, q, add))
+	d, err := s.views.DescribeAfter(add.Name, s.local.Change(ctx, q, add))
 	if err != nil {
 		return nil, err
 	}
@@ -117,7 +118,7 @@ func (s *server) recordedTokens(user string) (tokens []*apiv1.Token) {
 	})
 	for user, record := range users {
 		for _, t := range record {
-			tokens = append(tokens, describeToken(user, t, doubted))
+			tokens = append(tokens, describe.Token(user, t, doubted))
 		}
 	}
 	return tokens

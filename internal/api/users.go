@@ -48,17 +48,17 @@ func (s *server) AssignDesktop(ctx context.Context, q *apiv1.AssignDesktopReques
 		if err := s.awaitHandover(ctx, q.GetName()); err != nil {
 			return nil, err
 		}
-		v, err := s.anyView(q.GetName())
+		v, err := s.views.AnyView(q.GetName())
 		if err != nil {
 			return nil, err
 		}
-		return &apiv1.AssignDesktopResponse{Desktop: s.describe(v)}, nil
+		return &apiv1.AssignDesktopResponse{Desktop: s.views.Describe(v)}, nil
 	})
 }
 
 // errIfOccupied makes the ledger's check, which one in protocol version 4 does not.
 func (s *server) errIfOccupied(ctx context.Context, q *apiv1.AssignDesktopRequest, c ledger.SetUser) error {
-	v, err := s.anyView(q.GetName())
+	v, err := s.views.AnyView(q.GetName())
 	if err != nil {
 		return err
 	} else if err := c.ErrIfOccupied(v.Desktop); err != nil {
@@ -128,7 +128,7 @@ func (s *server) PinDesktop(ctx context.Context, q *apiv1.PinDesktopRequest) (*a
 	}
 	return fleet.AtDesktop(ctx, s.fleet, fleet.Peer.PinDesktop, q, func() (*apiv1.PinDesktopResponse, error) {
 		pin := ledger.SetPin{Name: q.GetName(), Pinned: q.GetPinned(), By: auth.CallerOf(ctx).Name, Reason: q.GetReason()}
-		d, err := s.describeAfter(q.GetName(), s.local.Change(ctx, q, pin))
+		d, err := s.views.DescribeAfter(q.GetName(), s.local.Change(ctx, q, pin))
 		return &apiv1.PinDesktopResponse{Desktop: d}, err
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/describe"
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -50,7 +51,7 @@ func (s *Rescuer) latestSnapshots(names []string) (latest []*apiv1.LatestSnapsho
 		for _, name := range names {
 			for id, snap := range s.Site.Agent.Snapshots().Latest(name) {
 				latest = append(latest, &apiv1.LatestSnapshot{
-					DesktopId: id, Snapshot: s.DescribeSnapshot(snap, snapshots.Hourly), Serial: snap.Serial, Epoch: uint64(snap.Position.Term.Epoch), Root: snap.Root.String(),
+					DesktopId: id, Snapshot: describe.Snapshot(snap, snapshots.Hourly), Serial: snap.Serial, Epoch: uint64(snap.Position.Term.Epoch), Root: snap.Root.String(),
 				})
 			}
 		}

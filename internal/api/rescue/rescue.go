@@ -14,7 +14,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/memo"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
-	"github.com/driftdesk/driftdesk/internal/control/snapshots"
 	"github.com/driftdesk/driftdesk/internal/host/depot"
 )
 
@@ -37,8 +36,6 @@ type Rescuer struct {
 
 	// MissingImages returns those of the images that have a layer which no node that answers has.
 	MissingImages func(context.Context, []*apiv1.Image) []*apiv1.Image
-
-	DescribeSnapshot func(snapshots.Snapshot, snapshots.Tier) *apiv1.Snapshot
 
 	recovering sync.Mutex                    // held by the call that is surveying the site
 	accepted   memo.Map[uint64, *acceptance] // by the count in their revisions

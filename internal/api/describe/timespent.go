@@ -1,4 +1,4 @@
-package api
+package describe
 
 import (
 	"time"
@@ -16,10 +16,10 @@ var punctualities = map[ledger.Punctuality]apiv1.Punctuality{
 
 // describeTime says what a move has taken, and where that went. A timeline ends with the last delta, and is by
 // another clock than the arrival, so sending is given whatever makes the parts add up.
-func (v view) describeTime(out *apiv1.Move, m *ledger.Move, t ledger.Timeline) {
+func (v View) describeTime(out *apiv1.Move, m *ledger.Move, t ledger.Timeline) {
 	now := time.Now()
 	took := m.Took(now)
-	out.Took, out.Punctuality = durationpb.New(took), punctualities[m.Punctuality(v.due, now)]
+	out.Took, out.Punctuality = durationpb.New(took), punctualities[m.Punctuality(v.Due, now)]
 	if t == (ledger.Timeline{}) {
 		return
 	}

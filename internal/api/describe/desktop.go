@@ -1,4 +1,4 @@
-package api
+package describe
 
 import (
 	"cmp"
@@ -36,11 +36,11 @@ var (
 	}
 )
 
-// state is exact on the desktop's host. Elsewhere it is the ledger's best knowledge.
-func (v view) state() apiv1.DesktopState {
-	running := v.hostLive && v.Attempt == nil && v.unproven == nil
-	if v.hosting.Epoch != 0 {
-		running = v.hosting.Running
+// State is exact on the desktop's host. Elsewhere it is the ledger's best knowledge.
+func (v View) State() apiv1.DesktopState {
+	running := v.HostLive && v.Attempt == nil && v.Withheld == nil
+	if v.Hosting.Epoch != 0 {
+		running = v.Hosting.Running
 	}
 	switch {
 	case v.Deletion != nil:
@@ -53,13 +53,13 @@ func (v view) state() apiv1.DesktopState {
 		return apiv1.DesktopState_DESKTOP_STATE_UNKNOWN
 	case v.Waking():
 		return apiv1.DesktopState_DESKTOP_STATE_WAKING
-	case v.Dozing() && v.hostLive:
+	case v.Dozing() && v.HostLive:
 		return apiv1.DesktopState_DESKTOP_STATE_DOZING
 	case v.Recovering() || v.Revoked:
 		return apiv1.DesktopState_DESKTOP_STATE_RECOVERING
 	case !v.Started:
 		return apiv1.DesktopState_DESKTOP_STATE_STARTING
-	case running && v.stuck && v.hosting.Epoch == 0:
+	case running && v.Stuck && v.Hosting.Epoch == 0:
 		return apiv1.DesktopState_DESKTOP_STATE_UNKNOWN
 	case running && v.HeldUp() == "" && v.GuestTrouble() == "":
 		return apiv1.DesktopState_DESKTOP_STATE_RUNNING
@@ -68,7 +68,7 @@ func (v view) state() apiv1.DesktopState {
 }
 
 // replicas returns the nodes that hold the disk, host first.
-func (v view) replicas() []string {
+func (v View) replicas() []string {
 	nodes := ledger.NodesOf(v.Replicas)
 	if i := slices.Index(nodes, v.Host.Node); i > 0 {
 		nodes[0], nodes[i] = nodes[i], nodes[0]
@@ -76,15 +76,16 @@ func (v view) replicas() []string {
 	return field.Texts(nodes)
 }
 
-func (v view) describe(p send.Progress) *apiv1.Desktop {
+// Describe returns all that the API says of a desktop, given the progress of its move.
+func (v View) Describe(p send.Progress) *apiv1.Desktop {
 	d := &apiv1.Desktop{
-		Name: v.Name, State: v.state(), Site: string(v.Site), Host: string(v.Host.Node), Epoch: uint64(v.Epoch), Replicas: v.replicas(),
+		Name: v.Name, State: v.State(), Site: string(v.Site), Host: string(v.Host.Node), Epoch: uint64(v.Epoch), Replicas: v.replicas(),
 		MemoryBytes: uint64(v.Spec.MemoryBytes), DiskBytes: uint64(v.Spec.DiskBytes), Image: v.Spec.Image, Layers: field.Texts(v.Spec.Layers), Guest: v.Spec.Guest,
 		User: v.User, HomeSite: string(v.Commute.Home), WorkSite: string(v.Commute.Work),
-		LeavesHome: describeTimeOfDay(v.Commute.LeavesHome), LeavesWork: describeTimeOfDay(v.Commute.LeavesWork), Deletion: describeDeletion(v.Deletion),
-		PoweredOff: v.PoweredOff, DiskWaitsFor: v.HeldUp(), Trouble: v.trouble(), HeldForTwin: v.twinned, Pin: describePin(v.Pin), Offsite: v.describeOffsite(),
+		LeavesHome: timeOfDay(v.Commute.LeavesHome), LeavesWork: timeOfDay(v.Commute.LeavesWork), Deletion: Deletion(v.Deletion),
+		PoweredOff: v.PoweredOff, DiskWaitsFor: v.HeldUp(), Trouble: v.Trouble(), HeldForTwin: v.Twinned, Pin: describePin(v.Pin), Offsite: v.DescribeOffsite(),
 		Revision: revision.Undated(v.Desktop), UserGeneration: v.Generation, EarlierUserGeneration: v.Earlier, UserLapsed: v.Lapsed, IntendedUser: v.Intended,
-		UsualDays: describeWeekdays(v.Commute.Days), Bookings: describeBookings(v.Bookings, time.Now()), ExpectedReboot: v.describeReboot(),
+		UsualDays: Weekdays(v.Commute.Days), Bookings: Bookings(v.Bookings, time.Now()), ExpectedReboot: v.describeReboot(),
 	}
 	if v.describeSleep(d); v.Awaits {
 		d.CameAhead = timestamppb.New(v.Came)
@@ -104,14 +105,14 @@ func (v view) describe(p send.Progress) *apiv1.Desktop {
 	}
 	for _, t := range v.Tokens {
 		t.Generation = v.Generation
-		d.Tokens = append(d.Tokens, describeToken(v.User, t, v.restored, v.Name))
+		d.Tokens = append(d.Tokens, Token(v.User, t, v.restored, v.Name))
 	}
-	for _, site := range v.likelySites() {
+	for _, site := range v.LikelySites() {
 		d.LikelySites = append(d.LikelySites, string(site))
 	}
 	moves := v.LatestMoves()
 	for i := range moves {
-		m := v.describeMove(&moves[i], p)
+		m := v.DescribeMove(&moves[i], p)
 		m.By, d.Moves = moves[i].By, append(d.Moves, m)
 	}
 	for _, s := range v.Stalls {
@@ -120,23 +121,8 @@ func (v view) describe(p send.Progress) *apiv1.Desktop {
 	return d
 }
 
-func describePin(pin *ledger.Pin) *apiv1.Pin {
-	if pin == nil {
-		return nil
-	}
-	return &apiv1.Pin{Operator: pin.By, Reason: pin.Reason, Since: timestamppb.New(pin.Since)}
-}
-
-func describeStall(s ledger.Stall) *apiv1.Stall {
-	stall := &apiv1.Stall{Ended: timestamppb.New(s.Ended), Length: durationpb.New(s.Length), Cause: s.Cause, Rebooted: s.Rebooted}
-	if s.Slack > 0 {
-		stall.LengthAtMost = durationpb.New(s.Length + s.Slack)
-	}
-	return stall
-}
-
-// describeMove ignores the progress unless it is of this move, and the move is pending.
-func (v view) describeMove(m *ledger.Move, p send.Progress) *apiv1.Move {
+// DescribeMove ignores the progress unless it is of this move, and the move is pending.
+func (v View) DescribeMove(m *ledger.Move, p send.Progress) *apiv1.Move {
 	out := &apiv1.Move{Id: m.ID, Desktop: v.Name, From: string(m.From), To: string(m.To), ToNode: string(m.ToNode), Requested: timestamppb.New(m.Requested), ByUser: m.ByUser, User: v.User, Kind: apiv1.MoveKind(m.Kind)}
 	if s, ok := v.RebootDuring(m); ok {
 		out.Reboot = describeStall(s)
@@ -180,35 +166,14 @@ func (v view) describeMove(m *ledger.Move, p send.Progress) *apiv1.Move {
 		} else if len(p.Destination) == 0 {
 			out.DestinationReplicas = []string{string(a.To)}
 		}
-	case !v.hostLive && out.Reason == "":
+	case !v.HostLive && out.Reason == "":
 		out.Reason = "the desktop's host is not up"
 	}
 	return out
 }
 
-func describeToken(user string, t ledger.Token, doubted bool, desktops ...string) *apiv1.Token {
-	return &apiv1.Token{
-		Id: t.ID.String(), User: user, UserGeneration: t.Generation, State: field.TokenState(t.Revoked, t.ID.Expires()), Desktops: desktops,
-		Issued: timestamppb.New(t.Issued), IssuedBy: t.IssuedBy, Expires: timestamppb.New(t.ID.Expires()), Endorsement: t.Endorsement, Doubted: doubted,
-	}
-}
-
-func describeRounds(curve ledger.Curve) (rounds []*apiv1.Round) {
-	for _, r := range curve {
-		rounds = append(rounds, &apiv1.Round{Number: r.Number, Began: durationpb.New(r.Began()), BytesLeft: uint64(r.Left())})
-	}
-	return rounds
-}
-
-func describeChecksums(c ledger.Checksums) *apiv1.Checksums {
-	if c == (ledger.Checksums{}) {
-		return nil
-	}
-	return &apiv1.Checksums{Memory: c.Memory.String(), Disk: c.Disk.String()}
-}
-
-// describeOffsite returns nil for a desktop of which the ledger says nothing.
-func (v view) describeOffsite() *apiv1.OffsiteCopy {
+// DescribeOffsite returns nil for a desktop of which the ledger says nothing.
+func (v View) DescribeOffsite() *apiv1.OffsiteCopy {
 	if v.Offsite.At.IsZero() {
 		return nil
 	}
@@ -219,4 +184,16 @@ func (v view) describeOffsite() *apiv1.OffsiteCopy {
 		c.AsOf = timestamppb.New(v.Offsite.At)
 	}
 	return c
+}
+
+func (v View) describeSleep(d *apiv1.Desktop) {
+	if v.SleepAfter > 0 {
+		d.SleepAfter = durationpb.New(v.SleepAfter)
+	}
+	if v.AwakeUntil.After(time.Now()) {
+		d.AwakeUntil = timestamppb.New(v.AwakeUntil)
+	}
+	if v.Save != nil {
+		d.AsleepSince, d.SavedOn = timestamppb.New(v.Save.At), field.Texts(ledger.NodesOf(v.Bed.Holders))
+	}
 }

@@ -1,4 +1,4 @@
-package api
+package describe
 
 import (
 	"errors"
@@ -30,17 +30,17 @@ func errIfUnproven(state *ledger.State, d *ledger.Desktop) error {
 	}
 }
 
-// trouble says why a desktop does not run, or cannot be used, unless that is for the moment of a cutover. Its host's fault comes first, since that makes the host's last word old.
-func (v view) trouble() string {
-	switch state := v.state(); {
-	case v.unproven != nil:
-		return v.unproven.Error()
+// Trouble says why a desktop does not run, or cannot be used, unless that is for the moment of a cutover. Its host's fault comes first, since that makes the host's last word old.
+func (v View) Trouble() string {
+	switch state := v.State(); {
+	case v.Withheld != nil:
+		return v.Withheld.Error()
 	case state == apiv1.DesktopState_DESKTOP_STATE_RECOVERING:
 		return "its host has failed or given it up, and it boots again from its disk"
 	case state == apiv1.DesktopState_DESKTOP_STATE_STOPPED:
 		return v.Halted
-	case state == apiv1.DesktopState_DESKTOP_STATE_WAKING && v.hosting.Trouble != nil:
-		return v.hosting.Trouble.Error()
+	case state == apiv1.DesktopState_DESKTOP_STATE_WAKING && v.Hosting.Trouble != nil:
+		return v.Hosting.Trouble.Error()
 	case state == apiv1.DesktopState_DESKTOP_STATE_UNKNOWN && v.inDoubt:
 		return "its site has not heard how its cutover to " + string(v.Attempt.To) + " has ended"
 	case state == apiv1.DesktopState_DESKTOP_STATE_UNKNOWN:
@@ -49,7 +49,7 @@ func (v view) trouble() string {
 		return "its site " + directory.ErrKeptOut.Error()
 	case state != apiv1.DesktopState_DESKTOP_STATE_HELD:
 		return ""
-	case !v.hostLive && v.hosting.Epoch == 0:
+	case !v.HostLive && v.Hosting.Epoch == 0:
 		return fmt.Sprintf("its host %s is down", v.Host.Node)
 	case v.HeldUp() != "":
 		return "its disk requests wait for " + v.HeldUp()
@@ -57,9 +57,9 @@ func (v view) trouble() string {
 		return v.GuestTrouble()
 	case v.Attempt != nil: // every move holds its desktop for a moment
 		return ""
-	case v.hosting.Machine == nil:
+	case v.Hosting.Machine == nil:
 		return "it has no process just now"
-	case v.hosting.Machine.Paused():
+	case v.Hosting.Machine.Paused():
 		return "its host has paused it"
 	}
 	return fmt.Sprintf("its host %s is not in touch with a majority of its site", v.Host.Node)

@@ -1,0 +1,51 @@
+package describe
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/move/send"
+)
+
+func TestAMoveIsFullyHashedOnlyOnceItIsVerified(t *testing.T) {
+	for _, verified := range []bool{false, true} {
+		m := View{Desktop: new(ledger.Desktop)}.DescribeMove(&ledger.Move{Outcome: ledger.Arrived, Verified: verified}, send.Progress{})
+		require.Equal(t, verified, m.GetFullyHashed())
+	}
+}
+
+func TestAListDoesNotSayThatADesktopRunsWhileItsLedgerRecordsNothing(t *testing.T) {
+	v := View{Desktop: resident(), HostLive: true, Stuck: true}
+	v.Started = true
+	require.Equal(t, apiv1.DesktopState_DESKTOP_STATE_UNKNOWN, v.State())
+}
+
+var one, two, three = cluster.Member{Node: "a/1", Incarnation: 1}, cluster.Member{Node: "a/2", Incarnation: 1}, cluster.Member{Node: "a/3", Incarnation: 1}
+
+func resident() *ledger.Desktop {
+	return &ledger.Desktop{Name: "d", Presence: ledger.Resident, Host: two, Replicas: []cluster.Member{one, two, three}}
+}
+
+func TestAMoveShowsOnlyItsOwnProgress(t *testing.T) {
+	v, m := View{Desktop: resident(), HostLive: true}, &ledger.Move{ID: "new"}
+	progress := send.Progress{MoveID: "old", Stage: send.Copying, Round: 3, Destination: []cluster.Node{"b/2", "b/1"}}
+	got := v.DescribeMove(m, progress)
+	require.Equal(t, apiv1.MoveState_MOVE_STATE_WAITING, got.GetState())
+	require.Zero(t, got.GetRound())
+	require.Equal(t, []string{"a/2", "a/1", "a/3"}, got.GetSourceReplicas())
+
+	progress.MoveID, v.Attempt = "new", &ledger.Attempt{To: "b/2"}
+	got = v.DescribeMove(m, progress)
+	require.Equal(t, apiv1.MoveState_MOVE_STATE_CUTOVER, got.GetState())
+	require.Equal(t, []string{"b/2", "b/1"}, got.GetDestinationReplicas())
+
+	m.Outcome, m.Report = ledger.Arrived, ledger.Report{Rounds: 4, ToReplicas: []cluster.Node{"b/2", "b/3"}}
+	got = v.DescribeMove(m, progress)
+	require.Equal(t, apiv1.MoveState_MOVE_STATE_ARRIVED, got.GetState())
+	require.EqualValues(t, 4, got.GetRound())
+	require.Equal(t, []string{"b/2", "b/3"}, got.GetDestinationReplicas())
+}
