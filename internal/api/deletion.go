@@ -225,7 +225,7 @@ func (s *server) deleted(ctx context.Context) (*apiv1.ListDeletedResponse, error
 		answer.Desktops = append(answer.Desktops, s.views.Describe(v))
 	}
 	return answer, s.local.Read(func(state *ledger.State) {
-		answer.SetAside = describeAside(state)
+		answer.SetAside = describe.Aside(state)
 		for _, e := range state.ErasuresOf(func(ledger.Erasure) bool { return true }) {
 			answer.Waiting = append(answer.Waiting, describeErasure(state, e))
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/api/revision"
+	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
@@ -117,4 +118,14 @@ func (s *server) StopDesktop(ctx context.Context, q *apiv1.StopDesktopRequest) (
 		}
 		return &apiv1.StopDesktopResponse{Desktop: s.views.Describe(v)}, nil
 	})
+}
+
+// heldElsewhere is empty unless this node runs the desktop.
+func (s *server) heldElsewhere(desktop string) (flows []*apiv1.HeldFlow) {
+	for _, f := range s.Exchange.FlowsOf(desktop) {
+		if f.Node != s.self {
+			flows = append(flows, &apiv1.HeldFlow{Protocol: prose.Either(f.UDP(), "udp", "tcp"), To: f.To().String(), GuestPort: uint32(f.GuestPort), Node: string(f.Node)})
+		}
+	}
+	return flows
 }

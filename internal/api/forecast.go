@@ -14,7 +14,7 @@ import (
 )
 
 func (s *server) ForecastMove(ctx context.Context, q *apiv1.ForecastMoveRequest) (*apiv1.ForecastMoveResponse, error) {
-	site, node, err := s.chooseTarget(q.GetTo())
+	site, node, err := s.fleet.ChooseTarget(q.GetTo())
 	if err != nil {
 		return nil, err
 	}

@@ -24,6 +24,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/console"
 	"github.com/driftdesk/driftdesk/internal/api/crowd"
 	"github.com/driftdesk/driftdesk/internal/api/describe"
+	"github.com/driftdesk/driftdesk/internal/api/drains"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/api/images"
@@ -155,6 +156,7 @@ type server struct {
 	survey    *survey.Surveyor
 	members   *members.Registry
 	views     *describe.Viewer
+	drains    *drains.Drainer
 	rescue    *rescue.Rescuer
 	images    *images.Library
 }
@@ -164,6 +166,7 @@ type service struct {
 	*server
 	*spelling.Holder
 	*images.Library
+	*drains.Drainer
 	*members.Registry
 	*rescue.Rescuer
 }
@@ -186,8 +189,12 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	s.images = &images.Library{
 		Self: s.self, Site: s.Site, Roster: s.Roster, Ledger: s.local, Fleet: s.fleet, Spelling: s.spelling, Depot: s.Depot, Maintainer: s.Maintainer, Log: s.Log,
 	}
+	s.drains = &drains.Drainer{
+		Self: s.self, Site: s.Site, Roster: s.Roster, Ledger: s.local, Fleet: s.fleet, Images: s.images, Exchange: s.Exchange,
+		UnsafeCopies: s.UnsafeCopies, StatusOf: s.statusOf, Desktop: s.GetDesktop,
+	}
 	s.members = &members.Registry{
-		Self: s.self, Site: s.Site, Roster: s.Roster, Members: s.Members, Ledger: s.local, Fleet: s.fleet, Log: s.Log, StatusOf: s.statusOf, Drains: s.ListDrains,
+		Self: s.self, Site: s.Site, Roster: s.Roster, Members: s.Members, Ledger: s.local, Fleet: s.fleet, Log: s.Log, StatusOf: s.statusOf, Drains: s.drains.ListDrains,
 	}
 	s.rescue = &rescue.Rescuer{
 		Self: s.self, Site: s.Site, Roster: s.Roster, Ledger: s.local, Fleet: s.fleet, Maintainer: s.Maintainer, Log: s.Log,
@@ -203,7 +210,7 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	chores.Go(func() { s.members.RetireKeys(serving) })
 	listKeys, endListing := s.members.ListKeys(ctx)
 	defer endListing()
-	_, handler := apiv1.NewDriftdeskServiceHandler(service{s, s.spelling, s.images, s.members, s.rescue}, connect.WithReadMaxBytes(maxMessage), strictJSON(), connect.WithCompressMinBytes(leastCompressed),
+	_, handler := apiv1.NewDriftdeskServiceHandler(service{s, s.spelling, s.images, s.drains, s.members, s.rescue}, connect.WithReadMaxBytes(maxMessage), strictJSON(), connect.WithCompressMinBytes(leastCompressed),
 		connect.WithCompression("gzip", func() connect.Decompressor { return new(gzip.Reader) }, func() connect.Compressor { return gzip.NewWriter(nil) }),
 		connect.WithInterceptors(fault.Interceptor{}, auth.Signatures(), strictScopes(s.upgraded), connect.UnaryInterceptorFunc(rememberAnswerers),
 			connect.UnaryInterceptorFunc(s.deflect), s.guard.Users(), connect.UnaryInterceptorFunc(s.bindUnary)))

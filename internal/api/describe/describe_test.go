@@ -49,3 +49,11 @@ func TestAMoveShowsOnlyItsOwnProgress(t *testing.T) {
 	require.EqualValues(t, 4, got.GetRound())
 	require.Equal(t, []string{"b/2", "b/3"}, got.GetDestinationReplicas())
 }
+
+func TestEveryCopyThatIsSetAsideIsListedUnlessItsNodeIsLost(t *testing.T) {
+	state, kept := ledger.NewState("a"), []ledger.Aside{{Name: "ann", ID: "0a", Doubt: ledger.Namesake}}
+	state.Asides, state.Nodes["a/2"] = map[cluster.Node][]ledger.Aside{"a/1": kept, "a/2": kept}, ledger.Node{Health: ledger.Lost}
+	list := Aside(state)
+	require.Len(t, list, 1)
+	require.Equal(t, []string{"ann", "0a", "a/1", "namesake"}, []string{list[0].GetDesktop(), list[0].GetDesktopId(), list[0].GetNode(), list[0].GetDoubt()})
+}

@@ -2,6 +2,8 @@ package describe
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 	"time"
 	_ "time/tzdata"
 
@@ -108,4 +110,16 @@ func describeChecksums(c ledger.Checksums) *apiv1.Checksums {
 		return nil
 	}
 	return &apiv1.Checksums{Memory: c.Memory.String(), Disk: c.Disk.String()}
+}
+
+// Aside lists the copies that the site's nodes have set aside.
+func Aside(state *ledger.State) (list []*apiv1.AsideCopy) {
+	for _, node := range slices.Sorted(maps.Keys(state.Asides)) {
+		for _, c := range state.Asides[node] {
+			if !state.LockedOut(node) {
+				list = append(list, &apiv1.AsideCopy{Desktop: c.Name, DesktopId: c.ID, Node: string(node), Doubt: string(c.Doubt)})
+			}
+		}
+	}
+	return list
 }

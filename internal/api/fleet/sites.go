@@ -127,3 +127,12 @@ func (f *Fleet) FormingSites(name string) (sites []*apiv1.Site) {
 
 // NeighboursWithin is how long an observation waits for the other nodes of its site. It is less than fleet.HedgeAfter.
 const NeighboursWithin = 400 * time.Millisecond
+
+// ChooseTarget is ChooseSite for a site or a node.
+func (f *Fleet) ChooseTarget(target string) (cluster.Site, cluster.Node, error) {
+	site, node, err := field.ParseTarget(f.Roster, target)
+	if err == nil {
+		_, err = f.ChooseSite(string(site))
+	}
+	return site, node, err
+}

@@ -1,4 +1,4 @@
-package api
+package drains
 
 import (
 	"testing"
@@ -27,12 +27,4 @@ func TestWhatLeavesNamesTheDisksThatItHasSetAside(t *testing.T) {
 		weighAside(state, "a/1", removal)
 		require.False(t, removal.GetDone(), health)
 	}
-}
-
-func TestEveryCopyThatIsSetAsideIsListedUnlessItsNodeIsLost(t *testing.T) {
-	state, kept := ledger.NewState("a"), []ledger.Aside{{Name: "ann", ID: "0a", Doubt: ledger.Namesake}}
-	state.Asides, state.Nodes["a/2"] = map[cluster.Node][]ledger.Aside{"a/1": kept, "a/2": kept}, ledger.Node{Health: ledger.Lost}
-	list := describeAside(state)
-	require.Len(t, list, 1)
-	require.Equal(t, []string{"ann", "0a", "a/1", "namesake"}, []string{list[0].GetDesktop(), list[0].GetDesktopId(), list[0].GetNode(), list[0].GetDoubt()})
 }

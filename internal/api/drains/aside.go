@@ -1,27 +1,13 @@
-package api
+package drains
 
 import (
 	"fmt"
-	"maps"
-	"slices"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/recovery"
 )
-
-// describeAside lists the copies that the site's nodes have set aside.
-func describeAside(state *ledger.State) (list []*apiv1.AsideCopy) {
-	for _, node := range slices.Sorted(maps.Keys(state.Asides)) {
-		for _, c := range state.Asides[node] {
-			if !state.LockedOut(node) {
-				list = append(list, &apiv1.AsideCopy{Desktop: c.Name, DesktopId: c.ID, Node: string(node), Doubt: string(c.Doubt)})
-			}
-		}
-	}
-	return list
-}
 
 // weighAside keeps a removal from being done while its node has disks set aside, since their alarm would go with it.
 func weighAside(state *ledger.State, node cluster.Node, drain *apiv1.Drain) {

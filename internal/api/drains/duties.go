@@ -1,4 +1,4 @@
-package api
+package drains
 
 import (
 	"context"
@@ -9,26 +9,15 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
-	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
-// heldElsewhere is empty unless this node runs the desktop.
-func (s *server) heldElsewhere(desktop string) (flows []*apiv1.HeldFlow) {
-	for _, f := range s.Exchange.FlowsOf(desktop) {
-		if f.Node != s.self {
-			flows = append(flows, &apiv1.HeldFlow{Protocol: prose.Either(f.UDP(), "udp", "tcp"), To: f.To().String(), GuestPort: uint32(f.GuestPort), Node: string(f.Node)})
-		}
-	}
-	return flows
-}
-
 // askDrained learns what the drained nodes still do for desktops that have left. Holders outlive their daemon, so a node counts until it is gone.
-func (s *server) askDrained(ctx context.Context, drain *apiv1.Drain) error {
+func (s *Drainer) askDrained(ctx context.Context, drain *apiv1.Drain) error {
 	var nodes []cluster.Node
-	err := s.local.Read(func(state *ledger.State) { nodes = mayHoldFlows(state, drain.GetTarget()) })
+	err := s.Ledger.Read(func(state *ledger.State) { nodes = mayHoldFlows(state, drain.GetTarget()) })
 	weighDuties(ctx, drain, nodes, func(ctx context.Context, node cluster.Node) (*apiv1.ListDrainsResponse, error) {
-		return fleet.AtNode(ctx, s.fleet, node, fleet.Peer.ListDrains, &apiv1.ListDrainsRequest{ThisNode: true})
+		return fleet.AtNode(ctx, s.Fleet, node, fleet.Peer.ListDrains, &apiv1.ListDrainsRequest{ThisNode: true})
 	})
 	return err
 }
