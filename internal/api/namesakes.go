@@ -33,7 +33,7 @@ type namesakes struct {
 
 	unsigned bool // a live token has been left out for want of an endorsement
 
-	sequels map[uint64]uint64 // as in ledger.State
+	sequels map[uint64]uint64 // as ledger.State.MergedUsers
 }
 
 // namesakes does not wait for the sites that are known to be silent.

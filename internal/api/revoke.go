@@ -218,9 +218,9 @@ func (s *server) allCaughtUp(ctx context.Context, user string) bool {
 }
 
 func (s *server) parseRevocation(q *apiv1.RecordRevocationRequest, warrant *cluster.Warrant) (revoke ledger.Revoke, err error) {
-	var grounds *ledger.Grounds
+	var grounds *ledger.SignedOrder
 	if warrant != nil {
-		grounds = &ledger.Grounds{Warrant: warrant}
+		grounds = &ledger.SignedOrder{Warrant: warrant}
 	}
 	if len(q.GetTokenIds()) > maxRevokedIDs {
 		return revoke, fault.Invalid("one call may revoke %d tokens, not %d", maxRevokedIDs, len(q.GetTokenIds()))

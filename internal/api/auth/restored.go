@@ -54,7 +54,7 @@ func (c RosterCheck) confirm(ctx context.Context, id pki.TokenID, r right) error
 	c.Site.Do(func() {
 		agent, state := c.Site.Agent, c.Site.Agent.State()
 		review := state.Directory.Review
-		restarted := agent.Joined() == 0 || state.Unconfirmed() && !review.Old && !review.Excused
+		restarted := agent.Joined() == 0 || state.Unconfirmed() && !review.Old && !review.OperatorSaidNotRestored
 		early := !r.anytime && agent.Directory().SyncingNames() < recovery.StuckAfter // the replicas have yet to show any sign
 		sites := func() []cluster.Site {
 			return ledger.Except(c.Members.Roster().Sites(), append(state.Lost(), state.Site)...)

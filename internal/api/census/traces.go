@@ -10,7 +10,7 @@ import (
 // TracesIn returns what a ledger knows of a user's name, apart from its own desktops and tokens.
 func TracesIn(state *ledger.State, user string) *apiv1.ListDesktopsResponse {
 	return &apiv1.ListDesktopsResponse{
-		UserSites: state.KeptElsewhere(user), UserGeneration: state.Generations[user], UserSequels: state.Sequels[user],
+		UserSites: state.KeptElsewhere(user), UserGeneration: state.Generations[user], UserSequels: state.MergedUsers[user],
 	}
 }
 

@@ -172,7 +172,7 @@ func (t *txn) setUser(d *Desktop, c SetUser) {
 		d.Presumed = c.Presumed
 	}
 	if c.Same && t.Version >= Version5 && c.Earlier/PerPerson < c.Generation/PerPerson {
-		t.Sequels = with(t.Sequels, c.User, with(maps.Clone(t.Sequels[c.User]), c.Generation/PerPerson, c.Earlier/PerPerson))
+		t.MergedUsers = with(t.MergedUsers, c.User, with(maps.Clone(t.MergedUsers[c.User]), c.Generation/PerPerson, c.Earlier/PerPerson))
 	}
 	if t.Guarded() {
 		d.Unasked, d.UserUnproven = c.Unasked, 0

@@ -16,9 +16,9 @@ const keptOnces = 1024
 func (Once) needs() int { return Version5 }
 
 func (c Once) apply(t *txn) error {
-	if slices.Contains(t.Onces, c) {
+	if slices.Contains(t.AppliedOrderIDs, c) {
 		return ErrExists
 	}
-	t.Onces = append(slices.Clip(keepLast(t.Onces, keptOnces-1)), c)
+	t.AppliedOrderIDs = append(slices.Clip(keepLast(t.AppliedOrderIDs, keptOnces-1)), c)
 	return nil
 }

@@ -229,7 +229,7 @@ func (t *txn) bury(d *Desktop) {
 	was := *d
 	d.become(Spec{ID: d.Spec.ID})
 	d.Presence, d.Site, d.Unproven, d.Held, d.Rumour = Deleted, t.Site, was.Unproven, was.Held, was.Rumour
-	d.Sole = t.Guarded() && !t.Directory.Review.Wary && len(was.Twins) == 0
+	d.Sole = t.Guarded() && !t.Directory.Review.TwinsPossible && len(was.Twins) == 0
 	d.renew(t.Index)
 	t.recall(d, was.Standbys)
 	t.announce(d)

@@ -10,8 +10,8 @@ import (
 // A node can write anything to its own site's ledger. So a revocation or a pause keeps its operator's warrant,
 // and a site checks that before it proposes what it has heard from another.
 
-// Grounds show that an operator has ordered a revocation. They are never changed.
-type Grounds struct {
+// A SignedOrder shows that an operator has ordered a revocation. It is never changed.
+type SignedOrder struct {
 	Warrant *cluster.Warrant
 
 	// Endorsement shows whose a token is, for a warrant that names only the user.
@@ -19,11 +19,11 @@ type Grounds struct {
 }
 
 // For returns the grounds for revoking by name one of the tokens that g covers. They are nil if g is.
-func (g *Grounds) For(token cluster.Endorsement) *Grounds {
+func (g *SignedOrder) For(token cluster.Endorsement) *SignedOrder {
 	if g == nil {
 		return nil
 	}
-	return &Grounds{g.Warrant, token}
+	return &SignedOrder{g.Warrant, token}
 }
 
 // Believes reports whether a revocation may be an operator's. A handover needs no warrant.
@@ -31,7 +31,7 @@ func (s *State) Believes(r Revocation, roster *cluster.Roster, now time.Time) bo
 	if r.Handover.Name != "" && r == (Revocation{Before: r.Before, Handover: r.Handover}) {
 		return true
 	}
-	var g Grounds
+	var g SignedOrder
 	if r.Grounds != nil {
 		g = *r.Grounds
 	}

@@ -33,7 +33,7 @@ func (s *State) Holding() []string { return s.matching(func(d *Desktop) bool { r
 // MayBeStale reports whether a desktop may have left, or its tokens ended, in entries that were lost. It then does not boot, and lets no user in (N5, N7).
 func (s *State) MayBeStale(d *Desktop) bool {
 	r := s.Directory.Review
-	cleared := r.Excused || r.Vouched && len(s.awaited(d.Bound)) == 0
+	cleared := r.OperatorSaidNotRestored || r.Vouched && len(s.awaited(d.Bound)) == 0
 	return d.Held && (!cleared || r.Discredited() || s.Version < Version5 || d.inQuestion())
 }
 

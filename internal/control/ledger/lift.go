@@ -41,7 +41,7 @@ func (c Outdated) apply(t *txn) error {
 	if d := t.Desktop(c.Name); d.Spec.ID != c.ID || d.Attempt != nil {
 		return ErrStale
 	}
-	reviewing := t.Directory.Review.Round != 0 && !t.Directory.Review.Wary && !t.Directory.Review.Seeking
+	reviewing := t.Directory.Review.Round != 0 && !t.Directory.Review.TwinsPossible && !t.Directory.Review.Seeking
 	if !reviewing {
 		t.suspect()
 	}

@@ -11,13 +11,13 @@ func (d *Desktop) keptFor() string {
 	return ""
 }
 
-// followKeeping keeps Outlived, which only nodes of protocol version 5 read.
+// followKeeping keeps LostBeforeLapse, which only nodes of protocol version 5 read.
 func (t *txn) followKeeping(old, d *Desktop) {
 	moved := old.Presence != d.Presence && d.Presence != Deleted
 	if t.Version != Version5 || len(t.LostSites) == 0 || moved || t.LostSites[old.Site] {
 		return
 	}
 	if user := old.keptFor(); user != "" && d.keptFor() != user {
-		t.Outlived = with(t.Outlived, user, t.Lost())
+		t.LostBeforeLapse = with(t.LostBeforeLapse, user, t.Lost())
 	}
 }

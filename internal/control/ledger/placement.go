@@ -134,8 +134,8 @@ func (t *txn) place(d *Desktop, want cluster.Node, memory int64, stores func(clu
 	return nil
 }
 
-// bequeath chooses another heir if the record's own no longer will do. Where no peer has room, it is the one that lacks the least.
-func (t *txn) bequeath(d *Desktop) {
+// chooseHeir chooses another heir if the record's own no longer will do. Where no peer has room, it is the one that lacks the least.
+func (t *txn) chooseHeir(d *Desktop) {
 	host, replicas, memory := d.Host.Node, d.Replicas, d.memory()
 	worst, suits := Down, func(n cluster.Node) bool {
 		return n != host && t.CanRun(n, d.Spec) && t.inherits(succession{host, n}, memory)

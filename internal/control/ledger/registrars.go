@@ -197,7 +197,7 @@ func (s *State) Roll(site cluster.Site, after string, limit int, all bool) []Sig
 		d := s.Desktops[name]
 		seen := d.News()
 		seen.Claimed = all && d.Presence == Resident && d.Attempt == nil && (d.Unproven == 0 || !slices.Contains(s.Directory.Awaited, site)) && !d.saidToHaveLeft()
-		seen.Proven = seen.Claimed && s.Version >= Version5 && !d.Held && !s.Directory.Review.Wary && len(d.Twins) == 0
+		seen.Proven = seen.Claimed && s.Version >= Version5 && !d.Held && !s.Directory.Review.TwinsPossible && len(d.Twins) == 0
 		seen.Defers = all && d.Presence == Resident && s.MayBeStale(d) && slices.Contains(s.Directory.Awaited, site)
 		if all && d.Presence == Resident && d.Attempt != nil {
 			seen.Leaving = d.Attempt.Epoch

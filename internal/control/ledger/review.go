@@ -16,8 +16,8 @@ type Review struct {
 	// Partial means that some nodes ran on through the restart, so that a desktop which has its process may be stale too.
 	Partial bool `cbor:",omitempty"`
 
-	// Wary means that some site has yet to answer any review in protocol version 3, so that any resident may have a twin (N6).
-	Wary bool `cbor:",omitempty"`
+	// TwinsPossible means that some site has yet to answer any review in protocol version 3, so that any resident may have a twin (N6).
+	TwinsPossible bool `cbor:"Wary,omitempty"`
 
 	// Seeking means that it was begun only to account for a desktop that is Missing, and has questioned no resident (N10).
 	Seeking bool `cbor:",omitempty"`
@@ -25,8 +25,8 @@ type Review struct {
 	// Vouched is the witnesses' word that nothing has left in lost entries (W3), and before Version5 an operator's. It ends the hold of a ledger that is not Old.
 	Vouched bool `cbor:",omitempty"`
 
-	// Excused is an operator's word that the site was not restored. Its desktops run, and stay held.
-	Excused bool `cbor:",omitempty"`
+	// OperatorSaidNotRestored is an operator's word that the site was not restored. Its desktops run, and stay held.
+	OperatorSaidNotRestored bool `cbor:"Excused,omitempty"`
 
 	// Contradicted means that something has shown what the site has lost, such as a serial that the ledger does not know. No word outweighs that.
 	Contradicted bool `cbor:",omitempty"`
@@ -76,7 +76,7 @@ func (t *txn) suspect() {
 	t.editAll(func(d *Desktop) bool { return len(t.Witnessing.Witnesses) > 0 && t.leavingFor(d) != "" }, t.withhold) // a copy of the ledger may go on from the same serial
 	t.beginEra()
 	r := &t.Directory.Review
-	r.Round, r.Vouched, r.Excused, r.Seeking = max(t.Index, r.Round+1), false, false, false
+	r.Round, r.Vouched, r.OperatorSaidNotRestored, r.Seeking = max(t.Index, r.Round+1), false, false, false
 	for _, name := range t.matching(t.misplaced) {
 		r.miss(t.Desktop(name).Sighting())
 	}
@@ -134,7 +134,7 @@ func (t *txn) reviewUpgraded() {
 		d.Unproven = d.beforeReboot(d.Unproven)
 		d.Held = d.Unproven != 0 && t.Version >= Version5
 	})
-	t.Directory.Review.Vouched, t.Directory.Review.Wary = t.Version < Version5, true
+	t.Directory.Review.Vouched, t.Directory.Review.TwinsPossible = t.Version < Version5, true
 	t.startNameSync()
 }
 
@@ -142,7 +142,7 @@ func (t *txn) reviewUpgraded() {
 // A site that was restored with its roster from before they formed has ended its review without them.
 func (t *txn) reviewWith(sites []cluster.Site) {
 	if t.Guarded() && len(sites) > 0 && len(t.matching(func(d *Desktop) bool { return d.Presence == Resident })) > 0 {
-		t.Directory.Review, t.Directory.Awaited = Review{Round: t.Index, Vouched: true, Wary: true}, sites
+		t.Directory.Review, t.Directory.Awaited = Review{Round: t.Index, Vouched: true, TwinsPossible: true}, sites
 	}
 }
 

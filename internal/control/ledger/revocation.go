@@ -30,7 +30,7 @@ type Revocation struct {
 	Sweep Sweep `cbor:",omitzero"`
 
 	// Grounds are nil if its operator's credential could not sign.
-	Grounds *Grounds `cbor:",omitempty"`
+	Grounds *SignedOrder `cbor:",omitempty"`
 }
 
 // equal allows for a site in protocol version 2, which confirms a handover or a sweep without that field.
@@ -52,8 +52,8 @@ type Revocations struct {
 	Users  map[string]time.Time // the latest Before
 
 	// The grounds of those that have any.
-	TokenGrounds map[pki.TokenID]*Grounds `cbor:",omitempty"`
-	UserGrounds  map[string]*Grounds      `cbor:",omitempty"`
+	TokenGrounds map[pki.TokenID]*SignedOrder `cbor:",omitempty"`
+	UserGrounds  map[string]*SignedOrder      `cbor:",omitempty"`
 
 	// Owed holds what this site must go on telling each other site until it confirms. No list is empty.
 	Owed map[cluster.Site][]Revocation
@@ -121,8 +121,8 @@ func (c Revoke) apply(t *txn) error {
 	past := t.surelyPast()
 	maps.DeleteFunc(known.Tokens, func(id pki.TokenID, _ bool) bool { return Revocation{Token: id}.spent(past) })
 	maps.DeleteFunc(known.Users, func(_ string, before time.Time) bool { return Revocation{Before: before}.spent(past) })
-	maps.DeleteFunc(t.Revoked.TokenGrounds, func(id pki.TokenID, _ *Grounds) bool { return !known.Tokens[id] })
-	maps.DeleteFunc(t.Revoked.UserGrounds, func(user string, _ *Grounds) bool { return known.Users[user].IsZero() })
+	maps.DeleteFunc(t.Revoked.TokenGrounds, func(id pki.TokenID, _ *SignedOrder) bool { return !known.Tokens[id] })
+	maps.DeleteFunc(t.Revoked.UserGrounds, func(user string, _ *SignedOrder) bool { return known.Users[user].IsZero() })
 	t.forgetSweeps(past)
 	return nil
 }

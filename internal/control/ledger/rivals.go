@@ -114,7 +114,7 @@ func (s *State) doublesArrival(by cluster.Site, seen Sighting) bool {
 func (t *txn) noteDouble(seen Sighting) bool {
 	d := t.Desktop(seen.Name)
 	later := seen.Epoch > d.ProvenEpoch()
-	if _, known := d.Twin(seen.Site); !known && d.Attempt == nil && d.Unproven != 0 && seen.Epoch > d.Unproven && !t.Directory.Review.Wary {
+	if _, known := d.Twin(seen.Site); !known && d.Attempt == nil && d.Unproven != 0 && seen.Epoch > d.Unproven && !t.Directory.Review.TwinsPossible {
 		t.lift()
 	}
 	return t.editSettled(seen.Name, func(d *Desktop) error {
@@ -214,7 +214,7 @@ func (c Confront) apply(t *txn) error {
 	case !c.Owns(d):
 		return t.outlive(twin, c.Sighting)
 	case c.succeeds(d):
-		if c.Epoch = c.Stance.Proven; t.Directory.Review.Wary {
+		if c.Epoch = c.Stance.Proven; t.Directory.Review.TwinsPossible {
 			t.liftFor(twin)
 		}
 		t.surrenderFor(c.Sighting, fmt.Sprintf("site %s has it, with all that this site's disk had", c.By))

@@ -72,7 +72,7 @@ func (s *State) PossibleStandbys(d *Desktop) []cluster.Site {
 	if a := d.Attempt; a.Inbound() && d.Presence != Resident {
 		return append(slices.Clip(a.History.Standbys), a.From.Node.Site())
 	}
-	if d.Unproven != 0 && !s.Directory.Review.Excused {
+	if d.Unproven != 0 && !s.Directory.Review.OperatorSaidNotRestored {
 		return slices.Concat(d.Standbys, s.Directory.Awaited)
 	}
 	return d.Standbys
@@ -91,7 +91,7 @@ func (t *txn) listPossibleStandbys(d *Desktop) {
 // A recovery waits until every site that is left has recorded the loss. So it is enough that most sites have answered the review, and agree on which there are.
 func (s *State) MayHaveLost(site cluster.Site) bool {
 	dir := s.Directory
-	if r := dir.Review; r.Round == 0 || (r.Vouched || r.Excused) && !r.Discredited() {
+	if r := dir.Review; r.Round == 0 || (r.Vouched || r.OperatorSaidNotRestored) && !r.Discredited() {
 		return false
 	}
 	silent := len(dir.Awaited) - len(s.awaited([]cluster.Site{site}))

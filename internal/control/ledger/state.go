@@ -70,11 +70,11 @@ type State struct {
 
 	Generations map[string]uint64 `cbor:",omitempty"` // the latest that the site has heard of, for each user's name
 
-	// Outlived has, for each name, the sites that had been lost when a desktop last stopped keeping it. The slices are replaced, never changed.
-	Outlived map[string][]cluster.Site `cbor:",omitempty"`
+	// LostBeforeLapse has, for each name, the sites that had been lost when a desktop last stopped keeping it. The slices are replaced, never changed.
+	LostBeforeLapse map[string][]cluster.Site `cbor:"Outlived,omitempty"`
 
-	// Sequels has, for each name, the persons who have turned out to be an earlier one. The inner maps are replaced, never changed.
-	Sequels     map[string]map[uint64]uint64 `cbor:",omitempty"`
+	// MergedUsers has, for each name, the persons who have turned out to be an earlier one. The inner maps are replaced, never changed.
+	MergedUsers map[string]map[uint64]uint64 `cbor:"Sequels,omitempty"`
 	Rebalancing Rebalancing                  `cbor:",omitzero"`
 
 	Drains     map[cluster.Node]Drain `cbor:",omitempty"`
@@ -84,7 +84,7 @@ type State struct {
 	OwedMismatches []Mismatch `cbor:",omitempty"` // of moves from this site, until their desktops' sites have them
 	Matches        []Match    `cbor:",omitempty"` // of the latest such moves, oldest first; replaced, never changed
 
-	Onces []Once `cbor:",omitempty"` // the latest, oldest first; replaced, never changed
+	AppliedOrderIDs []Once `cbor:"Onces,omitempty"` // the latest, oldest first; replaced, never changed
 
 	Withdrawals []Withdrawal `cbor:",omitempty"` // the latest, oldest first
 

@@ -158,8 +158,8 @@ type Authenticity struct {
 	// Idle is since when a resident has neither run nor had its disk opened, by this site's clocks. Only protocol version 5 keeps it, and the next two.
 	Idle time.Time `cbor:",omitzero"`
 
-	// Outlived is the site of a twin that was in use beyond question when this desktop came back from a backup (N6).
-	Outlived cluster.Site `cbor:",omitempty"`
+	// TwinInUseAt is the site of a twin that was in use beyond question when this desktop came back from a backup (N6).
+	TwinInUseAt cluster.Site `cbor:"Outlived,omitempty"`
 
 	// Unmatched means that the Review has found this very desktop at another site too, and that their moves have yet to show which is stale (N6).
 	Unmatched bool `cbor:",omitempty"`

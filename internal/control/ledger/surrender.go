@@ -34,7 +34,7 @@ func (t *txn) surrenderFor(seen Sighting, cause string) {
 // letGo makes a record ready to learn the sighting, and has every node set its copy aside.
 func (t *txn) letGo(d *Desktop, seen Sighting) {
 	d.Stale, d.Doubted, d.Unmatched = slices.Concat(d.Former, d.Copies()), time.Time{}, false
-	d.Rumour, d.Outlived = Sighting{}, ""
+	d.Rumour, d.TwinInUseAt = Sighting{}, ""
 	d.vacate()
 	d.Presence, d.Site, d.Epoch, d.Outranks, d.Purged = Away, seen.Site, 0, 0, 0
 	d.Term, d.Attempt, d.Tell, d.History = store.Term{Epoch: max(d.Highest, seen.Epoch), Index: t.Index}, nil, nil, History{}

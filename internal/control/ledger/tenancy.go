@@ -94,8 +94,8 @@ func (t *txn) noteRemoval(user string, successor uint64) {
 	})
 }
 
-// welcome brings a desktop that has just settled here up to date with what the site knows of its user.
-func (t *txn) welcome(old, d *Desktop) {
+// syncUser brings a desktop that has just settled here up to date with what the site knows of its user.
+func (t *txn) syncUser(old, d *Desktop) {
 	if t.Version < Version5 || !d.InUse() || d.Attempt != nil || old.Presence == Resident && old.Attempt == nil {
 		return
 	}

@@ -46,7 +46,7 @@ func (s *State) MayBeTwin(seen Sighting) bool {
 	if !s.Guarded() || d.Presence != Resident || seen.Site == s.Site || seen.Site == "" || seen.Sole && seen.ID == d.Spec.ID {
 		return false
 	}
-	return s.Directory.Review.Wary || len(d.Twins) > 0 || seen.Deleted && !seen.Sole && s.Version < Version4
+	return s.Directory.Review.TwinsPossible || len(d.Twins) > 0 || seen.Deleted && !seen.Sole && s.Version < Version4
 }
 
 // rivals reports whether a sighting in a site's answer to a review is such a one, and cannot be from the resident's own past.
@@ -57,7 +57,7 @@ func (s *State) rivals(by cluster.Site, seen Sighting) bool {
 	} else if !s.MayBeTwin(seen) || s.LostSites[seen.Site] && seen.Epoch <= d.Outranks {
 		return false
 	}
-	return d.Unproven != 0 && seen.Epoch > d.Unproven || s.Directory.Review.Wary && (seen.Epoch >= d.Sighting().Epoch || seen.Site == by && !seen.Deleted)
+	return d.Unproven != 0 && seen.Epoch > d.Unproven || s.Directory.Review.TwinsPossible && (seen.Epoch >= d.Sighting().Epoch || seen.Site == by && !seen.Deleted)
 }
 
 // forked reports whether the site that answers has a resident too, in an epoch that will make neither give way.
@@ -72,7 +72,7 @@ func (s *State) forked(by cluster.Site, seen Sighting) bool {
 func (s *State) undead(by cluster.Site, seen Sighting) bool {
 	d := s.Desktop(seen.Name)
 	erased := seen.Deleted && (seen.Site == s.Site && seen.Epoch >= d.Sighting().Epoch || seen.Site == by && seen.Sole)
-	return s.Directory.Review.Wary && d.Presence == Resident && d.Unproven == 0 && erased && seen.ID == d.Spec.ID
+	return s.Directory.Review.TwinsPossible && d.Presence == Resident && d.Unproven == 0 && erased && seen.ID == d.Spec.ID
 }
 
 // NoteTwin records that the site of the sighting has, or had, a desktop with a resident's name.
@@ -89,8 +89,8 @@ func (c NoteTwin) apply(t *txn) error {
 				d.hold()
 			}
 		case !c.Deleted:
-			if d.Unmatched = d.Unmatched || d.Held; d.Held && c.outlives(d) && !t.Directory.Review.Wary {
-				d.Outlived = c.Site
+			if d.Unmatched = d.Unmatched || d.Held; d.Held && c.outlives(d) && !t.Directory.Review.TwinsPossible {
+				d.TwinInUseAt = c.Site
 			}
 		case d.InUse():
 			t.halt(d, fmt.Sprintf("site %s has erased it, or a twin of it, in protocol version 2", c.Site))
@@ -174,7 +174,7 @@ func (SettleTwin) needs() int { return GuardedSince }
 
 func (c SettleTwin) owned() bool { return c.Site == c.By && !c.Deleted }
 
-func (c SettleTwin) showsStale(d *Desktop) bool { return d.Outlived == c.By || d.missed(c.Exit) }
+func (c SettleTwin) showsStale(d *Desktop) bool { return d.TwinInUseAt == c.By || d.missed(c.Exit) }
 
 // Decides reports whether the word changes anything. That the twin has gone waits for a review, which may yet show this desktop to be stale.
 func (c SettleTwin) Decides(s *State) bool {
@@ -211,10 +211,10 @@ func (c SettleTwin) apply(t *txn) error {
 		if d.Contested == c.By {
 			d.Contested = ""
 		}
-		if d.Outlived == c.By && leadsOn {
-			d.Outlived = c.Site
-		} else if d.Outlived == c.By {
-			d.Outlived = ""
+		if d.TwinInUseAt == c.By && leadsOn {
+			d.TwinInUseAt = c.Site
+		} else if d.TwinInUseAt == c.By {
+			d.TwinInUseAt = ""
 		}
 		if d.dropTwin(c.By); leadsOn {
 			d.addTwin(Twin{c.Site, c.Epoch, twin.Fresh})

@@ -15,7 +15,7 @@ func (c Vouch) apply(t *txn) error {
 		return fmt.Errorf("the review of site %s %w: look at it again before you repeat the order", t.Site, ErrOvertaken)
 	}
 	if t.Version >= Version5 {
-		r.Excused = true
+		r.OperatorSaidNotRestored = true
 		t.touchHeld()
 		return nil
 	}

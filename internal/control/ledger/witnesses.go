@@ -113,8 +113,8 @@ func (t *txn) withhold(d *Desktop) {
 	}
 }
 
-// testify follows a record from one version to the next. What only ends somebody's access gets a serial too, but does not wait for it.
-func (t *txn) testify(old, d *Desktop) {
+// awaitWitnesses follows a record from one version to the next. What only ends somebody's access gets a serial too, but does not wait for it.
+func (t *txn) awaitWitnesses(old, d *Desktop) {
 	if !d.Held {
 		d.Bound = nil
 	}

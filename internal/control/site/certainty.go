@@ -80,7 +80,7 @@ func (e *task) unheard(m cluster.Member) bool {
 func (e *task) awaitedListeners() (silent []cluster.Node) {
 	rec, state, replicas := e.record, e.agent.ledger.State, replicasRead(e.record)
 	listed, restored := count(replicas, e.readListed), count(replicas, e.restored)
-	if listed >= len(replicas)-1 || e.assured(ledger.NodesOf(replicas)) || restored >= 2 || !e.written() || state.Directory.Review.Excused && !state.MayBeStale(rec) {
+	if listed >= len(replicas)-1 || e.assured(ledger.NodesOf(replicas)) || restored >= 2 || !e.written() || state.Directory.Review.OperatorSaidNotRestored && !state.MayBeStale(rec) {
 		return nil
 	}
 	open := 0
@@ -116,7 +116,7 @@ func (e *task) reconsider() {
 		_, read := f.positions[state.Member(m.Node)]
 		return !read && !state.LockedOut(m.Node)
 	})
-	excused := state.Directory.Review.Excused && !state.MayBeStale(rec)
+	excused := state.Directory.Review.OperatorSaidNotRestored && !state.MayBeStale(rec)
 	if sure := excused || !unread && len(f.listeners) == 0; sure || e.agent.now().Sub(f.began) > 2*logbook.RecallWithin {
 		e.propose(ledger.Reconsider{Name: e.name, Epoch: rec.Epoch, Again: !sure || e.needsLeave() || count(rec.Provisional, e.restored) >= 2})
 	}

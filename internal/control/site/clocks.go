@@ -20,15 +20,15 @@ var ErrPutBack = errors.New("this node has been put back with its memory")
 // overtakenBy is how late a ping may be without an answer that says so, which would be harmless but of no use.
 const overtakenBy = time.Second
 
-// A Chime says that a node's clock has shown a time. As a message, it tells that node so.
-type Chime struct {
+// A ClockSample says that a node's clock has shown a time. As a message, it tells that node so.
+type ClockSample struct {
 	Member cluster.Member
 	At     clock.Time
 	Steady clock.Time `cbor:",omitempty"` // as health.Monitor.Steady
 }
 
 // lead returns how far a chime is ahead of another, by whichever clock shows more.
-func (c Chime) lead(other Chime) (lead time.Duration) {
+func (c ClockSample) lead(other ClockSample) (lead time.Duration) {
 	if c.Member == other.Member && other.At != 0 {
 		lead = c.At.Sub(other.At)
 	}
@@ -39,17 +39,19 @@ func (c Chime) lead(other Chime) (lead time.Duration) {
 }
 
 // chime returns this node's own.
-func (a *Agent) chime() Chime { return Chime{a.cfg.Self, a.now(), a.steadyTime()} }
+func (a *Agent) chime() ClockSample { return ClockSample{a.cfg.Self, a.now(), a.steadyTime()} }
 
 func (a *Agent) steadyTime() clock.Time { return a.vitals.monitor.Steady() }
 
 // reminded takes a time of this node's from another's logbook, which may be at another site, and outlasts its daemon (D11).
-func (a *Agent) reminded(steady clock.Time) { a.chimeCame(Chime{Member: a.cfg.Self, Steady: steady}) }
+func (a *Agent) reminded(steady clock.Time) {
+	a.chimeCame(ClockSample{Member: a.cfg.Self, Steady: steady})
+}
 
 // chimes has the latest that is known of each node's clock.
-type chimes map[cluster.Node]Chime
+type chimes map[cluster.Node]ClockSample
 
-func (cs chimes) add(c Chime) {
+func (cs chimes) add(c ClockSample) {
 	if known := cs[c.Member.Node]; known.Member == c.Member {
 		c.At, c.Steady = max(c.At, known.At), max(c.Steady, known.Steady)
 	}
@@ -57,11 +59,11 @@ func (cs chimes) add(c Chime) {
 }
 
 // outrun reports whether a later one of the same incarnation is known. The message may only have been overtaken.
-func (cs chimes) outrun(c Chime) bool { return cs[c.Member.Node].lead(c) > 0 }
+func (cs chimes) outrun(c ClockSample) bool { return cs[c.Member.Node].lead(c) > 0 }
 
 // healthCame notes the sender's clock.
 func (a *Agent) healthCame(from cluster.Member, msg any) {
-	c := Chime{Member: from}
+	c := ClockSample{Member: from}
 	switch msg := msg.(type) {
 	case health.Ping:
 		c.At, c.Steady = msg.Sent, msg.Steady
@@ -75,7 +77,7 @@ func (a *Agent) healthCame(from cluster.Member, msg any) {
 	a.vitals.monitor.Receive(from.Node, msg)
 }
 
-func (a *Agent) chimeCame(c Chime) {
+func (a *Agent) chimeCame(c ClockSample) {
 	if c.lead(a.chime()) > 0 {
 		a.quit(fmt.Errorf("%w: another has heard from it at a time that it has yet to reach", ErrPutBack))
 	}
@@ -91,7 +93,7 @@ func (a *Agent) putBack() bool {
 }
 
 // chimesOf returns what this node knows of the members' clocks.
-func (a *Agent) chimesOf(members []cluster.Member) (known []Chime) {
+func (a *Agent) chimesOf(members []cluster.Member) (known []ClockSample) {
 	for _, m := range members {
 		if c, ok := a.chimes[m.Node]; ok {
 			known = append(known, c)

@@ -29,9 +29,9 @@ type Reading struct {
 	Provenance Provenance `cbor:",omitzero"`
 
 	// At and Steady are by its sender's clocks, and Heard is what that knows of the other replicas' (D9).
-	At     clock.Time `cbor:",omitempty"`
-	Steady clock.Time `cbor:",omitempty"`
-	Heard  []Chime    `cbor:",omitempty"`
+	At     clock.Time    `cbor:",omitempty"`
+	Steady clock.Time    `cbor:",omitempty"`
+	Heard  []ClockSample `cbor:",omitempty"`
 }
 
 // A failover is the leader's reading of a desktop's replicas in one epoch.
@@ -117,7 +117,7 @@ func (f *failover) note(from cluster.Member, r Reading) {
 			f.heard.add(c)
 		}
 	}
-	f.readAt.add(Chime{from, r.At, r.Steady})
+	f.readAt.add(ClockSample{from, r.At, r.Steady})
 	f.positions[from], f.provenances[from.Node] = r.Position, r.Provenance
 	maps.DeleteFunc(f.positions, func(m cluster.Member, _ store.Position) bool { return f.heard.outrun(f.readAt[m.Node]) })
 }

@@ -34,7 +34,7 @@ var Messages = wire.NewUnion(map[byte]any{
 
 	150: AskMatch{}, 151: Matched{},
 
-	40: Heartbeat{}, 41: Read{}, 42: Reading{}, 43: directory.Lost{}, 44: Sound{}, 45: Sounding{}, 46: Sounded{}, 47: Chime{}, 48: health.Ping{}, 49: health.Pong{},
+	40: Heartbeat{}, 41: Read{}, 42: Reading{}, 43: directory.Lost{}, 44: Sound{}, 45: Sounding{}, 46: Sounded{}, 47: ClockSample{}, 48: health.Ping{}, 49: health.Pong{},
 
 	50: directory.Claim{}, 51: directory.Taken{}, 52: directory.Notice{}, 53: directory.Noticed{}, 54: directory.Locate{}, 55: directory.Located{}, 56: access.Revoked{}, 57: access.RevokedHeard{},
 	58: directory.ListNames{}, 59: directory.NameList{}, 68: directory.Prove{}, 69: directory.Proven{}, 170: directory.Overtaken{}, 140: directory.Lodge{}, 141: directory.Lodged{}, 142: directory.Declare{}, 143: directory.Declared{},

@@ -86,7 +86,7 @@ func (a *Agent) dispatch(from cluster.Member, local bool, msg any) {
 		if local {
 			a.voucher.Receive(from.Node, msg)
 		}
-	case Chime:
+	case ClockSample:
 		if local {
 			a.chimeCame(msg)
 		}

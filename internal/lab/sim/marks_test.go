@@ -155,7 +155,7 @@ func TestAPeerWhoseClockIsPutBackWithItsMemoryCostsNoWrite(t *testing.T) {
 	})
 	t.Run("a failover reads it first", func(t *testing.T) {
 		playOn(t, patient, *plays, func(s stage) {
-			lose[site.Chime](s)
+			lose[site.ClockSample](s)
 			lose[logbook.Recalled](s)
 			host := s.goesBackWithMemory(10*time.Second, true)
 			lose[site.Reading](s, from("a/1"))
@@ -172,7 +172,7 @@ func TestAPeerWhoseClockIsSetForwardAfterItIsPutBackCostsNoWrite(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			playOn(t, config{sites: []int{3, 3}, failoverAfter: shortFailover}, *plays, func(s stage) {
 				if !told {
-					lose[site.Chime](s)
+					lose[site.ClockSample](s)
 					lose[logbook.Recalled](s)
 				}
 				s.goesBackWithMemory(20*time.Second, true)

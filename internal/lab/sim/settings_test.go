@@ -141,19 +141,19 @@ func TestOneNodesWordChangesNoSettingAtAnotherSite(t *testing.T) {
 		terms := func(site cluster.Site, value string) cluster.Terms {
 			return cluster.SettingTerms("guest_allow", site, value, wall(s.now).UnixMicro())
 		}
-		give := func(g *ledger.Grounds) {
+		give := func(g *ledger.SignedOrder) {
 			s.command("c", ledger.SetSetting{Order: ledger.SettingOrder{Key: "guest_allow", Value: "none", Issued: wall(s.now), Warrant: g.Warrant}})
 			s.run(soon)
 		}
 		old := s.sign(pki.Admin, terms("", "none"))
 		s.run(time.Second)
-		for _, grounds := range []func() *ledger.Grounds{
-			func() *ledger.Grounds { return new(ledger.Grounds) },
-			func() *ledger.Grounds { return old },
-			func() *ledger.Grounds { return s.sign(pki.Helpdesk, terms("", "none")) },
-			func() *ledger.Grounds { return s.sign(pki.Admin, terms("c", "none")) },
-			func() *ledger.Grounds { return s.sign(pki.Admin, terms("", "public")) },
-			func() *ledger.Grounds { return s.sign(pki.Admin, cluster.Terms{Until: wall(s.now).UnixMicro()}) },
+		for _, grounds := range []func() *ledger.SignedOrder{
+			func() *ledger.SignedOrder { return new(ledger.SignedOrder) },
+			func() *ledger.SignedOrder { return old },
+			func() *ledger.SignedOrder { return s.sign(pki.Helpdesk, terms("", "none")) },
+			func() *ledger.SignedOrder { return s.sign(pki.Admin, terms("c", "none")) },
+			func() *ledger.SignedOrder { return s.sign(pki.Admin, terms("", "public")) },
+			func() *ledger.SignedOrder { return s.sign(pki.Admin, cluster.Terms{Until: wall(s.now).UnixMicro()}) },
 		} {
 			give(grounds())
 			require.Empty(s, s.state("a").Settings.Orders)

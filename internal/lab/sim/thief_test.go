@@ -68,12 +68,12 @@ func (s stage) withWarrants() signingOffice {
 }
 
 // sign uses a credential that has expired since.
-func (s signingOffice) sign(role pki.Role, terms cluster.Terms) *ledger.Grounds {
+func (s signingOffice) sign(role pki.Role, terms cluster.Terms) *ledger.SignedOrder {
 	token, err := s.authority.NewOperatorToken(pki.Operator{Name: "olga", Role: role, Expires: time.Unix(1, 0)})
 	require.NoError(s, err)
 	key, err := pki.ParseKey(token)
 	require.NoError(s, err)
-	return &ledger.Grounds{Warrant: key.Warrant(terms)}
+	return &ledger.SignedOrder{Warrant: key.Warrant(terms)}
 }
 
 func (s signingOffice) annsToken() ledger.Token {
@@ -104,7 +104,7 @@ func TestOneNodesWordRevokesNothingAtAnotherSite(t *testing.T) {
 		_, another := pki.NewUserToken(wall(s.now).Add(week))
 		altered := s.sign(pki.Admin, cluster.Terms{User: "bob"})
 		altered.Warrant.Terms.User = "ann"
-		for name, g := range []*ledger.Grounds{
+		for name, g := range []*ledger.SignedOrder{
 			nil, {}, altered, s.sign(pki.Viewer, cluster.Terms{User: "ann"}), s.sign(pki.Admin, cluster.Terms{User: "bob"}),
 			s.sign(pki.Admin, cluster.Terms{User: "ann", Token: another.String()}), s.sign(pki.Admin, cluster.Terms{Paused: true}),
 		} {
