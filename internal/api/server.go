@@ -22,23 +22,14 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/console"
-	"github.com/driftdesk/driftdesk/internal/api/crowd"
-	"github.com/driftdesk/driftdesk/internal/api/describe"
-	"github.com/driftdesk/driftdesk/internal/api/drains"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/fleet"
-	"github.com/driftdesk/driftdesk/internal/api/images"
 	"github.com/driftdesk/driftdesk/internal/api/lobby"
 	"github.com/driftdesk/driftdesk/internal/api/local"
-	"github.com/driftdesk/driftdesk/internal/api/members"
-	"github.com/driftdesk/driftdesk/internal/api/rescue"
-	"github.com/driftdesk/driftdesk/internal/api/spelling"
-	"github.com/driftdesk/driftdesk/internal/api/survey"
 	"github.com/driftdesk/driftdesk/internal/api/tunnel"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/cork"
-	"github.com/driftdesk/driftdesk/internal/base/memo"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
@@ -142,64 +133,9 @@ type Config struct {
 	AttachDisk func(ctx context.Context, desktop string, seen *ledger.Seen, conn net.Conn, wrote func(ledger.Bookmark)) error
 }
 
-type server struct {
-	Config
-	self      cluster.Node
-	serving   context.Context // Serve's
-	fleet     *fleet.Fleet
-	local     *local.Ledger
-	guard     *auth.Guard
-	crowd     *crowd.Crowd
-	gathered  memo.Map[struct{}, []alarm.Alarm]
-	spelling  *spelling.Holder
-	rollCalls rollCalls
-	survey    *survey.Surveyor
-	members   *members.Registry
-	views     *describe.Viewer
-	drains    *drains.Drainer
-	rescue    *rescue.Rescuer
-	images    *images.Library
-}
-
-// A service has every procedure, each from one of its parts.
-type service struct {
-	*server
-	*spelling.Holder
-	*images.Library
-	*drains.Drainer
-	*members.Registry
-	*rescue.Rescuer
-}
-
 // Serve answers calls until ctx ends, which is no error. It closes the listener, and returns once every call has.
 func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
-	s := &server{Config: cfg, self: cfg.Identity.Node(), serving: ctx, crowd: crowd.New(), rollCalls: newRollCalls()}
-	s.fleet = &fleet.Fleet{
-		Self: s.self, Site: s.Site, Roster: s.Roster, Members: s.Members, Peers: client.NewTransport(s.Identity.Trust(), s.Dial).As(s.Identity),
-		Hail: s.Members.Hail, Speaks: s.Speaks, Bind: s.bind,
-	}
-	s.local = &local.Ledger{Site: s.Site, Self: s.self, Notes: s.Notes, Log: s.Log}
-	s.guard = auth.NewGuard(auth.Config{
-		RosterCheck: auth.RosterCheck{Site: s.Site, Members: s.Members, RunDir: s.RunDir, KeysDoubted: s.KeysDoubted},
-		Identity:    s.Identity, MaxMessage: maxMessage, Forming: s.fleet.Forming, AwaitTurn: s.awaitTurn,
-	})
-	s.survey = &survey.Surveyor{Self: s.self, Site: s.Site, Roster: s.Roster, Members: s.Members, Fleet: s.fleet, Scale: s.Scale, KeysDoubted: s.KeysDoubted}
-	s.views = &describe.Viewer{Self: s.self, Site: s.Site, Roster: s.Roster, Ledger: s.local, Scale: s.Scale, DueWithin: s.DueWithin, Progress: s.Progress}
-	s.spelling = &spelling.Holder{Site: s.Site, Roster: s.Roster, Fleet: s.fleet}
-	s.images = &images.Library{
-		Self: s.self, Site: s.Site, Roster: s.Roster, Ledger: s.local, Fleet: s.fleet, Spelling: s.spelling, Depot: s.Depot, Maintainer: s.Maintainer, Log: s.Log,
-	}
-	s.drains = &drains.Drainer{
-		Self: s.self, Site: s.Site, Roster: s.Roster, Ledger: s.local, Fleet: s.fleet, Images: s.images, Exchange: s.Exchange,
-		UnsafeCopies: s.UnsafeCopies, StatusOf: s.statusOf, Desktop: s.GetDesktop,
-	}
-	s.members = &members.Registry{
-		Self: s.self, Site: s.Site, Roster: s.Roster, Members: s.Members, Ledger: s.local, Fleet: s.fleet, Log: s.Log, StatusOf: s.statusOf, Drains: s.drains.ListDrains,
-	}
-	s.rescue = &rescue.Rescuer{
-		Self: s.self, Site: s.Site, Roster: s.Roster, Ledger: s.local, Fleet: s.fleet, Maintainer: s.Maintainer, Log: s.Log,
-		Desktops: s, StatusOf: s.statusOf, Listening: s.survey.Listening, MissingImages: s.images.Unheld,
-	}
+	s := newServer(ctx, cfg)
 	defer s.fleet.Peers.Close()
 	s.Notes.Resume()
 	var chores sync.WaitGroup
@@ -210,7 +146,7 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	chores.Go(func() { s.members.RetireKeys(serving) })
 	listKeys, endListing := s.members.ListKeys(ctx)
 	defer endListing()
-	_, handler := apiv1.NewDriftdeskServiceHandler(service{s, s.spelling, s.images, s.drains, s.members, s.rescue}, connect.WithReadMaxBytes(maxMessage), strictJSON(), connect.WithCompressMinBytes(leastCompressed),
+	_, handler := apiv1.NewDriftdeskServiceHandler(s.service(), connect.WithReadMaxBytes(maxMessage), strictJSON(), connect.WithCompressMinBytes(leastCompressed),
 		connect.WithCompression("gzip", func() connect.Decompressor { return new(gzip.Reader) }, func() connect.Compressor { return gzip.NewWriter(nil) }),
 		connect.WithInterceptors(fault.Interceptor{}, auth.Signatures(), strictScopes(s.upgraded), connect.UnaryInterceptorFunc(rememberAnswerers),
 			connect.UnaryInterceptorFunc(s.deflect), s.guard.Users(), connect.UnaryInterceptorFunc(s.bindUnary)))
@@ -243,11 +179,6 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 		return fmt.Errorf("serve the API: %w", err)
 	}
 	return nil
-}
-
-// awaitTurn holds a call that needs the ledger until its turn, and then says why this node cannot take it, if it cannot.
-func (s *server) awaitTurn(ctx context.Context, evenIfOutdated bool) error {
-	return s.crowd.Admit(ctx, func() error { return s.local.Fit(evenIfOutdated) })
 }
 
 func rememberAnswerers(next connect.UnaryFunc) connect.UnaryFunc {

@@ -28,7 +28,9 @@ const (
 	// A token that a desktop does not list is looked for once more, since the node that answered may have
 	// been behind. It is refused at a fixed time, which says nothing of whether or where the desktop exists.
 	lookAgainAfter = 300 * time.Millisecond
-	RefuseAfter    = time.Second
+
+	// RefuseAfter is that time.
+	RefuseAfter = time.Second
 
 	// maxChecks is how many tokens one address may have under check. A good one soon leaves, so this limits only the rate of bad ones.
 	maxChecks = 32

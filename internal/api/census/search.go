@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
-	"github.com/driftdesk/driftdesk/internal/api/survey"
+	"github.com/driftdesk/driftdesk/internal/api/describe"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
@@ -26,9 +26,9 @@ func Candidates(state *ledger.State, q *apiv1.SearchDesktopsRequest) []Record {
 	for _, d := range state.Desktops {
 		switch {
 		case q.GetSite() != "" && q.GetSite() != string(d.Site):
-		case d.Presence == ledger.Resident && q.GetFilter() == apiv1.DesktopFilter_DESKTOP_FILTER_UNREACHABLE && !survey.OutOfReach(state, d):
+		case d.Presence == ledger.Resident && q.GetFilter() == apiv1.DesktopFilter_DESKTOP_FILTER_UNREACHABLE && !describe.OutOfReach(state, d):
 		case d.Presence == ledger.Resident:
-			records = append(records, Record{Desktop: d, Degraded: q.GetFilter() == apiv1.DesktopFilter_DESKTOP_FILTER_TROUBLED && (state.LacksCurrentCopy(d) || survey.OutOfReach(state, d))})
+			records = append(records, Record{Desktop: d, Degraded: q.GetFilter() == apiv1.DesktopFilter_DESKTOP_FILTER_TROUBLED && (state.LacksCurrentCopy(d) || describe.OutOfReach(state, d))})
 		case heardDeleted(d):
 		case d.Presence == ledger.Away && slices.Contains(q.GetSilentSites(), string(d.Site)),
 			state.Orphaned(d) && q.GetFilter() != apiv1.DesktopFilter_DESKTOP_FILTER_UNREACHABLE:
@@ -80,7 +80,7 @@ func (r Record) passes(filter apiv1.DesktopFilter) bool {
 	case apiv1.DesktopFilter_DESKTOP_FILTER_ASLEEP:
 		return resident && r.Asleep()
 	case apiv1.DesktopFilter_DESKTOP_FILTER_REBOOTED:
-		return survey.RebootedLately(r.Desktop)
+		return describe.RebootedLately(r.Desktop)
 	case apiv1.DesktopFilter_DESKTOP_FILTER_TROUBLED:
 		m := r.Move("")
 		return !resident || r.Degraded || r.Troubled || r.HeldUp() != "" || r.CrashLoop() != "" || m != nil && (m.Outcome == ledger.Refused || m.Outcome == ledger.Failed)

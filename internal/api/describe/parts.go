@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"time"
-	_ "time/tzdata"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"

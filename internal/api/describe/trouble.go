@@ -3,6 +3,7 @@ package describe
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
@@ -63,4 +64,17 @@ func (v View) Trouble() string {
 		return "its host has paused it"
 	}
 	return fmt.Sprintf("its host %s is not in touch with a majority of its site", v.Host.Node)
+}
+
+// RebootsWithin is for how long a site counts a desktop as rebooted.
+const RebootsWithin = 24 * time.Hour
+
+// RebootedLately reports whether a desktop counts as rebooted.
+func RebootedLately(d *ledger.Desktop) bool {
+	return d.InUse() && slices.ContainsFunc(d.Stalls, func(s ledger.Stall) bool { return s.Rebooted && time.Since(s.Ended) < RebootsWithin })
+}
+
+// OutOfReach reports whether a desktop should run, and has no host that can run it.
+func OutOfReach(state *ledger.State, d *ledger.Desktop) bool {
+	return d.InUse() && !d.Off() && (d.Revoked || !state.Live(d.Host))
 }

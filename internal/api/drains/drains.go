@@ -50,6 +50,7 @@ type Drainer struct {
 	Desktop func(context.Context, *apiv1.GetDesktopRequest) (*apiv1.GetDesktopResponse, error)
 }
 
+// StartDrain begins to empty a node or a site.
 func (s *Drainer) StartDrain(ctx context.Context, q *apiv1.StartDrainRequest) (*apiv1.StartDrainResponse, error) {
 	site, node, err := s.Fleet.ChooseTarget(q.GetTarget())
 	switch {
@@ -106,6 +107,7 @@ func (s *Drainer) refuges(ctx context.Context, names []string) (sites []cluster.
 	return slices.Compact(sites), nil
 }
 
+// EndDrain lets a node or a site take desktops again.
 func (s *Drainer) EndDrain(ctx context.Context, q *apiv1.EndDrainRequest) (*apiv1.EndDrainResponse, error) {
 	site, node, err := s.Fleet.ChooseTarget(q.GetTarget())
 	if err != nil {
@@ -117,6 +119,7 @@ func (s *Drainer) EndDrain(ctx context.Context, q *apiv1.EndDrainRequest) (*apiv
 	return &apiv1.EndDrainResponse{}, s.Ledger.Set(ctx, q, ledger.EndDrain{Node: node}, q.GetTarget())
 }
 
+// ListDrains says how far each drain has come, and what it waits for.
 func (s *Drainer) ListDrains(ctx context.Context, q *apiv1.ListDrainsRequest) (*apiv1.ListDrainsResponse, error) {
 	if q.GetThisNode() {
 		err, verifying := s.Ledger.CatchUp(ctx), false

@@ -18,7 +18,9 @@ import (
 
 const (
 	maxExtent = 1 << 20
-	MaxDisk   = math.MaxUint32 * page.Size
+
+	// MaxDisk is the most bytes in a disk.
+	MaxDisk = math.MaxUint32 * page.Size
 )
 
 type upload = connect.ClientStream[apiv1.ImportImageRequest]

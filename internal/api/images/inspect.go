@@ -13,6 +13,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/storage/image"
 )
 
+// InspectImage says what is on a disk, so that a guest can be chosen for it.
 func (s *Library) InspectImage(ctx context.Context, q *apiv1.InspectImageRequest) (*apiv1.InspectImageResponse, error) {
 	layers, err := field.ParseLayers(q.GetLayers())
 	if err != nil {

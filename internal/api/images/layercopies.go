@@ -129,6 +129,7 @@ func (s *Library) stockAlarms(ctx context.Context, layersOf func(context.Context
 	UnobtainableAlarms(images, layers, found)
 }
 
+// UnobtainableAlarms names the images that have any of the layers which no node can fetch.
 func UnobtainableAlarms(images map[string]ledger.Image, unobtainable []string, found *alarm.List) {
 	for _, name := range imagesWith(images, unobtainable) {
 		found.Note(alarm.ImageMissing, "images have no whole copy at this site, because no node that answers has supplied one or no node here has the room "+

@@ -20,6 +20,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
+// ListImages lists the names of one site or of all, sorted.
 func (s *Library) ListImages(ctx context.Context, q *apiv1.ListImagesRequest) (*apiv1.ListImagesResponse, error) {
 	sites, err := s.Fleet.ChooseSites(q.GetSite())
 	if err != nil {
@@ -41,6 +42,7 @@ func (s *Library) images(ctx context.Context) (images []*apiv1.Image, err error)
 	return images, err
 }
 
+// At returns the images of another site.
 func (s *Library) At(ctx context.Context, site cluster.Site) ([]*apiv1.Image, error) {
 	answer, err := fleet.ListAt(ctx, s.Fleet, site, fleet.Peer.ListImages, &apiv1.ListImagesRequest{Site: string(site)})
 	return answer.GetImages(), err

@@ -114,6 +114,7 @@ func (s *Library) searchImages(ctx context.Context, seen, name, at string, pick 
 	return nil, nil, fault.Errorf(connect.CodeNotFound, "no image is named %s at %s", name, cmp.Or(at, "any site"))
 }
 
+// FindImage is one site's part of a search for a name or for layers.
 func (s *Library) FindImage(ctx context.Context, q *apiv1.FindImageRequest) (*apiv1.FindImageResponse, error) {
 	site, err := s.Fleet.ChooseSite(q.GetSite())
 	if err != nil {
@@ -163,6 +164,7 @@ func (s *Library) recordImages(ctx context.Context, images []*apiv1.Image, how *
 	return fleet.CollectOrder(ctx, sites, record)
 }
 
+// RecordImage is one site's part of a push or a removal.
 func (s *Library) RecordImage(ctx context.Context, q *apiv1.RecordImageRequest) (*apiv1.RecordImageResponse, error) {
 	if len(auth.CallerOf(ctx).Via) == 0 && !q.GetRemove() { // and so no part of a push, which has looked at the image
 		if err := s.errIfPrivate(ctx, q.GetImage().GetLayers()); err != nil {

@@ -17,6 +17,7 @@ import (
 // layersWithin is how long a node has to list its layers. It leaves its site the time to answer without it.
 const layersWithin = 1500 * time.Millisecond
 
+// GetImageSkew says which sites and nodes lack the layers of each image.
 func (s *Library) GetImageSkew(ctx context.Context, _ *apiv1.GetImageSkewRequest) (*apiv1.GetImageSkewResponse, error) {
 	sites, stocks := s.Fleet.Sites(), map[string]*apiv1.ListLayersResponse{}
 	answer := new(apiv1.GetImageSkewResponse)
@@ -83,6 +84,7 @@ func lacks(layers []string, holdings []*apiv1.ListLayersResponse_Holding) (all [
 	return all
 }
 
+// ListLayers says what a site or a node uses and holds.
 func (s *Library) ListLayers(ctx context.Context, q *apiv1.ListLayersRequest) (*apiv1.ListLayersResponse, error) {
 	if q.GetThisNode() {
 		layers, err := s.Depot.Sound()

@@ -85,6 +85,7 @@ func (s *Library) missingImages(ctx context.Context, images []*apiv1.Image, chec
 	return slices.DeleteFunc(images, whole)
 }
 
+// VerifyLayers is one node's part of VerifyImage.
 func (s *Library) VerifyLayers(ctx context.Context, q *apiv1.VerifyLayersRequest) (*apiv1.VerifyLayersResponse, error) {
 	var layers []page.Hash
 	for _, text := range q.GetLayers() {

@@ -24,6 +24,7 @@ const (
 	minSecret, maxSecret = 26, 64
 )
 
+// IssueCredential has a signer issue one to an operator.
 func (s *Registry) IssueCredential(ctx context.Context, q *apiv1.IssueCredentialRequest) (*apiv1.IssueCredentialResponse, error) {
 	by := auth.CallerOf(ctx).Name
 	o := pki.Operator{Name: q.GetOperator(), Role: pki.Role(q.GetRole()), Expires: q.GetExpires().AsTime().Truncate(time.Second), Secret: q.GetSecret()}
@@ -62,11 +63,13 @@ func (s *Registry) IssueCredential(ctx context.Context, q *apiv1.IssueCredential
 	return answer, nil
 }
 
+// ListCredentials lists those in this node's roster.
 func (s *Registry) ListCredentials(context.Context, *apiv1.ListCredentialsRequest) (*apiv1.ListCredentialsResponse, error) {
 	all := slices.Collect(maps.Values(s.Members.View().Credentials))
 	return &apiv1.ListCredentialsResponse{Credentials: s.describeCredentials(all...)}, nil
 }
 
+// RevokeCredentials has a signer end them, or else bars them at this site.
 func (s *Registry) RevokeCredentials(ctx context.Context, q *apiv1.RevokeCredentialsRequest) (*apiv1.RevokeCredentialsResponse, error) {
 	by := auth.CallerOf(ctx).Name
 	given, err := revision.GivenAt(q)

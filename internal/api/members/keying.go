@@ -58,7 +58,7 @@ func (k *keying) try(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 2*keyEvery)
 	defer cancel()
 	c := auth.CallerOf(ctx)
-	_, err := fleet.AtSigner(ctx, k.Registry.Fleet, "", fleet.Peer.ListCredentials, new(apiv1.ListCredentialsRequest), func(signer roster.Signer) (answer *apiv1.ListCredentialsResponse, err error) {
+	_, err := fleet.AtSigner(ctx, k.Fleet, "", fleet.Peer.ListCredentials, new(apiv1.ListCredentialsRequest), func(signer roster.Signer) (answer *apiv1.ListCredentialsResponse, err error) {
 		if !k.lossesCanBeSigned(ctx) {
 			return answer, nil
 		}

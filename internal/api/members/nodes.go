@@ -26,6 +26,7 @@ import (
 
 const maxInvitationLife = 7 * 24 * time.Hour
 
+// ListMembers lists the nodes in this node's roster, also those that have been removed.
 func (s *Registry) ListMembers(context.Context, *apiv1.ListMembersRequest) (*apiv1.ListMembersResponse, error) {
 	view, answer := s.Members.View(), new(apiv1.ListMembersResponse)
 	forming, signers := view.Forming(), view.Signers()
@@ -44,6 +45,7 @@ func (s *Registry) ListMembers(context.Context, *apiv1.ListMembersRequest) (*api
 	return answer, nil
 }
 
+// InviteNode has a signer make a join token.
 func (s *Registry) InviteNode(ctx context.Context, q *apiv1.InviteNodeRequest) (*apiv1.InviteNodeResponse, error) {
 	node, life, by := cluster.Node(q.GetNode()), q.GetLife().AsDuration(), auth.CallerOf(ctx).Name
 	if err := cluster.CheckNode(node); err != nil {
@@ -72,6 +74,7 @@ func (s *Registry) InviteNode(ctx context.Context, q *apiv1.InviteNodeRequest) (
 	})
 }
 
+// JoinCluster enrols the bearer of a join token. Only a signer can.
 func (s *Registry) JoinCluster(ctx context.Context, q *apiv1.JoinClusterRequest) (*apiv1.JoinClusterResponse, error) {
 	c := auth.CallerOf(ctx)
 	a := roster.Applicant{Contact: cluster.Contact{Address: q.GetAddress(), API: q.GetApi()}, TLSKey: q.GetTlsKey()}
@@ -96,6 +99,7 @@ func (s *Registry) JoinCluster(ctx context.Context, q *apiv1.JoinClusterRequest)
 	return &apiv1.JoinClusterResponse{Certificate: grant.Certificate, Roster: grant.Entries}, nil
 }
 
+// ReaddressNode has a signer change a node's addresses.
 func (s *Registry) ReaddressNode(ctx context.Context, q *apiv1.ReaddressNodeRequest) (*apiv1.ReaddressNodeResponse, error) {
 	c, by := cluster.Contact{Node: cluster.Node(q.GetNode()), Address: q.GetAddress(), API: q.GetApi()}, auth.CallerOf(ctx).Name
 	if err := roster.CheckContact(c); err != nil {

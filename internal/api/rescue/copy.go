@@ -11,6 +11,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/recovery"
 )
 
+// PlanCopy says from which checkpoints a silent site's desktop could be copied. It changes nothing.
 func (s *Rescuer) PlanCopy(ctx context.Context, q *apiv1.PlanCopyRequest) (*apiv1.PlanCopyResponse, error) {
 	if err := cmp.Or(field.CheckName("desktop", q.GetName()), field.CheckName("desktop", q.GetNewName()), s.Ledger.CatchUp(ctx)); err != nil {
 		return nil, err

@@ -25,6 +25,7 @@ import (
 // checkWithin is how long a site that has just been silent for fleet.AnswerWithin has to answer again, before the order is recorded.
 const checkWithin = 1500 * time.Millisecond
 
+// DeclareLost plans the loss of a node or a site, and records it if that is confirmed.
 func (s *Rescuer) DeclareLost(ctx context.Context, q *apiv1.DeclareLostRequest) (*apiv1.DeclareLostResponse, error) {
 	site, node, err := field.ParseTarget(s.Roster, q.GetTarget())
 	if emptied := cluster.Site(q.GetTarget()); len(s.Roster.Former(emptied)) > 0 { // some site may have missed the first declaration

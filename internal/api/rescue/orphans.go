@@ -25,6 +25,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/snapshots"
 )
 
+// ListLostDesktops lists the desktops of lost sites, with what each could be recovered from.
 func (s *Rescuer) ListLostDesktops(ctx context.Context, q *apiv1.ListLostDesktopsRequest) (*apiv1.ListLostDesktopsResponse, error) {
 	if err := s.Ledger.CatchUp(ctx); err != nil {
 		return nil, err

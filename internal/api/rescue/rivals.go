@@ -84,6 +84,7 @@ func (s *Rescuer) awaitSole(ctx context.Context, name string) (waiting string) {
 	return waiting
 }
 
+// ConfirmRestore takes an operator's word on whether a site whose files were copied has been restored.
 func (s *Rescuer) ConfirmRestore(ctx context.Context, q *apiv1.ConfirmRestoreRequest) (*apiv1.ConfirmRestoreResponse, error) {
 	site, err := s.Fleet.ChooseSite(q.GetSite())
 	switch {

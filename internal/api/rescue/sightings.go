@@ -64,6 +64,7 @@ func (s *Rescuer) tellStandbys(ctx context.Context, known recovery.Sightings) {
 	})
 }
 
+// RecordSightings tells a site the latest of the desktops whose standbys it has.
 func (s *Rescuer) RecordSightings(ctx context.Context, q *apiv1.RecordSightingsRequest) (*apiv1.RecordSightingsResponse, error) {
 	site, err := s.Fleet.ChooseSite(q.GetSite())
 	if err != nil {
@@ -82,6 +83,7 @@ func (s *Rescuer) RecordSightings(ctx context.Context, q *apiv1.RecordSightingsR
 	return new(apiv1.RecordSightingsResponse), s.Ledger.CatchUp(ctx)
 }
 
+// ListSightings says what one site knows of some names, or of the desktops at some sites.
 func (s *Rescuer) ListSightings(ctx context.Context, q *apiv1.ListSightingsRequest) (*apiv1.ListSightingsResponse, error) {
 	site, err := s.Fleet.ChooseSite(q.GetSite())
 	if err != nil {
@@ -128,6 +130,7 @@ func (s *Rescuer) siteCheckpoints(ctx context.Context, nodes []cluster.Node, nam
 	return append(keepers, slices.DeleteFunc(all, (*apiv1.Checkpoint).GetKeeper)...)
 }
 
+// ListCheckpoints says what this node has kept of some desktops.
 func (s *Rescuer) ListCheckpoints(_ context.Context, q *apiv1.ListCheckpointsRequest) (*apiv1.ListCheckpointsResponse, error) {
 	return &apiv1.ListCheckpointsResponse{Checkpoints: s.Checkpoints(q.GetNames()...), Snapshots: s.latestSnapshots(q.GetNames())}, nil
 }

@@ -92,6 +92,7 @@ func (s *Rescuer) errRecovering() error {
 	return fault.Unavailable("another call is recovering site %s", s.Self.Site())
 }
 
+// Revision binds an order to recover the site to the plan as it is now.
 func (s *Rescuer) Revision(ctx context.Context) (*apiv1.GetRevisionResponse, error) {
 	if !s.recovering.TryLock() {
 		return nil, s.errRecovering()

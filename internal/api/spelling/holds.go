@@ -56,6 +56,7 @@ func (h *holds) take(q *apiv1.HoldNameRequest) (release func(), _ error) {
 	}, nil
 }
 
+// HoldName holds a spelling until its caller hangs up.
 func (s *Holder) HoldName(ctx context.Context, q *apiv1.HoldNameRequest, out *connect.ServerStream[apiv1.HoldNameResponse]) error {
 	release, err := s.holds.take(q)
 	if err != nil {

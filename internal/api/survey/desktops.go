@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/describe"
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/api/local"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
@@ -22,9 +23,6 @@ const overdueAfter = time.Minute
 // rollbackWithin is how long a rollback may keep a desktop stopped before that raises an alarm.
 const rollbackWithin = 5 * time.Minute
 
-// rebootsWithin is for how long a site counts a desktop as rebooted.
-const rebootsWithin = 24 * time.Hour
-
 // surveyDesktops is called on the loop.
 func (s *Surveyor) surveyDesktops(status *apiv1.Site, silent silence, found *alarm.List) {
 	agent, state := s.Site.Agent, s.Site.Agent.State()
@@ -39,7 +37,7 @@ func (s *Surveyor) surveyDesktops(status *apiv1.Site, silent silence, found *ala
 		if state.Orphaned(d) {
 			found.Note(alarm.DesktopsLost, orphanAwaits(state, d), d.Name)
 		}
-		if time.Since(d.Doubted) < rebootsWithin { // also if it has left since
+		if time.Since(d.Doubted) < describe.RebootsWithin { // also if it has left since
 			found.Note(alarm.WritesDoubted, "two replicas were damaged, lost or restarted at once within the last day, so these may lack acknowledged writes", d.Name)
 		}
 		if d.Presence != ledger.Resident {
@@ -80,7 +78,7 @@ func (s *Surveyor) surveyDesktops(status *apiv1.Site, silent silence, found *ala
 		if d.Asleep() && !state.Bedded(d, d.Save.Memory) {
 			found.Note(alarm.SaveScarce, "the saved memory of these sleeping desktops is not on two nodes that are up", d.Name)
 		}
-		if RebootedLately(d) {
+		if describe.RebootedLately(d) {
 			status.RebootedDesktops++
 		}
 		if trouble := mismatchTrouble(d); trouble != "" {
@@ -90,7 +88,7 @@ func (s *Surveyor) surveyDesktops(status *apiv1.Site, silent silence, found *ala
 			found.Note(alarm.MemoryUnverified, "the source of a move of the last day has not confirmed that all of the memory arrived as it was, "+
 				"so these run on unverified (to be certain of one, stop and start it)", d.Name)
 		}
-		if OutOfReach(state, d) {
+		if describe.OutOfReach(state, d) {
 			status.UnreachableDesktops++
 		}
 		if d.Rotten() {
@@ -131,18 +129,8 @@ func (s *Surveyor) surveyDesktops(status *apiv1.Site, silent silence, found *ala
 	}
 }
 
-// RebootedLately reports whether a desktop counts as rebooted.
-func RebootedLately(d *ledger.Desktop) bool {
-	return d.InUse() && slices.ContainsFunc(d.Stalls, func(s ledger.Stall) bool { return s.Rebooted && time.Since(s.Ended) < rebootsWithin })
-}
-
-// OutOfReach reports whether a desktop should run, and has no host that can run it.
-func OutOfReach(state *ledger.State, d *ledger.Desktop) bool {
-	return d.InUse() && !d.Off() && (d.Revoked || !state.Live(d.Host))
-}
-
 func mismatchTrouble(d *ledger.Desktop) string {
-	m := d.Mismatched(time.Now().Add(-rebootsWithin))
+	m := d.Mismatched(time.Now().Add(-describe.RebootsWithin))
 	if m == nil || !d.InUse() {
 		return ""
 	}
@@ -156,7 +144,7 @@ const verifiedWithin = 30 * time.Second
 
 func longUnverified(d *ledger.Desktop, now time.Time) bool {
 	return slices.ContainsFunc(d.UnverifiedMoves(), func(m ledger.Move) bool {
-		return now.Sub(m.Ended) > verifiedWithin && now.Sub(m.Ended) < rebootsWithin
+		return now.Sub(m.Ended) > verifiedWithin && now.Sub(m.Ended) < describe.RebootsWithin
 	})
 }
 
