@@ -1,13 +1,16 @@
 package internal
 
 import (
+	"go/ast"
 	"go/parser"
 	"go/token"
+	"go/types"
 	"io/fs"
 	"os"
 	"os/exec"
 	"path"
 	"path/filepath"
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
@@ -15,6 +18,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
 const prefix = "github.com/driftdesk/driftdesk/internal/"
@@ -103,4 +108,74 @@ func TestTheUsersSideImportsNoneOfANode(t *testing.T) {
 		assert.Contains(t, string(imports), prefix+"user/gateway")
 		assert.Empty(t, regexp.MustCompile(prefix+`(move|host|control|policy|storage|net/wan|guest\n|api\n).*`).FindAllString(string(imports), -1), system)
 	}
+}
+
+// uses has what the page lets each part of the API import of the others.
+func uses(t *testing.T) map[string][]string {
+	page, err := os.ReadFile("../docs/dev/architecture.md")
+	require.NoError(t, err)
+	parts := map[string][]string{}
+	for _, row := range regexp.MustCompile("(?m)^\\| `api/([a-z]+)` \\|[^|]*\\|(.*)").FindAllStringSubmatch(string(page), -1) {
+		parts[row[1]] = append(regexp.MustCompile("[a-z]+").FindAllString(row[2], -1), "revision", "field", "fault")
+		require.DirExists(t, "api/"+row[1])
+	}
+	require.NotEmpty(t, parts)
+	return parts
+}
+
+func TestTheAPIsPartsImportOnlyWhatThePageAllows(t *testing.T) {
+	parts := uses(t)
+	others := []string{"apitest", "apiv1", "client", "console", "digest", "portal", "rush", "tunnel"}
+	require.NoError(t, fs.WalkDir(os.DirFS("."), ".", func(file string, _ fs.DirEntry, err error) error {
+		if err != nil || path.Ext(file) != ".go" || strings.HasSuffix(file, "_test.go") || path.Dir(file) == "api" {
+			return err
+		}
+		source, err := parser.ParseFile(token.NewFileSet(), file, nil, parser.ImportsOnly)
+		if err != nil {
+			return err
+		}
+		allowed := []string{"auth", "local"}
+		within, inAPI := strings.CutPrefix(file, "api/")
+		if own, _, _ := strings.Cut(within, "/"); inAPI {
+			allowed = parts[own]
+			assert.True(t, allowed != nil || slices.Contains(others, own), "the page has no row for %s", file)
+		}
+		for _, spec := range source.Imports {
+			if part, ours := strings.CutPrefix(strings.Trim(spec.Path.Value, `"`), prefix+"api/"); ours && parts[part] != nil {
+				assert.Contains(t, allowed, part, "%s imports it", file)
+			}
+		}
+		return nil
+	}))
+}
+
+// methods returns those that a package declares on a pointer to one of its types.
+func methods(t *testing.T, pkg, of string) map[string]*ast.FuncDecl {
+	files, err := filepath.Glob(pkg + "/*.go")
+	require.NoError(t, err)
+	found := map[string]*ast.FuncDecl{}
+	for _, file := range slices.DeleteFunc(files, func(file string) bool { return strings.HasSuffix(file, "_test.go") }) {
+		source, err := parser.ParseFile(token.NewFileSet(), file, nil, parser.SkipObjectResolution)
+		require.NoError(t, err)
+		for _, declared := range source.Decls {
+			if f, ok := declared.(*ast.FuncDecl); ok && f.Recv != nil && types.ExprString(f.Recv.List[0].Type) == "*"+of {
+				found[f.Name.Name] = f
+			}
+		}
+	}
+	require.NotEmpty(t, found)
+	return found
+}
+
+// Every feature is tempted to add to these four. One that must should take something else out, and one that shrinks them lowers the ceiling.
+func TestTheCentralTypesDoNotGrow(t *testing.T) {
+	fields := slices.DeleteFunc(reflect.VisibleFields(reflect.TypeFor[ledger.Desktop]()), func(f reflect.StructField) bool { return f.Anonymous })
+	hooks := slices.DeleteFunc(methods(t, "control/ledger", "txn")["edit"].Body.List, func(s ast.Stmt) bool {
+		_, call := s.(*ast.ExprStmt)
+		return !call
+	})
+	assert.LessOrEqual(t, len(methods(t, "api", "server")), 180, "methods of api.server")
+	assert.LessOrEqual(t, len(methods(t, "control/site", "Agent")), 145, "methods of site.Agent")
+	assert.LessOrEqual(t, len(fields), 127, "fields of ledger.Desktop, with those of its parts")
+	assert.LessOrEqual(t, len(hooks), 26, "hooks of txn.edit")
 }
