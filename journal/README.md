@@ -12,6 +12,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [baseline](baseline.md) | Plain pre-copy, against which the gains are measured |
 | [pure-core](pure-core.md) | Why every decision about a move is in one package that has no clock or socket |
 | [design-review](design-review.md) | A search for dead code, repeated logic and imports that point the wrong way |
+| [cutting-the-api](cutting-the-api.md) | How one type with 375 methods became sixteen packages, and the names that changed with it |
 | [merging-the-core](merging-the-core.md) | Joining moves ahead, speed, off-site copies and snapshots with the later rules, and what is left to do |
 
 ## Sending fewer bytes

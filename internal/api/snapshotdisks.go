@@ -27,7 +27,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/host/disk"
 )
 
-// atSnapshots is route for a call that reads snapshots of one desktop. It goes to a node that has them all, so it needs no host.
+// atSnapshots is fleet.Route for a call that reads snapshots of one desktop. It goes to a node that has them all, so it needs no host.
 // Only if there is none are they brought together, at the host.
 func (s *server) atSnapshots(ctx context.Context, name string, which []string, here func(context.Context, []*disk.Snapshot) error, there func(context.Context, fleet.Peer) error) error {
 	if c := auth.CallerOf(ctx); c.FromNode && len(c.Via) > 0 { // which has just listed them, and that takes seconds while a site is silent

@@ -36,7 +36,7 @@ type Caller struct {
 	FromNode     bool // as its TLS has shown
 	Fetch        bool
 	Sign         bool
-	Found        *directory.Located // where the check of a user's token found the desktop, until route has used that
+	Found        *directory.Located // where the check of a user's token found the desktop, until routing has used that
 }
 
 // IsUser reports whether the token is no operator's.
