@@ -487,6 +487,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [empty-data-folders-wipe-site](bugs/empty-data-folders-wipe-site.md) | A site that once started on empty folders deleted its real ones |
 | [emulator-memory-not-counted](bugs/emulator-memory-not-counted.md) | QEMU's own memory was not counted |
 | [ended-token-leaves-guest-waiting](bugs/ended-token-leaves-guest-waiting.md) | A guest's program waited for ever for a client that had been cut off |
+| [era-heard-out-of-order](bugs/era-heard-out-of-order.md) | A site kept a witness's earlier era, so that its next power cut waited for a silent site |
 | [erase-repeat-refused](bugs/erase-repeat-refused.md) | An erasure whose answer was lost was reported as refused |
 | [erase-takes-layer-of-rollout](bugs/erase-takes-layer-of-rollout.md) | An erasure deleted the last copy of a layer that another site awaited |
 | [erase-takes-removed-image](bugs/erase-takes-removed-image.md) | Erasing a desktop takes the layer of an identical image that was removed |

@@ -23,6 +23,12 @@ The [known issues](../docs/known-issues.md) are those with a test.
 - On a machine with two to five times as much work as cores, `TestCancelInEveryStateTwiceAndRacingTheRelease` had no cancel that won its race of 20 ms, and `TestACrowdOfRequestsArrivesAndRebootsNobody` had a freeze of 591 ms. That build still paused on busy cores.
 - In one run of five, on crowded cores, `status` hung in an emulated cluster whose clock had been two months ahead, also after its daemons' restart.
 
+## Explained, and left
+
+One deal of `TestSeeds` had a seed in which a move missed its 8 s. The destination had a node under repair, 30% of syncs were slow, and three attempts in a row missed the pair's 50 ms of P1.
+Each cost over 2 s, since the destination ignores the source's next offer until S1 has closed the last attempt. The desktop ran at the source meanwhile.
+A host that has said NO could poll as soon as that offer comes. Polling at once would race the source's withdrawal, and lengthen the freeze.
+
 ## Leads that nobody has tried
 
 By reading, `connect --service vnc` may not tell a user that they are kept out for as long as the screen has output.

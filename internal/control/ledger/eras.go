@@ -37,7 +37,10 @@ func (c NoteEra) apply(t *txn) error {
 	if !c.IsNews(t.State) {
 		return ErrStale
 	}
-	t.Witnessing.Eras = with(t.Witnessing.Eras, c.Site, c.Era)
+	// A site begins an era as each of its nodes starts, and the news may come in any order. The answer to a serial has the last.
+	w := &t.Witnessing
+	w.Due = w.Due || w.Eras[c.Site] != 0 && slices.Contains(w.Witnesses, c.Site)
+	w.Eras = with(w.Eras, c.Site, c.Era)
 	return nil
 }
 

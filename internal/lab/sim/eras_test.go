@@ -9,6 +9,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
 	"github.com/driftdesk/driftdesk/internal/control/directory"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
 // snapshotsAll returns what puts a node back to now.
@@ -74,6 +75,18 @@ func TestWitnessesThatHaveRestartedEarlierVouchForAPowerCut(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLateNewsOfAWitnessesEarlierEraCostsNoPowerCutItsVouching(t *testing.T) {
+	playOn(t, fourSites, *plays, func(s stage) {
+		earlier := s.state("c").Witnessing.Era
+		s.powerCut("c", func(*node) {})
+		s.rest()
+		s.command("a", ledger.NoteEra{Site: "c", Era: earlier})
+		s.run(time.Second)
+		defer s.isolate("b")()
+		s.reboots(func(*node) {})
+	})
 }
 
 func TestASnapshotThatIsBehindASilentSitesCheckpointDoesNotBoot(t *testing.T) {
