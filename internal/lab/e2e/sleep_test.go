@@ -154,3 +154,21 @@ func TestAnIdleDesktopSleepsAndItsUsersConnectionWakesIt(t *testing.T) {
 	require.Contains(t, w.log(host), "desktop=bobs ahead=true")
 	require.Equal(t, apiv1.MoveKind_MOVE_KIND_AHEAD, third.savedAt(south).GetMoves()[0].GetKind())
 }
+
+func TestASleepersMoveWaitsForADestinationThatHasYetToReadItsLedger(t *testing.T) {
+	w := onLoopback(t)
+	d := w.boot("ann", light())
+	w.must("desktop", "sleep", d.name)
+	nodes := w.Nodes(south)
+	restartRest := w.hit(w.KillDaemon, nodes[1:]...)
+	w.hit(w.Wipe, nodes[0])() // alone, it cannot join, and its ledger stays in the first version
+	w.must("move", d.name, string(nodes[0]), "--detach")
+	var move *apiv1.Move
+	w.eventually(func(c *assert.CollectT) {
+		move = d.show().GetMoves()[0]
+		assert.Regexp(c, "yet to join|newer release", move.GetReason())
+	})
+	require.NotEqual(t, apiv1.MoveState_MOVE_STATE_REFUSED, move.GetState(), move.GetReason())
+	restartRest()
+	d.savedAt(south)
+}

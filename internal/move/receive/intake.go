@@ -343,6 +343,8 @@ func (in *intake) allowed(placed bool) (err error) {
 			return
 		}
 		switch paused := state.Pause.Err(state.Site); {
+		case (in.hello.Ahead || in.hello.DiskOnly || in.bringsSave()) && in.Site.Agent.Joined() == 0: // so its ledger may show an early version, and a refusal is final
+			err = errors.New("it has yet to join its site")
 		case in.hello.Ahead && in.Site.Agent.ErrIfNoneAhead(in.hello.Spec) != nil:
 			err = protocol.Refuse("%v", in.Site.Agent.ErrIfNoneAhead(in.hello.Spec))
 		case in.hello.DiskOnly && state.Version < ledger.Version6:
