@@ -275,6 +275,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [promise-check-of-the-data-path](promise-check-of-the-data-path.md) | The check of the promises after the new data path |
 | [trying-version-4](trying-version-4.md) | Trying version 4's features from the manual |
 | [promise-check-of-snapshots](promise-check-of-snapshots.md) | The check of the promises after snapshots and off-site copies |
+| [promise-check-of-sleep](promise-check-of-sleep.md) | The check of sleep, and of the bound on waivers |
 | [final-promise-check](final-promise-check.md) | The last check of the promises |
 
 ## The lab
@@ -367,6 +368,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [busy-vm-stopped-by-move](bugs/busy-vm-stopped-by-move.md) | A move kept stopping a virtual machine whose disk was busy |
 | [call-signed-for-a-witness](bugs/call-signed-for-a-witness.md) | A call was signed for each node that its client only asked about another |
 | [cancelled-dials-cause-detour](bugs/cancelled-dials-cause-detour.md) | Cancelled dials sent a healthy path on a detour |
+| [cancelled-move-leaves-save](bugs/cancelled-move-leaves-save.md) | A sleeper's cancelled move leaves its saved memory at the destination |
 | [cancelled-move-listed-superseded](bugs/cancelled-move-listed-superseded.md) | A cancelled move was listed as superseded |
 | [cancelled-move-pins-standby](bugs/cancelled-move-pins-standby.md) | The standby of a cancelled move does not give way to a full disk |
 | [cancelled-move-returns-after-rescue](bugs/cancelled-move-returns-after-rescue.md) | A move that had given way to a rescue could not be cancelled |
@@ -1005,6 +1007,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [unbootable-disk-shown-running](bugs/unbootable-disk-shown-running.md) | A disk that starts no system was listed as running |
 | [uefi-disk-shown-running](bugs/uefi-disk-shown-running.md) | A disk that only UEFI boots hung, and was listed as running |
 | [unlimited-restarts](bugs/unlimited-restarts.md) | A user's restarts had no limit |
+| [unread-ledger-refuses-sleeper](bugs/unread-ledger-refuses-sleeper.md) | A node that had just started refused a sleeper, for want of an upgrade |
 | [unsent-snapshots-displace-history](bugs/unsent-snapshots-displace-history.md) | Snapshots that never left their site displaced those at the other |
 | [unused-fork-restarts-daemon](bugs/unused-fork-restarts-daemon.md) | Two orders to recover one site ended a daemon |
 | [unix-socket-never-reset](bugs/unix-socket-never-reset.md) | A failed connection on a unix socket ended cleanly |
