@@ -59,15 +59,20 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [regulars-tail](regulars-tail.md) | The regulars' slowest moves |
 | [month-misses](month-misses.md) | The month's last misses |
 | [lived-month](lived-month.md) | The month with journeys, breaks and sleep |
-| [sleep](sleep.md) | What a sleeper is to the ledger, where its memory is kept, and how that is voided |
-| [saved-memory](saved-memory.md) | The file that holds a sleeper's memory, and how fast it loads |
-| [sleep-in-the-lab](sleep-in-the-lab.md) | Playing and judging sleepers on real nodes |
-| [waking-clock](waking-clock.md) | A guest's clock after a sleep |
 | [leaving](leaving.md) | Telling leaving from a break, and moving during the journey |
 | [two-ways](two-ways.md) | Why a move ahead heeds both ways of a link |
 | [crowded-ways](crowded-ways.md) | Links that are nearly full, calendars on which moving ahead lost, and what a workday sends |
 | [first-visits](first-visits.md) | Guessing a new desktop's office, and what that does and does not show |
 | [days-with-copies](days-with-copies.md) | Real days, with off-site copies and snapshots |
+
+## Sleep
+
+| Entry | Subject |
+|---|---|
+| [sleep](sleep.md) | What a sleeper is to the ledger, where its memory is kept, and how that is voided |
+| [saved-memory](saved-memory.md) | The file that holds a sleeper's memory, and how fast it loads |
+| [sleep-in-the-lab](sleep-in-the-lab.md) | Playing and judging sleepers on real nodes |
+| [waking-clock](waking-clock.md) | A guest's clock after a sleep |
 
 ## The freeze
 
@@ -131,7 +136,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 |---|---|
 | [setting-aside](setting-aside.md) | Deleting only on a positive record |
 | [marks](marks.md) | Noticing a copy that has gone back |
-| [old-ledgers](old-ledgers.md) | How a ledger that may be old compares itself with other sites |
+| [reviewing-old-ledgers](reviewing-old-ledgers.md) | How a ledger that may be old compares itself with other sites |
 | [forked-ledgers](forked-ledgers.md) | Why a forced ledger never replaces a later one |
 | [signed-losses](signed-losses.md) | Who may say that a site is lost |
 | [whole-copies](whole-copies.md) | A copy as its blocks, its checkpoint and its layers |

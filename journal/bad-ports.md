@@ -57,3 +57,11 @@ Desktops' writes cross their host's network port to reach the other replicas, so
 A node with a slow port therefore copies nothing ahead, and puts off copying standbys to their heirs. It sends one move to another site at a time,
 and only as fast as adds under 30 ms to the port's round trip.
 After 30 s the site drains the node, one desktop at a time and at that same pace.
+
+## What a node does behind a slow port
+
+These passages were taken from the manual for release 6.
+
+A node with a slow port therefore copies nothing ahead, and puts off copying standbys to their heirs. It sends one move to another site at a time,
+and only as fast as adds under 30 ms to the port's round trip.
+After 30 s the site drains the node, one desktop at a time and at that same pace. A port whose round trip leaves no room for a freeze cannot be drained.

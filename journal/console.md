@@ -51,3 +51,41 @@ A plain copy's size was first taken from the overlay's files, which hold overwri
 
 Sites have no coordinates. Drawn with 1 to 64 sites, an ellipse needed three styles: figures inside the rings up to 6, level names up to 16, and names that point outward beyond.
 The first version turned names from 7 sites on, and cut off those of ten letters at the top.
+
+## What each view shows, in detail
+
+These passages were taken from the manual for release 6.
+
+### The map
+
+The left half of a site's ring is what comes in over its uplink, and the right half what goes out,
+as shares of the link's capacity. An arrow is traffic from one site to another, and the mark on it shows how far the leading move has got.
+Users' connections count as the rate set aside for them, and a cutover's UDP packets are not counted.
+
+### A move
+
+The coloured line shows [where its time went](../docs/rush.md#where-a-moves-time-went). Each bar is what the destination lacked when a round began, on a logarithmic scale, and the last is what it lacked at the pause.
+"Saved" compares the bytes sent with one plain copy of the memory and the overlay, so it counts the standby, the base image and the encoding together.
+A desktop keeps the rounds of its four latest moves. Of a move with more than 20 it keeps a sample, with the first and the last.
+
+- **`1`:** Overview The map, alarms, the rounds of one move, and up to 12 current and 12 recent moves from each site. It counts the desktops that are out of reach or have rebooted in the last 24 hours, and says where copying ahead is off.
+
+- **`2`, `/`:** Desktops Search by parts of the name, user, host or image, 50 to a page. A name leads to the desktop's standbys, snapshots, moves, stalls and history. One that [does not run](../docs/sick-nodes.md#a-desktop-that-does-not-run) says why, and is under "Need attention". Deleted desktops have a filter of their own.
+
+- **`6`:** Rush The [report](../docs/rush.md#the-report), with plots of the moves and of one link's load. A late user's name leads to that move. "Forecast" shows the [next day](../docs/rush.md#the-forecast), with what-ifs. `driftdesk console` works that out on its own machine, so it is missing behind a proxy. It shows its age, and is played again every five minutes and after an order about an uplink, a drain or a pause.
+
+### Standbys
+
+| State | Meaning |
+|---|---|
+| kept fresh | Idle link time refreshes the copy, and its keeper has just confirmed what it holds. "Behind by" gives the difference before compression. |
+| unconfirmed | The copy has yet to be compared with the desktop, or has been lost or changed since. What it lacks will be sent. |
+| resting | The site holds a copy that is not being refreshed, because the desktop is unlikely to go there or copying ahead is off at either site. |
+| blocked | The user could not have the desktop moved there now, for the reason shown. |
+| planned | The first copy has yet to begin. |
+| no copy | The site holds none, and is not being sent one. |
+
+A silent site holds up no other on the map. It is marked as old after 4 s, and keeps the figures that this tab last heard, with their age. Its alarm says how old other sites' copies of its desktops are.
+Its desktops are listed as other sites last heard of them, with only a name and a site. The list counts them as the overview does, and says how many no other site knows of. Their pages are marked as old, and offer no order. The Images view waits up to 4 s for it.
+A report or forecast is marked as old and made again when a site falls silent or answers again, and when it has aged in a tab that was out of view.
+If the node that serves the console is lost, or has no quorum, the console goes on through one from the client file that is ready.

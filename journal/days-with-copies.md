@@ -51,7 +51,7 @@ The regulars' p99 is the order of moves and not the machine. With copies, the si
 
 ## Loads that share only with each other
 
-[awaited-loads.patch](../experiments/variants/awaited-loads.patch) ran once on half-month-day.toml, after a run without it, on eight shared cores. The three slowest loads took 0.7, 1.9 and 2.5 s with it, and 3.5, 10 and 15 s without.
+`awaited-loads.patch`, which is in commit 6c2b1869, ran once on half-month-day.toml, after a run without it, on eight shared cores. The three slowest loads took 0.7, 1.9 and 2.5 s with it, and 3.5, 10 and 15 s without.
 But the machine's load in the morning was about 55 for the one and 75 for the other, and I stopped the run with it in its evening. That is too little to judge a change whose like has caused long freezes, so it stays out.
 The run without it had 74.7% on time and one wait for a disk of 541 ms, against 84.2% simulated.
 

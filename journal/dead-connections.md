@@ -39,3 +39,10 @@ Time from the outage's end to a delivered message, the worse of two runs of `Ben
 
 The price is that a single lost packet with nothing behind it can cost a reconnection and its message, where TCP would have delivered it after 200 ms.
 Loopback has no ARP. On Ethernet, a neighbour entry that has failed can add up to the kernel's `retrans_time_ms`, 1 s by default.
+
+## Who keeps a place at a full desktop
+
+These passages were taken from the manual for release 6.
+
+Running `connect` again as the same user on that machine frees the place sooner, by a note in `~/.cache/driftdesk`.
+Clients that have left keep a place while their input waits for the guest, but those of one token can share it.

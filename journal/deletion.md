@@ -93,3 +93,24 @@ When it expires, its name is freed, and every copy is erased: replicas, standbys
 If such an image was pushed from there, its erasure waits while another site lacks it or does not answer.
 
 A node that starts on a restored data folder erases the desktops that have been erased since, with their private layers. A layer that was erased before protocol version 3, or is not among its site's last 4,096, is left to [collection](../docs/images.md#collection).
+
+## A deleted desktop's state and expiry, in full
+
+These passages were taken from the manual for release 6.
+
+- Other commands do not list it, and refuse it with exit code 3. To export its disk, restore it first.
+- It keeps its name. To use the name again, erase it. Nothing that creates a desktop erases another.
+- It takes disk and no memory. It keeps three replicas, which are repaired as usual, and its layers.
+- Drains move it and count it like a stopped desktop. If it is pinned, a site's drain waits until it is erased, or restored and unpinned.
+- No token opens it. After a restore, the tokens that open its user's other desktops open it too. If there are none, give it back with `desktop assign` or a new token.
+- If it was its user's last, their tokens open their next only with [`--same-user`](../docs/users.md#tokens). If they have left, also run `user remove`.
+
+A deleted desktop expires only when two nodes of its site agree that the date has come, and their monotonic clocks have counted its whole time. So no setting of the date erases it early.
+Time in which its whole site is down does not count, nor does up to an hour before that or before a move. After that, it expires only once its name's registrars have [answered](../docs/data-folders.md#after-a-whole-site-has-restarted). If one is lost first, or the cluster has no other site, it is kept under an alarm until you decide.
+Its name is then freed, and every copy is erased: replicas, standbys, snapshots, old copies on nodes that were replaced while they were away, and its private layer. That layer stays at any site where another desktop or an image uses an identical one, and is left to collection where a replaced image did.
+
+The loss of a site would undo a deletion that no other site has recorded, since `desktop recover` could boot a checkpoint. So once a desktop has a standby or an off-site copy, as nearly all do, `delete` and `erase` are refused unless a standby's site or a registrar of its name answers. A site that `site recover` has left with one node tells no other until it has a second.
+
+A node or a site that is out of reach erases its copies when it returns, even if the name has a new desktop by then. Until a node has synced their removal,
+`desktop deleted` lists it, and after a minute `status` has an alarm. The list has every place that has ever held a copy and has not answered.
+The event `desktop.erased` says that none is left.

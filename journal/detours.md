@@ -62,3 +62,12 @@ Leases between sites take the same way. That is safe, since a lease counts from 
 
 - **Two third nodes**, for a node off the WAN at each end. An answer would then take another way than its knock, and a way that works in one direction only could be chosen. I thought that asking for another keeper after 15 s covered it, and a tester showed a host that could not hear the far scheduler. So a grant also goes back through the receiver once its flow's demands have come that way for 500 ms.
 - **A wrong MTU.** Such a path [is sent small packets](bugs/wrong-mtu-reboots.md).
+
+## How soon a detour is found and left
+
+These passages were taken from the manual for release 6.
+
+So a node that has lost its WAN, or two that have lost each other, go on leading, hosting and taking desktops. The detour is found within a second inside a site, and two between sites, and a transfer that was under way resumes after 6 s.
+The direct path is used again once it has answered for 2 s. After 3 s, `status` has an alarm. A node with no traffic tries its WAN once it has heard nothing from other sites for 8 s, or had no answer for 30 s.
+
+A fault that drops or refuses only TCP takes up to a second longer, from when a pair of nodes first needs a connection. Two nodes of different sites that have both lost their WAN do not reach each other, so a move between them goes to another node after 15 s, unless it names its node.

@@ -100,3 +100,19 @@ So much of the gain is a move and not a deletion: the repository as a whole is l
 **The ownership rules** are unchanged, at 5,450 words, for the reason given above. Moving them to spec/ would have met a quarter of the goal at once, and helped no reader.
 
 No page was renamed, and nearly all headings were kept, since code, messages and some 1,400 links name them. Folders by reader were rejected for that reason, and docs/README.md is the way in instead. The new text has not had a fresh reader.
+
+## A fourth cut: from 74,200 words to under 55,000
+
+The third cut had been set aside with the features that it described, and the manual went back to the longer text. Its moved passages stayed in the journal and beside the lab, so several thousand words stood in two places, and had begun to differ.
+
+- **The lab's rules** now stand only on [the lab's own page](../internal/lab/README.md), in their later wording. The models' searches and the steps of a release likewise stand only beside spec/ and the tests.
+- **Timers and thresholds that nobody can set** went to the end of the entry for their subject, under a line that says so. Each page keeps the limit that an operator meets.
+- **Runs of earlier releases** went whole to [earlier-figures](earlier-figures.md#runs-of-releases-1-to-5-in-full). The manual keeps a short account of each, with its misses.
+- **What `--help` says** was dropped, and so was what a command prints by itself, such as the list of `doctor`'s checks.
+- **The runbooks** for a power cut, two old disks and a site that is short of nodes became numbered steps, each after a sentence that says why the site waits. Data of earlier releases went to the changelog.
+
+The rules of ownership and the guarantees were left whole. Much of the gain is again a move and not a deletion, and the new text has had no fresh reader.
+
+Releases now have numbers, which are those of their protocol versions. Their commits stay in the changelog's headings, since messages and tests name them.
+
+The index listed `old-ledgers` twice. A later entry had been given that name and had replaced the first, which is back as [reviewing-old-ledgers](reviewing-old-ledgers.md).

@@ -466,3 +466,245 @@ The nodes had `failover_after = "3s"`, and the four of the smallest home site ha
 
 Every move arrived, all 1,214,906 acknowledged writes were read back, and no standby was evicted.
 The violations are waits for a disk of 0.5 to 0.9 s as the desktops first booted, at the smallest home site. That commit did not [pace boots](../docs/overload.md).
+
+## Runs of releases 1 to 5, in full
+
+These passages were taken from the manual for release 6.
+
+### A day, on real processes
+
+The four day files are a quarter of that site, at a 64th of its desktops' size and 128 times its speed. So a move is on time within 7 s, and one machine runs 15 nodes and up to 164 desktops.
+
+Each run is of commit 427c629, on a small machine of its own. None had a violation, and the longest freeze was 262 ms.
+
+| On time, % | Seeds 1, 2, 3 | Simulated | Goal | Bound |
+|---|---|---|---|---|
+| day.toml | 97.7, 97.7, 97.7 | 97.7 | 97.2 | 98.5 |
+| day-crowded.toml | 93.6, 93.6, 93.3 | 93.9 | 92 | 95.8 |
+| day-churned.toml | 80.9, 80.5, 82.1 | 82.4 | 77 | 86.4 |
+| day-lifelike.toml | **85.9**, 96.6, 96.6 | 95.8 | 95 | |
+
+The one miss was not traced.
+
+Two variants of day-crowded.toml, to which nothing was tuned, each ran once with seed 5 and had no violation.
+
+| Variant | On time, % | Simulated |
+|---|---|---|
+| Twice the round trip (80 ms), and five times the loss (1%) | 92.4 | 93.0 |
+| A fifth more commuters, which is 1.5 times the assumed load | **79.6** | 89.3 |
+
+A day file takes most of a small machine at the height of a rush, and the results fall quickly with less CPU. [The journal](rush-cost.md) says what the cores are spent on.
+
+### The whole rush, on separate machines
+
+`whole-rush.toml` ran once with [`lab drive`](../docs/dev/scenarios.md#a-cluster-of-your-own), at commit 7abad894 and with seed 59001. Each end had 15 virtual machines with four cores and a disk of 22 GB, and `failover_after = "3s"`.
+One shared path had 100 Mbit/s, 40 ms, 2 ms of jitter, 0.2% loss and an MTU of 1,500. The machines' network is a tunnel that uses their own cores, and their hosts took a median of 11 to 15% of those cores.
+
+| | Morning | Evening | Both | Goal |
+|---|---|---|---|---|
+| On time | 89.0% | 93.9% | **91.4%**, or 941 of 1,030 | 98.1% |
+| First visits on time, of 26 | **2** | | | 7 |
+| A move that arrived, p50 and p99 | 2.6 and 265 s | 1.7 and 191 s | | 28.1 s |
+| Freeze, p50 and longest | 139 and 298 ms | 131 and 311 ms | | 500 ms |
+| Violations | | | **2,147** | 0 |
+
+All 1,310,395 acknowledged writes were read back. Twenty of the morning's moves were cancelled after five minutes, so those desktops made no evening trip.
+In each rush, most late regulars left from one machine whose host took over half of its cores. The violations are all waits of over 500 ms for a disk, 2,072 of them as the desktops first booted.
+`experiments/timetable` shows [where such a run's time goes](where-the-time-goes.md).
+
+### Faults and overload
+
+Each run had a small machine to itself, and is of commit 427c629. All twelve met every goal.
+
+| Scenario | Figure | Seeds 1, 2, 3 | Goal |
+|---|---|---|---|
+| rush-wiped.toml | On time | 99.2%, 98.3%, 100% | 98% |
+| | The morning's traffic | 284, 307, 249 MB | 340 MB |
+| rush-killed.toml | On time | 99.2%, 98.3%, 100% | 98% |
+| | The morning's traffic | 285, 310, 251 MB | 360 MB |
+| faults.toml | Violations | 0, 0, 0 | 0 |
+| | Longest freeze | 264, 276, 254 ms | 500 ms |
+| stampede.toml | All 1,500 had arrived after | 97, 98, 102 s | 180 s |
+| | Violations | 0, 0, 0 | 0 |
+
+The goals do not hold with much less CPU. Held to five cores, one stampede had **5** violations, none longer than 0.6 s.
+Two runs of rush-killed.toml's morning alone then had **58%** and **17%** on time, with **1** and **2** users' waits of over 500 ms. [The journal](long-waits.md) says where that time goes.
+
+Draining and restarting every node of a site in turn cost its uplink 0.07% of its standbys' size, against a goal of 1% (`go test -tags external ./internal/lab/e2e -run DrainingEveryNode -v`).
+
+[The audit](../tools/audit/README.md) checks the promises from outside, with overlapping faults and half of the nodes on the release before.
+Three runs of 427c629 on small machines (`audit run --old BINARY --linux IMAGE`, seeds 1 to 3) completed 5,730 moves under 323 faults, with no violation. The longest freeze that a move reported was 309 ms.
+Three more, with every site 80 ms from the others, completed 4,357 moves under 340 faults, also with no violation, and their longest was 350 ms.
+Faults that [the guarantees](../docs/guarantees.md#not-promised) exempt stopped desktops for up to 11 s, with a `failover_after` of 3 s. [The journal](final-check.md) has each run, and the promises that the audit does not reach.
+
+### The freeze
+
+freeze.toml makes 240 moves of fast writers over a path of 80 ms with 1% loss. It nearly fills both its link and a small machine's cores. Each seed ran on two small machines, at commit 9d1f8f6.
+
+| | Seeds 1, 2, 3 | The same on the other machine | Goal |
+|---|---|---|---|
+| Freeze, p50 | 154, 152, 154 ms | 154, 154, 152 ms | 170 ms |
+| Freeze, p99 | **264, 251, 256** ms | **275**, 233, 236 ms | 250 ms |
+| Move, p99 | **8.4**, 6.5, 7.8 s | 6.9, **8.4, 8.8** s | 8 s |
+
+Every move arrived, there was no violation, and the longest freeze was 306 ms. [The journal](busy-freeze.md) says what the slowest freezes wait for.
+
+### Other scenarios
+
+The other files were last run before cf2d4c0, mostly on a busy machine and a tmpfs, which score.py does not accept. [The journal](#scenarios-that-have-not-been-run-since-cf2d4c0) has those runs, in which real-desktop.toml and capacity.toml **missed** goals.
+At 0f1eaa5d, on 32 cores with seed 8009, northlake.toml had **260, 0 and 1** violations in [three runs](costs-of-version-5.md#the-whole-city). Those that were read are waits for the lab's one disk. All 3,000 moves were on time in the first.
+
+### The forecast
+
+`rush forecast` plays a day of 12,000 made-up commuters at 40 sites in 1.4 s on four cores of a busy machine. With four links too small, whose rates it must then search for,
+it takes 3.6 s, or 4.3 s on two cores. That leaves out asking the sites, which have 4 s to answer, and has not been timed at that size.
+Playing 2,100 commuters in groups of 13 changed their share on time by at most 1.5 points, at three loads.
+
+```sh
+go test ./internal/lab/forecast -run '^$' -bench . -benchtime 1x -cpu 4
+```
+
+It **misses** its goal of coming within 5 points of a real evening, since it [cannot foresee](bugs/forecast-ignores-cores.md) a first lack of cores.
+
+### Sick nodes
+
+sick-disks.toml at 427c629, each seed on a small machine of its own:
+
+| | Seeds 1, 2, 3 | Goal |
+|---|---|---|
+| Violations and outages, in 8 faults a run | 0 | 0 |
+| Longest freeze | 77, 93, 74 ms | 500 ms |
+| Move, p99 | 0.74, 1.11, 1.13 s | 5 s |
+
+With every disk capped at 60 operations a second, waits reach **3.9 s** and moves wait for the cap's end. A port of 5 Mbit/s causes waits of up to **2.8 s** until it is noticed. Those are [single runs of earlier builds](#capped-disks-and-bad-ports).
+
+### Against QEMU's own migration
+
+```sh
+go run ./tools/versus /var/tmp/recorder
+```
+
+The recorder's office desktop (2 GiB, with Writer, Calc and Firefox at work) runs under QEMU 10.0.2's software emulation, and both move it with its disk overlay over 100 Mbit/s.
+They take turns, three times each at 20 ms and twice at 80 ms, and a return comes a minute after its first visit. Time and freeze are taken from a pulse on the guest's serial port: [the command's page](../tools/versus/README.md) has the method.
+QEMU has the quickest setting found, which is multifd with zstd at level 7, free-page hints, and only the changed blocks of disk on a return.
+The links ran one after the other with commit 06566f3, on a large machine that was doing other work. Each cell is the median, with the least and the most.
+
+| Link | Move | By | Time, s | On the wire, MB | Freeze, ms |
+|---|---|---|---|---|---|
+| 20 ms | First visit | Driftdesk | 12.1 (11.8 to 12.9) | 140 (130 to 142) | 116 (110 to 131) |
+| | | QEMU | 37.4 (37.2 to 37.8) | 453 (450 to 460) | 257 (254 to 264) |
+| | Return | Driftdesk | 0.99 (0.90 to 1.24) | 5.2 (3.9 to 6.0) | 118 (100 to 132) |
+| | | QEMU | 34.3 (33.0 to 42.3) | 411 (400 to 506) | 239 (231 to 247) |
+| | 20 more in a row | Driftdesk | 0.34 (0.26 to 1.6) | 1.1 (0.5 to 10) | 116 (90 to 154) |
+| 80 ms, 1% loss | First visit | Driftdesk | 13.9 (13.6 to 14.2) | 138 (133 to 143) | 216 (208 to 224) |
+| | | QEMU | 43.2 (38.9 to 47.5) | 473 (454 to 492) | 668 (488 to 848) |
+| | Return | Driftdesk | 1.36 (1.12 to 1.61) | 5.8 (4.2 to 7.5) | 199 (180 to 218) |
+| | | QEMU | 40.4 (37.3 to 43.6) | 439 (418 to 460) | 2,664 (2,404 to 2,923) |
+
+| Times as fast as QEMU | 20 ms | 80 ms | Driftdesk's slowest against QEMU's quickest, on either link | Goal |
+|---|---|---|---|---|
+| First visit | **3.1** | **3.1** | **2.7** | 3.5 |
+| Return | 35 | 30 | 23 | 20 |
+
+Every guest's applications worked at the end. When that machine had twice as much to do as it had cores, a first visit was **2.4** times as fast as QEMU's.
+Time ends when the guest runs at the destination. Driftdesk reports the arrival 0.1 s later at 20 ms, and 0.4 s later at 80 ms.
+
+QEMU wins between moves, when it sends nothing and keeps no memory elsewhere. Driftdesk copied 4 to 13 MB ahead in the minute before each return, on top of the table's figures,
+and it keeps a [standby](../docs/moves.md#standbys) at the other site, which takes as much RAM as the desktop while it is loaded.
+
+`-contenders` names QEMU's other settings, which [did worse](#qemus-other-settings).
+
+### A real desktop's refreshes
+
+```sh
+go run ./tools/recorder -length 112m -ticks 1m -seed 2 -z /var/tmp/recorder day
+go run ./experiments/refresh -trace /var/tmp/recorder/trace/day-2 -to 112m -habits never,last,idle,crowded,hinted -levels good,dense
+```
+
+This is a recording of a 4 GiB Linux desktop that does 98 minutes of work that never repeats, and is then idle for 14. Nothing was tuned on it.
+It is played through the policy and the codec of commit 3e09e85, for a desktop that leaves just when it is expected to. The figures are the sizes of batches, and not a cluster's traffic.
+
+| Way of copying ahead | Leaving straight from work: all MB | Of those, in the move | Leaving after the idle time: all MB | Of those, in the move |
+|---|---|---|---|---|
+| None | 146 | 146 | 144 | 144 |
+| That of 5ede9da | 464 | 51 | 464 | 29 |
+| A commuter's on an idle link, with dense encoding | 194 | 59 | 174 | 17 |
+| The same without dense encoding | 205 | 59 | 190 | 17 |
+| After `driftdesk prepare`, without it | 286 | 57 | 270 | 19 |
+| A commuter's on a link with no idle time, without it | 151 | 82 | 143 | 54 |
+
+A commuter's day on an idle link costs **1.33** or **1.21** times a single move, against a goal of 1.2. A standby that is unchanged or waiting costs its link 76 to 78 bytes a second, against 100.
+One link serves 620 commuters of `recorded-day.toml` at 97% on time, simulated with seeds 1 to 3. [The journal](#a-real-desktops-refreshes-against-5ede9da) has the goals that were set against 5ede9da, of which two were **missed**.
+
+Dense encoding takes 2 to 3 s of a core for each MB that it sends, about as much to decode, and up to 100 MB of memory meanwhile. That is under three minutes for this day. Holding pages back costs no cores and no memory.
+If the guest zeroes the pages that it frees, this day should cost 16% less, and a first visit of another recording cost 5 to 8% less.
+
+A standby of this desktop at work lacks 11 MB after a minute, 52 MB after 14 minutes and 146 MB after 98. Of what changes from minute to minute, 86% is written over before the end.
+[The journal](real-day.md) has the bytes by kind of page, and the scenario's fit.
+
+### What a node spends
+
+| | Measured | Goal |
+|---|---|---|
+| The sender's cores in its busiest second: first-move.toml, two runs on small machines | 0.8, 1.0 | 2 |
+| The same for the recorded desktop's first visit, with its first hashing, in two runs on the busy large machine | **2.3, 2.4** | 2 |
+| The host's anonymous memory for that desktop of 2 GiB and its standby, between moves, over an idle daemon's: after its first visit | 9 to 12% | 15% |
+| The same after a return | 14 to **22%** | 15% |
+| The same for 256 MiB, where about half is kept by any daemon that has moved a desktop, before 5ede9da | **19%** | 15% |
+
+A daemon collects garbage less often while it copies ahead or is short of cores, and so keeps a move's buffers for longer.
+These come from `nodes` in the lab's reports. A move's end takes several hundred MiB more for some seconds, and a keeper may [load a standby ahead](../docs/moves.md#loading) into spare memory.
+
+An idle node of `experiments/fleet/idle.sh`, in one run of each size on the busy large machine:
+
+| Sites | CPU, ms a second | Anonymous memory | Its site's WAN, both ways |
+|---|---|---|---|
+| 10 | 18 | 18 MiB | 1.2 kB/s |
+| 40 | 19 | 21 MiB | 2.2 kB/s |
+| 100 | 17 | 25 MiB | 2.4 kB/s |
+
+### Users' connections
+
+These are from before 5ede9da.
+
+```sh
+go test -tags external ./internal/lab/e2e -v -run 'Redis|MeasureTheGateway' -measure-gateway
+```
+
+| | Measured | Goal |
+|---|---|---|
+| The wait that each of 20 moves adds for Redis's clients at 80 ms and 1% loss, large machine, four runs: median | 86 to 97 ms | 250 ms |
+| The longest | 184 ms | 500 ms |
+| The longest with the whole cluster on two busy cores, in 4 runs of 20 | **up to 606 ms** | 500 ms |
+| A whole round trip through a gateway on a LAN, small machine, three runs: p99 | 0.48 to 0.68 ms | 1 ms added |
+| 1,000 connections, each asking ten times a second: p50, p99 | 0.8 to 1.2 ms, 5.5 to 9.6 ms | carried |
+
+### A guest's own services
+
+```sh
+deploy/build-debian-image.sh /var/tmp/debian.raw redis-server nginx-light
+go test -tags external ./internal/lab/e2e -v -timeout 30m -run OwnServices -debian /var/tmp/debian.raw -download-kib-s 1024 -traffic-for 75s -links-seed 1
+```
+
+A Debian guest of 512 MiB moves 20 times between two sites, at 100 Mbit/s, 80 ms and 1% loss. From a third site, one ssh session, one HTTP download and one run of `redis-benchmark` go on throughout.
+In every run no client had an error, and the download's hash and the total of the increments were exact. The table has what each move added to the longest wait for an echo in the ssh session, whose goal is 500 ms.
+The runs are of commit 182a546, on a large machine at a load of 20 to 53. [The wait has grown since](costs-of-version-5.md#a-busy-virtual-machine).
+
+| Run | Median, ms | Longest, ms |
+|---|---|---|
+| A download at 1 MiB/s, seeds 1, 2 and 3 | 256, 192, 203 | 302, 271, 252 |
+| The same, with the source's node paused through every cutover (`-pause-source -traffic-for 120s`), seed 1 | 263 | 327 |
+| A download of up to 3 MiB/s, seed 1, while the load rose from 7 to 73 | 245 | **521** |
+| The small guest, at a later commit, with the whole cluster on two cores that other work also used | **745** | **1,916** |
+
+A capture on the paused source's card showed nothing from its stale copy, which had been sending outwards 50 times a second.
+
+### The disk
+
+`go run ./experiments/disk` runs fio against qemu-nbd with synced writes, on a small machine that holds all three replicas. It has not been run since [each write takes a second sync](costs-of-version-5.md#a-write).
+
+### A lost site
+
+- **What [checkpoints](../docs/lost-site.md) cost `day-crowded.toml`:** 0, 0 and 0.3 points on time, and 35 MB a day Simulated, on seeds 1 to 3: `lab simulate` with and without `experiments/checkpoints/simulator.patch`. It leaves out their processor time and syncs
+
+- **The same with 256 KiB on each disk:** 2.6 s One run. A recovery reads each checkpoint whole, so disks of 3.75 GiB would take about five minutes at this rate, or as long as the keepers' drives need

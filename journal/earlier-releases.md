@@ -9,7 +9,7 @@ While some sites are still in protocol version 2:
 
 - An upgraded node whose site has only two nodes up takes a running desktop only if both sites are in version 3. Otherwise the move waits, and says why. One from a host of cf2d4c0 is refused once the third node has been silent for `failover_after`.
 - At those sites, clocks decide [which of two orders is later](../docs/cli.md#orders-that-arrive-late), and which tokens a [late revocation](../docs/users.md#revocation) ends.
-- They drain no slow port, and a restore there is [only partly noticed](../docs/data-folders.md#ledgers-of-protocol-version-2).
+- They drain no slow port, and a restore there is [only partly noticed](../CHANGELOG.md#ledgers-of-protocol-version-2).
 
 ### What the fixes cost
 

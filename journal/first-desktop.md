@@ -64,3 +64,14 @@ These worked at once: `--user-data` (a password), `--ssh-key`, the clipboard bot
 - For a few seconds after a site's third node joins, `status` has alarms that speak of a restart.
 - Xfce offers Lock Screen, and no locker is installed. Log Out should lead to a login that asks for a password, which the user may never have set; a restart logs her in again. Neither was tried.
 - No test builds the desktop image, since that needs a mirror and minutes.
+
+## The lines that the demo prints
+
+These passages were taken from the manual for release 6.
+
+| Line | Meaning |
+|---|---|
+| round trip before | The median, from the request for the move until its cutover |
+| round trip after | The median, once the desktop has arrived |
+| freeze that the client saw | The longest time between two replies, from the request on |
+| sent | Memory and disk, after encoding. Copying ahead is off, so that this is all of it. |

@@ -147,3 +147,14 @@ These changes save perhaps 0.2 s of the list's 1.1 to 2.2, so it probably still 
 
 northlake.toml met all its goals. With one of the 90 sites cut off, `operate.py` ran each command four times, half a second apart, so some connections between nodes were used again.
 `status` took 0.3 to 0.6 s, `desktop list` 0.6 to 0.9, a search 0.2 to 0.3, `rush report` 0.3 to 0.6, and the console's first page 0.5.
+
+## How commands choose a node, and what listings cover
+
+These passages were taken from the manual for release 6.
+
+A call goes to the first address that accepts a connection, and to the others too if that node has not answered within five seconds. A node that has no quorum, or cannot reach the site that a call is for, is asked last from then on.
+
+`status`, `events`, `move list`, `rush report` and `image skew` go on from a node that has no quorum to one that is ready.
+
+`desktop list` follows desktops that change site meanwhile. If it cannot catch up with one, it names that site as not answering.
+`desktop show` has eight recent stalls, which include the desktop's last four reboots. `events` has the others.

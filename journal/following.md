@@ -68,3 +68,22 @@ Measuring costs under four small packets a second, even among 200 sites.
 It asks for a move once a site's round trip has been shorter by a quarter, and by at least 6 ms, for 10 s. If that site refuses, it asks the next nearest. With `--follow=false` it asks for neither moves nor copies.
 
 It waits 90 s if the present site has only become slower, since that may be congestion. It waits 20 to 320 s before a return to a site that the desktop has just left, so that a user between two sites does not keep moving.
+
+## The rules of following, as they stand
+
+These passages were taken from the manual for release 6.
+
+`connect` measures the round trip to each site. One site is **clearly nearer** than another if its round trip is a quarter shorter, and at least 6 ms shorter.
+The times below are for the default `--interval 1s`, and scale with it. With `--follow=false`, it asks for no moves and no copying ahead. That is the default with an operator's client file, so that a support call does not pull a desktop away from its user.
+
+| When | What `connect` does |
+|---|---|
+| A site is getting closer | It has the desktop [copied ahead](../docs/moves.md#where-to) to that site, when the link has nothing else to carry. |
+| A site has been clearly nearer than the gateway's for 3 s | It changes to a gateway there. |
+| A site has been clearly nearer than the desktop's for 10 s | It asks for a move. |
+| The current site has become slower, and no other has come closer | It first waits 90 s, since the site may only be congested. |
+| The move would return to a site that the desktop left in the last 15 minutes | It first waits from 20 to 320 s, so that a user between two sites does not keep moving. |
+| A site refuses the move, as when it is full | It asks the next nearest, and the first again after 15 s and then ever less often. |
+| Someone else moves the desktop | It asks for it back after 15 s, and later each time, up to 10 minutes. To keep the desktop there, [pin it](../docs/users.md#pins). |
+
+Measuring costs under four small packets a second, even among 200 sites.

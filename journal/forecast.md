@@ -73,3 +73,17 @@ Disks are not modelled. If ten or more of a site's moves were late in the last d
 It takes a day to notice that nodes were added. Compare it with the report for a few days before you rely on it.
 The forecast includes the moves that are in flight, and not those that have ended, so ask the report what a past rush needed. Desktops move ahead in it, as they do on nodes. It does not foresee wrong guesses, first visits that nobody has announced, refusals, faults, paused moves, or the screens of users who wait.
 Above 1,000 commuters, those with the same trips and a similar cost are simulated in groups of up to 16, which share one outcome.
+
+## What the forecast takes as its inputs
+
+These passages were taken from the manual for release 6.
+
+| Input | Where it comes from |
+|---|---|
+| Each desktop's trips | Its trips on the same days a week ago. If it has less history, its last day of trips, or else its [commute](../docs/desktops.md#creating-desktops-from-a-sheet), at 08:00 and 17:00 if that gives no times. A site named by `prepare` is visited next. Each time may shift by half an hour. |
+| What its standby lacks | Its host's latest scan, as bytes after encoding. |
+| How fast it changes | How fast its standby has lately fallen behind, and what its earlier stays at the same site cost. A desktop with neither gets the median of the others, and is counted as guessed. |
+| Each link's rate | Its `uplink_mbit`. If other traffic takes a part of the link, give what is left with `--link`. |
+
+It plays the links, and a site's cores once the last day's moves there have shown what each costs them. It leaves disks out. If ten or more of a site's moves were late in the last day with room on their links, it expects the same share of late moves between the same sites again, whatever `--link` and `--commuters` say.
+So it takes a day to notice that slow nodes were mended.

@@ -5,7 +5,7 @@
 ## The recording
 
 The recorder's `full` fetches 53,600 files from Debian's documentation, wallpaper, music and source packages, opens more tabs and documents, and reads every file. Then it works a day, reboots from inside, and fills itself again.
-The recorder now keeps a sum for each page and not a copy, or it would have needed 19 GB. [docs/sizing.md](../docs/sizing.md#what-a-real-desktop-sent) has the results, which came from these, at level Good:
+The recorder now keeps a sum for each page and not a copy, or it would have needed 19 GB. `docs/sizing.md` in commit 6c2b1869 has the results, which came from these, at level Good:
 
 ```sh
 go run ./tools/recorder -z -length 8m -ticks 1m WORK full

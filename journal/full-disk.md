@@ -43,3 +43,13 @@ The price is that such a leader repeats up to a few megabytes ten times a second
 | Less than half the floor | All writes wait. The rest is left for compaction. |
 
 A full disk stops neither the ledger nor a lease, so `desktop delete`, `node drain` and `token revoke` still work. The ledger alone may use the file `reserve` in `data_dir`, of 6 MiB plus three times its own size.
+
+## The ledger's reserve
+
+These passages were taken from the manual for release 6.
+
+| Free space at the host, or at both peers | What happens |
+|---|---|
+| Less than twice the floor | Replicas are compacted until they hold little garbage. |
+
+A full disk stops neither the ledger nor a lease, so `desktop delete`, `node drain` and `token revoke` still work. The ledger alone may use the file `reserve` in `data_dir`, of 6 MiB plus three times its own size, and the inodes of eight empty files beside it. A disk counts as having at most 1 MiB free for each free inode.

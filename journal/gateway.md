@@ -128,3 +128,41 @@ conn, err := c.Dial(ctx, "kv") // a net.Conn, or ErrNoService or ErrFull
 ```
 
 A connection fails with `ErrRebooted`, `ErrRevoked`, or after five minutes of silence `ErrForgotten`. `Close` still delivers what was written, also to a console or a screen that takes it slowly, and `CloseWrite` ends only the service's input.
+
+## What `connect` does at each event
+
+These passages were taken from the manual for release 6.
+
+| When | Open connections | `connect` |
+|---|---|---|
+| The desktop moves, or the gateway changes | go on | says so |
+| A virtual machine leaves a connection to a port unanswered for 10 s | wait | says so. One that was asleep has been [woken](../docs/qemu.md#stopping-and-starting) by then |
+| The desktop is silent for 3 s | wait | says why: stopped, recovering, hung, out of reach, or at a site that keeps its users out. That stays its last line. If the cluster does not answer either, it says so 2 s later |
+| An operator connects to the desktop | go on | names them |
+| The desktop has rebooted, or has resumed from its last pause since a site was declared lost | are reset | says so, and serves new ones |
+| The token has a week, a day, an hour or five minutes left | go on | says when it ends |
+| The token has expired or been revoked, or the desktop was deleted or given to another user | are reset | says so, and exits with code 3 |
+| `connect` is interrupted or terminated | are reset, once what their clients have sent has arrived | waits up to 5 s for that. If some is left, it says so and exits with code 130. A guest's server has up to 10 s more to finish with a client that has already closed |
+
+A unix socket can be reset only once its client has sent something, and not while its last write fills a quarter of its send buffer. Give such a client, or one that only reads, a TCP address. A socket that a killed `connect` has left is replaced.
+
+## How soon a client turns to another gateway
+
+These passages were taken from the manual for release 6.
+
+When a token ends, its input that is still waiting in the desktop is dropped, even if its client has left and the desktop has moved since. Only what has been handed to QEMU still arrives: at most 512 bytes for a console, or a few dozen keys if QEMU is slow.
+
+## The client as a Go package
+
+These passages were taken from the manual for release 6.
+
+### In a Go program
+
+`Open` in `internal/user/follow` does all that `connect` does.
+
+```go
+c, err := client.Open(ctx, client.Config{Desktop: "alice", API: api, Token: token})
+conn, err := c.Dial(ctx, "kv") // a net.Conn, or ErrNoService or ErrFull
+```
+
+A connection fails with `ErrRebooted`, `ErrRevoked`, or after five minutes of silence `ErrForgotten`. `Close` still delivers what was written, also to a console or a screen that takes it slowly, and `CloseWrite` ends only the service's input.

@@ -116,3 +116,21 @@ A silent connection was reset 10.2 s after its holder's node was killed. Two way
 
 `desktop show` listed both flows of a guest that had moved, and a drain counted and waited for them. [Some views of a drain hid them](bugs/drain-hides-its-flows.md).
 The limits on flows and bytes had no tests. host/outbound/limits_test.go and lan/held_test.go now hold the code to the manual's numbers, and found no fault.
+
+## When a flow is reset, and how DNS fails over
+
+These passages were taken from the manual for release 6.
+
+`connect` runs its own end of each TCP connection, and the guest's end is in the guest's memory. The packets between them travel in an ordinary
+[connection](../docs/dev/connections.md), which loses none. So a TCP connection survives all that such a connection does.
+It ends with a reset when the desktop reboots, and within 15 s of the network of a guest that has restarted itself coming back. Either side may close its own half and go on receiving. An upload that is cut off reaches the guest as a reset: at once if its token ends, and after five minutes if `connect` is killed or stays out of touch. [performance.md](earlier-figures.md#a-guests-own-services) has what a move adds to a request's time.
+
+Over UDP and TCP alike, the next server is asked when one refuses or fails, or has been silent for a second. A silent one is then asked last for 30 s.
+
+A move, a lapsed lease or a daemon's quick restart only delays a connection. Either end's reset waits up to 10 s for the data before it. Others come when:
+
+- the holder's node dies, its daemon is stopped or out of reach for 10 s, or its site's `guest_allow` comes to forbid it
+- the guest stops before it has ended its data. A finished upload is still delivered
+- the desktop moves or has its daemon restarted while its process is one that 044f7a6 started
+
+A UDP flow that loses its holder goes on from the host's address. It is forgotten after a minute of silence, and a DNS query after 5 s or soon after its answer.

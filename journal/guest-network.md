@@ -64,3 +64,10 @@ during which the machine's load rose from under 10 to over 60. Its first ten mov
 so CI checks that trial's data and not its times.
 
 Not tried: KVM, a distribution's downloaded cloud image, Windows, and IPv6.
+
+## Why a stale guest sends nothing
+
+These passages were taken from the manual for release 6.
+
+A stale copy of a guest cannot send anything. QEMU has no socket to the network, and each packet passes two checks of the node's lease, one in QEMU's [supervisor](../docs/qemu.md#one-owner) and one in the daemon.
+Since the node's clock may have stood still, the daemon also waits until a majority of the site's voters have vouched for that lease. That costs a round trip of the LAN, or up to 100 ms if none answers.

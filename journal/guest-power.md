@@ -34,3 +34,16 @@ Reading `-machine help` would catch the case that was reported, and miss a bad a
 
 A desktop's sizes were fixed for its life, and hash trees of different sizes cannot be compared. Making a new desktop from the old would have needed none of that to change, but loses the standbys of a disk that took a night to copy.
 A store does not record its size, so a grown disk is the same files opened again, in a new term. Memory is only a cache, and a stopped desktop's is worth little, so a copy of another size simply counts as another desktop's.
+
+## What each way of stopping does
+
+These passages were taken from the manual for release 6.
+
+| What happens | The result |
+|---|---|
+| The guest restarts itself | It restarts in place, as a PC does. After five restarts, each within two minutes of the last, it is [`held`](../docs/sick-nodes.md#a-desktop-that-does-not-run), with an alarm and an event, until it stays up. |
+| The guest starts no operating system | If it has read under 1 MiB of its disk after 30 s, and written nothing, it is [`held`](../docs/sick-nodes.md#a-desktop-that-does-not-run), with an alarm. A guest that waits for a core gets longer. Its screen shows what the firmware says. |
+| The guest suspends to idle, as Linux does on this board | A key wakes it, and so does a user's traffic to one of its ports, within about 3 s. A connection that is open and idle does so within 20 s. If a guest that has used its network leaves that unanswered for 30 s, it is [`held`](../docs/sick-nodes.md#a-desktop-that-does-not-run) while the user waits. Typing at its console wakes it too, and its serial driver drops the first few characters. |
+| QEMU halts the machine | It is resumed within a second. If QEMU refuses that, as after an internal error of KVM, the desktop boots again. |
+| QEMU hangs | The desktop is [`held`](../docs/sick-nodes.md#a-desktop-that-does-not-run) until QEMU answers. |
+| QEMU crashes or is killed | The desktop boots again, and its stalls record that. |

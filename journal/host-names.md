@@ -24,3 +24,9 @@ a name server that has lost its zone says just that. Three siblings turned up on
 **Alarms.** From inside, a dead machine and a cut cable look alike, so "if the other nodes will not return" left the operator to guess. `status` now dials the silent nodes of its site.
 Only a refused connection, which shows that the network works and the daemon does not, leads to the advice to recover. A firewall that rejects instead of dropping still looks like a stopped daemon,
 and then the first advice, to start that daemon, shows that it runs.
+
+## Where the last addresses are kept
+
+These passages were taken from the manual for release 6.
+
+Other nodes' last good addresses are saved in `addresses.json` in the data folder, which may be deleted at any time.

@@ -50,3 +50,49 @@ and takes silence to mean all of them. One dead site therefore stops collection 
 3. No other site needs the layer and lacks it, as in the middle of a rollout. A copy that is known to be corrupt counts as none.
 
 A node that is out of touch with its site deletes nothing. The site that an image was pushed from keeps its layers until every other has answered once, or is declared lost.
+
+## What an import recognises, and how rollouts and repairs go
+
+These passages were taken from the manual for release 6.
+
+A raw disk has no signature, so a file is taken to be raw unless it is recognised as something else. The files below are refused with the reason, and no image is made or changed.
+
+| File | How it is recognised |
+|---|---|
+| Another format of disk, such as vmdk, vhd, vdi or qed, or a CD's image with no boot sector | Its signature |
+| A compressed or encrypted file, an archive such as an `.ova`, a web page, a document or a program | Its signature. A text file of under 68 KiB is refused too. |
+| A file named `.qcow2` that is not one, or a browser's unfinished download | Its name |
+| A qcow2 that is encrypted, is marked corrupt, or has a backing file (but for a chain of exports in `desktop import`), a data file or extended L2 entries | Its header |
+| A truncated file | A qcow2's tables. For a raw file, the size in its partition table, or in the LVM volume or the ext4, XFS, btrfs, F2FS, EROFS, SquashFS, NTFS or FAT file system that fills it. For any other, a size that is not a multiple of 512 bytes. |
+| A file that is in use | QEMU has it open for writing, or it changes while it is read |
+
+A file that has no partition table or known file system is doubtful if it is all text, begins like another type of file, or is under 4 KiB.
+It is imported with a warning, and refused if it would replace an image. A blank disk is not doubtful.
+
+- A node takes no layer that would leave it below the [floor](../docs/sick-nodes.md#a-full-disk) once its standbys had given way. It drops what it has fetched and logs why, and the next node fetches for the site. An import stops at the floor too.
+
+`image skew` lists the nodes that lack each layer, and for an imported desktop's disk only those of its own site.
+
+| | When | Pace |
+|---|---|---|
+| Scrubbing | Each node, about every `scrub_every` (a week) | 16 MiB/s. Nothing waits for it |
+| `image verify [NAME] [--site S]` | On demand, on all nodes at once | As fast as an idle machine allows. A move that needs the layer waits for the check |
+
+Both fetch only the bad blocks, from the LAN if they can, and with a move's priority. They read the disk itself and not the page cache,
+as does a node's first check of each copy of its own. Every repair is in the node's log. `verify` prints each copy that was wrong:
+
+```
+read 9.1 MiB of layers: 5 good, 1 repaired, 0 bad, 0 absent
+
+NODE     LAYER         STATE     PROBLEM
+north/2  5be1c09a7d42  repaired  the block at offset 8192 of its file is damaged
+```
+
+It exits with 1 if a copy is left bad, or if no node has a layer of an image that a site lists. If no node has a good one, import the same disk on the same parent again, which gives the same layer.
+`absent` counts nodes that have no copy, which `verify` does not fetch.
+
+A node deletes its copy of a layer, or the part that it has fetched, when all of these hold:
+
+1. For `collect_after` (a day), no image or desktop at the site has used the layer. This includes desktops that are stopped, deleted but restorable, being created, arriving or kept as a standby.
+2. For as long, the node has not imported, fetched or served the layer, nor used it as an import's parent.
+3. Two nodes of each other site say that they have the layer, or that their site does not need it. A copy that is known to be corrupt counts as none.

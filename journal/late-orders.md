@@ -66,3 +66,26 @@ The runs' logs were gone, so these come from the code and from reproductions.
 ## Left out
 
 A late `token issue` or `operator issue` lists a token that nobody holds, since its only copy was in the command that gave up. `declare-lost`, `site recover` and `expel` have no later order to undo.
+
+## Which order refuses which
+
+These passages were taken from the manual for release 6.
+
+| The late order | Is refused, with exit code 3, after |
+|---|---|
+| `desktop create`, `import` | Another desktop has had the name, and has been erased |
+| `delete`, `restore`, `erase` | Any order but `prepare` and `token issue` |
+| `stop` | `delete`, `restore`, `start`, `assign` or `move` |
+| `start` | `delete`, `restore` or `stop` |
+| `snapshot rollback` | `delete`, `restore`, `assign` or another rollback |
+| `set` | `delete`, `restore` or another `set` |
+| `assign`, `prepare`, `token issue`, `move` | `delete`, `restore` or `assign`. `token issue` is also refused after `token revoke` of all that user's tokens |
+| `pin`, `unpin`, a new commute, `move cancel` | `delete`, `restore`, `assign`, or another order of its own kind |
+| `moves pause`, `moves resume` | Another of these. If no site answered both commands within a second, the pause wins, or else is refused to its command |
+| `drain`, `undrain`, `node remove` | Another of these for the same node or site |
+| `operator issue` | `operator revoke` of that operator |
+| `site uplink`, `roster readdress` | Another for the same site or node |
+| `settings set`, `settings unset` | Another for the same key and site |
+| `image import`, `stack`, `push`, `rm` | Another of these for that name at that site. An import counts from when it began |
+
+A late `move` ends as superseded after a later one. Of two that cross, so that neither command saw the other, the second to arrive does.

@@ -9,3 +9,9 @@
 
 The registrar could have refused twins, with no race, if it were also told of every desktop whose folded name hashes to it. That adds a second pair of registrars to each move, to name syncs and to the model,
 for a check on which no promise rests. So the creating node asks every site for a second instead. That is one small call to each site for each desktop, which `bulk-create` skips, since it has just listed them all.
+
+## How names are compared
+
+These passages were taken from the manual for release 6.
+
+That check asks the sites that answer within a second, so it can miss a name at a site that is cut off. It misses one that is made at the same moment only during an upgrade or a node's restart.

@@ -58,3 +58,14 @@ Nodes talk only to nodes that are in their roster and certified by their own clu
 There is one exception. A node may have been restored with an old roster. So until it hears from another site's node that it knew at its start, it asks the senders of unknown datagrams for the roster, one every 2 s. It listens only to a certified node that it does not know to be expelled, and takes only signed entries.
 A node passes a call on only to the holder of the keys of the very node that it means, while that is in the roster.
 `join` shows its token only to a node that proves to be of the token's cluster.
+
+## The roster's finer rules
+
+These passages were taken from the manual for release 6.
+
+There is one exception. A node may have been restored with an old roster. So until it hears from another site's node that it knew at its start, it asks the senders of unknown datagrams for the roster, one every 2 s. It listens only to a certified node that it does not know to be expelled, and takes only signed entries.
+`join` shows its token only to a node that proves to be of the token's cluster.
+
+An admin's new credential connects to no desktop until the gateway and the host have heard of it.
+
+Signers that cannot hear each other may both sign, and their entries merge. If both gave away one name, the earlier node keeps it and the later one exits.

@@ -52,3 +52,24 @@ Real and simulated evenings both lose the desktops that were patched or failed o
 Three differences remain by design. A simulated site has no limit of memory, its dead node has other desktops than the real one, and a real host listens for 3 s before it trusts a silence.
 
 The audit has no moves ahead. Its users never leave, and its 14 minutes are shorter than the rest that a desktop needs. Calendars put such moves under faults, and the lab's checker judges them.
+
+## The rules as they stand
+
+These passages were taken from the manual for release 6.
+
+| It goes | When |
+|---|---|
+| To work | Its user will next be there with a chance of 50%. It leaves at most nine hours before them, not counting days off, and at least 20 minutes after any use. One that is awake goes later the busier the way back is, or up to a day sooner if the way there is usually 90 minutes behind |
+| Home | Its user has disconnected at work, and has probably left. Near their usual time it goes after a minute, and in the middle of the day it waits for hours |
+| Back | The chance that its user will come has fallen below 20% |
+
+A move home waits for moves that users have asked for. It goes before copying ahead, unless that would make several others late. A desktop whose user never asks for it at home stays at work.
+
+| `kind` in the API | The move |
+|---|---|
+| `AHEAD` | Went ahead of its user |
+| `FOUND` | Was skipped, since the user found the desktop there |
+| `CORRECTION` | Was asked for after a wrong guess |
+| `RETREAT` | Went back, since the user had not come |
+
+`rush report` counts the last two as wrong guesses.

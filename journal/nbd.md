@@ -41,3 +41,15 @@ These were settled by reasoning, and are checked by tests that cut connections a
 - Once a connection is failing, the server answers nothing. Otherwise a request that was only cancelled would reach the
   client as EIO, and would not be repeated.
 - A refused export is tried again, like a failed dial, since a restarted daemon may listen before it has adopted a guest.
+
+## What `disk serve` supports
+
+These passages were taken from the manual for release 6.
+
+`disk serve` connects to the desktop's host if the client file lists that node. After a move its requests pass through the old host, until it is run again.
+
+The server has read, write, flush, FUA, trim and write zeroes, at any alignment and up to 32 MiB of data a request.
+Every write is durable when it is answered, and a trimmed range reads as zeros. A client that asks for structured replies gets long runs of zeros as holes.
+There is no block status, so copying tools still ask for every block. `desktop export` skips them. The time that an export or a trim takes depends on the amount of data, and not on the disk's size.
+
+Write zeroes accepts the `NO_HOLE` flag, but reserves no space, because replicas append and compress each write. So a write to a preallocated range can still [wait for a full disk](../docs/sick-nodes.md#a-full-disk).

@@ -58,3 +58,33 @@ In each case the tab keeps what is typed, and sends it once its own desktop answ
 
 Other web pages cannot read or write the notes. The WebSocket needs an `Origin` that is the page's own, the page cannot be framed,
 and `Host` must be `localhost` or an IP address, which defeats DNS rebinding.
+
+## How the page behaves, in full
+
+These passages were taken from the manual for release 6.
+
+The notes hold 60 KiB of UTF-8. A save starts at most four times a second, and the page shows "Saved" only once the disk has
+acknowledged all that was typed. Saves use two checksummed slots in turn, so a crash in the middle of one leaves the one before.
+An edit of any length takes effect only once all of it has arrived.
+A page that stays open through a reboot sends again what was not saved. A desktop whose workload has `disk_off` keeps its notes in memory, and says so. A reboot loses them, and each open tab then offers its copy.
+
+The page never merges two texts. A tab sends only what was typed in it, and only on top of the text that it was typed into.
+Several tabs may be open, and each shows the others' edits as they are made. If two were edited apart, as during an outage, the first to reach the desktop is saved.
+The other shows both texts, and asks which to keep.
+So does a tab whose desktop comes back without text that it saw saved, as after `desktop recover` from an older checkpoint. The tab may then have the last copy.
+It also asks if it can no longer tell, which is after it has missed edits across 16 moves or boots. Every text that was not chosen stays under the notes until you swap it back or delete it.
+So do the notes of a desktop to which the tab's address led before.
+
+A tab keeps all its texts through a reload, in the browser's session storage, and shows them while it waits for the desktop.
+It asks before it is closed if it has unsent typing or a text under the notes, or if the desktop does not answer. Browsers allow that question only after a click or a key in the page.
+
+Undo takes back what was typed in the tab since the last edit that came from another.
+An input method's draft stays in its tab until it is committed. It then counts as typed after the edits that other tabs made meanwhile.
+
+| The page says | When |
+|---|---|
+| The desktop does not answer | No frame has come for 1.5 s, because the desktop is stopped or out of reach. |
+| The connection has ended | `connect` or the demo has ended. If a browser has used it, it listens for one more second to give the page its reason, such as a revoked token or a deleted desktop. |
+| This address now leads to another desktop | `connect` has been pointed at another desktop, even one of the same name. That desktop gets nothing from the tab. |
+
+In each case the tab keeps what is typed, and sends it once its own desktop answers again. A tab that is opened meanwhile gets the reason from `connect`, and tries again by itself.

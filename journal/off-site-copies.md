@@ -97,3 +97,18 @@ Subclusters would do as well, but the library that reads qcow2 here is not given
 
 The format knows a backing file only by name, and a wrong one gives a wrong disk with no error. So each export carries a label in a header extension, which QEMU passes over.
 The label also settles which files `import` may follow. A downloaded header could name another user's disk, so a file outside the folder is read only if its label matches. `image import` follows none.
+
+## When a copy is made, and what it takes
+
+These passages were taken from the manual for release 6.
+
+| Question | Answer |
+|---|---|
+| Where is it? | In a [standby](../docs/moves.md#standbys), if the desktop has one that is kept fresh, and otherwise at a site that Driftdesk picks. It goes to another if that site is lost, drained or full, or takes nothing for an hour. |
+| When is it made? | 2 to 10 minutes after the desktop's creation, and by every move. It is renewed after 30 minutes, and after a change of user. |
+| What disk does it take? | The overlay and its layers on three nodes, and at worst the overlay twice. That counts towards `standby_quota`, and is evicted before any standby that a move is likely to use. |
+| What link does it take? | The overlay once, and then what changes. It uses idle time at first. From 45 minutes, or three hours in a standby, it competes with copying ahead, but never with a move that can be on time. |
+| When does it grow old? | While copying ahead is off, moves are paused, the site is cut off, or the desktop writes faster than the link carries. Behind an hour of copying ahead, a commuter's gives way, and may be 15 hours old. |
+| When is there none? | While no other site is upgraded and grants a `site_lease` of a day or more. The copy would otherwise pause its desktop in a cut. Shortening the lease later does not take a copy back, so a longer cut then pauses that desktop. |
+
+A checkpoint outlives a change of the disk's size. The desktop is recovered with the larger of the checkpoint's size and the one that its standby last heard of.

@@ -83,3 +83,30 @@ None of these was a starved test, even at a load of 400. In the last run the tim
 
 Any new message shifts every seed of the simulation, and so tries 2,000 new worlds. The fix for the freeze did that, and two tests' own faults showed. Seed 973 began a round of "one impairment" while two nodes were still on probation. `TestTrap14PollMeetsRelease` needed a verdict that comes one time in ten to come within 24 plays. [Both changes were read again](tests-read-again.md).
 So run the long simulation on the very commit that is to land: a pass before a rebase says little.
+
+## The queue's rules as they stand
+
+These passages were taken from the manual for release 6.
+
+The queue takes the longest tests first, and at most five a second. It admits one when all of these hold, for the cores that the run may use:
+
+- The cores that it needs are not promised to other tests. A cluster gets 1.5, or 2.2 with the race detector. `tools/ci/needs.go` lists the tests that need more, and the longest.
+- Half of the cores were idle in the last second.
+- In the last five seconds, the virtual machine's host withheld at most a fifth of the time that was asked of it, or at most a 32nd of the cores.
+
+So a starved host makes CI slower. Once waits for the last two have come to 30 minutes, or `--patience`, tests run without them, and the output says `THE HOST WAS STARVED`.
+Nothing protects a test that is already running. Starved nodes are tested on purpose, by the audit's fault `starve` and in the simulation.
+
+## CI's stages as they stand
+
+These passages were taken from the manual for release 6.
+
+| Stage | What it runs |
+|---|---|
+| `compile`, `link` | Always. Every test binary, the linter, each archived release and the small guests, so that no compiler runs beside a test that judges time |
+| `checks` | All at once: the linters, the long simulations with 2,000 seeds, the models, the package and the laptops' builds |
+| `timed` | From the queue: real clusters held to their deadlines, the audit, and the other packages' external tests |
+| `race` | From the queue: real clusters with the race detector, and some on the real disk |
+| `units` | In turn, on all cores: `go test ./...`, the other tests with the race detector, and the tests of storage on the real disk |
+
+The output ends with each failure's reason, and how busy the cores were and how much the host stole while that test ran. For the audit it has each broken rule with the faults, stops and commands around it, and the folder that keeps the record and the nodes' logs.

@@ -93,3 +93,16 @@ Any node accepts 50 move requests a second after the first 32, and holds the oth
 
 A daemon that has waited over 80 ms for a core stops its background work and raises its priority to a nice value of -10, because its desktops' disks are waiting for it.
 The threads that finish a move always run at that priority, and so does an arriving virtual machine until it has got going, for a second at most. The package's service allows it with `LimitNICE=-10`.
+
+## The limits in protocol version 6
+
+These passages were taken from the manual for release 6.
+
+- **Moves and copying ahead:** One or two transfers run at once in place of six, on as little as a sixteenth of a core. A move's last rounds are never slowed, but its pause waits while either host's daemon averages over 25 ms for a core.
+
+- **Boots:** A node starts about five a second. While its desktops write in bursts or its disk is slow, each waits for that to end, for 2 to 10 s at most, and a crowd waits for an endless writer only once. If the bursts were slow, it waits a random time of up to 5 s more. While desktops that have just booted write hard, the hosts that share their replicas' disks take turns, which adds two minutes at most to each boot in a node's queue. Writing hard means over 2 MiB, in bursts that take over 10 ms to store.
+
+A daemon has at most 64 syncs, 32 reads and 16 writes of replicas under way, and one desktop's at most a quarter of those. Running desktops' writes and cutovers go ahead of reboots, repairs and standbys there, and have 16 more places. The others always get a quarter. Up to 256 desktops may each have one more read. Standbys' memory and layers have limits of their own, and the ledger waits behind none of them.
+
+A daemon that has waited over 80 ms for a core stops its background work and takes a nice value of -10, because its desktops' disks wait for it.
+The threads that finish a move always have that priority, as does an arriving virtual machine until it has got going, for a second at most.

@@ -221,10 +221,72 @@ On a LAN, both nodes hold their other bulk work back for the pause, for at most 
 A move waits, and says why, while the daemon at either end keeps standing still for over 250 ms at intervals of under 3 s.
 
 A move that can send nothing for 10 minutes fails. A wait for its turn on the link, or while an operator has [paused](../docs/upkeep.md#pausing-moves) it, does not count. A wait for a silent scheduler does, and so does one for a named node that is down,
-or for a site that knows of the desktop in a later epoch, as it may if the source has a [stale twin](../docs/data-folders.md#ledgers-of-protocol-version-2). The reason says what that site knows.
+or for a site that knows of the desktop in a later epoch, as it may if the source has a [stale twin](../CHANGELOG.md#ledgers-of-protocol-version-2). The reason says what that site knows.
 A round that waited for the link does not count towards the 20 s, and while it waits its move's size grows with what the desktop changes.
 A move whose transfers break off five times, and leave the receiver lacking as much, asks for the site's other nodes in turn. It fails after 20 such breaks that span a minute.
 It also asks for another node if the one that keeps the standby has been out of its reach for 15 s.
 A transfer that waits for a layer, for a site that does not answer, or for over 10 s for a replica to catch up, holds no share of a link and none of a node's places.
 
 Repairs give way to moves. A disk that a move needs is copied first, and the dry run names any copy that the move would wait for. Where repairs fill a port or a disk, the others pause during cutovers, for at most half of the time.
+
+## The finer rules in protocol version 6
+
+These passages were taken from the manual for release 6.
+
+Each page of memory and each block of disk is sent in the cheapest of these forms. Batches of them are then compressed with zstd, at the highest level that still keeps the link full.
+
+| Form | When it is used |
+|---|---|
+| Nothing | The receiver's copy already has the same hash. |
+| Zeros | The page is all zeros. |
+| A reference | The same content is in the image, or elsewhere in the receiver's copy of this desktop's disk or memory. |
+| A diff | The sender still has the old version that the receiver holds. For a disk block, the only such version is the image's. |
+| Partial matches | Parts of the page are found, at any offset, in the receiver's copy of the memory or the overlay, or in blocks of the image that the desktop has in memory. Only the other parts are sent. This search is made only in long rounds. |
+| The whole page | None of the above applies. |
+
+It first deletes the second copies of memory that it holds as an heir. It then passes the standby that is least likely to be used to another node of the site, or deletes it if no node has room.
+A node whose replicas could not fill a sixteenth of the file system keeps only as much free as they could fill.
+
+The first and last rows are **hints**, of which a desktop keeps the latest four.
+
+The host predicts when the desktop will leave from its trips of the last two weeks, so it learns weekends and shifts without a calendar.
+Until there are such trips it uses the times in [the operator's sheet](../docs/desktops.md#creating-desktops-from-a-sheet), or else expects a stay of 12 hours.
+
+A desktop's priority also falls the longer it may stay. The host judges that by the days on which its user has come and stayed away, chiefly on the same day of the week, and forgets a habit in about a month.
+So the night goes to those who will probably come in the morning, and a user who is an hour or two overdue is no longer expected. A desktop that has never moved is expected every day, and one with a hint at once.
+
+A page that keeps changing would have to be sent twice, so it waits until the desktop is about to leave. A virtual machine tends to write again to pages that it has just written. So once the host knows when its user usually leaves,
+a page is copied ahead only when it has been unchanged for about as long as there is until then. A user who leaves hours early therefore has more to send. After `driftdesk prepare`, no page waits for this reason.
+The host scans a desktop for changes at least every ten minutes.
+
+A standby's memory is stored compressed. Unpacking it for a move takes about a second for each 1.5 GB that is not zeros, and a node unpacks two at a time.
+
+To save that time, a keeper **preloads** a standby of 512 MiB or more into a paused process, if `prepare` names the site or the desktop is at least 40% likely to come next.
+A node also keeps the memory that such a desktop has just left, of any size, and loads the unchanged pages from that. Whatever their source, it hashes all the pages that it loads.
+
+One node sends at most six transfers at once, and receives at most six. Moves go on while a new leader is elected.
+
+So a backlog drains, smallest first, once the rush is over. A move does not wait at all if the link could carry it in ten seconds, or if an hour of its user's screen would cost the link more.
+It waits at most two hours, and after four it gets a quarter of the link, so every move arrives in the end. On a link that is many hours behind, it waits as long as the copies are worth more, and gets that quarter after three days.
+
+When the link could carry all that is left in under 200 ms, the rounds change from TCP to UDP with error correction, so that a lost packet need not be sent again. The debug log calls these rounds **sprints**.
+The last changes travel in the same way, so the time that a sprint takes predicts the freeze, and the host pauses the desktop only when that is short, and any write in flight is about to be acknowledged.
+
+A desktop's memory is also sealed before it first runs on a node, so that only its own process can write it.
+
+If the node that is to take the desktop fills meanwhile, the move goes on at another that has room.
+
+## Where standbys are kept, in protocol version 6
+
+These passages were taken from the manual for release 6.
+
+The host gives each site a probability of being the desktop's next, and copies to the sites below. `desktop show --json` lists them as `likelySites`.
+
+| Site | Probability | For how long |
+|---|---|---|
+| One named by `driftdesk prepare NAME SITE` | 100% | 24 hours, or until the desktop gets there |
+| The other end of its [commute](../docs/desktops.md#creating-desktops-from-a-sheet) | 100% | Always |
+| The two likeliest, judging by its last 32 trips | As learnt | While that holds |
+| One that its user has [booked](../docs/ahead.md#telling-the-cluster) | 100% | From two days before |
+| For a new desktop, [where its neighbours work](../docs/ahead.md#telling-the-cluster) | Their share | Until it travels, or has stayed for a week |
+| One that its user is [coming closer to](../docs/users.md#following) | 30% | 30 minutes, or until the desktop arrives anywhere |

@@ -147,3 +147,33 @@ A virtual machine counts against its node's `memory` with [QEMU's own](../docs/s
 - A screen full of video may cost several abandoned pauses, and then a refusal, because what it draws cannot be sent ahead.
 
 Moves do not set the guest's clock back. It lags by about one round trip after a move, and that does not accumulate. Time lost in a move that is cancelled or refused is made up by the next that arrives.
+
+## The machine's finer points, and what a move does to it
+
+These passages were taken from the manual for release 6.
+
+Boot a Linux guest with `init_on_free=1`, as that image does. Its kernel then fills freed memory with zeros, which cost a move nothing, and a first visit is [5 to 8% smaller](../docs/performance.md#a-real-desktops-refreshes).
+
+| Part | What the guest has |
+|---|---|
+| Console | The first serial port. For Linux, boot with `console=ttyS0 8250.skip_txen_test=1`. Without the second, an occasional boot on two processors misjudges the port, and later disables it under a flood of output. |
+
+Desktops, standbys, failovers and drains go to the nodes that can run QEMU. Install it on at least two nodes of a site, or `status` warns that a desktop could not fail over.
+A node notices a missing QEMU within a second. It notices one that does not start only when a desktop first needs it, so run `driftdesk doctor` beforehand.
+If no node of the site can run the desktop, or a move names one that cannot, the command is refused with QEMU's reason, before anything is sent.
+
+A virtual machine counts against its node's `memory` with [QEMU's own](../docs/sizing.md#ram). QEMU's cache of translated code is held to that share, so under emulation a guest whose working code outgrows it runs slower.
+
+A site keeps such desktops off a node that lacks `ovmf` or `swtpm`, and `driftdesk doctor` there names what is missing.
+
+- The guest stops briefly when a move begins, and up to twice a second near its end, while QEMU saves its devices. That takes about a tenth of its time at most, and copying ahead makes no such stop.
+  The reported freeze is at least the longest of these. One that passes 500 ms is listed as a stall, and a second has the move refused. So do 20 s in which no save was quick enough for a freeze.
+- QEMU cannot stop until it has handed over every write in its disk's queues. A guest with over 192 MiB of them in flight is not stopped at all: its move waits, says so, and is refused after 20 s.
+- If QEMU does not answer for 15 s, the move is refused.
+- A new QEMU translates the guest's code afresh, which takes up to about 180 ms on a core of its own. For that **warm-up** it runs at a [higher priority](../docs/overload.md).
+  A cutover keeps 140 ms free for it, and more if the new QEMU has had to wait for cores while it loaded the devices. If that does not fit, the guest resumes at the source, and 20 such pauses have the move refused.
+  The reported freeze includes the warm-up, which counts until the guest writes to its console, or else until QEMU has all but stopped translating, which errs on the long side. The move's figures follow its arrival in a `move.measured` event.
+- If the destination's QEMU cannot load the devices, the move is refused with QEMU's reason, and the guest runs on at the source.
+
+QEMU cannot check a lease, so each runs under a supervisor process, `driftdesk qemu`, which stops it by a signal 200 ms before the lease ends. An emulated machine and its clocks have been paused 100 ms before that. After a renewal the guest goes on.
+A second process also sends the signal, in case the supervisor hangs. When a paused node wakes, a stale QEMU may compute until either next runs. It has no disk, console, screen or network.

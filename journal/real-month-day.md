@@ -32,7 +32,7 @@ Desktops cost what the simulator says, to a few percent, and the same ones went 
 | Up to a second after a cut | A move rested after each wait for an answer | The rest counts from the try's start | In `cut.toml` about 21 moves were queued in the second of the link's return, for 9. No more were on time |
 | 900 MB sent afresh in the morning rush | The brown-out made downtown's usual queue look two hours long, so off-site copies left it | The queue is judged at the link's own rate | About 60 disks left before, on seed 2, and 27 after, on seed 3 |
 
-[performance.md](../docs/performance.md#a-day-on-real-processes) has a run of each of three seeds. A fourth, of seed 1 with the first two changes, had 80.8% beside another lab.
+[performance.md](earlier-figures.md#a-day-on-real-processes) has a run of each of three seeds. A fourth, of seed 1 with the first two changes, had 80.8% beside another lab.
 
 ## Wrong guesses
 
@@ -47,7 +47,7 @@ With both directions full, streams get 5.3 to 5.7 MB/s, where 5.8 is possible. O
 **Off-site copies still leave downtown** for some hours after the brown-out and the dead node, at 1.4 GB between the suburbs. [That turned out to be the rule at work](days-with-copies.md#wrong-guesses).
 
 **Loads stall on a strained node.** When the node died on a busy machine, its neighbours cut their share of bulk work to about half a core, and each load had only its equal part of that. Loads of 0.3 s took 4 to 14, and a dozen moves that had nothing left to send were late.
-[awaited-loads.patch](../experiments/variants/awaited-loads.patch) gives loads the share to themselves. Loads that were [not paced at all](second-copy.md) once came with violations, so it stays out until it has been measured.
+`awaited-loads.patch`, which is in commit 6c2b1869, gives loads the share to themselves. Loads that were [not paced at all](second-copy.md) once came with violations, so it stays out until it has been measured.
 
 **A queue of small moves uses about 5% more of the link than its simulation.** A cutover costs about 65 kB on the wire, half of it parity, and demands and grants 40 kB/s. On an overloaded link that is a late move in twenty.
 

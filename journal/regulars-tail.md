@@ -18,7 +18,7 @@ All is simulated. The p99 is given for the four worst of ten seeds: 2, 7106, 12 
 | Admit moves on 70% of the link, not 90 | 7.6, 5.8, 8.2, 8.7 | It gains little, and loses first visits |
 | Long moves have no urgency | 4.9, 5.8, 4.7, 4.4 | The analysts still wait |
 | Brief moves shrink by 1/e for each 7.5 s of waiting | 3.5, 4.0, 3.2, 3.4 | It costs the crowded day files about half a point |
-| [Brief moves first, in order of request](../experiments/variants/brief-moves-first.patch) | 3.5, 4.1, 2.5, 2.7 | At true size a move of 1 MB waits a minute behind one of 600. Six unit tests said so |
+| Brief moves first, in order of request (`brief-moves-first.patch` in commit 6c2b1869) | 3.5, 4.1, 2.5, 2.7 | At true size a move of 1 MB waits a minute behind one of 600. Six unit tests said so |
 | Brief moves shrink by the cube of their wait, at most 100 times | 4.4, 3.9, 3.4, 4.1 | One more first visit is late |
 | **By its square after 15 s, at most 32 times. Meanwhile long moves have an urgency of at most 2** | 3.5, 4.0, 3.1, 3.3 | |
 

@@ -37,3 +37,22 @@ The disks were a tmpfs, so a power cut lost no unsynced write. "In place" means 
 - `site confirm --restored` after `--not-restored` ends no token, says "0", and exits with 0.
 - A standby's checkpoint can be set aside as `later` although it is older than the restored disk.
 - An admin's `disk serve` at a sound site waited 8 to 9 s when another site lost power. Its client file listed that site's nodes first, which is the likely cause.
+
+## Finer points of a restore
+
+These passages were taken from the manual for release 6.
+
+- **Leave `run_dir/marks` alone,** since the node notices a restore by those files. If they are restored, removed or given another owner, a host's next daemon waits for all its peers, under an alarm, and reboots the desktop if one is ahead.
+
+| What the others know | What the site does |
+|---|---|
+| The desktop has moved away, and has all that this copy has | Sets its disk aside as `stale`, once that site confirms it. If that has lost the desktop, this copy goes on |
+| Another site has it with a different past, or it had left for a lost site | Holds it, until [you choose](../docs/data-folders.md#two-copies-of-one-desktop) |
+| A standby has a later checkpoint | Stops the desktop, under an alarm. Start it to go on from the backup, or [import](../docs/data-folders.md#getting-a-disk-back) the checkpoint, which is set aside |
+| It was erased | Erases it. If that was at another site, sets the disk aside as a `namesake` |
+| Its name has a new desktop | The same. If no site heard of the erasure, it sets the disk aside |
+| It was given to another user | Does so again, with no tokens, unless it was assigned since. If another restart hides which came last, it goes to nobody |
+| It was deleted | Only ends its tokens, since the deletion may have been undone. Delete it again |
+| A desktop was here that the ledger lacks | Reports it as lost, so that [`desktop recover`](../docs/lost-site.md#the-runbook) can boot it from a standby. Without one its name is free |
+
+The file gets its name only when it is whole. A command that is killed leaves `FILE.part-*` and `.driftdesk-export-*`, which you can remove.

@@ -95,3 +95,25 @@ is skipped, and an inline one also ends the connection. So does an HTTP request,
 | 1 MiB | 2 | 8 | 64 KiB |
 | 8 MiB | 8 | 64 | 128 KiB |
 | 128 MiB or more | 8 | 1,024 | 1 MiB |
+
+## The stand-in's store, in full
+
+These passages were taken from the manual for release 6.
+
+| Commands | Limits |
+|---|---|
+| `GET`, `SET`, `MSET`, `DEL`, `EXISTS` | `SET` takes `NX` and `XX`. Keys do not expire. |
+| `INCR`, `DECR`, `INCRBY` | |
+| `DBSIZE`, `FLUSHALL`, `FLUSHDB`, `SELECT` | There is only database 0. |
+| `PING`, `ECHO`, `QUIT`, `CONFIG GET` | The only settings are `save` and `appendonly`. |
+| `MULTI` | It is refused, and so is every command until `EXEC` or `DISCARD`. |
+
+Requests may be inline or pipelined. Replies are in RESP2, with the errors of Redis 7. There are no lists, sets or hashes, so name `redis-benchmark`'s tests:
+
+```sh
+redis-benchmark -t ping,set,get,incr,mset
+```
+
+The store takes a sixteenth of the desktop's memory, up to 16 MiB. That holds about 320,000 keys whose name and value are 36 bytes or less.
+When it is full, a write that needs more room fails with `OOM`, and changes nothing. A request of over 16,000 bytes gets an error and
+is skipped, and an inline one also ends the connection. So does an HTTP request, by which a web page could otherwise send commands.

@@ -102,3 +102,27 @@ Twice theirs is enough just after a cutover to the node has failed.
 | `slow-port` | The round trip of pings on the LAN (25th percentile), less the time that they waited for this node's CPU | 50 ms |
 | `starved` | How late the daemon's timers fire for lack of CPU (70th percentile) | 100 ms |
 | `full-disk` | Free space | The [floor](../docs/sick-nodes.md#a-full-disk) |
+
+## How a node notices that it ails, and what follows
+
+These passages were taken from the manual for release 6.
+
+A desktop that is paused to move away may add 32 MiB, and all such 128 MiB, so that even a disk which hangs can be drained. That begins once a quarter of either limit is used.
+
+A move that names a node with a slow disk is refused at once, and so is its dry run. The refusal gives the cause.
+A move that names a node with a bad port gets one attempt, as does a move to a site where only the ailing node has room. A lack of CPU [delays moves](../docs/overload.md).
+
+Trouble that most nodes share moves nothing. It raises an alarm once a reading has been 2.5 times its limit for 10 s. For `starved`, passing the limit is enough.
+A site drains a node by itself only while three nodes are up and, unless its disk fails or requests wait for it, no other node is ailing or drained. `node undrain` ends that drain, and `node drain` makes it last until you undrain the node.
+
+Each node compares these readings with those of other nodes in its site. It is ailing if, for a second, one of its readings is both over the limit and four times theirs.
+Twice theirs is enough just after a cutover to the node has failed.
+
+| Cause | Reading | Limit |
+|---|---|---|
+| `slow-disk` | The time to sync one block in `data_dir`, unless a lack of CPU explains it | 80 ms |
+| `lossy-port` | Separate losses among the last 40 pings on the LAN | 2, or all for 5 s |
+| `slow-port` | The round trip of pings on the LAN (25th percentile), less the time that they waited for this node's CPU | 50 ms |
+| `starved` | How late the daemon's timers fire for lack of CPU (70th percentile) | 100 ms |
+| `full-disk` | Free space | The [floor](../docs/sick-nodes.md#a-full-disk) |
+| `failing-disk` | How long a host's writes have failed, while its partners' disks work | 2 s |

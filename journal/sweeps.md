@@ -33,3 +33,11 @@ A trial run before the closing measurements found that a new rule about free dis
 Five of about 50 runs on those machines had waits of 0.5 to 1 s for a disk, while the lab's own sync of one block took 0.44 to 0.76 s. Two were thirty.toml with the file system nearly full.
 With 3 GB more room, its three seeds were run again with the disk's counters sampled. They had no violation, and the nodes wrote about 30 MB a second between them, so I blame the machines, without proof.
 A sixth run, with no schedule, had two such waits and no slow sync.
+
+## Which tokens a late revocation ends
+
+These passages were taken from the manual for release 6.
+
+A site that hears late that all a user's tokens were revoked ends each one that it cannot prove to be younger than the command. It goes by the time that has passed on each node, so it misses none if the sites' dates differ.
+A token that was issued after the command is spared, wherever its desktop has gone. So that this is certain, issue it while its desktop is at a site that answered the command.
+One from a site that had not heard is ended too if all that site's machines have rebooted since, or if it came within the first tenth of the wait.

@@ -44,3 +44,12 @@ Two desktops had the same hot set and disk writes, and no other changes. Each ma
 - **Before the first round**, the sender indexes every hash that the receiver holds, once for each stay. A return to a standby that was never refreshed pays for that.
   The stale return's 355 MiB take the link 31.5 s. I did not divide the other 8 s among this index, the lab's hashing and the last rounds.
 - **The daemon** peaks at 2.0 to 3.5 GiB of anonymous memory in these moves.
+
+## What the sizing rests on
+
+These passages were taken from the manual for release 6.
+
+An index took 96.7 MiB for an overlay of 5 GiB, in runs of 256 KiB (`go test ./internal/storage/store -run '^$' -bench TrueSize -benchtime 1x`). Scattered single blocks cost over ten times as much.
+In an earlier build's run of `whole-rush.toml`, a site's daemons held 11 to 12% of its 525 desktops' memory between rushes, indexes included, and 18% in a rush.
+
+That allows for every replica being due for compaction at once. In that run each side used 2.6 to 3.1 times its overlays in all, which here would be 6 TiB.

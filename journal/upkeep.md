@@ -69,3 +69,50 @@ Skipping the command would leave the nodes with different ledgers, which is wors
 So the version is part of the ledger's state. Each daemon gives its own as it joins, the ledger rises to the least of them, and an entry names the version that each novel command needs.
 An old daemon refuses such a command by that number alone, just as the new ones do. That also covers a new field in an old command, which a table of kinds would miss and an old daemon would silently ignore.
 The version rises by itself, as etcd's cluster version does. The price is that no node can go back once the last has been upgraded. There is only one version so far, so the tests give daemons a second.
+
+## How far dry runs err
+
+These passages were taken from the manual for release 6.
+
+| Stand-in desktop, on shaped links of 20 to 100 Mbit/s | Error in bytes | In time | In freeze |
+|---|---|---|---|
+| First visit | −10% to −2% | −19% to −7% | within 20 ms |
+| Return to a standby | −11% to +23% | within 1.1 s | within 18 ms |
+| Rewrites all its memory at 50% to 80% of the link's rate | −21% to −18% | −23% | within 56 ms |
+
+`go test -tags external ./internal/lab/e2e -run ForecastsMatch -v` compares forecasts with real moves, and needs root. The figures above are from a shared machine of 32 cores.
+
+## Drains, dry runs and versions, in full
+
+These passages were taken from the manual for release 6.
+
+A drained node gets a new replica, or a desktop that fails over, only if no other node can take it.
+
+A move to a site that is paused or does not answer takes none of its host's four places.
+
+| A drain waits because | What to do |
+|---|---|
+| The desktop is pinned | `desktop unpin`, or `move` it yourself. |
+| Its move was refused, failed or was cancelled | The reason follows. Each destination is tried in turn, and all again after 30 s or when the command is run again. A desktop that cannot converge must become quieter, or be stopped. |
+| Its move waits | The destination is paused or does not answer. The next site is tried after 15 s, or at once after `move cancel`. If there is no other, the drain waits for this one. |
+| Moves are paused | `moves resume`. |
+| No other node has the disk for a standby | Add a node or free some space. A removal never gives a standby up, since it may be a desktop's last copy. |
+| Fewer than two nodes of another site have the layers of its desktops or images | Wait while they are copied. If that lasts, look at their free disk and their logs. |
+| A site does not answer, and may need layers of which this one has the last copies | Bring that site back, or `site declare-lost` it. |
+| Layers are on fewer than two of the nodes that stay | Wait while they are copied. If only a node that is down has one, start that node. To do without, `image rm` the image or `site declare-lost` the node. |
+| A node that is being removed has a disk [set aside](../docs/data-folders.md#copies-that-are-set-aside) | Save it if you want it, and remove its folder. If the node is dead, declare it lost. |
+| Its copies of desktops' memory are being passed to other nodes | Wait. If the node stops first, those [standbys](../docs/moves.md#when-a-node-is-lost-or-drained) may have to cross the uplink again. |
+
+If a user asks for another site, their move replaces the drain's. A drain's moves have IDs that begin with `drain-`.
+
+`node remove NODE --yes` drains the node, and also hands its replicas, its standbys and its vote to other nodes. A replica is deleted only once its replacement has caught up.
+Standbys are copied over the LAN, with their memory and their checkpoints, and two nodes that stay must have each layer that the site needs. The node is then [locked out](../docs/security.md#removing-a-node) for good, and its daemon exits.
+
+- A cutover that has begun is completed or abandoned as usual, and no other begins.
+
+It watches the desktop for two to six seconds, sends only hashes, and changes nothing.
+
+The time includes the wait for the transfers that are ahead of it now. It assumes that the desktop goes on as it did while it was watched, and that the link runs at `uplink_mbit`.
+Later moves, other traffic and packet loss make a move slower. [Expect an error](#how-far-dry-runs-err) of about a quarter.
+
+A new site begins in the newest version that all of its founders speak. No node of the old release can join once its signer's site is upgraded.

@@ -18,3 +18,11 @@ A registrar that is new, or was restored, holds a name sync, and each site then 
 
 **Cost.** A token takes an entry at up to two more sites and two more at its own, shared among up to 32 users. Deleting a desktop no longer ends its user's tokens, so there is `user remove`, and an upgrade step.
 A record does not list the user's desktops yet.
+
+## Where users are recorded
+
+These passages were taken from the manual for release 6.
+
+The site that issues it keeps a record of the user, and so do two sites that the user's name picks.
+
+Tokens that a site's silence has kept from a desktop open it within seconds of the site's return.

@@ -53,3 +53,11 @@ Each run had 20 moves with pastes among them, then the daemons of all three of t
 | Firefox, 40 moves, before the fix to pasting | 1,635 | No key, but all five pastes gave the guest's older text |
 
 German at both ends gave `zy äöüß @{€}` rightly. When the laptop jumped to another site, the desktop followed in 22 s.
+
+## The page in outline
+
+These passages were taken from the manual for release 6.
+
+### How it works
+
+The page runs the same Go client as `connect`, compiled to WebAssembly. That is a download of 5.5 MB, which the browser keeps. It reaches gateways and the API through [WebSockets](../docs/users.md#without-udp), and checks each node by the cluster's own keys inside them. No node holds any of a browser's session.

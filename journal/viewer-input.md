@@ -67,3 +67,22 @@ The clipboard carries text, up to 100 KiB. What the guest copies goes to every v
 For a viewer that sends only characters, name the guest's layout, as in `--service vnc-de`. Plain `vnc` takes it to be American. A character is typed with a dead key where the layout needs one, and is dropped if the layout cannot make it. With `ru` and `ua`, Latin letters are typed as on an American keyboard.
 
 Caps Lock and Num Lock stay in step with the user's. So that no key repeats through an outage, keys are released at a pause, or once the user has been out of touch for 0.4 s. After 2 s, modifiers and mouse buttons are too.
+
+## The console's and the screen's rules in full
+
+These passages were taken from the manual for release 6.
+
+| Service | What it carries | Limits |
+|---|---|---|
+| `console` | The serial port's bytes, each once and in order. Input that has reached the desktop goes before any that other connections send later, and so does the rest of a paste that waits in `connect`. One whose client is silent for 20 s while another waits is reset. A new connection first gets the last 64 KiB. A power-off waits up to 5 s for readers to get the rest. | The guest never waits for a reader. The connection is reset if its reader leaves 128 MiB unread in `connect`, or the guest prints 1 MiB more than the network can bring. |
+| `vnc` | RFB 3.3 to 3.8, in ZRLE or raw, with QEMU's extensions for keys' positions and lights. After a move the whole screen is sent again. | Text that pours past is held to 2.5 Mbit/s. noVNC 1.3 draws the screen wrongly, by a fault of its own that 1.7 does not have. A viewer without `DesktopSize` is disconnected when the size changes. What a viewer sent before it closed goes before other viewers' later input. A key or a click waits until the guest has read the one before, and motion does not run far ahead. A guest that reads none for over 10 s is taken to ignore that device, and loses what it has no room for. The guest gets at most 100 key events and 200 mouse events a second, and motion beyond that is merged. |
+
+For a viewer that sends only characters, name the guest's layout, as in `--service vnc-de`. Plain `vnc` takes it to be American. A character is typed with a dead key where the layout needs one, and rings the viewer's bell if the layout cannot make it. With `ru` and `ua`, Latin letters are typed as on an American keyboard.
+
+Caps Lock and Num Lock stay in step with the user's, through moves too. A viewer that asks for the lights is told of them, and for any other the guest's locks are turned to suit what it types.
+
+| Event | What the guest sees released |
+|---|---|
+| A move's pause and about 2 s either side, a change of pixel format, or another viewer's coming or leaving | Keys other than modifiers. The viewer's next repeat presses the key again |
+| The user has been out of touch for 0.4 s, or the viewer has not asked for the screen for 2 s | The same, so that no key repeats through an outage |
+| The user has been out of touch for 2 s | Modifiers too, until the user's next input, and mouse buttons, which ends a drag |

@@ -29,3 +29,18 @@ I first had it read the real-time clock, which cannot be stale. A shell that pla
 ## What is left
 
 A guest on the HPET that has no agent stays behind until NTP sets it, though its timers are right. That is [the bug of a frozen node](bugs/frozen-guest-loses-time.md), which the agent now mends too, and only for guests that have it. KVM's clock leaps in the same way, and has only a unit test.
+
+## How a guest's clock is kept right
+
+These passages were taken from the manual for release 6.
+
+Neither a move nor a pause leaves the guest's clock behind. It lags by about one round trip after a move, and by under half a second after a pause, and that does not accumulate.
+Time that the guest has lost is made up while it runs, in steps of 2 s, since Linux misreads a longer leap. An hour takes about a minute, in which its timers run that much faster. No step is made within a second of a key or a click, which it would repeat.
+After a [sleep](../docs/sleep.md) the clocks leap all the way at once, and the timers that fell due meanwhile fire. systemd may take that for hung services, so boot with `systemd.service_watchdogs=0`, as the images above do.
+
+- Linux misses that leap if it keeps its time by the HPET, as it does once it distrusts the cycle counter. So after a sleep `qemu-guest-agent`, if the guest runs it, is told the time if it is over 10 s behind. Without that or NTP, such a guest stays behind.
+- The nodes' clocks must be synchronised.
+- A guest that moves between different processors should not use the cycle counter, so boot Linux with `clocksource=hpet`. The steps are too long for `acpi_pm`.
+- The steps need a QEMU that exports `timers_state`, as Debian's do, and a node that allows `ptrace` of a child. Otherwise only a move makes one, and the clock leaps after a lapsed lease.
+- It also leaps if something else freezes QEMU or its whole node. With the HPET, Linux then loses 43 s for each time that the counter has come round, until that agent sets it.
+- Under KVM only a move or a waking puts the clock forward, so run NTP in the guest.

@@ -3,7 +3,7 @@
 ## The problem
 
 A site whose nodes have all restarted cannot tell that from a restore of whole-disk snapshots. If it was restored, one of its desktops may have left since, and only the destination may know.
-So it held every desktop until every site had answered ([old ledgers](old-ledgers.md)). At 100 sites some site is always silent, and about three lose power each week. Each such cut closed a site until an operator came.
+So it held every desktop until every site had answered ([old ledgers](reviewing-old-ledgers.md)). At 100 sites some site is always silent, and about three lose power each week. Each such cut closed a site until an operator came.
 
 Waiting for the name's registrars alone had been tried, and [let a stale copy move on](bugs/restored-copy-moves-on.md). Whatever is read after a restart must meet whatever is written before a move. So every move must first tell somebody.
 

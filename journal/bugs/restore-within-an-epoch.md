@@ -4,7 +4,7 @@
 
 **How it showed.** All of a site's nodes were restored from one backup, and no desktop had moved, booted or been named since it. The old disks booted, and replaced their later checkpoints at other sites.
 
-**Cause.** A [review](../old-ledgers.md) compares epochs and names, and those were all as they had been.
+**Cause.** A [review](../reviewing-old-ledgers.md) compares epochs and names, and those were all as they had been.
 
 **Fix.** Rule R8. A checkpoint has the position of the last acknowledged write, a desktop carries the positions from which it booted after all its replicas had restarted, and the checkpoint's own node compares them before it lets go.
 It must be the acknowledged position: the host's own may be ahead of every disk after a plain power cut. Positions of different sites are not compared, since a standby's terms have the same epochs as its desktop's.

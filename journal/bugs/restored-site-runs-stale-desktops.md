@@ -6,7 +6,7 @@
 
 **Cause.** A census compares only the site's own logs, and all were equally old.
 
-**Fix.** A daemon that restarts and meets no node that has been up since it joined says so, and the ledger reviews itself (N4). The lease that a boot waits out anyway is longer than that takes. Any proof of age lifts the epochs, so none that another site has heard of is used again. The checkpoint is the matter of [recover-overwrites-checkpoint](recover-overwrites-checkpoint.md). See [old-ledgers.md](../old-ledgers.md).
+**Fix.** A daemon that restarts and meets no node that has been up since it joined says so, and the ledger reviews itself (N4). The lease that a boot waits out anyway is longer than that takes. Any proof of age lifts the epochs, so none that another site has heard of is used again. The checkpoint is the matter of [recover-overwrites-checkpoint](recover-overwrites-checkpoint.md). See [reviewing-old-ledgers.md](../reviewing-old-ledgers.md).
 
 **Cost.** After a power cut, a desktop stays at its site, and its name is not granted, while one of that name's two registrars is silent.
 

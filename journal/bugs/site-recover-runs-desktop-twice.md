@@ -6,7 +6,7 @@
 
 **Cause.** Other sites were asked once, during the command.
 
-**Fix.** The ledger keeps the epoch that each resident had, and asks until every site has answered (N4). Meanwhile nothing about the copy reaches another site (N5), so moving or deleting it cannot harm the real one. See [old-ledgers.md](../old-ledgers.md).
+**Fix.** The ledger keeps the epoch that each resident had, and asks until every site has answered (N4). Meanwhile nothing about the copy reaches another site (N5), so moving or deleting it cannot harm the real one. See [reviewing-old-ledgers.md](../reviewing-old-ledgers.md).
 
 **Cost.** A recovered site sends no desktop away while any site is silent and not declared lost.
 
