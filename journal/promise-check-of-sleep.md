@@ -1,6 +1,7 @@
 # The promises of sleep, checked from outside
 
 A model that wrote none of the feature adapted the outside checker. Each desktop has one user, who connects, reads all that earlier visits left in memory and on the disk, changes both, and lets it sleep. It is then moved, woken in mid-move, exported, stopped or erased. Faults aim at nodes that are saving or loading. In each "night" all sleep and move under three faults at once, and no reboot has any excuse. Virtual machines run `selfcheck`, which compares their memory with their disk.
+`experiments/outside-check/sleep.patch` has those changes, against the checker as it spoke protocol version 5.
 Seeds were written down before the runs. The load was up to 580 on 32 cores, so nothing here judges time.
 
 | Run | Seed | Sleeps | Moves asleep | Faults | Acknowledged or tried writes | Violations |
