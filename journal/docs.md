@@ -111,7 +111,7 @@ The third cut had been set aside with the features that it described, and the ma
 - **What `--help` says** was dropped, and so was what a command prints by itself, such as the list of `doctor`'s checks.
 - **The runbooks** for a power cut, two old disks and a site that is short of nodes became numbered steps, each after a sentence that says why the site waits. Data of earlier releases went to the changelog.
 
-The rules of ownership and the guarantees were left whole. Much of the gain is again a move and not a deletion, and the new text has had no fresh reader.
+The rules of ownership and the guarantees were left whole. The manual lost 19,800 words, and other files gained 18,600, so the gain is nearly all a move: the repeats that were deleted paid for the new summaries and steps. The new text has had no fresh reader.
 
 Releases now have numbers, which are those of their protocol versions. Their commits stay in the changelog's headings, since messages and tests name them.
 

@@ -708,3 +708,14 @@ A capture on the paused source's card showed nothing from its stale copy, which 
 - **What [checkpoints](../docs/lost-site.md) cost `day-crowded.toml`:** 0, 0 and 0.3 points on time, and 35 MB a day Simulated, on seeds 1 to 3: `lab simulate` with and without `experiments/checkpoints/simulator.patch`. It leaves out their processor time and syncs
 
 - **The same with 256 KiB on each disk:** 2.6 s One run. A recovery reads each checkpoint whole, so disks of 3.75 GiB would take about five minutes at this rate, or as long as the keepers' drives need
+
+## A whole site under other assumptions
+
+These are `whole-rush.toml`, simulated at commit d8f6248 as [the manual](../docs/performance.md#a-whole-site-simulated) says.
+
+| Load | On time, % | Goal | Bound | Regulars' median wait |
+|---|---|---|---|---|
+| A quarter of the churn recurs | 95.7 (95.7) | 94 | 98.6 | 47 s |
+| 0.7 wrong hints for each move | 98.7 (98.7) | 98 | 99.0 | 7 s |
+| Waiting users' screens take 1,000 kbit/s | 98.4 (98.3) | 98 | 99 | 7 s |
+| The same, with commuters × 1.25 | 93.0 (91.3) | 92 | 98 | 14 s |
