@@ -215,6 +215,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [guest-flows](guest-flows.md) | A guest's outward connections through a move |
 | [screen](screen.md) | A screen that is good to work in |
 | [single-sign-on](single-sign-on.md) | Single sign-on with no central service |
+| [sign-on-by-subject](sign-on-by-subject.md) | Sign-on in which a person is no name, and signing out ends it: a patch that has yet to land |
 | [users-page](users-page.md) | A desktop in a browser, and a way in without UDP |
 | [trying-the-browser](trying-the-browser.md) | Trying the browser, sign-in and `connect` as a new user |
 | [trying-the-page](trying-the-page.md) | The users' page, tried from the manual |
