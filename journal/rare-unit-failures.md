@@ -34,3 +34,13 @@ These two runs used a script with the same method, and left out the simulations 
 
 Three finished features were waiting on branches: sleep, the page and the one queue. The machine was replaced, only main came with it, and all three had to be built again.
 Work that is not ready for main now goes into `experiments/` as a patch.
+
+## A second search, with sleep and the page
+
+Two whole runs of CI had passed every test. The same search then found three more among 1,953 tests, each once in 700 to 1,000 runs. Two had passed the first search.
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestAMoveInsideTheSiteKeepsTheBaseForDiffs` | The product's, by reading. A fetch in the background waited for its turn while a move fetched the same copy, and then fetched again. That could replace the base for diffs with a newer copy, which costs bytes and no data | It looks again once it has its turn |
+| `TestASleepersDay` | The lab's. A person's request could be answered before they counted as seated, and was then scored as a trip home | They are seated first. It failed 6 of 8,000 runs before, and none after |
+| `TestALayerThatNoImageHasUsedIsCollectedWhileASiteIsSilent` | Two tests drew the same loopback address | One process numbers its sites in turn |

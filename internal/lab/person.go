@@ -62,11 +62,13 @@ func (s *stage) playPerson(ctx context.Context, p *person) error {
 			default:
 				hangUp()
 				seated, rise := context.WithCancel(ctx)
+				sits := step.Action == calendar.Arrive || step.Action == calendar.Sit
+				p.desktop.locked(func() { p.desktop.seated = sits }) // before the request, whose answer may come at once
 				if step.Action.Asks() {
 					giveUp()
 					giveUp = s.askFor(ctx, seated, p.desktop, step, &trips)
 				}
-				if step.Action == calendar.Arrive || step.Action == calendar.Sit {
+				if sits {
 					leave := s.sitDown(ctx, p.desktop, step.Site)
 					hangUp = func() { rise(); leave() }
 				} else {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -78,16 +79,23 @@ func (s shelf) block(t *testing.T, layer page.Hash) (unblock func()) {
 	return func() { require.NoError(t, os.Remove(part)) }
 }
 
+// Sites are numbered in turn, so that no two of one process share an address.
+var (
+	firstSite = rand.Uint32N(1 << 16)
+	sitesMade atomic.Uint32
+)
+
 // newSite starts a site's depots, each on a loopback address of its own. The first holds a layer.
 func newSite(t *testing.T) (shelves []shelf, layers []page.Hash, content []byte) {
 	authority, err := pki.NewAuthority()
 	require.NoError(t, err)
 	contacts := contactsOf("a")
 	identities := make([]*pki.Identity, len(contacts))
+	site := firstSite + sitesMade.Add(1)
 	for i := range contacts {
 		identities[i], err = authority.Issue(contacts[i].Node)
 		require.NoError(t, err)
-		contacts[i].Address = fmt.Sprintf("127.%d.%d.%d:17400", 1+rand.N(254), rand.N(256), 1+i)
+		contacts[i].Address = fmt.Sprintf("127.%d.%d.%d:17400", 1+site/256%254, site%256, 1+i)
 		contacts[i].DatagramKey = identities[i].DatagramKey()
 	}
 	roster, err := cluster.NewRoster(contacts)

@@ -142,7 +142,9 @@ func (s *Shelf) workFor(sl *slot) func(context.Context, *slot) error {
 	case st.duty == leading && !st.gathered:
 		return func(ctx context.Context, sl *slot) error {
 			return sl.exchange(ctx, func(ctx context.Context, m *Memory) error {
-				s.gather(ctx, sl, m, false)
+				if !sl.status().gathered { // Take may have done it while this waited for its turn
+					s.gather(ctx, sl, m, false)
+				}
 				return ctx.Err()
 			})
 		}
