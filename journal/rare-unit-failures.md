@@ -41,6 +41,6 @@ Two whole runs of CI had passed every test. The same search then found three mor
 
 | Test | Cause | Fix |
 |---|---|---|
-| `TestAMoveInsideTheSiteKeepsTheBaseForDiffs` | The product's, by reading. A fetch in the background waited for its turn while a move fetched the same copy, and then fetched again. That could replace the base for diffs with a newer copy, which costs bytes and no data | It looks again once it has its turn |
+| `TestAMoveInsideTheSiteKeepsTheBaseForDiffs` | The product's. A fetch in the background waited for its turn while a move fetched the same copy, and then fetched again. That could replace the base for diffs with a newer copy, which costs bytes and no data | It looks again once it has its turn. It failed 13 of 144,000 runs before, and none after |
 | `TestASleepersDay` | The lab's. A person's request could be answered before they counted as seated, and was then scored as a trip home | They are seated first. It failed 6 of 8,000 runs before, and none after |
 | `TestALayerThatNoImageHasUsedIsCollectedWhileASiteIsSilent` | Two tests drew the same loopback address | One process numbers its sites in turn |
