@@ -72,6 +72,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [sleep](sleep.md) | What a sleeper is to the ledger, where its memory is kept, and how that is voided |
 | [saved-memory](saved-memory.md) | The file that holds a sleeper's memory, and how fast it loads |
 | [sleep-in-the-lab](sleep-in-the-lab.md) | Playing and judging sleepers on real nodes |
+| [real-lived-day](real-lived-day.md) | The lived day at full size on real nodes, and why its evenings are late |
 | [waking-clock](waking-clock.md) | A guest's clock after a sleep |
 
 ## The freeze

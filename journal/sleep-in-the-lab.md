@@ -17,7 +17,7 @@ The lab believes only desktops, and a sleeper says nothing. To the checker a sle
 
 ## Runs
 
-The seeds 7301 to 7303 were chosen beforehand. **The whole of month-day-lived.toml has not been played,** since it needs about 100 GB of disk and a machine of its own. Its simulation has 98.6, 96.5 and 97.8%.
+The seeds 7301 to 7303 were chosen beforehand. The whole of month-day-lived.toml needs about 100 GB of disk and a machine of its own, and [was played later](real-lived-day.md). Its simulation has 98.6, 96.5 and 97.8%.
 These two runs have a quarter of its people, desktops of half the size, and links of an eighth. Their data was on a real disk, and their 18 nodes shared four cores of a machine whose load was 100 to 550.
 
 | Seed | On time, % | Simulated | Wakings compared | Median waking | Violations |
