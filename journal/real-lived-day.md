@@ -9,7 +9,7 @@ The lived day's only figures on real nodes were [54.9 and 44.7%](sleep-in-the-la
 Commit 1e84430c played all 219 people at the file's sizes and links, on a fresh virtual machine with 32 EPYC cores that did nothing else. The seeds 7301 to 7303 were chosen beforehand, and no run was repeated or left out.
 A run takes 14 minutes, so there was time for three. **Seed 7303 was not played,** and a control without `sleep_after` took its place.
 
-[lived-day-trace.patch](../experiments/variants/lived-day-trace.patch) adds the scripts. As root, run `experiments/lived-day/build.py`, and then `experiments/lived-day/play.sh 7301`. They differ from the plain file in these ways.
+[lived-day-trace.patch](../experiments/variants/lived-day-trace.patch) adds the scripts. Apply it to that commit, and as root run `experiments/lived-day/build.py`, and then `experiments/lived-day/play.sh 7301`. They differ from the plain file in these ways.
 
 - The day begins at 23:00 and lasts 20 hours, and so does its simulation.
 - The disk had 79 GB free, so stores kept their large records in [the pool](../experiments/pool/README.md), which took 25 to 28 GB of a tmpfs. Saves, ledgers and the rest were on ext4. So the disk had less to do than it should.

@@ -108,6 +108,26 @@ The new side had the longer wait in five pairs of ten, and writes the same bytes
 
 These runs do not say whether nodes with a disk each would have the waits.
 
+## With turns at boots
+
+Later bf041814, whose hosts [take turns at boots](boots-take-turns.md), ran three times on another fresh machine of that kind. The seeds were chosen beforehand, and no run was repeated or left out. There was no time for an old side, so **these runs are not paired** with any.
+[performance.md](../docs/performance.md#the-rush-hour) has their main figures.
+
+| Seed | 73101 | 73102 | 73103 |
+|---|---|---|---|
+| Goals of `score.py` that were missed | None | **8 violations** | None |
+| Longest wait for a disk, ms | 289 | **811** | 281 |
+| The lab's longest sync, ms | 152 | 392 | 197 |
+| Seconds that the cores waited for the host | 24 | 6 | 25 |
+| Regulars' p90, s | 2.36 | 1.44 | 1.49 |
+| Slowest move, s | 39.3 | 26.2 | 26.9 |
+| Freeze p99, ms | 144 | 146 | 160 |
+| The daemons' CPU in all phases, s | 1,595 | 1,246 | 1,349 |
+
+Only four of the eight violations were read. They are waits for a disk within a quarter of a second of each other, on two of downtown's nodes. No desktop boots there, so they were not waits of the first boots, which the three earlier runs all had.
+By the clock they came roughly 100 s into the run, near the set-up's end. The disk was not sampled, so whose they are is not known.
+Eleven of the twelve moves that were the regulars' four slowest of a run were analysts', of about 7 MB each.
+
 ## Not run
 
 `northlake.toml` was not run. [A run takes about eight minutes](costs-of-version-5.md#the-whole-city), and there was no time for six.
