@@ -5,7 +5,6 @@ The [known issues](../docs/known-issues.md) are those with a test.
 | Bug | Why it has none |
 |---|---|
 | [kvm-unguarded](bugs/kvm-unguarded.md) | KVM is allowed, and has never been run. No test can show what fails under it, since no machine that runs the tests has it |
-| [A waiver beside the last release](waivers.md) | Sites of 7abad894 wait for no waiver, and a restored ledger has forgotten what was promised. `--not-lost` then asks for a stronger word and does not refuse, so a desktop can run twice. The guarantees state the first as a condition, which is no fix. No test has been written |
 | [A plain restart of a daemon](bugs/daemon-restart-stalls.md) | Only `node reload` keeps within 500 ms. A stop and start held disks of 2 GiB for 656 ms, and the guarantees now exclude that, which is no fix. It is measured on request, and has no expected-to-fail test |
 
 ## Seen once, and not explained

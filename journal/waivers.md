@@ -59,15 +59,27 @@ The model found a fault in my first design. After a restore, any node raises the
 - A cut of over a week needs the word again each week, and after each power cut. The alarm says how long is left. With `site_lease = "1m"` a waiver is of little use: whoever wants recovery after a minute cannot also have a site that runs alone for longer.
 - A site that has been silent for six days, and is declared lost without `--switched-off`, is waited for for seven more.
 
+## Where nothing is promised
+
+A site of 7abad894 waits from its last grant, and so for no waiver. A ledger that was restored or forced may hold a promise from which its grantor has since been released. Neither can be mended from a site that is cut off.
+
+| Option | Why, or why not |
+|---|---|
+| The plan asks for a stronger word, and `--not-lost` gives it | This came first. But `--yes` shows the plan only afterwards, so a true `--not-lost` could run a desktop twice |
+| Refuse any waiver there | A site that loses its power and its WAN during an upgrade could not go on at all, which 7abad894 allows |
+| **Refuse `--not-lost`, and give the stronger word a flag, `--others-wait`** | Chosen. Each flag means one thing, and a desktop runs twice only if a word was false |
+
+The refusal does not ask whether anything waits for a lease. So an operator learns of it from any plan, and the test on real processes can wait for the promises before it cuts a site off. An order that would force the ledger is refused before it does.
+`--others-wait` is a promise about the future, which was turned down above for `--switched-off`. Here it is made by the only people who could break it.
+
 ## What is left
 
-- A site of 7abad894 waits from its last grant, and so for no waiver. A ledger that was restored or forced may hold a promise from which its grantor has since been released. Neither can be mended from a site that is cut off, so the plan asks for a stronger word there: that the others will recover nothing.
 - A ledger in protocol version 5 has nodes that know only the flag, so its waiver has no end. It ends at the upgrade, since the new daemons have none in memory.
 - In a cluster of two, declaring the other site lost also ends the need for its lease. That is a word too, and a false one if the other is on.
 
 ## Tests
 
-`TestTrueWordsAtBothEndsOfACutRunNoDesktopTwice`, `TestARecoveryWaitsOutAWaiverOfWhichItKnowsNothing` and `TestAWaiverOutlastsTheDaemonsAndEndsUnlessItIsRepeated` are in the simulation.
+`TestAWaiverThatNoSiteMayWaitOutNeedsTheStrongerWord` has the refusal. `TestTrueWordsAtBothEndsOfACutRunNoDesktopTwice`, `TestARecoveryWaitsOutAWaiverOfWhichItKnowsNothing` and `TestAWaiverOutlastsTheDaemonsAndEndsUnlessItIsRepeated` are in the simulation.
 `TestACutOffSiteKeepsItsLeaseThroughItsDaemonsRestartAndNotThroughAPowerCut` gives the commands on real processes.
 
 Counting from the loss showed a fault that the old shortcut had hidden: a node began its count at its next lease, and not when it applied the loss. Machines that stood still just then lost that time.

@@ -7452,7 +7452,13 @@ components:
         notLost:
           type: boolean
           title: not_lost
-          description: Also lets the site go on for one lease with no word from the others, on the caller's word that none of those has declared it lost.
+          description: |-
+            Also lets the site go on for one lease with no word from the others, on the caller's word that none of those has declared it lost.
+             It is refused unless each of them is known to wait out such a lease.
+        othersWait:
+          type: boolean
+          title: others_wait
+          description: As not_lost, on the stronger word that the others will recover none of this site's desktops until it is back in touch.
         anyPlan:
           type: boolean
           title: any_plan

@@ -89,14 +89,15 @@ Without --yes, it only says what would happen. With --yes, it gives up no more t
 	cmd.Flags().String(throughFlag, "", "call the node at `HOST[:PORT]`, in place of those in the client file, as on the LAN of a site that is cut off")
 	notRestored := cmd.Flags().Bool("not-restored", false, "after a power cut, give your word that no disk was put back, and go on without silent nodes and sites; a helpdesk may")
 	notLost := cmd.Flags().Bool("not-lost", false, "give your word that the other sites' admins have just told you that they have not declared this site lost, and go on for one lease with no WAN; if they have, desktops run twice")
+	othersWait := cmd.Flags().Bool("others-wait", false, "where --not-lost is refused, give your word that those admins also promise to recover none of this site's desktops until it is back in touch")
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
 		api, node, err := api.At(cmd.Context(), args[0])
 		if err != nil {
 			return err
 		}
-		order := fmt.Sprint("site recover ", node.Site(), either(*notRestored, " --not-restored", ""), either(*notLost, " --not-lost", ""))
+		order := fmt.Sprint("site recover ", node.Site(), either(*notRestored, " --not-restored", ""), either(*notLost, " --not-lost", ""), either(*othersWait, " --others-wait", ""))
 		answer, plan, err := heldToPlan(cmd, api, order, given, func(confirm bool, accepted []string) (*apiv1.RecoverSiteResponse, error) {
-			q := &apiv1.RecoverSiteRequest{Confirm: confirm, AcceptedRisks: accepted, AnyPlan: given.anyPlan, NotRestored: *notRestored, NotLost: *notLost}
+			q := &apiv1.RecoverSiteRequest{Confirm: confirm, AcceptedRisks: accepted, AnyPlan: given.anyPlan, NotRestored: *notRestored, NotLost: *notLost, OthersWait: *othersWait}
 			if err := client.Bind(cmd.Context(), api, q); err != nil {
 				return nil, err
 			}

@@ -17896,7 +17896,10 @@ type RecoverSiteRequest struct {
 	// Only ends the waits for silent nodes and sites that follow a restart, on the caller's word that no disk was put back. A helpdesk may.
 	NotRestored bool `protobuf:"varint,4,opt,name=not_restored,json=notRestored,proto3" json:"not_restored,omitempty"`
 	// Also lets the site go on for one lease with no word from the others, on the caller's word that none of those has declared it lost.
+	// It is refused unless each of them is known to wait out such a lease.
 	NotLost bool `protobuf:"varint,370,opt,name=not_lost,json=notLost,proto3" json:"not_lost,omitempty"`
+	// As not_lost, on the stronger word that the others will recover none of this site's desktops until it is back in touch.
+	OthersWait bool `protobuf:"varint,371,opt,name=others_wait,json=othersWait,proto3" json:"others_wait,omitempty"`
 	// As in DeclareLostRequest.
 	AnyPlan       bool `protobuf:"varint,340,opt,name=any_plan,json=anyPlan,proto3" json:"any_plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -17964,6 +17967,13 @@ func (x *RecoverSiteRequest) GetNotRestored() bool {
 func (x *RecoverSiteRequest) GetNotLost() bool {
 	if x != nil {
 		return x.NotLost
+	}
+	return false
+}
+
+func (x *RecoverSiteRequest) GetOthersWait() bool {
+	if x != nil {
+		return x.OthersWait
 	}
 	return false
 }
@@ -20154,13 +20164,15 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\bat_sites\x18\x02 \x03(\tR\aatSites\x12\x14\n" +
 	"\x05names\x18\x03 \x03(\tR\x05names\"M\n" +
 	"\x15ListSightingsResponse\x124\n" +
-	"\tsightings\x18\x01 \x03(\v2\x16.driftdesk.v1.SightingR\tsightings\"\xc4\x01\n" +
+	"\tsightings\x18\x01 \x03(\v2\x16.driftdesk.v1.SightingR\tsightings\"\xe6\x01\n" +
 	"\x12RecoverSiteRequest\x12\x18\n" +
 	"\aconfirm\x18\x01 \x01(\bR\aconfirm\x12\x12\n" +
 	"\x04seen\x18\x02 \x01(\tR\x04seen\x12%\n" +
 	"\x0eaccepted_risks\x18\x03 \x03(\tR\racceptedRisks\x12!\n" +
 	"\fnot_restored\x18\x04 \x01(\bR\vnotRestored\x12\x1a\n" +
-	"\bnot_lost\x18\xf2\x02 \x01(\bR\anotLost\x12\x1a\n" +
+	"\bnot_lost\x18\xf2\x02 \x01(\bR\anotLost\x12 \n" +
+	"\vothers_wait\x18\xf3\x02 \x01(\bR\n" +
+	"othersWait\x12\x1a\n" +
 	"\bany_plan\x18\xd4\x02 \x01(\bR\aanyPlan\"O\n" +
 	"\x13RecoverSiteResponse\x12\"\n" +
 	"\fconsequences\x18\x01 \x03(\tR\fconsequences\x12\x14\n" +

@@ -57,7 +57,7 @@ func (s *Rescuer) RecoverSite(ctx context.Context, q *apiv1.RecoverSiteRequest) 
 	if q.GetNotRestored() && !q.GetConfirm() {
 		return s.takeWord(ctx, nil, q)
 	} else if !q.GetConfirm() {
-		p, err := s.planRecovery(ctx, q.GetNotLost())
+		p, err := s.planRecovery(ctx, heardIn(q))
 		if err != nil {
 			return nil, err
 		}
@@ -81,7 +81,7 @@ func (s *Rescuer) RecoverSite(ctx context.Context, q *apiv1.RecoverSiteRequest) 
 	if err := errIfUnaccepted(&accepted.Plan, q, nil); err != nil {
 		return nil, err
 	}
-	consequences, err := s.recoverSite(ctx, accepted, q.GetNotLost())
+	consequences, err := s.recoverSite(ctx, accepted, heardIn(q))
 	if err == nil {
 		s.accepted.Forget(ticket)
 	}
@@ -108,7 +108,7 @@ func (s *Rescuer) Revision(ctx context.Context) (*apiv1.GetRevisionResponse, err
 // acceptRecovery returns a revision that stands for the present plan, for a while and at this daemon alone.
 func (s *Rescuer) acceptRecovery(ctx context.Context) (*revision.Revision, error) {
 	now := clock.Now()
-	p, err := s.planRecovery(ctx, false) // an order that waives the lease names that itself
+	p, err := s.planRecovery(ctx, recovery.NoWord) // an order that waives the lease names that itself
 	if err != nil {
 		return nil, err
 	}
@@ -138,12 +138,12 @@ func (s *Rescuer) surveySite(ctx context.Context, act func(*recovery.Survey) err
 }
 
 // planRecovery changes nothing.
-func (s *Rescuer) planRecovery(ctx context.Context, notLost bool) (*acceptance, error) {
+func (s *Rescuer) planRecovery(ctx context.Context, heard recovery.Word) (*acceptance, error) {
 	restart, err := s.surveySite(ctx, func(*recovery.Survey) error { return nil })
 	if err != nil {
 		return nil, err
 	} else if restart == nil {
-		p, w, err := s.planRepairs(notLost)
+		p, w, err := s.planRepairs(heard)
 		if err != nil {
 			return nil, err
 		}
@@ -155,18 +155,19 @@ func (s *Rescuer) planRecovery(ctx context.Context, notLost bool) (*acceptance, 
 		return nil, err
 	}
 	known := s.sightingsOf(ctx, restart.State, func(d *ledger.Desktop) bool { return d.Presence == ledger.Resident })
-	return &acceptance{Plan: recovery.PlanRestart(restart, known, s.Roster.Removed), known: known, restartOnWord: recovery.PlanRestartOnWord(restart, notLost)}, nil
+	return &acceptance{Plan: recovery.PlanRestart(restart, known, s.Roster.Removed), known: known, restartOnWord: recovery.PlanRestartOnWord(restart, heard)}, nil
 }
 
-func (s *Rescuer) planRepairs(notLost bool) (p *recovery.Repairs, w word, err error) {
+func (s *Rescuer) planRepairs(heard recovery.Word) (p *recovery.Repairs, w word, err error) {
+	var refusal error
 	err = s.Ledger.Read(func(state *ledger.State) {
 		p, w = recovery.PlanRepairs(state, s.Site.Agent.Look(), s.Site.Agent.Unsettled), wordOn(state)
 		if s.Site.Agent.Directory().ErrIfUnwitnessed() != nil {
 			p.Dismiss(state)
 		}
-		p.Waive(state, notLost, time.Duration(s.Site.Agent.Settings().SiteLease), s.Site.Agent.CutOff, s.Site.Agent.ShutsOut)
+		refusal = s.planWaiver(&p.Plan, state, heard)
 	})
-	return p, w, err
+	return p, w, cmp.Or(err, refusal)
 }
 
 // errIfListening refuses to lock out a node whose daemon is there, and only slow.
@@ -182,7 +183,7 @@ func (s *Rescuer) errIfListening(ctx context.Context, r *recovery.Survey) error 
 	return nil
 }
 
-func (s *Rescuer) recoverSite(ctx context.Context, accepted *acceptance, notLost bool) (consequences []string, err error) {
+func (s *Rescuer) recoverSite(ctx context.Context, accepted *acceptance, heard recovery.Word) (consequences []string, err error) {
 	expires := time.Now().Add(acceptedFor)
 	restart, err := s.surveySite(ctx, func(r *recovery.Survey) error {
 		p := recovery.PlanRestart(r, accepted.known, s.Roster.Removed)
@@ -207,7 +208,10 @@ func (s *Rescuer) recoverSite(ctx context.Context, accepted *acceptance, notLost
 	if s.Site.Do(func() { outdated = s.Site.Agent.ErrIfOutdated(s.Self.Site()) }); outdated != nil && restart != nil {
 		return append(consequences, outdated.Error()), nil
 	}
-	p, _, err := s.planRepairs(notLost)
+	if restart != nil { // the plan that was read had no waiver
+		heard = recovery.NoWord
+	}
+	p, _, err := s.planRepairs(heard)
 	if err != nil {
 		return nil, err
 	}

@@ -64,6 +64,22 @@ func FenceRefusal(agent *site.Agent) string {
 	return recovery.ErrIfLostMayRun(state, left).Error()
 }
 
+func heardIn(q *apiv1.RecoverSiteRequest) recovery.Word {
+	switch {
+	case q.GetOthersWait():
+		return recovery.OthersWait
+	case q.GetNotLost():
+		return recovery.NotLost
+	}
+	return recovery.NoWord
+}
+
+// planWaiver is called on the loop.
+func (s *Rescuer) planWaiver(p *recovery.Plan, state *ledger.State, heard recovery.Word) error {
+	agent := s.Site.Agent
+	return p.Waive(state, heard, time.Duration(agent.Settings().SiteLease), agent.CutOff, agent.ShutsOut)
+}
+
 // waive lets the site go on without its lease, if a plan that says so has been accepted. The waiver counts from when the order was bound (R14).
 func (s *Rescuer) waive(ctx context.Context, accepted recovery.Risks, bound clock.Time) error {
 	if !accepted.Has(recovery.RiskUnleased) {

@@ -34,10 +34,10 @@ func (s *Rescuer) takeWord(ctx context.Context, accepted *acceptance, q *apiv1.R
 	var p recovery.Plan
 	expires := time.Now().Add(acceptedFor)
 	restart, err := s.surveySite(ctx, func(r *recovery.Survey) error {
-		if err := r.ErrIfBeyondWord(); err != nil {
+		if err := r.ErrIfBeyondWord(heardIn(q)); err != nil {
 			return err
 		}
-		if p = recovery.PlanRestartOnWord(r, q.GetNotLost()); accepted == nil {
+		if p = recovery.PlanRestartOnWord(r, heardIn(q)); accepted == nil {
 			return nil
 		} else if time.Now().After(expires) {
 			return fault.Unavailable("node %s stood still for too long to act on the order", s.Self)
@@ -51,7 +51,7 @@ func (s *Rescuer) takeWord(ctx context.Context, accepted *acceptance, q *apiv1.R
 	case restart == nil:
 		p, err = s.endWaits(ctx, accepted, q)
 	case accepted != nil:
-		err = s.endWaitsAfter(ctx, restart, accepted.bound, q.GetNotLost())
+		err = s.endWaitsAfter(ctx, restart, accepted.bound, q)
 	}
 	return &apiv1.RecoverSiteResponse{Consequences: p.Consequences, Risks: p.Risks.Shown()}, err
 }
@@ -66,7 +66,7 @@ func (s *Rescuer) forceOnWord(ctx context.Context, r *recovery.Survey, p *recove
 	return nil
 }
 
-func (s *Rescuer) endWaitsAfter(ctx context.Context, restart *recovery.Survey, bound clock.Time, notLost bool) error {
+func (s *Rescuer) endWaitsAfter(ctx context.Context, restart *recovery.Survey, bound clock.Time, q *apiv1.RecoverSiteRequest) error {
 	s.Ledger.Note(ctx, "site.recover", string(s.Self.Site()), "forced the ledger to go on without its silent nodes")
 	accepted := &acceptance{bound: bound}
 	if err := s.awaitRestart(ctx, restart); err != nil {
@@ -74,7 +74,7 @@ func (s *Rescuer) endWaitsAfter(ctx context.Context, restart *recovery.Survey, b
 	}
 	err := s.Ledger.Read(func(state *ledger.State) { accepted.word = wordOn(state) })
 	if err == nil {
-		_, err = s.endWaits(ctx, accepted, &apiv1.RecoverSiteRequest{AnyPlan: true, NotLost: notLost})
+		_, err = s.endWaits(ctx, accepted, &apiv1.RecoverSiteRequest{AnyPlan: true, NotLost: q.GetNotLost(), OthersWait: q.GetOthersWait()})
 	}
 	if err != nil {
 		return fault.Errorf(connect.CodeAborted, "the ledger goes on, but its desktops still wait: %s", client.Message(err))
@@ -89,7 +89,7 @@ func (s *Rescuer) endWaits(ctx context.Context, accepted *acceptance, q *apiv1.R
 	err = s.Ledger.Read(func(state *ledger.State) {
 		p, held, refusal = recovery.PlanVouch(state)
 		if stuck = p.Assure(state); held || auth.CallerOf(ctx).Role.Allows(pki.Admin) { // a lease that has run out is no matter of a restart
-			p.Waive(state, q.GetNotLost(), time.Duration(s.Site.Agent.Settings().SiteLease), s.Site.Agent.CutOff, s.Site.Agent.ShutsOut)
+			refusal = cmp.Or(refusal, s.planWaiver(&p, state, heardIn(q)))
 		}
 	})
 	if err = cmp.Or(err, refusal); err != nil || accepted == nil {

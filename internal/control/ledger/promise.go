@@ -46,7 +46,10 @@ func (s *State) Waivable(length time.Duration) time.Duration {
 
 // Unpromised returns the sites that may not wait for a waiver: those of an earlier release, and all if this ledger has lost entries or can record no promise.
 func (s *State) Unpromised() []cluster.Site {
-	return slices.DeleteFunc(slices.Clone(s.Directory.Sites), func(site cluster.Site) bool {
-		return !s.mayRecover(site) || s.SiteLeases.Promised[site] > 0 && !s.Directory.Review.Old
-	})
+	return slices.DeleteFunc(s.Recoverers(), func(site cluster.Site) bool { return s.SiteLeases.Promised[site] > 0 && !s.Directory.Review.Old })
+}
+
+// Recoverers returns the sites that could yet boot this one's desktops.
+func (s *State) Recoverers() []cluster.Site {
+	return slices.DeleteFunc(slices.Clone(s.Directory.Sites), func(site cluster.Site) bool { return !s.mayRecover(site) })
 }

@@ -12,8 +12,9 @@ import (
 
 const riskWord = "word"
 
-// ErrIfBeyondWord says why restarting the ledger could lose entries although no disk has been put back.
-func (r *Survey) ErrIfBeyondWord() error {
+// ErrIfBeyondWord says why restarting the ledger could lose entries although no disk has been put back, or why the word about its lease will not do.
+// A forced ledger may have missed that a site was released from its promise, so it trusts none.
+func (r *Survey) ErrIfBeyondWord(word Word) error {
 	const advice = "so an admin must decide, with 'driftdesk site recover' and without --not-restored"
 	switch {
 	case r.LockOut:
@@ -23,11 +24,11 @@ func (r *Survey) ErrIfBeyondWord() error {
 	case r.State.Directory.Review.Discredited():
 		return refuse("the site shows signs of a restore, %s", advice)
 	}
-	return nil
+	return word.errIfTooWeak(r.State.Recoverers())
 }
 
 // PlanRestartOnWord is the plan for a ledger that has no quorum.
-func PlanRestartOnWord(r *Survey, notLost bool) Plan {
+func PlanRestartOnWord(r *Survey, word Word) Plan {
 	p := newPlan()
 	for _, node := range r.Silent {
 		p.Risks.Add(riskWord, node)
@@ -36,11 +37,10 @@ func PlanRestartOnWord(r *Survey, notLost bool) Plan {
 	p.Say("if a disk of %s has been put back, acknowledged writes may be lost, desktops that had moved away may run twice, and ended tokens may work", prose.Enumerate(r.Survivors))
 	switch {
 	case len(r.State.Directory.Sites) <= 1:
-	case notLost:
+	case word != NoWord:
 		p.Say("desktops boot even if no other site answers; tokens that those have revoked then work here, and desktops run twice if they have declared this site lost after all")
-		p.Say("a ledger that goes on without most of its nodes may have missed a shorter site_lease, so %s", mustPromise)
 	default:
-		p.Say("if too few other sites answer, users and the desktops that have standbys still wait; %s, add --not-lost", NotLost)
+		p.Say("if too few other sites answer, users and the desktops that have standbys still wait; %s", askOthersWait)
 	}
 	return p
 }

@@ -10,8 +10,18 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/lab/testbed"
 )
+
+// promised waits until the site has recorded that all the others would wait out its waiver. Only then does it show a plan for one.
+func (w *world) promised(site cluster.Site) {
+	w.t.Helper()
+	w.eventually(func(c *assert.CollectT) {
+		plan := w.on(w.Nodes(site)[0]).run("site", "recover", string(site), "--not-lost")
+		assert.NotEmpty(c, plan.stdout, plan.stderr)
+	})
+}
 
 func TestACutOffSiteKeepsItsLeaseThroughItsDaemonsRestartAndNotThroughAPowerCut(t *testing.T) {
 	w := newWorld(t, testbed.Options{Sites: threeSites(), Loopback: true})
@@ -22,6 +32,7 @@ func TestACutOffSiteKeepsItsLeaseThroughItsDaemonsRestartAndNotThroughAPowerCut(
 	user, _ := w.issue("ann", desk)
 	user = user.through("north/1")
 	w.whole()
+	w.promised(north)
 	nodes, here := w.Nodes(north), w.on("north/1")
 	lists := func(state string) {
 		t.Helper()

@@ -53,11 +53,11 @@ func TestTheHelpdeskEndsEveryWaitAfterAPowerCutInOneStep(t *testing.T) {
 	w.hit(w.Kill, nodes[:2]...)()
 	order := []string{"site", "recover", string(nodes[0]), "--client", file, "--through", w.nodes[nodes[0]].APIListen}
 	w.eventually(func(c *assert.CollectT) {
-		plan := w.on(nodes[0]).run(append(order, "--not-restored", "--not-lost")...)
+		plan := w.on(nodes[0]).run(append(order, "--not-restored", "--others-wait")...)
 		assert.Contains(c, plan.stdout, "goes on without "+string(nodes[2]), plan.stderr)
 	})
 	require.Contains(t, w.on(nodes[0]).run(append(order, "--yes", "--any-plan")...).stderr, "needs the role admin")
-	done := w.on(nodes[0]).run(append(order, "--not-restored", "--not-lost", "--yes")...)
+	done := w.on(nodes[0]).run(append(order, "--not-restored", "--others-wait", "--yes")...)
 	require.Zero(t, done.code, done.stderr)
 	w.listed("running")
 
