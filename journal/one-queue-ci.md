@@ -84,6 +84,22 @@ None of these was a starved test, even at a load of 400. In the last run the tim
 Any new message shifts every seed of the simulation, and so tries 2,000 new worlds. The fix for the freeze did that, and two tests' own faults showed. Seed 973 began a round of "one impairment" while two nodes were still on probation. `TestTrap14PollMeetsRelease` needed a verdict that comes one time in ten to come within 24 plays. [Both changes were read again](tests-read-again.md).
 So run the long simulation on the very commit that is to land: a pass before a rebase says little.
 
+## An idle host looks sound
+
+A run of a6f23d43 was refused. The host began to withhold its cores as the timed stage began, and went on for eleven minutes. During the audit it delivered 6.6 cores and stole 17.2. The audit and one other test failed.
+
+The queue could do nothing for the audit, which was running. But it had also kept admitting tests. Once few were left the machine was idle, nothing was stolen for five seconds, and the next tests went in. So the tests were the probe, which the paragraph on admission had accepted.
+
+| Option | Why, or why not |
+|---|---|
+| Excuse a wait that overlaps theft, or run such a test again | It would loosen the tests. A bug that needs a slow core would be excused too |
+| Remember a theft for longer | Any fixed time ends, and an idle machine has shown nothing by then |
+| Run fewer tests at once, always | The stage would take over half an hour, and so meet more such spells |
+| A probe beside the tests | It would take from them the little that the host gives |
+| **A host that has stolen must deliver work before it is trusted** | Chosen. The work is that of tests that still run, or else the queue's own |
+
+The trial lasts for twice as long as the theft did, up to a minute, at 40% of the cores. So a theft of one second costs about ten more. It is tested on a simulated host only, since a real one cannot be made to steal.
+
 ## The queue's rules as they stand
 
 These passages were taken from the manual for release 6.
@@ -92,7 +108,7 @@ The queue takes the longest tests first, and at most five a second. It admits on
 
 - The cores that it needs are not promised to other tests. A cluster gets 1.5, or 2.2 with the race detector. `tools/ci/needs.go` lists the tests that need more, and the longest.
 - Half of the cores were idle in the last second.
-- In the last five seconds, the virtual machine's host withheld at most a fifth of the time that was asked of it, or at most a 32nd of the cores.
+- In the last five seconds, the virtual machine's host withheld at most a fifth of the time that was asked of it, or at most a 32nd of the cores. If it has withheld more, it has since passed its trial.
 
 So a starved host makes CI slower. Once waits for the last two have come to 30 minutes, or `--patience`, tests run without them, and the output says `THE HOST WAS STARVED`.
 Nothing protects a test that is already running. Starved nodes are tested on purpose, by the audit's fault `starve` and in the simulation.

@@ -81,7 +81,7 @@ func run(ctx context.Context, patience time.Duration, plan func(workshop) ([]sta
 	defer cancel()
 	r := &runner{workshop: w, out: os.Stdout, queue: turn.NewQueue(runtime.NumCPU(), patience), began: time.Now()}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return r.queue.Run(ctx, turn.Read) })
+	group.Go(func() error { return r.queue.Run(ctx, turn.Read, turn.Work) })
 	r.run(ctx, stages)
 	cancel()
 	return errors.Join(group.Wait(), r.end())

@@ -30,7 +30,7 @@ func play(ctx context.Context, t *testing.T, stolen bool, stages ...stage) (befo
 				return turn.Reading{At: time.Now(), Stolen: 2 * seconds}, nil
 			}
 			return turn.Reading{At: time.Now()}, nil
-		}))
+		}, time.Sleep))
 	})
 	r.run(ctx, stages)
 	before = out.String()

@@ -2,6 +2,8 @@ package turn
 
 import (
 	"fmt"
+	"runtime"
+	"sync"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -38,6 +40,27 @@ func sum(stat procfs.Stat, allowed *unix.CPUSet, at time.Time) Reading {
 		}
 	}
 	return r
+}
+
+// trialShare is the part of the cores that Work keeps busy. That is more than the timed tests use, and leaves the machine uncrowded.
+const trialShare = 0.4
+
+// Work keeps trialShare of the cores busy for some time. It wakes each core often, as clusters do.
+func Work(length time.Duration) {
+	const period = 10 * time.Millisecond
+	var cores sync.WaitGroup
+	end := time.Now().Add(length)
+	for range runtime.NumCPU() {
+		cores.Go(func() {
+			for began := time.Now(); began.Before(end); began = time.Now() {
+				for time.Since(began).Seconds() < trialShare*period.Seconds() {
+					runtime.Gosched()
+				}
+				time.Sleep(period - time.Since(began))
+			}
+		})
+	}
+	cores.Wait()
 }
 
 // A Use is how many cores were in each state, on average.

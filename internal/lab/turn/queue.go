@@ -16,6 +16,10 @@ const (
 
 	// A crowd is mostly our own, and goes as a test ends. A host that has stolen is likely to steal again.
 	crowdMemory, theftMemory = time.Second, 5 * time.Second
+
+	// An idle core shows no theft. So a host that has starved us must then deliver work for twice as long, up to longestTrial.
+	// The work is that of the tests that still run, or else the queue's own.
+	longestTrial = time.Minute
 )
 
 // A Need is what a test asks for.
@@ -40,6 +44,7 @@ type Queue struct {
 	running  []*ticket
 	readings []Reading
 	waits    Waits
+	trial    time.Duration // for how much longer the host must keep trialShare of the cores busy
 }
 
 type ticket struct {
@@ -76,16 +81,19 @@ func (q *Queue) Take(ctx context.Context, need Need) (end func(), err error) {
 	}
 }
 
-// Run watches the cores through read, which is Read outside tests, and admits tests. It returns when ctx ends or read fails.
-func (q *Queue) Run(ctx context.Context, read func() (Reading, error)) error {
+// Run watches the cores, and admits tests. Outside tests, read is Read and work is Work. It returns when ctx ends or read fails.
+func (q *Queue) Run(ctx context.Context, read func() (Reading, error), work func(time.Duration)) error {
 	for {
 		now, err := read()
 		if err != nil {
 			return err
 		}
-		q.advance(now)
+		next := time.After(step)
+		if q.advance(now); q.needsWork() {
+			work(step)
+		}
 		select {
-		case <-time.After(step):
+		case <-next:
 		case <-ctx.Done():
 			return nil
 		}
@@ -96,7 +104,15 @@ func (q *Queue) advance(now Reading) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.readings = append(q.readings, now)
-	if len(q.waiting) == 0 || now.At.Sub(q.readings[0].At) < crowdMemory {
+	if now.At.Sub(q.readings[0].At) < crowdMemory {
+		return
+	}
+	if last := q.readings[len(q.readings)-2]; q.lately(theftMemory).starved() {
+		q.trial = min(q.trial+2*now.At.Sub(last.At), longestTrial)
+	} else {
+		q.trial -= min(q.trial, time.Duration((now.Busy-last.Busy)/(trialShare*q.cores)*float64(time.Second)))
+	}
+	if len(q.waiting) == 0 {
 		return
 	}
 	next, free := q.waiting[0], q.cores
@@ -109,14 +125,26 @@ func (q *Queue) advance(now Reading) {
 	}
 }
 
+// needsWork reports whether the host is on trial with nothing to deliver. The queue's own work would slow a test, so it runs beside none.
+func (q *Queue) needsWork() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.trial > 0 && len(q.waiting) > 0 && len(q.running) == 0
+}
+
+// lately returns the cores' use up to the last reading. The caller holds mu.
+func (q *Queue) lately(memory time.Duration) Use {
+	now := q.readings[len(q.readings)-1]
+	return between(q.readings[q.first(now.At.Add(-memory))], now)
+}
+
 // holdsBack reports whether the next test must wait for the machine, and counts the wait.
 func (q *Queue) holdsBack(now Reading) bool {
-	lately := func(memory time.Duration) Use { return between(q.readings[q.first(now.At.Add(-memory))], now) }
 	var wait *time.Duration
 	switch {
-	case lately(theftMemory).starved():
+	case q.trial > 0:
 		wait = &q.waits.Starved
-	case lately(crowdMemory).crowded():
+	case q.lately(crowdMemory).crowded():
 		wait = &q.waits.Crowded
 	default:
 		return false

@@ -29,14 +29,16 @@ type machine struct {
 
 	mu      sync.Mutex
 	use     Use
+	gives   float64       // the cores that the host has for the queue's own work
+	worked  time.Duration // by the queue
 	last    Reading
 	started []string
 }
 
 func onMachine(t *testing.T, test func(*machine)) {
 	synctest.Test(t, func(t *testing.T) {
-		m := &machine{Queue: NewQueue(cores, patience), t: t, use: Use{Idle: cores}, last: Reading{At: time.Now()}}
-		go func() { assert.NoError(t, m.Run(t.Context(), m.read)) }()
+		m := &machine{Queue: NewQueue(cores, patience), t: t, use: Use{Idle: cores}, gives: cores, last: Reading{At: time.Now()}}
+		go func() { assert.NoError(t, m.Run(t.Context(), m.read, m.work)) }()
 		test(m)
 	})
 }
@@ -47,6 +49,24 @@ func (m *machine) read() (Reading, error) {
 	r, seconds := m.last, time.Since(m.last.At).Seconds()
 	m.last = Reading{time.Now(), r.Busy + m.use.Busy*seconds, r.Idle + m.use.Idle*seconds, r.Stolen + m.use.Stolen*seconds}
 	return m.last, nil
+}
+
+func (m *machine) work(length time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	asked := trialShare * cores * length.Seconds()
+	given := min(asked, m.gives*length.Seconds())
+	if m.use.Idle == cores { // otherwise the test has said what the cores do
+		m.last.Busy, m.last.Stolen, m.last.Idle = m.last.Busy+given, m.last.Stolen+asked-given, m.last.Idle-asked
+	}
+	m.worked += length
+}
+
+func (m *machine) hostGives(cores float64) (worked time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.gives = cores
+	return m.worked
 }
 
 func (m *machine) load(busy, stolen float64) {
@@ -122,6 +142,9 @@ func TestATestIsAdmittedOnlyWhileIdleCoresAreDelivered(t *testing.T) {
 				waits := m.Waits()
 				require.Equal(t, []bool{c.crowded, c.starved}, []bool{waits.Crowded > 0, waits.Starved > 0})
 				m.load(0, 0)
+				if c.starved {
+					require.Empty(t, m.after(longestTrial))
+				}
 				require.Len(t, m.after(theftMemory+step), 1)
 				require.False(t, m.Waits().GaveUp)
 			})
@@ -129,11 +152,45 @@ func TestATestIsAdmittedOnlyWhileIdleCoresAreDelivered(t *testing.T) {
 	}
 }
 
+func TestAHostThatStoleIsNotTrustedForBeingIdle(t *testing.T) {
+	onMachine(t, func(m *machine) {
+		m.ask("caught", 1, time.Minute)
+		m.after(10 * time.Second)
+		m.load(6, 17)
+		m.after(10 * time.Second)
+		m.load(0, 0)
+		m.ask("next", 1, time.Second)
+		require.Len(t, m.after(30*time.Second), 1)
+		require.Zero(t, m.hostGives(6), "the queue's own work would slow the test")
+
+		require.Len(t, m.after(10*time.Minute), 1)
+		m.hostGives(cores)
+		require.Len(t, m.after(longestTrial), 1)
+		require.Len(t, m.after(theftMemory), 2)
+		worked := m.hostGives(cores)
+		m.after(time.Hour)
+		require.Equal(t, worked, m.hostGives(cores))
+	})
+}
+
+func TestABriefTheftCostsLittle(t *testing.T) {
+	onMachine(t, func(m *machine) {
+		m.load(8, 0)
+		m.after(time.Minute)
+		m.load(8, 12)
+		m.after(time.Second)
+		m.load(8, 0)
+		m.ask("test", 1, time.Second)
+		require.Empty(t, m.after(theftMemory))
+		require.Len(t, m.after(3*theftMemory), 1)
+	})
+}
+
 func TestAllWaitsTogetherAreBoundedAndThenTestsRunAnyway(t *testing.T) {
 	onMachine(t, func(m *machine) {
 		m.load(6, 4)
 		m.ask("first", 1, time.Second)
-		require.Empty(t, m.after(20*time.Minute))
+		require.Empty(t, m.after(20*time.Minute-longestTrial))
 		m.load(0, 0)
 		require.Len(t, m.after(time.Hour), 1)
 
