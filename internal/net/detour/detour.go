@@ -102,6 +102,10 @@ func (f *Finder) Afar() bool {
 	return f.via != Direct && f.via.Site() != f.self.Site() && f.via.Site() != f.to.Site()
 }
 
+// Mending reports whether the direct way works again beside a detour, which is kept until that is steady.
+// Datagrams then go both ways, or a fault on the detour would hold them up although their own path is whole.
+func (f *Finder) Mending() bool { return f.mended != 0 }
+
 // Use says that something is being sent.
 func (f *Finder) Use(now clock.Time) {
 	repeated, untried := now.Sub(f.used) < wanEvery, now.Sub(max(f.heard, f.knocked)) >= gossipEvery

@@ -227,3 +227,16 @@ func TestAThirdSiteIsTheLastResort(t *testing.T) {
 	}
 	require.Equal(t, Direct, newBenchOf(t, 4, "a/2", time.Millisecond).run(time.Minute, afar...), "a site's own traffic stays inside it")
 }
+
+func TestADetourIsDoubledOnlyWhileTheDirectWayMends(t *testing.T) {
+	const trip = 80 * time.Millisecond
+	b := newBenchOf(t, 3, "b/1", trip)
+	require.EqualValues(t, "c/1", b.run(time.Minute, "c/1"))
+	require.False(t, b.Mending())
+	require.EqualValues(t, "c/1", b.run(wanEvery+2*trip, "c/1", Direct))
+	require.True(t, b.Mending())
+	require.EqualValues(t, "c/1", b.run(2*wanEvery, "c/1"))
+	require.False(t, b.Mending(), "the direct way has failed again")
+	require.Equal(t, Direct, b.run(2*steadyFor, "c/1", Direct))
+	require.False(t, b.Mending())
+}

@@ -36,7 +36,7 @@ func datagramLayout(size int, far bool) layout {
 // sendDatagram queues a message's packets for its recipient, and a copy of each for every relay.
 func (t *Transport) sendDatagram(to *peer, relays []*peer, payload []byte) {
 	l := datagramLayout(len(payload), to.Node.Site() != t.self.Site())
-	message, prefix, thirds := to.sealer.nextMessage(), l.encode(), slices.Insert(relays, 0, to.way.use().via)
+	message, prefix, thirds := to.sealer.nextMessage(), l.encode(), append(to.way.useForDatagram(), relays...)
 	send := func(index int, shard []byte) {
 		packet := to.sealer.seal(kindShard, message, index, prefix, shard)
 		for _, third := range thirds {

@@ -51,6 +51,19 @@ func (w *way) use() *leg {
 	return w.tell((*detour.Finder).Use)
 }
 
+// useForDatagram is use for what needs no connection. It returns the third node of each way to send by, which is nil for the direct one.
+func (w *way) useForDatagram() []*peer {
+	var mending bool
+	leg := w.tell(func(f *detour.Finder, now clock.Time) {
+		f.Use(now)
+		mending = f.Mending()
+	})
+	if mending {
+		return []*peer{nil, leg.via}
+	}
+	return []*peer{leg.via}
+}
+
 // suspect has the chosen way probed as far as a port.
 func (w *way) suspect(port detour.Port) {
 	w.tell(func(f *detour.Finder, now clock.Time) { f.Suspect(now, port) })

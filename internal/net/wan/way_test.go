@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/net/detour"
 )
@@ -159,6 +160,34 @@ func TestADetourEndsOnceWhenItsThirdNodeLeavesTheRoster(t *testing.T) {
 	require.Nil(t, direct.via)
 	require.Same(t, direct, from.wayTo("a/2"))
 	require.Empty(t, from.Detoured(0))
+}
+
+func TestADatagramNeedsOnlyOneOfADetourAndTheMendedDirectWay(t *testing.T) {
+	for _, broken := range []string{"the detour", "the direct way"} {
+		t.Run(broken, func(t *testing.T) {
+			bed := newTestbed(t, "a", "b", "c")
+			var cuts []func(*Transport)
+			if broken == "the direct way" {
+				cuts = append(cuts, bed.cutFrom("b/1"))
+				bed.start("c/1")
+			}
+			from, to := bed.start("a/1", cuts...), bed.start("b/1")
+			p, err := from.peer("b/1")
+			require.NoError(t, err)
+			leg := p.way.tell(func(f *detour.Finder, now clock.Time) {
+				now = now.Add(time.Hour) // so that no real knock falls due
+				f.Use(now)
+				f.Knock(now)
+				f.Connected(now, "c/1", f.Answered(now, "c/1"))
+				now = now.Add(time.Second)
+				f.Answered(now, "c/1")
+				f.Connected(now, detour.Direct, f.Answered(now, detour.Direct))
+			})
+			require.EqualValues(t, "c/1", leg.node())
+			from.Send("b/1", Datagram, []byte("sent once"))
+			require.Equal(t, "sent once", string(to.next().payload))
+		})
+	}
 }
 
 func TestAThirdNodeConnectsOnlyToTheRostersPorts(t *testing.T) {
