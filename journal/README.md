@@ -310,6 +310,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [reproductions-under-version-6](reproductions-under-version-6.md) | What the reproductions of old bugs showed after protocol version 6 |
 | [rare-unit-failures](rare-unit-failures.md) | Finding the quick tests that fail once in hundreds of runs |
 | [one-queue-ci](one-queue-ci.md) | One queue for the tests that judge time |
+| [withheld-cores](withheld-cores.md) | The audit on a host that withholds its cores |
 
 ## Older names
 
@@ -456,6 +457,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [deleted-in-doubt-has-no-checkpoint](bugs/deleted-in-doubt-has-no-checkpoint.md) | A desktop that was deleted while its source was in doubt had no checkpoint |
 | [deletion-dies-with-its-site](bugs/deletion-dies-with-its-site.md) | A desktop that was deleted at a site which was then lost could be recovered |
 | [demo-leaves-folder](bugs/demo-leaves-folder.md) | Closing the demo's terminal left 404 MB behind |
+| [detour-outlasts-its-cut](bugs/detour-outlasts-its-cut.md) | A second cut stalled users whose own path had healed |
 | [discard-erases-absent-nodes-disk](bugs/discard-erases-absent-nodes-disk.md) | A discard erased the latest disk on a node that was off |
 | [discard-erases-set-aside-disks](bugs/discard-erases-set-aside-disks.md) | Discarding an old standby erased the latest disk |
 | [disk-serve-outlives-restore](bugs/disk-serve-outlives-restore.md) | An open `disk serve` went on over a disk that a restore had put back |

@@ -12,7 +12,7 @@ The [known issues](../docs/known-issues.md) are those with a test.
 - At a load of 300, a new guest showed its prompt and then did not answer its first command for five minutes. [Over 700 more boots](merging-the-core.md#failures-in-whole-runs-of-ci) did not show it.
 - At the same load, a guest's memory differed after it was poured into a new process for a retry inside its site, and was sent again. The move arrived whole.
 - In [the audit's long cut](long-cut-in-ci.md), one reply took 740 ms just after a dead node had started again, while the same desktop answered others.
-- Three of about 25 audits that shared their cores, on a host that took up to a third of some, had a user wait 514 to 589 ms with no fault on the path.
+- Three of about 25 audits that shared their cores, on a host that took up to a third of some, had a user wait 514 to 589 ms with no fault on the path. [Withheld cores](withheld-cores.md) alone make such waits, and so did [a detour](bugs/detour-outlasts-its-cut.md), but those records are gone.
 - On crowded cores, a move stopped a busy emulated guest for 643 ms.
 - Under random faults, two stops were listed 0.6 and 1.4 s too short, and on crowded cores one move arrived 66 s after the last fault.
 - A reboot of 9.1 s was listed as 7.5 s, and a slow reader of a guest's port stalled for 18 s and was reset. Both were at 044f7a6.
