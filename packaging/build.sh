@@ -14,7 +14,13 @@ install -D "$out/driftdesk" "$root/usr/bin/driftdesk"
 packaging/build-page.sh "$root/usr/share/driftdesk/page"
 install -D deploy/build-debian-image.sh "$root/usr/sbin/driftdesk-build-image"
 install -D -m 644 LICENSE "$root/usr/share/doc/driftdesk/copyright"
-cp -r --parents README.md CHANGELOG.md docs deploy/alerts.yml proto/openapi.yaml "$root/usr/share/doc/driftdesk"
+
+# The manual links to the journal and to pages beside the code. So every page goes in, with each file that one links to.
+mapfile -t pages < <(find README.md CHANGELOG.md docs experiments internal journal spec tools -name '*.md')
+{ printf '%s\n' "${pages[@]}" && grep -oHP '\]\(\K[^):#]+(?=[#)])' "${pages[@]}" | sed 's|[^/]*:||'; } |
+  xargs -d '\n' realpath -m --relative-to=. | sort -u |
+  tar -c --no-recursion --ignore-failed-read --mode=u+w,go=rX -T - | tar -x -C "$root/usr/share/doc/driftdesk"
+
 GOARCH='' go run ./cmd/driftdesk completion bash | install -D -m 644 /dev/stdin "$root/usr/share/bash-completion/completions/driftdesk"
 
 # Go's v1.2.3-0.DATE-COMMIT comes before v1.2.3, and so does Debian's 1.2.3~0.DATE~COMMIT.

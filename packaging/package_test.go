@@ -4,9 +4,13 @@ package packaging
 
 import (
 	"debug/elf"
+	"io/fs"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -48,7 +52,31 @@ func TestThePackageWorksOutsideTheCheckout(t *testing.T) {
 		require.FileExists(t, filepath.Join(dir, "root", config.DefaultPageFiles, name))
 	}
 
+	followLinks(t, os.DirFS(filepath.Join(dir, "root/usr/share/doc/driftdesk")))
+
 	unit, err := os.ReadFile(filepath.Join(dir, "root/usr/lib/systemd/system/driftdesk.service"))
 	require.NoError(t, err)
 	require.Regexp(t, `(?ms)^KillMode=process$.*^RuntimeDirectoryPreserve=yes$`, string(unit), "or a restart would reboot every desktop")
+}
+
+// followLinks reads every page that the packaged README leads to, and fails at a link to a file that was left out.
+func followLinks(t *testing.T, manual fs.FS) {
+	links := regexp.MustCompile(`\]\(([^):#]+)[#)]`)
+	pages := []string{"README.md"}
+	for i := 0; i < len(pages); i++ {
+		text, err := fs.ReadFile(manual, pages[i])
+		require.NoError(t, err)
+		for _, link := range links.FindAllSubmatch(text, -1) {
+			target := path.Join(path.Dir(pages[i]), string(link[1]))
+			if _, err := os.Stat(filepath.Join("..", target)); err != nil {
+				continue // dead in the source too, which TestTheManualHasNoDeadLink judges
+			}
+			_, err := fs.Stat(manual, target)
+			require.NoError(t, err, "%s links to it", pages[i])
+			if path.Ext(target) == ".md" && !slices.Contains(pages, target) {
+				pages = append(pages, target)
+			}
+		}
+	}
+	require.Contains(t, pages, "docs/lost-site.md")
 }
