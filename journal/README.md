@@ -314,7 +314,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 
 ## Older names
 
-Older entries name packages by paths such as `internal/ledger`. They now lie in the folders that [docs/architecture.md](../docs/dev/architecture.md#packages) lists. Some names have also changed:
+Older entries name packages by paths such as `internal/ledger`. They now lie in the folders that [docs/dev/architecture.md](../docs/dev/architecture.md#packages) lists. Some names have also changed:
 
 | In older entries | Today |
 |---|---|

@@ -1,5 +1,5 @@
 /*
- * How long a waiver may be, while each site's setting changes by itself (R14 of docs/ownership.md). length_test.go lists the searches.
+ * How long a waiver may be, while each site's setting changes by itself (R14 of docs/dev/ownership.md). length_test.go lists the searches.
  *
  * waiver.pml takes a waiver to be no longer than the grantor waits. This shows that it is not.
  * A grant promises a wait of its length, and the holder's ledger records that. The grantor's figure falls only once the holder has confirmed a shorter promise.
