@@ -612,6 +612,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [placement-ignores-uefi](bugs/placement-ignores-uefi.md) | Placement ignored a missing swtpm or firmware |
 | [sending-counts-as-answering](bugs/sending-counts-as-answering.md) | A user who was kept out of a virtual machine was never told |
 | [snapshots-hidden-by-older-site](bugs/snapshots-hidden-by-older-site.md) | Snapshots could not be read while their desktop was at a site of 7abad894 |
+| [stop-after-reload-kills](bugs/stop-after-reload-kills.md) | After a reload, `systemctl stop` killed the daemon |
 | [stopped-site-looks-healthy](bugs/stopped-site-looks-healthy.md) | No metric showed that a site kept its users out |
 | [kept-out-user-told-unreachable](bugs/kept-out-user-told-unreachable.md) | A user who was kept out was told that the cluster could not be reached |
 | [keys-inside-data-folder](bugs/keys-inside-data-folder.md) | `init` put the keys inside the data folder |

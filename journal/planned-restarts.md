@@ -49,7 +49,7 @@ An index is used only if the store still begins with the very files that were re
 | `node reload`, which waits | Chosen. It names the new main process to systemd before it lets that go on. It never reaps it, or systemd would miss its death |
 
 I ran the unit under systemd 252 as a user's service, without `User=` and the sandbox. Three nodes of 7abad894 were reloaded onto this release, and one then twice at once. A reload with a bad file failed and changed nothing, and a reloaded daemon that was killed was restarted. Each desktop kept its process.
-The package's `postinst` itself, and the unit as a system service, were not run.
+The package's `postinst` itself, and the unit as a system service, were not run. When they were, [a stop after a reload was a crash](bugs/stop-after-reload-kills.md).
 
 ## What is left
 

@@ -54,7 +54,7 @@ func reload(ctx context.Context, path string) (pid int, err error) {
 		return 0, err
 	}
 	successor := exec.Command(program, "node", "--"+successorFlag, "--config", path)
-	successor.Stderr, successor.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Setsid: true}
+	successor.Stderr, successor.SysProcAttr = os.Stderr, outliving()
 	orders, err := successor.StdinPipe()
 	if err != nil {
 		return 0, err
@@ -78,6 +78,16 @@ func reload(ctx context.Context, path string) (pid int, err error) {
 		return 0, errors.New("the new daemon has not started, and the old one may have stopped")
 	}
 	return successor.Process.Pid, nil
+}
+
+// outliving makes a process that this one leaves behind. Under systemd it is systemd's own child from the start,
+// since a stop or a restart does not wait for a main process that was named while it had another parent.
+func outliving() *syscall.SysProcAttr {
+	attributes := &syscall.SysProcAttr{Setsid: true}
+	if os.Getenv("NOTIFY_SOCKET") != "" {
+		attributes.Cloneflags = syscall.CLONE_PARENT
+	}
+	return attributes
 }
 
 func hears(r io.Reader) bool {
