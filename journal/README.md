@@ -1020,6 +1020,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [unread-ledger-refuses-sleeper](bugs/unread-ledger-refuses-sleeper.md) | A node that had just started refused a sleeper, for want of an upgrade |
 | [unsent-snapshots-displace-history](bugs/unsent-snapshots-displace-history.md) | Snapshots that never left their site displaced those at the other |
 | [unused-fork-restarts-daemon](bugs/unused-fork-restarts-daemon.md) | Two orders to recover one site ended a daemon |
+| [unit-makes-keys-look-restored](bugs/unit-makes-keys-look-restored.md) | The package's unit made every node's keys look restored |
 | [unix-socket-never-reset](bugs/unix-socket-never-reset.md) | A failed connection on a unix socket ended cleanly |
 | [unix-upload-hangs](bugs/unix-upload-hangs.md) | An upload through a unix socket hung if its client had a small send buffer |
 | [unknown-site-outlives-those-that-are-off](bugs/unknown-site-outlives-those-that-are-off.md) | A lost site goes on though a site that it does not know is on |

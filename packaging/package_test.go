@@ -4,6 +4,7 @@ package packaging
 
 import (
 	"debug/elf"
+	"fmt"
 	"io/fs"
 	"os"
 	"os/exec"
@@ -11,10 +12,12 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/net/config"
 )
 
@@ -57,6 +60,16 @@ func TestThePackageWorksOutsideTheCheckout(t *testing.T) {
 	unit, err := os.ReadFile(filepath.Join(dir, "root/usr/lib/systemd/system/driftdesk.service"))
 	require.NoError(t, err)
 	require.Regexp(t, `(?ms)^KillMode=process$.*^RuntimeDirectoryPreserve=yes$`, string(unit), "or a restart would reboot every desktop")
+
+	keys := filepath.Join(dir, "etc/identity/node.key")
+	before, err := vfs.Identify(vfs.OS, keys)
+	require.NoError(t, err)
+	_, prepare, _ := strings.Cut(regexp.MustCompile(`(?m)^ExecStartPre=.*`).FindString(string(unit)), "+")
+	here := strings.NewReplacer("/etc/driftdesk", "etc", "driftdesk:", fmt.Sprint(os.Getuid()), "driftdesk", fmt.Sprint(os.Getuid()))
+	run(t, dir, append([]string{"env", "PATH=/usr/bin:/bin"}, strings.Fields(here.Replace(prepare))...)...)
+	after, err := vfs.Identify(vfs.OS, keys)
+	require.NoError(t, err)
+	require.Equal(t, before, after, "or after a power cut the keys would pass for restored ones")
 }
 
 // followLinks reads every page that the packaged README leads to, and fails at a link to a file that was left out.
