@@ -283,6 +283,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [trying-version-4](trying-version-4.md) | Trying version 4's features from the manual |
 | [promise-check-of-snapshots](promise-check-of-snapshots.md) | The check of the promises after snapshots and off-site copies |
 | [promise-check-of-sleep](promise-check-of-sleep.md) | The check of sleep, and of the bound on waivers |
+| [promise-check-of-release-6](promise-check-of-release-6.md) | The check of release 6 as it landed, with reloads, moves ahead, sleep and snapshots together |
 | [final-promise-check](final-promise-check.md) | The last check of the promises |
 
 ## The lab
@@ -1055,6 +1056,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [waiver-never-ends](bugs/waiver-never-ends.md) | A waiver of the lease between sites never ended at the site with the longer lease |
 | [wake-asks-once](bugs/wake-asks-once.md) | A connection that came during a shutdown never started the guest |
 | [wan-cut-breaks-guest-clock](bugs/wan-cut-breaks-guest-clock.md) | A long pause left a guest's clock behind, and its timers crawling |
+| [wipe-without-quorum-understates-reboot](bugs/wipe-without-quorum-understates-reboot.md) | A host that lost its disk while its site had no quorum had its desktop's stop listed too short |
 | [wiped-source-keeps-checkpoint](bugs/wiped-source-keeps-checkpoint.md) | A source whose replica was wiped offered an empty disk as a checkpoint |
 | [witnesses-change-while-off](bugs/witnesses-change-while-off.md) | A site whose witnesses changed while it was off waited for every site |
 | [witnesses-let-deletion-run-out](bugs/witnesses-let-deletion-run-out.md) | Witnesses let a deletion from a backup run out |

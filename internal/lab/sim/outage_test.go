@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // The power goes at any phase of the nodes' probes of their disks. The host comes back with the others, or once they have given it up.
@@ -48,10 +49,28 @@ func TestARebootAfterAQuickWipeIsListedWithBoundsThatHold(t *testing.T) {
 	})
 }
 
+// With a second node down, no leader can mark the host as silent, and its empty disk has no date.
+func TestARebootAfterAWipeWithNoQuorumIsListedWithBoundsThatHold(t *testing.T) {
+	play(t, func(s stage) {
+		s.stormy = true
+		s.after(4*soon, s.node("a/2").crashDaemon().heal)
+		s.after(4*soon, s.node("a/1").crashOnto(memfs.New()).heal)
+		s.run(4*soon + time.Second)
+		s.rest()
+		listed := s.d.record.Stalls[len(s.d.record.Stalls)-1]
+		require.True(s, listed.Rebooted)
+		openbug.Shows(t, "wipe-without-quorum-understates-reboot", func(t openbug.T) {
+			require.Greater(t, listed.Length+listed.Slack, s.d.longest-bootBlur)
+		})
+	})
+}
+
+// A boot is dated by its entry in the ledger, and clocks drift.
+const bootBlur = 250 * time.Millisecond
+
 func (s stage) listsItsRebootTruly() {
-	const blur = 250 * time.Millisecond // a boot is dated by its entry in the ledger, and clocks drift
 	s.rest()
 	listed := s.d.record.Stalls[len(s.d.record.Stalls)-1]
-	require.Less(s, listed.Length, s.d.longest+blur)
-	require.Greater(s, listed.Length+listed.Slack, s.d.longest-blur)
+	require.Less(s, listed.Length, s.d.longest+bootBlur)
+	require.Greater(s, listed.Length+listed.Slack, s.d.longest-bootBlur)
 }
