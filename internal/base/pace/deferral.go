@@ -14,7 +14,7 @@ func Strained() bool { return Share() < calmShare }
 
 // Pressed reports whether the process is strained, or moves have lately been ending on a busy machine.
 // Those are slowed long before any desktop waits, so it is the time to put off what saves little.
-func Pressed() bool { return Strained() || latelyUrgent() && parallel.Busy() }
+func Pressed() bool { return Strained() || InRush() && parallel.Busy() }
 
 // A Deferral bounds how long some work is put off. Its zero value has put nothing off.
 type Deferral struct{ since time.Time }

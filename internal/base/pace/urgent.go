@@ -23,7 +23,8 @@ var lastUrgent atomic.Pointer[time.Time]
 // rushLasts spans the gaps between a node's moves in a rush.
 const rushLasts = 10 * time.Second
 
-func latelyUrgent() bool {
+// InRush reports whether moves have lately been ending at this node.
+func InRush() bool {
 	last := lastUrgent.Load()
 	return last != nil && time.Since(*last) < rushLasts
 }

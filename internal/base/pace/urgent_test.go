@@ -37,8 +37,8 @@ func TestMovesCountAsARushOnlyForAWhile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		Urgent()()
 		time.Sleep(rushLasts - time.Millisecond)
-		require.True(t, latelyUrgent())
+		require.True(t, InRush())
 		time.Sleep(time.Millisecond)
-		require.False(t, latelyUrgent())
+		require.False(t, InRush())
 	})
 }

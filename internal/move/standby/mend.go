@@ -37,6 +37,9 @@ const (
 	// While desktops have lately had to wait, moves need what cores there are. A push then waits, but no longer than this.
 	mostPutOff = 2 * time.Minute
 
+	// One late timer in several seconds counts as such a wait. So outside a rush, memory that is on one node only waits less.
+	firstPutOff = 20 * time.Second
+
 	// recheckAfter is how soon a leader finds that the heir has lost an unchanged copy, if that did not restart.
 	recheckAfter = time.Hour
 )
@@ -89,10 +92,20 @@ func (st status) pushDue() bool {
 	return now != st.pushed.mark && (since > wait || st.draining || st.awaited || st.pushed.mark == mark{}) || since > recheckAfter
 }
 
+// backed reports whether the heir has some version of the copy.
+func (st status) backed() bool { return st.pushed.to == st.heir && st.pushed.mark != mark{} }
+
 // pushGivesWay reports whether a push that is due should wait. It does so more readily if the heir has an earlier version.
 func (st status) pushGivesWay() bool {
-	backed := st.pushed.to == st.heir && st.pushed.mark != mark{}
-	return !st.draining && !st.awaited && (st.slowPort || pace.Strained() || backed && pace.Pressed())
+	return !st.draining && !st.awaited && (st.slowPort || pace.Strained() || st.backed() && pace.Pressed())
+}
+
+// longestPutOff returns for how long a push may give way.
+func (st status) longestPutOff(inRush bool) time.Duration {
+	if inRush || st.slowPort || st.backed() {
+		return mostPutOff
+	}
+	return firstPutOff
 }
 
 // Unsafe returns how many copies might be lost to the site if this node stopped now. Those of its own desktops do not count.
@@ -149,7 +162,7 @@ func (s *Shelf) workFor(sl *slot) func(context.Context, *slot) error {
 			})
 		}
 	case st.duty == leading && st.pushDue():
-		if !sl.putOff.Waits(time.Now(), st.pushGivesWay(), mostPutOff) {
+		if !sl.putOff.Waits(time.Now(), st.pushGivesWay(), st.longestPutOff(pace.InRush())) {
 			return s.push
 		}
 	case st.duty == leaving && st.id != "" && !st.obsolete() && st.host != "":

@@ -179,6 +179,25 @@ func TestACopyFollowsItsKeeperAndHeirAndLeavesOnlyOnceBothHaveIt(t *testing.T) {
 	l.heldBy(noise, "a/3", "a/4")
 }
 
+func TestOnlyARushOrASlowPortLeavesMemoryOnOneNodeForLong(t *testing.T) {
+	heir, some := daemon{"a/2", 7}, mark{Version: 1, Pages: 1}
+	for name, c := range map[string]struct {
+		pushed           pushed
+		inRush, slowPort bool
+		want             time.Duration
+	}{
+		"the heir has had nothing":        {want: firstPutOff},
+		"the heir has an empty copy":      {pushed: pushed{to: heir}, want: firstPutOff},
+		"the heir has restarted":          {pushed: pushed{to: daemon{"a/2", 6}, mark: some}, want: firstPutOff},
+		"the heir has an earlier version": {pushed: pushed{to: heir, mark: some}, want: mostPutOff},
+		"moves are ending":                {inRush: true, want: mostPutOff},
+		"the port is slow":                {slowPort: true, want: mostPutOff},
+	} {
+		st := status{plan: plan{duty: leading, heir: heir, slowPort: c.slowPort}, pushed: c.pushed}
+		require.Equal(t, c.want, st.longestPutOff(c.inRush), name)
+	}
+}
+
 func TestAKeeperFetchesACopyThatWasOutOfReachWhenItBegan(t *testing.T) {
 	t.Parallel()
 	l := newLAN(t, "a/1", "a/2", "a/3")
