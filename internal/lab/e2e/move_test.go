@@ -36,7 +36,9 @@ func TestMovesOverLinksThatOutrunZstd(t *testing.T) {
 	for _, site := range []cluster.Site{north, south} {
 		w.must("site", "uplink", string(site), "--mbit", "10000")
 	}
-	busy, disk := w.boot("alice", light()), w.idle("bob").open(baseImage(baseKey))
+	p := light()
+	p.MemoryMiB = 16 // so that half of it is more than the desktop changes, however long it is away
+	busy, disk := w.boot("alice", p), w.idle("bob").open(baseImage(baseKey))
 	var sent []uint64
 	for _, site := range []cluster.Site{south, north, west} {
 		busy.writes()
