@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -71,7 +72,7 @@ type detour struct {
 var detours = []detour{
 	{steps: arrivalSteps, hook: func() func(step) order { return func(step) order { return order{} } }},
 	{steps: stepsOf("Decline", "Inquiry", "Poll", "Vote"), hook: func() func(step) order { return spoiler(1) }},
-	{steps: stepsOf("No"), fault: true, hook: func() func(step) order { return dawdle("send Open", 3*handoff.OpenDeadline) }},
+	{steps: stepsOf("No"), fault: true, hook: lateOpen},
 }
 
 func TestAFaultAtEveryStepOfACutover(t *testing.T) {
@@ -245,12 +246,22 @@ func writer() workload.Profile {
 	return p
 }
 
-// dawdle holds a daemon up at the first step of that name.
-func dawdle(name string, length time.Duration) func(step) order {
+// lateOpen holds the destination up as it first sends OPEN, for three times as long as its peers wait.
+// A peer that was itself late to hear RELEASE would still take that OPEN, so it also waits for a NO while the freeze may last.
+func lateOpen() func(step) order {
 	var once sync.Once
+	refused, refuse := context.WithCancel(context.Background())
 	return func(s step) order {
-		if s.Name == name {
-			once.Do(func() { <-time.After(length) })
+		switch s.Name {
+		case "send No":
+			refuse()
+		case "send Open":
+			once.Do(func() {
+				freeze, cancel := context.WithTimeout(refused, handoff.MaxFreeze)
+				defer cancel()
+				<-time.After(3 * handoff.OpenDeadline)
+				<-freeze.Done()
+			})
 		}
 		return order{}
 	}
