@@ -311,6 +311,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [reproductions-under-version-6](reproductions-under-version-6.md) | What the reproductions of old bugs showed after protocol version 6 |
 | [rare-unit-failures](rare-unit-failures.md) | Finding the quick tests that fail once in hundreds of runs |
 | [one-queue-ci](one-queue-ci.md) | One queue for the tests that judge time |
+| [stalled-daemons](stalled-daemons.md) | The real clusters, with daemons that stand still now and then |
 | [withheld-cores](withheld-cores.md) | The audit on a host that withholds its cores |
 
 ## Older names
@@ -896,6 +897,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [same-user-means-leaver](bugs/same-user-means-leaver.md) | `--same-user` meant the user before the last |
 | [scrub-said-nothing](bugs/scrub-said-nothing.md) | A layer that had rotted could be repaired with no word in the log |
 | [seal-by-root-hash](bugs/seal-by-root-hash.md) | A replica could seal a disk that it was about to change |
+| [second-copy-put-off](bugs/second-copy-put-off.md) | A little jitter left a standby's memory on one node for two minutes |
 | [second-crash-shortens-reboot](bugs/second-crash-shortens-reboot.md) | A second crash before the boot hid the first part of a stop |
 | [second-fault-in-cutover](bugs/second-fault-in-cutover.md) | One fault beside an ailing replica stretches a freeze |
 | [second-restore-hides-desktop](bugs/second-restore-hides-desktop.md) | After a second restore, two sites each place a desktop at the other |
