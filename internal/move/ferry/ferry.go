@@ -24,14 +24,17 @@ const (
 	starveAfter = 2 * time.Minute
 )
 
-func needOf(q snapshots.AskPart) policy.Need {
+// needOf returns what to ask for a part whose frame has so many bytes. All that its snapshot lacks gives it its rank.
+// Unless somebody waits, it claims only its own bytes: the schedule would keep room for any more until the next part, or the stream's end.
+func needOf(q snapshots.AskPart, frame int) policy.Need {
 	need := policy.SnapshotNeed(q.Left, q.Haste == snapshots.Soon)
 	switch {
 	case q.Haste == snapshots.Spare:
-		return policy.Need{Class: policy.AheadClass, Bytes: need.Bytes, Spare: true}
+		need = policy.Need{Class: policy.AheadClass, Spare: true}
 	case q.Haste >= snapshots.Awaited:
 		return policy.Need{Class: policy.MoveClass, Bytes: need.Bytes, Blocks: true}
 	}
+	need.Bytes = int64(frame)
 	return need
 }
 
@@ -52,9 +55,9 @@ type route struct {
 }
 
 type cargo struct {
-	need policy.Need
-	part snapshots.Part
-	done func()
+	asked snapshots.AskPart
+	part  snapshots.Part
+	done  func()
 }
 
 // Listen returns a ferry, which takes other nodes' parts from now on.
@@ -92,7 +95,7 @@ func (f *Ferry) Ship(to cluster.Node, asked snapshots.AskPart, part snapshots.Pa
 		f.streams.Go(func() { f.run(r, queue) })
 	}
 	select {
-	case queue <- cargo{needOf(asked), part, done}:
+	case queue <- cargo{asked, part, done}:
 	default:
 		done()
 	}
@@ -112,14 +115,15 @@ func (f *Ferry) run(r route, queue chan cargo) {
 	send := func(c cargo) (err error) {
 		ctx, cancel := context.WithTimeout(f.open, starveAfter)
 		defer cancel()
-		flow.Want(c.need, since)
+		frame := site.Messages.Frame(c.part)
+		flow.Want(needOf(c.asked, len(frame)), since)
 		if _, err = flow.Await(ctx); err == nil && conn == nil {
 			conn, err = f.cfg.Transport.Dial(ctx, r.to, service)
 		}
 		if err != nil {
 			return err
 		}
-		return flow.Write(ctx, conn, site.Messages.Frame(c.part))
+		return flow.Write(ctx, conn, frame)
 	}
 	for {
 		select {
