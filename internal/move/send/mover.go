@@ -75,6 +75,7 @@ type Mover struct {
 	mu       sync.Mutex
 	desktops map[string]*desktop
 	origins  map[string]origin
+	sleepers successions
 	hosted   map[string]bool // also those that have nowhere to go, whose users come and go all the same
 	noting   map[string]bool // see propose
 
@@ -111,7 +112,7 @@ func NewMover(cfg move.Config, streams *session.Streams) *Mover {
 		sizing: pace.NewSteadyGate(sizingWork), looking: pace.NewSteadyGate(sizingWork), opening: pace.NewGate(sessionWork),
 		looks:     semaphore.NewWeighted(mostLooks),
 		inquiries: rate.NewLimiter(inquiriesEachSecond, inquiriesAtOnce),
-		desktops:  map[string]*desktop{}, origins: map[string]origin{}, hosted: map[string]bool{}, noting: map[string]bool{},
+		desktops:  map[string]*desktop{}, origins: map[string]origin{}, sleepers: successions{}, hosted: map[string]bool{}, noting: map[string]bool{},
 	}
 	m.running.Go(m.recordCopies)
 	return m
@@ -195,11 +196,13 @@ func (m *Mover) Changed(record *ledger.Desktop) {
 	if d != nil {
 		m.reportEnded(d, record)
 	}
+	var ended map[target]*sender
 	if d != nil && (!hosted || record.Epoch != d.source.Record.Epoch) {
 		d.cancel()
 		delete(m.desktops, record.Name)
-		d = nil
+		d, ended = nil, d.senders
 	}
+	former := m.sleepers.follow(record, m.cfg.Site.Agent.Self(), ended)
 	state := m.cfg.Site.Agent.State()
 	covered := hosted && state.Version >= ledger.Version6
 	if d == nil && len(goals) == 0 && !covered || m.ctx.Err() != nil {
@@ -227,8 +230,9 @@ func (m *Mover) Changed(record *ledger.Desktop) {
 			if from.epoch == record.Epoch && to.site == from.node.Site() && to.node == "" {
 				left = from
 			}
-			d.senders[to] = newSender(m, d, to, g, left)
-			d.working.Go(d.senders[to].run)
+			s := newSender(m, d, to, g, left)
+			d.senders[to], s.predecessor = s, former[to]
+			d.working.Go(s.run)
 		}
 	}
 }

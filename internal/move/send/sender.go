@@ -34,6 +34,7 @@ type sender struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	changed chan struct{}
+	ended   chan struct{} // closed once its goroutine has, which frees the mirror for a successor
 	lag     atomic.Pointer[Lag]
 	reading atomic.Pointer[reading]
 	flow    atomic.Uint64 // the number of its latest transfer's
@@ -55,6 +56,7 @@ type sender struct {
 	retries policy.Retries
 	churn   churnMeter
 
+	predecessor *sender // until it has taken over from that
 	shortfall   policy.Shortfall
 	detour      policy.Detour
 	checkpoints policy.Checkpoints
@@ -77,7 +79,7 @@ func newSender(m *Mover, d *desktop, to target, g goal, left origin) *sender {
 		keeper = d.keepers.among(m.cfg.Roster.Nodes(to.site))
 	}
 	s := &sender{
-		mover: m, source: d.source, cover: d.cover, keepers: &d.keepers, to: to, log: m.cfg.Log.With("desktop", record.Name, "to", to.site), changed: make(chan struct{}, 1),
+		mover: m, source: d.source, cover: d.cover, keepers: &d.keepers, to: to, log: m.cfg.Log.With("desktop", record.Name, "to", to.site), changed: make(chan struct{}, 1), ended: make(chan struct{}),
 		route:   m.streams.Route(to.site, to.node, keeper),
 		created: time.Now(), refresh: policy.Refresh{Scale: m.cfg.Scale, Memory: record.Spec.MemoryBytes},
 		goal: g, withdraw: func() {}, replan: func() {},
@@ -146,9 +148,11 @@ func (s *sender) rest(d time.Duration) bool {
 }
 
 func (s *sender) run() {
+	defer close(s.ended)
 	if s.to.diskOnly {
 		defer s.source.Close()
 	}
+	s.succeed()
 	var last goal
 	for wait := time.Duration(0); s.rest(wait); {
 		g, err := s.transfer()

@@ -62,6 +62,14 @@ func (m *Mirror) Local() bool { return m.local }
 // Known reports whether the receiver has ever said what it holds.
 func (m *Mirror) Known() bool { return m.known }
 
+// Held returns the receiver's trees, for another mirror to begin with.
+func (m *Mirror) Held() (held protocol.Trees) {
+	for v, tree := range m.theirs.trees {
+		held[v] = tree.Clone()
+	}
+	return held
+}
+
 // Scan reads the desktop's hashes, as Source.Scan does.
 func (m *Mirror) Scan(hurry bool) (err error) {
 	m.hurried = hurry
