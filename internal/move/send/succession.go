@@ -7,6 +7,7 @@ import (
 
 // Falling asleep and waking each begin an epoch, which has senders of its own. Neither changes a standby, so each sender takes
 // over its predecessor's mirror. Otherwise it would have to ask the keeper again, ahead of all other copies, and a move would until then be sized as a first visit.
+// The pages that keep changing are remembered too, since most sleeps are breaks, after which those are written again.
 
 // predecessors are the senders that a desktop had before an epoch.
 type predecessors struct {
@@ -36,7 +37,7 @@ func (all successions) follow(record *ledger.Desktop, self cluster.Member, ended
 	return p.senders
 }
 
-// succeed takes the mirror of any predecessor, once that has ended. Like any mirror, it is checked as a session opens.
+// succeed takes over from any predecessor, once that has ended. Like any mirror, its own is checked as a session opens.
 func (s *sender) succeed() {
 	p := s.predecessor
 	if s.predecessor = nil; p == nil || s.to.diskOnly || s.mirror.Local() {
@@ -44,7 +45,7 @@ func (s *sender) succeed() {
 	}
 	select {
 	case <-p.ended:
-		if p.mirror.Known() {
+		if s.source.TakeHeat(p.source); p.mirror.Known() {
 			s.mirror = s.source.Mirror(s.to.site, p.mirror.Held())
 		}
 	case <-s.ctx.Done():

@@ -52,6 +52,7 @@ type Source struct {
 
 	heating sync.RWMutex // guards heat, which a round's readers must not wait a whole scan for
 	heat    [protocol.Volumes]policy.Heat
+	heir    sync.Once // takes another source's
 }
 
 // New returns a source that takes nothing until it is opened. Its background work ends with ctx.
@@ -217,6 +218,19 @@ func (s *Source) Scan(hurry bool) (now protocol.Trees, err error) {
 	}
 	s.last = now
 	return now, nil
+}
+
+// TakeHeat moves the history of each page here, from the source of the epoch before. Only the first call counts.
+func (s *Source) TakeHeat(from *Source) {
+	s.heir.Do(func() {
+		var heat [protocol.Volumes]policy.Heat
+		from.heating.Lock()
+		heat, from.heat = from.heat, heat
+		from.heating.Unlock()
+		s.heating.Lock()
+		defer s.heating.Unlock()
+		s.heat = heat
+	})
 }
 
 // ScanSoon begins a scan, which leaves the next less to do. That one reports any error.
