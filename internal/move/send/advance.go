@@ -39,15 +39,21 @@ func (m *Mover) ErrIfStays(record *ledger.Desktop) error {
 // prospects returns where a desktop that this node hosts may go next, and when it would go ahead.
 func (m *Mover) prospects(record *ledger.Desktop) []policy.Prospect {
 	now, link := time.Now(), m.cfg.Link.Settings()
-	s := policy.Situation{
-		Free: m.cfg.Site.Agent.State().ErrIfBound(record) == nil, Connected: m.cfg.Presence.Of(now, record).Connected || record.Seat.Use.Site != "",
-		Declined: record.Declined(now.Add(-link.Scale.Clock(policy.AheadDeclinedFor))), Booted: record.BootedAt,
-	}
+	s := situationOf(record, now, link.Scale)
+	s.Free, s.Connected = m.cfg.Site.Agent.State().ErrIfBound(record) == nil, m.cfg.Presence.Of(now, record).Connected || s.Connected
 	routine := (*policy.Routine)(record.Travels())
 	if record.User != "" && record.Pin == nil && routine.Newcomer(now, link.Scale) {
 		s.Neighbours = m.neighbours.of(m.cfg.Site.Agent.State(), now, link.Scale)
 	}
 	return routine.Plan(now, link.Scale, link.OnTime, s)
+}
+
+// situationOf returns the part of a desktop's situation that its own record has.
+func situationOf(record *ledger.Desktop, now time.Time, scale policy.Scale) policy.Situation {
+	return policy.Situation{
+		Connected: record.Seat.Use.Site != "", Asleep: record.Asleep(),
+		Declined: record.Declined(now.Add(-scale.Clock(policy.AheadDeclinedFor))), Booted: record.BootedAt,
+	}
 }
 
 // Advance returns the prospect to which a desktop will move ahead, if any, or why it may not now. Both are zero unless this node hosts it, and it has somewhere to go.
