@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/lab/report"
+	"github.com/driftdesk/driftdesk/internal/lab/scenario"
 )
 
 // Forever is the end of a Run that had not ended when the play did.
@@ -46,7 +47,7 @@ func (t *Timeline) Score(r *report.Report, runs [][]Run) {
 		}
 	}
 	for who := range t.People {
-		*r.MovedWhileConnected += movedWhileConnected(steps[who], runs[who])
+		*r.MovedWhileConnected += t.movedWhileConnected(steps[who], runs[who])
 	}
 }
 
@@ -80,16 +81,24 @@ func (t *Timeline) trip(steps []*Step, index int, runs []Run) report.Trip {
 }
 
 // movedWhileConnected counts the moves that nobody asked for, and that ended at another site than that of a connected user.
-func movedWhileConnected(steps []*Step, runs []Run) (count int) {
+func (t *Timeline) movedWhileConnected(steps []*Step, runs []Run) (count int) {
 	for i := 1; i < len(runs); i++ {
 		run := runs[i]
 		past := sort.Search(len(steps), func(k int) bool { return steps[k].At >= run.From })
 		if run.Asked || run.Site == runs[i-1].Site || past == 0 {
 			continue
 		}
-		if last := steps[past-1]; (last.Action == Arrive || last.Action == Sit) && last.Site != run.Site {
+		last := steps[past-1]
+		if (last.Action == Arrive || last.Action == Sit) && last.Site != run.Site && (last.Site == runs[i-1].Site || !t.cutOff(last.Site, last.At, run.From)) {
 			count++
 		}
 	}
 	return count
+}
+
+// cutOff reports whether one fault keeps a site from all others between two times. A user who sits down there meanwhile connects to nothing outside it.
+func (t *Timeline) cutOff(site cluster.Site, from, until time.Duration) bool {
+	return slices.ContainsFunc(t.Events, func(e *Event) bool {
+		return (e.Kind == scenario.IsolateSite || e.Kind == scenario.PowerCut) && slices.Contains(e.HitSites, site) && e.From <= from && until < e.Until
+	})
 }

@@ -77,6 +77,19 @@ func TestATripWaitsUntilItsDesktopRunsAtItsSite(t *testing.T) {
 	}
 }
 
+func TestAUserWhoSitsDownBehindACutIsNotConnected(t *testing.T) {
+	const h = time.Hour // and they sit down at north-1 at 32
+	for cut, moved := range map[string]int{
+		"target = 'north-1', at = '7h', for = '3h'":    0,
+		"target = 'north-1', at = '8h50m', for = '3h'": 1,
+		"target = 'north-1', at = '7h', for = '90m'":   1,
+		"target = 'north-2', at = '7h', for = '3h'":    1,
+	} {
+		r := score(t, "event = [{kind = 'isolate-site', day = 1, "+cut+"}]", Run{Site: "town", Until: 33 * h}, Run{Site: "annex", From: 33 * h, Until: Forever})
+		require.Equal(t, moved, *r.MovedWhileConnected, cut)
+	}
+}
+
 func TestTheReportsNewFields(t *testing.T) {
 	r := score(t, "", Run{Site: "north-1", Until: Forever})
 	data, err := json.Marshal(r)
