@@ -52,6 +52,7 @@ type Status struct {
 	Far      bool  // the receiver's uplink is the one that holds it back
 
 	Pressure, Back, Usual time.Duration // for a copy ahead: the greater of what its two uplinks' grants say
+	Rushes                Rushes        // and those of both
 }
 
 // Soon reports whether a move's turn has come or is near, so that it should open its session.
@@ -135,6 +136,7 @@ func (c *Claim) Status(now clock.Time) Status {
 		Known: true, Rate: min(up.Rate, down.Rate), Capacity: min(up.Capacity, down.Capacity), Ceiling: min(up.Ceiling, down.Ceiling),
 		Place: max(up.Place, down.Place), Wait: max(up.Wait, down.Wait), Bytes: c.told.Bytes,
 		Far: far, Pressure: max(up.Pressure, down.Pressure), Back: max(up.Back, down.Back), Usual: max(up.Usual, down.Usual),
+		Rushes: up.Rushes | down.Rushes,
 	}
 }
 

@@ -18,8 +18,9 @@ type Uplink struct {
 	// Reverse is no setting, but what the other direction's schedule has in use. This one carries its acknowledgements.
 	Reverse int64
 
-	// Back is no setting either, but that schedule's Pressure.
-	Back time.Duration
+	// Nor are these, which are that schedule's Pressure and Rushes.
+	Back   time.Duration
+	Rushes Rushes
 
 	OnTime time.Duration // from a request until its move is late
 	Scale  Scale
@@ -157,4 +158,7 @@ type Grant struct {
 
 	// Only a copy ahead is told this direction's Schedule.Pressure, the other's, and this one's on average.
 	Pressure, Back, Usual time.Duration `cbor:",omitempty"`
+
+	// And the other's Schedule.Rushes.
+	Rushes Rushes `cbor:",omitempty"`
 }

@@ -183,7 +183,7 @@ func (p *plan) answer(e *entry, rate int64) {
 		Capacity: p.capacity.found, Ceiling: p.capacity.ceiling, Place: p.place, Wait: p.wait(e),
 	}
 	if g.Quiet = quiet(e, g); e.Class == AheadClass {
-		g.Pressure, g.Back, g.Usual = p.Pressure(), p.uplink.Back, p.pressure.toldUsual
+		g.Pressure, g.Back, g.Usual, g.Rushes = p.Pressure(), p.uplink.Back, p.pressure.toldUsual, p.uplink.Rushes
 	}
 	if e.grant, e.sent, e.asked, p.grants = g, p.now, false, append(p.grants, g); rate > 0 {
 		p.attend(e)

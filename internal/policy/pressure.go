@@ -47,12 +47,13 @@ func (s *Schedule) notePressure(now clock.Time, scale Scale, rate int64) {
 		return time.Duration(min(float64(d)*pressureRate/float64(rate), float64(never)))
 	}
 	p.told, p.toldUsual = weighed(max(p.now, p.usual, scale.Clock(slightPressure))), weighed(p.usual)
+	s.rushes.note(now, scale, weighed(p.now))
 }
 
 // Heard takes the standing of the refresh's flow.
 func (r *Refresh) Heard(s Status) {
 	if s.Known {
-		r.back, r.backIsWorse = s.Back, float64(s.Back) > pressureMargin*float64(s.Pressure)
+		r.back, r.rushes, r.backIsWorse = s.Back, s.Rushes, float64(s.Back) > pressureMargin*float64(s.Pressure)
 		r.thereIsWorse = float64(s.Usual) > pressureMargin*float64(s.Back) && s.Usual > r.Scale.Clock(crowdedPressure)
 	}
 }
@@ -66,9 +67,9 @@ func (r *Refresh) notBefore(p Prospect) time.Time {
 	return p.Comes.Add(-time.Duration(min(calm*float64(r.Scale.Clock(calmLead)), float64(never))))
 }
 
-// HeldBack reports whether the desktop may not go ahead now, since its changes would burden the way back.
+// HeldBack reports whether the desktop may not go ahead now, since it would burden the way back.
 func (r *Refresh) HeldBack(now time.Time, p Prospect) bool {
-	return p.Burdens && r.backIsWorse || now.Before(r.notBefore(p))
+	return p.Burdens && r.backIsWorse || now.Before(r.notBefore(p)) || r.meetsRush(now, p)
 }
 
 // GoesAhead is Prospect.GoesAhead with the links in view. The desktop goes sooner if that relieves the way there, and stays if it would burden the way back.

@@ -59,6 +59,7 @@ type Refresh struct {
 	// As it last heard.
 	thereIsWorse, backIsWorse bool
 	back                      time.Duration
+	rushes                    Rushes
 }
 
 // Look begins a look at the desktop.

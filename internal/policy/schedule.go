@@ -39,6 +39,7 @@ type Schedule struct {
 
 	capacity capacity
 	pressure pressure
+	rushes   rushLog
 	carried  map[traffic]average
 	seq      uint64
 	inUse    int64

@@ -62,6 +62,7 @@ func newMonth(s *scenario.Scenario, size float64, o Options, result *report.Repo
 		m.setRates(site, unimpaired, true)
 		m.sites[site.Name].nodeMemory = o.NodeGiB[string(site.Name)] << 30
 	}
+	m.replanHourly()
 	for _, p := range t.People {
 		if !p.FirstVisit {
 			m.users[p.Index] = newUser(m, p)

@@ -55,6 +55,7 @@ type scheduler struct {
 	schedule policy.Schedule
 	reverse  int64         // as in policy.Uplink
 	back     time.Duration // likewise
+	rushes   policy.Rushes // likewise
 	stale    bool          // it must plan again
 
 	// Of a world that is no shard.
@@ -68,7 +69,7 @@ type scheduler struct {
 // plan appends the grants that are news.
 func (d *direction) plan(grants []policy.Grant, now clock.Time) []policy.Grant {
 	uplink := d.uplink
-	uplink.Reverse, uplink.Back = d.reverse, d.back
+	uplink.Reverse, uplink.Back, uplink.Rushes = d.reverse, d.back, d.rushes
 	return d.schedule.AppendPlan(grants, now, uplink)
 }
 
@@ -78,7 +79,7 @@ func (d *direction) acknowledge() {
 	if d == other {
 		other = &d.site.down
 	}
-	other.reverse, other.back = d.schedule.InUse(), d.schedule.Pressure()
+	other.reverse, other.back, other.rushes = d.schedule.InUse(), d.schedule.Pressure(), d.schedule.Rushes()
 }
 
 // setUplink changes what one of a site's schedulers shares out.
@@ -86,6 +87,15 @@ func (w *world) setUplink(d *direction, uplink policy.Uplink) {
 	uplink.OnTime, uplink.Scale = w.due, w.scale
 	d.uplink = uplink
 	w.replan(d)
+}
+
+// replanHourly has every direction plan from now on, however idle it is. A node plans for both whenever either has a flow, so that each knows the other's present state.
+func (w *world) replanHourly() {
+	for _, s := range w.inOrder {
+		w.replan(&s.up)
+		w.replan(&s.down)
+	}
+	w.after(w.scale.Clock(policy.Hour), w.replanHourly)
 }
 
 // unimpaired is a rate that slows no link, in Mbit/s.

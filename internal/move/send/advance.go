@@ -22,7 +22,7 @@ const notesApart = 250 * time.Millisecond
 var (
 	errUnsure     = errors.New("its host cannot yet tell whether anybody is connected")
 	errUnexpected = errors.New("its user is no longer expected there")
-	errBurdens    = errors.New("the way back has less room than its changes need")
+	errBurdens    = errors.New("the way back has less room than it would need, now or in the hours to come")
 )
 
 // ErrIfStays says why a desktop that this node hosts may not go ahead of its user now. It is called on the agent's loop.
@@ -70,7 +70,7 @@ func (m *Mover) Advance(name string) (next policy.Prospect, stays error) {
 	})
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if d := m.desktops[name]; d != nil && next.Burdens {
+	if d := m.desktops[name]; d != nil && !next.Goes.IsZero() {
 		if s := d.senders[target{site: next.Site}]; s != nil && s.heldBack.Load() {
 			stays = cmp.Or(stays, errBurdens)
 		}

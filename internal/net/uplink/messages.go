@@ -22,7 +22,7 @@ func (d *briefDemand) fields() []any {
 }
 
 func (g *briefGrant) fields() []any {
-	return []any{&g.Flow.Node, &g.Flow.Number, &g.Down, &g.Seq, &g.Rate, &g.Capacity, &g.Ceiling, &g.Place, &g.Wait, &g.Quiet, &g.Pressure, &g.Back, &g.Usual}
+	return []any{&g.Flow.Node, &g.Flow.Number, &g.Down, &g.Seq, &g.Rate, &g.Capacity, &g.Ceiling, &g.Place, &g.Wait, &g.Quiet, &g.Pressure, &g.Back, &g.Usual, &g.Rushes}
 }
 
 func (d briefDemand) MarshalCBOR() ([]byte, error) { return wire.Append(nil, d.fields()), nil }

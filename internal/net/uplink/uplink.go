@@ -148,6 +148,7 @@ func (l *Link) Run(ctx context.Context) error {
 		outwards, inwards := settings, settings.Inwards()
 		outwards.Reverse, inwards.Reverse = l.down.InUse(), l.up.InUse()
 		outwards.Back, inwards.Back = l.down.Pressure(), l.up.Pressure()
+		outwards.Rushes, inwards.Rushes = l.down.Rushes(), l.up.Rushes()
 		grants := append(l.up.Plan(clock.Now(), outwards), l.down.Plan(clock.Now(), inwards)...)
 		if again = nil; !l.up.Idle() || !l.down.Idle() {
 			again = time.After(policy.AdjustEvery)
