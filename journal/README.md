@@ -239,6 +239,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [defaults](defaults.md) | Defaults that could do harm |
 | [first-use](first-use.md) | What went wrong for a newcomer who followed the manual |
 | [docs](docs.md) | What a newcomer misread in the manual, and how it was rewritten |
+| [last-check](last-check.md) | Following every runbook with the package under systemd, and what a release records |
 | [rebalancing](rebalancing.md) | Keeping a site level |
 | [fleet](fleet.md) | A hundred sites, with one always down |
 | [first-desktop](first-desktop.md) | From nothing to a desktop in a browser |
