@@ -22,9 +22,9 @@ func TestAUsersConnectionWakesAGuestThatHasSuspendedItself(t *testing.T) {
 	s := emptyWorld(t).bootServer(testbed.Options{Sites: threeSites(), Loopback: true})
 	require.Equal(t, "1", s.run("sleep 1; echo freeze >/sys/power/state; cat /sys/power/suspend_stats/success"), "a client that only waits")
 
-	// This time no connection is open.
+	// This time no connection is open. The card is down meanwhile, since Linux 6.1 may crash if it sends just as it suspends.
 	console := s.user.connect(s.name, "--follow=false", "--service", "console").open()
-	_, err := io.WriteString(console, "echo aslee''p; echo freeze >/sys/power/state; touch /tmp/woken\n")
+	_, err := io.WriteString(console, "ip link set eth0 down; echo aslee''p; echo freeze >/sys/power/state; touch /tmp/woken; ip link set eth0 up\n")
 	require.NoError(t, err)
 	for lines := bufio.NewScanner(console); !strings.Contains(lines.Text(), "asleep"); {
 		require.True(t, lines.Scan(), lines.Err())
