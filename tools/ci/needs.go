@@ -42,6 +42,13 @@ var needs = map[string]turn.Need{
 	"TestTheFreezeHoldsWithTheSlowestSyncsAndPathThatArePromised": {Cores: 4},
 	"TestTheFreezeHoldsThroughAFaultWithTheSlowestSyncsAndPath":   {Cores: 4},
 
+	// These count bytes or seconds that late timers add to, with little to spare: see journal/stalled-daemons.md.
+	"TestWaitingStandbysCostTheirLinkLittle":              {Cores: 3, Length: 45 * time.Second},
+	"TestUnchangedStandbysCostTheirLinkLittle":            {Cores: 2.5, Length: 45 * time.Second},
+	"TestNothingOnTheWireGrowsWithUnchangedMemory":        {Cores: 3},
+	"TestMovesGoOnWithinTwoSecondsOfTheirSchedulersDeath": {Cores: 2.5},
+	"TestTheLabDrivesACalendar":                           {Cores: 2.5, Length: time.Minute},
+
 	"TestACrowdOfRequestsArrivesAndRebootsNobody":            {Cores: 8},
 	"TestRestartingEveryDaemonOnANewBinaryRebootsNoDesktop":  {Cores: 4},
 	"TestAnUpgradeFromTheLastReleaseRebootsNoDesktop":        {Cores: 4},
