@@ -50,6 +50,17 @@ The package had the README, the changelog and docs/, whose links to the journal 
 A script compared the help of both binaries. All 93 commands and all their flags remain, and 28 commands are new. It also held each command and flag that either manual quotes against this binary: of 1,184, the only one that it lacks is a slip in the old README.
 The API has lost `ShareReadings` and two fields, and the changelog had named only the first. It also lacked `user bulk-remove`, which no page had, and had the longer wait after a power cut last among the news, though it can cause an outage.
 
+## A fresh clone
+
+At ea223fa1, as a user without root, with no network, no C compiler, an empty build cache and two cores that other work shared:
+
+| Command | Result |
+|---|---|
+| `go run ./cmd/driftdesk demo` | Passed, in 5 min 38 s with its build |
+| `go test ./...` | 159 packages passed, in 12 min 48 s and 13.6 minutes of processor time. Two such cores would so need seven minutes if they were free, where the README says five. One test failed since I had left `cp` off the path, and passes with it |
+
+`go install` from a local git URL, at 030c32ab, made a binary whose demo moved a desktop twice once the source had been deleted. The package's moves are those above.
+
 ## Stored formats
 
 The archives `release-6` were recorded as [the tests' page](../internal/lab/e2e/README.md#stored-formats) says, and each was opened 20 times, and 10 with the race detector. Releases 1 to 5 each have an archive too, and all open.
