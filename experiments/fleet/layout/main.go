@@ -1,5 +1,6 @@
 // Layout founds a scenario's cluster for machines that each hold some whole sites. It writes every node's settings and keys under DIR,
 // and lists each machine's nodes in DIR/HOST.nodes, for start.sh. The sites whose names have a prefix are dealt over its hosts.
+// A host of the form A+B+C is several machines, over which that site's nodes are dealt.
 //
 //	go run ./experiments/fleet/layout SCENARIO DIR PREFIX=HOST,HOST...
 package main
@@ -48,9 +49,10 @@ func layOut(file, dir string, rules []string) error {
 		}
 		_, list, _ := strings.Cut(rules[i], "=")
 		hosts := strings.Split(list, ",")
-		host := hosts[dealt[i]%len(hosts)]
+		machines := strings.Split(hosts[dealt[i]%len(hosts)], "+")
 		dealt[i]++
-		for _, name := range s.Nodes([]cluster.Site{site.Name}) {
+		for n, name := range s.Nodes([]cluster.Site{site.Name}) {
+			host := machines[n%len(machines)]
 			address, api := fmt.Sprint(":", firstPort+2*len(nodes)), fmt.Sprint(":", firstPort+2*len(nodes)+1)
 			nodes = append(nodes, config.LocalNode{Address: host + address, API: host + api, Node: config.Node{
 				Name: name, Listen: "0.0.0.0" + address, APIListen: "0.0.0.0" + api, Memory: ampleMemory,
