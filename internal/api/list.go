@@ -14,6 +14,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
@@ -66,7 +67,7 @@ func (s *server) listOnce(ctx context.Context, sites []cluster.Site, q *apiv1.Li
 	ask := func(ctx context.Context, site cluster.Site) (_ []*apiv1.ListDesktopsResponse, err error) {
 		q, answer := proto.CloneOf(q), new(apiv1.ListDesktopsResponse)
 		if q.Site = string(site); site != s.self.Site() {
-			answer, err = fleet.ListAt(ctx, s.fleet, site, fleet.Peer.ListDesktops, q)
+			answer, err = s.listAt(ctx, site, q)
 		} else if answer.Desktops, err = s.residents(ctx, q); q.GetWithTokens() {
 			answer.Tokens = s.recordedTokens(q.GetUser())
 			s.Site.Do(func() { census.AddTraces(answer, census.TracesIn(s.Site.Agent.State(), q.GetUser())) })
@@ -87,6 +88,14 @@ func (s *server) listOnce(ctx context.Context, sites []cluster.Site, q *apiv1.Li
 		census.AddTraces(all, answer)
 	}
 	return all
+}
+
+// listAt calls another site for a user's list only if that knows of them. Each token and each new desktop needs such a list from every site.
+func (s *server) listAt(ctx context.Context, site cluster.Site, q *apiv1.ListDesktopsRequest) (*apiv1.ListDesktopsResponse, error) {
+	if has, err := s.fleet.Poll(ctx, site, directory.Poll{User: q.GetUser()}); err != nil || has.None {
+		return nil, err
+	}
+	return fleet.ListAt(ctx, s.fleet, site, fleet.Peer.ListDesktops, q)
 }
 
 func (s *server) leavers(q *apiv1.ListDesktopsRequest) (left []*apiv1.Desktop) {

@@ -15,10 +15,11 @@ const (
 
 // A poll's messages. Any node answers for its site.
 type (
-	// Poll asks whether a site has a desktop or an erasure of a name, or else whether it knows a user's token.
+	// Poll asks whether a site has a desktop or an erasure of a name, or else whether it knows of a user, or else of a user's token.
 	Poll struct {
 		Search uint64
 		Name   string
+		User   string      `cbor:",omitempty"`
 		Token  pki.TokenID `cbor:",omitzero"`
 	}
 
@@ -67,7 +68,9 @@ func (d *Directory) polled(from cluster.Node, q Poll) {
 }
 
 func (q Poll) matches(state *ledger.State) bool {
-	if q.Name == "" {
+	if q.Name == "" && q.User != "" {
+		return state.Mentions(q.User)
+	} else if q.Name == "" {
 		return len(state.OpenedBy(q.Token)) > 0 || state.Records(q.Token)
 	}
 	return state.Desktop(q.Name).Presence == ledger.Resident || len(state.ErasuresOf(func(e ledger.Erasure) bool { return e.Name == q.Name })) > 0

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // A user's name goes to someone else once they have left. So a user is a name and a generation, and a desktop is given only
@@ -69,6 +70,26 @@ func (s *State) KeptElsewhere(user string) map[string]uint64 {
 func (s *State) keptElsewhere(d *Desktop, user string) bool {
 	keeps := user != "" && d.Presence == Away && d.keptFor() == user
 	return keeps && (len(d.Replicas) > 0 || slices.Contains(s.Registrars(d.Name), s.Site))
+}
+
+// Mentions reports whether a list of a user's desktops, tokens or traces could have anything from this ledger, even one that ignores letter case.
+func (s *State) Mentions(user string) bool {
+	for _, d := range s.Desktops {
+		if strings.EqualFold(d.User, user) || s.keptElsewhere(d, user) {
+			return true
+		}
+	}
+	for _, claim := range s.Claims {
+		if strings.EqualFold(claim.User, user) {
+			return true
+		}
+	}
+	for _, left := range s.Leavers {
+		if strings.EqualFold(left.User, user) {
+			return true
+		}
+	}
+	return len(s.Users[user]) > 0 || s.Generations[user] > 0 || len(s.MergedUsers[user]) > 0
 }
 
 func (t *txn) noteGeneration(user string, generation uint64) {

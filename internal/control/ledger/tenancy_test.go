@@ -147,3 +147,22 @@ func TestNoDateChoosesBetweenAnAssignmentInAReviewAndALostOne(t *testing.T) {
 	}
 	require.Equal(t, []string{"", ""}, users)
 }
+
+func TestALedgerMentionsAUserWhereverAListWouldFindThem(t *testing.T) {
+	away := &Desktop{Name: "d", Presence: Away, Epoch: 2, Replicas: []cluster.Member{{Node: "a/1"}}}
+	own, misspelt := &Desktop{Name: "d"}, &Desktop{Name: "d"}
+	away.HandedOver.Handover.User, own.User, misspelt.User = "ann", "ann", "Ann"
+	for trace, s := range map[string]*State{
+		"a desktop":             {Desktops: map[string]*Desktop{"d": own}},
+		"another spelling":      {Desktops: map[string]*Desktop{"d": misspelt}},
+		"a desktop elsewhere":   {Desktops: map[string]*Desktop{"d": away}},
+		"a desktop to be made":  {Claims: map[string]Claim{"d": {User: "Ann"}}},
+		"a desktop that left":   {Leavers: []Leaver{{Name: "d", User: "Ann"}}},
+		"a token":               {Users: Users{"ann": {{ID: pki.TokenID{1}}}}},
+		"an earlier generation": {Generations: map[string]uint64{"ann": PerPerson}},
+		"a merged generation":   {MergedUsers: map[string]map[uint64]uint64{"ann": {2: 1}}},
+	} {
+		require.True(t, s.Mentions("ann"), trace)
+		require.False(t, s.Mentions("bob"), trace)
+	}
+}
