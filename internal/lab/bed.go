@@ -79,6 +79,10 @@ func (r *run) call(ctx context.Context, site func() cluster.Site, attempt func(a
 func ask[Request, Response any](ctx context.Context, r *run, site func() cluster.Site,
 	method func(api, context.Context, Request) (Response, error), request Request,
 ) (response Response, err error) {
+	if err := r.asking.Acquire(ctx, 1); err != nil {
+		return response, err
+	}
+	defer r.asking.Release(1)
 	err = r.call(ctx, site, func(node api) (err error) {
 		ctx, cancel := context.WithTimeout(ctx, callLimit)
 		defer cancel()

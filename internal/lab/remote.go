@@ -37,6 +37,10 @@ type Remote struct {
 // mostBeats is how many heartbeats other machines may report a second. Each is a packet of its own, and the lab has one machine to take them.
 const mostBeats = 5000
 
+// mostCalls is how many unary calls may be under way to other machines. A call that finds its node's connection full
+// dials one of its own, so a fleet's creates would take more open files than a process may have.
+const mostCalls = 4096
+
 var errNotOurs = errors.New("the lab cannot do that to a cluster that it did not start")
 
 // check refuses a scenario that needs the lab's own machines.
@@ -79,6 +83,7 @@ func (r *remote) start(ctx context.Context, _ context.CancelCauseFunc) (bed, fun
 		}
 	}
 	r.slots = semaphore.NewWeighted(int64(mostSlots * len(r.nodes[""]))) // the work is theirs, and not this machine's
+	r.asking = semaphore.NewWeighted(mostCalls)
 	r.say("importing the base images")
 	group, importing := errgroup.WithContext(ctx)
 	for _, site := range r.plan.Sites {
@@ -144,6 +149,9 @@ func (r *remote) setShaped(shaped bool) error {
 		return nil
 	}
 	r.links = links
+	if err := r.probe.Doubt(); err != nil {
+		r.say("the run will not be valid: %v", err)
+	}
 	r.say("waiting for %s to make the links %s", r.Links, links)
 	return execute(r.ctx, r.Links, links)
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"log/slog"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -50,6 +51,7 @@ type run struct {
 	byID     map[string]*desktop
 
 	slots  *semaphore.Weighted // bounds the work that is no part of a measurement
+	asking *semaphore.Weighted // bounds the unary calls that are under way
 	turn   atomic.Uint64       // chooses the node for the next call
 	quick  *rate.Limiter       // of requests that get the fine heartbeat at once
 	cues   chan cue
@@ -71,6 +73,7 @@ func newRun(plan *scenario.Plan, timeline *calendar.Timeline, traces recordings,
 		faults: faultLog{current: map[cluster.Node]bool{}}, cues: make(chan cue, 1024), quick: rate.NewLimiter(mostQuickMoves, mostQuickMoves),
 	}
 	r.slots = semaphore.NewWeighted(int64(max(slotsPerCore*runtime.GOMAXPROCS(0), mostSlots)))
+	r.asking = semaphore.NewWeighted(math.MaxInt64)
 	bySite := map[cluster.Site]scenario.Site{}
 	for _, site := range plan.Sites {
 		bySite[site.Name] = site
