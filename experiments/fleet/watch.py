@@ -1,17 +1,16 @@
 #!/usr/bin/env python3
 """Records what a machine does to its nodes, so that a wait can be traced. It prints a line of JSON for each of these.
 
-- Each second: the cores' ticks, the disks' counters, the pressure, the bytes sent and received, and each daemon's ticks and memory.
+- Each second: the cores' ticks, the disks' counters, the pressure, each interface's bytes in and out, and each daemon's ticks and memory.
 - A sync of one block in DIR, of ten a second, that took over 50 ms.
 - A sleep of 10 ms that ended over 50 ms late, at the highest priority. The machine's host then withheld a core.
 
-Usage: watch.py DIR. It needs root. The bytes are those of the nftables counters in the table "watch", if there is one.
+Usage: watch.py DIR. It needs root.
 """
 
 import json
 import os
 import re
-import subprocess
 import sys
 import time
 from multiprocessing import Process
@@ -60,13 +59,13 @@ def daemons() -> dict[str, list[int]]:
 
 def sample() -> None:
     disks = [line.split() for line in Path("/proc/diskstats").read_text().splitlines()]
-    counters = subprocess.run(["nft", "list", "table", "ip", "watch"], capture_output=True, text=True, check=False).stdout
+    links = [line.replace(":", " ").split() for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
     say(
         cpu=[int(n) for n in Path("/proc/stat").read_text().split()[1:9]],
         disks={d[2]: [int(d[i]) for i in (7, 9, 10, 12)] for d in disks if d[7] != "0"},  # writes, their sectors and ms, and ms busy
         pressure={p.name: int(p.read_text().split()[4].removeprefix("total=")) // 1000 for p in Path("/proc/pressure").iterdir() if p.name != "irq"},
         free_kib=int(Path("/proc/meminfo").read_text().split("MemAvailable:")[1].split()[0]),
-        bytes=[int(n) for n in re.findall(r"bytes (\d+)", counters)],
+        bytes={link[0]: [int(link[1]), int(link[9])] for link in links if link[9] != "0"},
         daemons=daemons(),
     )
 
