@@ -9,3 +9,5 @@ So: if each site has a disk and cores of its own, does scenarios/fleet.toml pass
 
 The smallest cluster that tells the product's waits from the neighbours' has one machine of two cores for each ordinary site, and four cores for each of the next busiest. The two sites that lose nodes need a machine for each node. With the lab's and the operator's, that is 108 machines and 251 cores.
 The seeds are 66101, 66102 and 66103, in that order, and the node that dies is office-1/2. The simulation has seed 66001.
+
+The second run asks whether a poll for users ends the stalls that the first had while its users got their tokens, and how much of the rest was those machines' hosts. It has the same layout.
