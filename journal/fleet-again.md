@@ -11,3 +11,7 @@ The smallest cluster that tells the product's waits from the neighbours' has one
 The seeds are 66101, 66102 and 66103, in that order, and the node that dies is office-1/2. The simulation has seed 66001.
 
 The second run asks whether a poll for users ends the stalls that the first had while its users got their tokens, and how much of the rest was those machines' hosts. It has the same layout.
+
+The third asks whether the waits beside mass reboots, and the slow moves, remain on machines that have cores to spare. The two sites that lose nodes get eight cores a node, and the other offices six a site, which makes 312 cores.
+Before it starts, every machine burns its cores for 15 s, and those whose host takes over a quarter are replaced, once.
+The simulation of 200 sites outgrew 12 GB on the shared machine after 40 minutes, so it gets a machine of its own beside that run.
