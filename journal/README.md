@@ -242,6 +242,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [last-check](last-check.md) | Following every runbook with the package under systemd, and what a release records |
 | [rebalancing](rebalancing.md) | Keeping a site level |
 | [fleet](fleet.md) | A hundred sites, with one always down |
+| [fleet-again](fleet-again.md) | Three runs of 50,000 desktops with a disk for each site, and whose each wait was |
 | [first-desktop](first-desktop.md) | From nothing to a desktop in a browser |
 
 ## Checking the promises
