@@ -61,6 +61,8 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [lived-month](lived-month.md) | The month with journeys, breaks and sleep |
 | [leaving](leaving.md) | Telling leaving from a break, and moving during the journey |
 | [two-ways](two-ways.md) | Why a move ahead heeds both ways of a link |
+| [rush-hours](rush-hours.md) | Keeping a desktop from going ahead into the hours in which its way back was full last week |
+| [metro-misses](metro-misses.md) | Why desktops never came in the metro's month, and its moves away from connected users |
 | [crowded-ways](crowded-ways.md) | Links that are nearly full, calendars on which moving ahead lost, and what a workday sends |
 | [first-visits](first-visits.md) | Guessing a new desktop's office, and what that does and does not show |
 | [days-with-copies](days-with-copies.md) | Real days, with off-site copies and snapshots |
