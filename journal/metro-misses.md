@@ -5,7 +5,7 @@ I began it again, and stopped at 29% after half an hour on two busy cores. So **
 
 ## Desktops that never came
 
-`experiments/calendars/metro-eighth.toml` has an eighth of the commuters, and the same cut of three days, of a suburb four fifths the size.
+`experiments/calendars/metro-eighth.toml` has an eighth of the commuters, and the same cut of three days, of a suburb three quarters the size.
 
 | Seed | Never came | Whose whole stay was inside the cut | The least that is possible | On time, % |
 |---|---|---|---|---|
