@@ -1066,6 +1066,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [wiped-source-keeps-checkpoint](bugs/wiped-source-keeps-checkpoint.md) | A source whose replica was wiped offered an empty disk as a checkpoint |
 | [witnesses-change-while-off](bugs/witnesses-change-while-off.md) | A site whose witnesses changed while it was off waited for every site |
 | [witnesses-let-deletion-run-out](bugs/witnesses-let-deletion-run-out.md) | Witnesses let a deletion from a backup run out |
+| [woken-host-spoils-standby](bugs/woken-host-spoils-standby.md) | A host that woke late replaced a good standby with its stale memory |
 | [wrong-clock-stops-signer-calls](bugs/wrong-clock-stops-signer-calls.md) | A wrong clock stopped the calls that need the cluster's key |
 | [wrong-memory-for-good](bugs/wrong-memory-for-good.md) | A source's silence passed for a match |
 | [wrong-memory-runs-on](bugs/wrong-memory-runs-on.md) | After a missed dirty page the desktop ran on, and a restart could lose the alarm |

@@ -13,13 +13,13 @@ All those guesses were wrong. The theft began 28 s after the audit, and lasted t
 |---|---|---|---|
 | Before the theft | 1.1 to 1.2 | 3 | 22 to 36 |
 | Most periods of it | 25 to 60 | 60 to 150 | 55 to 120 |
-| The two with the first two waits | 78 and 90 | 183 and 215 | 120 and 130 |
+| The two worst, around the first two waits | 78 and 90 | 183 and 215 | 120 and 130 |
 
-A read has no timer and no WAN, and its slowest in those two periods took 863 ms, as did the slowest request. Every wakeup waited for the host, a daemon's for 26 to 66 ms on average, and a request is a chain of a dozen or more.
+A read has no timer and no WAN, and its slowest in those two periods took 863 ms, where the slowest request took 861. Every wakeup waited for the host, one daemon's for 26 to 66 ms on average, and a request is a chain of a dozen or more.
 Nothing was paused in any of the three waits. Their range is narrow because the judge shows only what is over 500 ms, and a tail falls quickly.
 
-The moves waited because their destinations said that they lacked CPU. That rule goes by how late the daemon wakes, so it does see steal, and it was right: of the pauses that were made in a like emulation, half were abandoned at their deadline.
-`parallel.Busy` and `parallel.Idle` were read too. No pause or wait in the record leads back to them.
+The moves waited for a pause that would fit. Of their tries, 34 found no such moment, 33 were turned away by a daemon that lacked CPU or had stood still, and 20 pauses were abandoned at their deadline. Those refusals were right.
+Nothing takes stolen time for idle. The rule for a pause goes by how late the daemon wakes, and `parallel` counts runnable threads, and all time that is not idle.
 
 ## The emulation
 
@@ -50,7 +50,7 @@ I do not know whether that bug caused the three earlier audits' waits, since the
 
 ## Where a slow request's time goes
 
-A build for the purpose logged each packet at both ends of a user's stream. At 58%, no slow request was ever held by the pace or the window, and the client repeated it every 100 to 200 ms. In the two that I followed, packets took 130 to 230 ms one way.
+A build for the purpose logged each packet at both ends of a user's stream. At 58%, no packet was held by the window, or by the pace for over 4 ms, and the client repeated a slow request every 100 to 200 ms. In the two that I followed, packets took 130 to 230 ms one way.
 
 | Requests, away from faults | Count | Median, ms | Slowest, ms |
 |---|---|---|---|
