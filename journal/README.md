@@ -558,6 +558,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [full-porter-blocks-push](bugs/full-porter-blocks-push.md) | One node without room kept a pushed image from its whole site |
 | [full-site-says-not-ready](bugs/full-site-says-not-ready.md) | A move into a site whose disks were all full gave no cause |
 | [full-tmp-stops-vms](bugs/full-tmp-stops-vms.md) | A full temporary folder kept virtual machines down |
+| [gateway-change-loses-reply](bugs/gateway-change-loses-reply.md) | A user who changed gateway during a move waited for a search |
 | [given-up-block-keeps-alarm](bugs/given-up-block-keeps-alarm.md) | A rotten block that had been given up stayed under its alarm |
 | [given-up-checkpoint-halts-later](bugs/given-up-checkpoint-halts-later.md) | A checkpoint that an operator had given up stopped a later boot |
 | [grown-disk-at-older-site](bugs/grown-disk-at-older-site.md) | A disk that was grown while an older site was cut off gave I/O errors there |

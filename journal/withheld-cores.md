@@ -58,12 +58,22 @@ A build for the purpose logged each packet at both ends of a user's stream. At 5
 | The stream began anew, with no pause | 24 | 163 | 296 |
 | With a pause | 25 | | 503 |
 
-A client that changes its gateway closes the old channel at once, and so loses a reply that is on its way. That costs up to a round trip, and one of CI's waits had such a change. Listening there for another second would save it. It was left, since it would have saved no run.
+A client that changed its gateway closed the old channel at once, and so lost a reply that was on its way. One of CI's waits had such a change. I first took that for a round trip at most, and left it. During a move [it costs more](bugs/gateway-change-loses-reply.md).
+
+## Repeating CI's audit
+
+These are CI's plan and seed, on ten cores, with the detour's fix.
+
+| The host | Runs | Failed | Why |
+|---|---|---|---|
+| Calm | 5 | 1 | [A woken host spoiled a standby](bugs/woken-host-spoils-standby.md), which is open |
+| Withholds 20% (5 ms in 25) | 5 | 1 | The change of gateway |
+| The same, with that fixed | 1 | 0 | Its longest wait that no fault explains was 468 ms, beside other tests on its cores |
 
 ## What CI can do
 
 - **Running the audit alone** gains nothing. All these runs were alone. So, nearly, was CI's: it uses 4.5 to 6.5 cores, and the queue admits nothing while the host steals.
 - **Confining it to fewer cores** was worse under a quota. Fewer groups did better, but that row kept all ten real cores, which confining would not. Which model fits the real host is not known.
-- The queue holds tests back at 20%, and the audit passed at 33%. Nothing protects it from a theft that begins after it has.
+- The queue holds tests back at 20%. Moves still arrived in time at 33% and 50%. Nothing protects it from a theft that begins after it has.
 
 No product can pass on such a host: it must either pause and break the freeze's limit, or wait and miss the audit's minute.

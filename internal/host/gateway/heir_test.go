@@ -84,3 +84,18 @@ func TestAClientWhoseGatewayIsBesideTheHostHearsOfTheHeir(t *testing.T) {
 	require.Eventually(t, func() bool { return r.nodes[heir].Clients() == 1 }, patience, time.Millisecond)
 	require.Equal(t, source, c.Gateway())
 }
+
+func TestAClientThatTurnsToTheOldHostDuringAMoveHearsTheDesktopByItsFormerGateway(t *testing.T) {
+	r := newRig(t)
+	s, memory := new(sink), make([]byte, sinkPlan.Size())
+	pause := s.run(r.guest(source, 4), memory)
+	c, err := r.openWith(client.Config{Token: "good", Site: entry.Site()})
+	require.NoError(t, err)
+	_, err = c.Dial(t.Context(), "sink")
+	require.NoError(t, err)
+
+	pause()
+	require.NoError(t, c.Use(t.Context(), source.Site()))
+	s.run(r.guest(heir, 5), memory) // the directory goes on naming the source
+	require.Eventually(t, func() bool { place, _ := c.Place(); return place.Epoch == 5 }, patience, time.Millisecond)
+}

@@ -98,10 +98,11 @@ type Client struct {
 	session  *session.Client
 	trail    Trail
 	channel  *gatewayChannel
-	wakeAt   clock.Time // of the timer
-	deferred int        // calls of do since the last that sent
-	spare    *spare     // or nil
-	mending  *attempt   // to replace the channel, or nil
+	former   *gatewayChannel // the one before, or nil
+	wakeAt   clock.Time      // of the timer
+	deferred int             // calls of do since the last that sent
+	spare    *spare          // or nil
+	mending  *attempt        // to replace the channel, or nil
 	host     cluster.Node
 	tryHost  clock.Time // when the host's own gateway may next be tried
 	place    Place
@@ -243,6 +244,7 @@ func (c *Client) stop(err error) {
 		c.end(err)
 		c.session.Fail(err)
 		c.channel.socket.Close()
+		c.closeFormer()
 		c.trail.Close()
 	}
 }

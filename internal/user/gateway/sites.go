@@ -194,13 +194,22 @@ func (c *Client) reconnect(ctx context.Context, gateways []*apiv1.Gateway, carri
 	return err
 }
 
-// change puts a channel in use, with the lock held.
+// change puts a channel in use, with the lock held. A sound one that it replaces is still listened to. The desktop
+// answers by that until a packet has reached it by the next, whose gateway may have yet to learn that it has just moved.
 func (c *Client) change(l *gatewayChannel, failure error) {
-	if c.channel != nil {
-		c.channel.socket.Close()
+	c.closeFormer()
+	if c.former = c.channel; failure != nil || c.byTCP.Load() { // a WebSocket would keep a place at its node
+		c.closeFormer()
 	}
 	close(c.rerouted)
 	c.channel, c.route, c.rerouted = l, Route{l.node, l.carrier == tcp, failure}, make(chan struct{})
 	c.byTCP.Store(c.route.TCP)
 	c.session.Reroute(clock.Now())
+}
+
+func (c *Client) closeFormer() {
+	if c.former != nil {
+		c.former.socket.Close()
+	}
+	c.former = nil
 }
