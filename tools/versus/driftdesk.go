@@ -88,7 +88,7 @@ func (d *driftdesk) boot(ctx context.Context) error {
 	d.site = home
 	_, err = d.api(home).CreateDesktop(ctx, &apiv1.CreateDesktopRequest{
 		RequestId: desktopName, Name: desktopName, Image: imageName,
-		Guest: "qemu", GuestArgs: fmt.Sprint("cpus = ", office.CPUs), MemoryBytes: uint64(d.memory + qemu.Reserve),
+		Guest: "qemu", GuestArgs: fmt.Sprintf("cpus = %d\nprocessor = %q", office.CPUs, qemu.V2), MemoryBytes: uint64(d.memory + qemu.Reserve),
 	})
 	return err
 }

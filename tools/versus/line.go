@@ -20,11 +20,11 @@ import (
 // A line is the far end of a guest's second serial port, whichever QEMU process has the guest.
 // It crosses no shaped link and asks no contender, so it times them all in the same way.
 type line struct {
-	program  string // runs QEMU with the port added
-	listener net.Listener
-	output   *os.File // all but the beats
-	sink     *os.File
-	readers  sync.WaitGroup
+	program string // runs QEMU with the port added
+	stop    context.CancelFunc
+	output  *os.File // all but the beats
+	sink    *os.File
+	readers sync.WaitGroup
 
 	mu      sync.Mutex // guards what follows
 	speaker net.Conn   // the latest
@@ -40,30 +40,41 @@ type beat struct {
 // A pulse is beats in order.
 type pulse []beat
 
+// socketPrefix begins the name of the socket at which each QEMU listens. Driftdesk lets none make a connection.
+const socketPrefix = "line-"
+
 func openLine(dir, qemu string) (l *line, err error) {
-	socket := filepath.Join(dir, "line")
 	l = &line{program: filepath.Join(dir, qemuProgram)}
-	script := fmt.Sprintf("#!/bin/sh\nexec %s \"$@\" -chardev socket,id=line,path=%s -device isa-serial,chardev=line,index=1\n",
-		shellWord(qemu), shellWord(optionValue(socket)))
+	script := fmt.Sprintf("#!/bin/sh\nexec %s \"$@\" -chardev socket,id=line,server=on,wait=off,path=%s\"$(mktemp -u XXXXXX)\" -device isa-serial,chardev=line,index=1\n",
+		shellWord(qemu), shellWord(optionValue(filepath.Join(dir, socketPrefix))))
 	if err := os.WriteFile(l.program, []byte(script), 0o700); err != nil {
 		return nil, err
 	}
-	if l.listener, err = net.Listen("unix", socket); err != nil {
+	if l.output, l.sink, err = os.Pipe(); err != nil {
 		return nil, err
 	}
-	if l.output, l.sink, err = os.Pipe(); err != nil {
-		return nil, errors.Join(err, l.listener.Close())
-	}
-	l.readers.Go(func() {
-		for process := 0; ; process++ {
-			conn, err := l.listener.Accept()
-			if err != nil {
-				return
-			}
-			l.readers.Go(func() { l.hear(conn, process) })
-		}
-	})
+	ctx, stop := context.WithCancel(context.Background())
+	l.stop = stop
+	l.readers.Go(func() { l.call(ctx, dir) })
 	return l, nil
+}
+
+// call connects once to each socket that appears. A QEMU takes far longer to get its guest running.
+func (l *line) call(ctx context.Context, dir string) {
+	called := map[string]bool{}
+	for clock.Sleep(ctx, 5*time.Millisecond) == nil {
+		files, _ := os.ReadDir(dir) // the next look makes up for a failure
+		for _, file := range files {
+			if !strings.HasPrefix(file.Name(), socketPrefix) || called[file.Name()] {
+				continue
+			}
+			if conn, err := net.Dial("unix", filepath.Join(dir, file.Name())); err == nil {
+				process := len(called)
+				called[file.Name()] = true
+				l.readers.Go(func() { l.hear(conn, process) })
+			}
+		}
+	}
 }
 
 func shellWord(text string) string   { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }
@@ -101,10 +112,10 @@ func (l *line) hangUp() { l.output.Close() }
 
 // Close returns once every QEMU on the line has ended.
 func (l *line) Close() error {
-	err := l.listener.Close()
+	l.stop()
 	l.hangUp()
 	l.readers.Wait()
-	return errors.Join(err, l.sink.Close())
+	return l.sink.Close()
 }
 
 // since returns the pulse from its last beat before start, and waits until that reaches to end.

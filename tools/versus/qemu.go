@@ -11,6 +11,8 @@ import (
 	"slices"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/guest"
+	"github.com/driftdesk/driftdesk/internal/guest/qemu"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu/qmp"
 	"github.com/driftdesk/driftdesk/internal/lab/network"
 	"github.com/driftdesk/driftdesk/tools/internal/office"
@@ -82,7 +84,8 @@ func (m *migrator) start(ctx context.Context, node cluster.Node, more ...string)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	cmd := office.Command(ctx, m.program, slices.Concat([]string{
-		"-machine", "pc-i440fx-7.2", "-accel", "tcg", "-cpu", "Nehalem", "-smp", fmt.Sprint(office.CPUs), "-m", fmt.Sprint(m.memory, "B"),
+		"-machine", "pc-i440fx-7.2", "-accel", fmt.Sprint("tcg,thread=single,tb-size=", guest.CodeCache(m.memory+qemu.Reserve)>>20),
+		"-cpu", "Nehalem", "-smp", fmt.Sprint(office.CPUs), "-m", fmt.Sprint(m.memory, "B"),
 		"-nodefaults", "-nic", "none", "-display", "none", "-device", "VGA", "-serial", "null", "-qmp", "stdio",
 		"-blockdev", "qcow2,node-name=overlay,file.driver=file,file.filename=" + optionValue(m.overlay(node.Site())),
 		"-device", "virtio-blk-pci,drive=overlay",

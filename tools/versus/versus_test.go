@@ -34,8 +34,11 @@ func TestTheLineFollowsTheGuestFromProcessToProcess(t *testing.T) {
 	require.NoError(t, err)
 	defer l.Close()
 	output := bufio.NewReader(l.output)
-	for range 2 {
-		qemu, err := net.Dial("unix", "line")
+	for _, name := range []string{"first", "second"} {
+		port, err := net.Listen("unix", socketPrefix+name)
+		require.NoError(t, err)
+		defer port.Close()
+		qemu, err := port.Accept()
 		require.NoError(t, err)
 		defer qemu.Close()
 		_, err = io.WriteString(qemu, "\x01REA\x01DY\n")
@@ -63,7 +66,7 @@ func TestAFoldersNameStaysText(t *testing.T) {
 	defer l.Close()
 	arguments, err := exec.Command("sh", l.program, "-S").Output()
 	require.NoError(t, err)
-	require.Contains(t, string(arguments), "-S -chardev socket,id=line,path=it's $HOME,, here/line ")
+	require.Regexp(t, `^-S -chardev socket,id=line,server=on,wait=off,path=it's \$HOME,, here/line-\w{6} -device`, string(arguments))
 }
 
 func TestTheReportHasARowForEachContenderAndKind(t *testing.T) {
