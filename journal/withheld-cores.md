@@ -30,6 +30,8 @@ go build -o bin/ ./cmd/driftdesk ./tools/audit ./experiments/steal
 bin/steal -after 25s -stolen 16ms -given 10ms bin/audit run bin/driftdesk /dev/shm/audit --single 70s --long-cut 0 --overlapping 0 --lose-site=false
 ```
 
+If it is interrupted, it may leave empty groups under `/sys/fs/cgroup/freezer`.
+
 Each row is one run of 50 to 90 s of faults, with seed 1, on ten cores. The nodes were in a cgroup, which turns autogroup off.
 
 | The host | Median read, ms | Moves that took over a minute | Waits over the limit | The longest wait that no fault explains, ms |
@@ -68,7 +70,7 @@ These are CI's plan and seed, on ten cores, with the detour's fix.
 |---|---|---|---|
 | Calm | 5 | 1 | [A woken host spoiled a standby](bugs/woken-host-spoils-standby.md), which is open |
 | Withholds 20% (5 ms in 25) | 5 | 1 | The change of gateway |
-| The same, with that fixed | 1 | 0 | Its longest wait that no fault explains was 468 ms, beside other tests on its cores |
+| The same, with that fixed | 1 | 0 | Its longest wait that no fault explains was 468 ms, beside other tests on its cores. That began 240 ms before a pause, with no change of gateway, and is not explained |
 
 ## What CI can do
 
