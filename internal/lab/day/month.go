@@ -87,10 +87,9 @@ func (m *month) wallAt(at time.Duration) time.Time { return m.wall().Add(at - m.
 
 func (m *month) play(ctx context.Context) error {
 	t, steps, worlds := m.timeline, m.timeline.Steps, []*world{m.world}
-	var step time.Duration
 	if m.stepper != nil {
 		defer m.stepper.crew.start()()
-		worlds, step = m.stepper.worlds(), m.stepper.step
+		worlds = m.stepper.worlds()
 	}
 	last := t.Length + m.scale.Clock(longestOverrun)
 	if len(steps) > 0 {
@@ -112,9 +111,9 @@ func (m *month) play(ctx context.Context) error {
 				next = min(next, t.Length)
 			}
 			if len(steps) > 0 {
-				next = min(next, steps[0].At-step)
+				next = min(next, steps[0].At)
 			}
-			for m.advance(m.began.Add(next)); len(steps) > 0 && steps[0].At <= m.elapsed()+step; steps = steps[1:] {
+			for m.advance(m.began.Add(next)); len(steps) > 0 && steps[0].At <= m.elapsed(); steps = steps[1:] {
 				m.hand(&steps[0])
 			}
 		}
@@ -153,12 +152,12 @@ func (m *month) worldOf(p *calendar.Person) *world {
 	return m.stepper.shards[p.Index%shards].world
 }
 
-// hand leaves a step to its user's shard if it concerns nobody else. It is then taken at its exact time: a host that heard of its user late
-// could send the desktop ahead after they had sat down. The others are taken between the world's steps, and so up to one early.
+// hand leaves a step to its user's shard if it concerns nobody else, since a large calendar has too many to take between steps.
+// Past the calendar's end the run may be over before that shard plays again.
 func (m *month) hand(s *calendar.Step) {
 	private := []calendar.Action{calendar.Arrive, calendar.Sit, calendar.Rest, calendar.Return, calendar.Book}
-	if m.stepper != nil && slices.Contains(private, s.Action) {
-		m.worldOf(s.Person).after(s.At-m.elapsed(), func() { m.take(s) })
+	if m.stepper != nil && slices.Contains(private, s.Action) && m.elapsed() < m.timeline.Length {
+		m.worldOf(s.Person).after(0, func() { m.take(s) })
 	} else {
 		m.take(s)
 	}

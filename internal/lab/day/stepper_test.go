@@ -40,20 +40,9 @@ func TestStepsAndTerseFlowsHardlyChangeTheAnswer(t *testing.T) {
 		for _, r := range []*report.Report{play(nil), play(new(DefaultStep))} {
 			require.InDelta(t, exact.Punctuality(nil).Percent(), r.Punctuality(nil).Percent(), 2)
 			if uncopied { // or chance would decide which first copies enter town
-				require.InEpsilon(t, inbound(exact)/float64(exact.Phases[0].Length), inbound(r)/float64(r.Phases[0].Length), 0.015)
+				require.InEpsilon(t, inbound(exact)/float64(exact.Phases[0].Length), inbound(r)/float64(r.Phases[0].Length), 0.01)
 			}
 		}
-	}
-}
-
-// A host that heard of its user only at the end of a step once let desktops go ahead after they had sat down.
-func TestUsersActAtTheirExactTimesBetweenSteps(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	s := parse(t, "", `length = "24h"`, "begins = 'Mon 7:00'\nlength = '3h'", `arrive = "8h"`, `arrive = "8h3s"`, `leave = "17h"`, `leave = "9h7s"`)
-	r := simulate(t, s, Options{Step: new(longestStep), NoMovingAhead: true})
-	require.Len(t, r.Moves, 6)
-	for i, trip := range r.Trips {
-		require.Equal(t, trip.At, r.Moves[i].At)
 	}
 }
 
