@@ -6,7 +6,6 @@ The [known issues](../docs/known-issues.md) are those with a test.
 |---|---|
 | [kvm-unguarded](bugs/kvm-unguarded.md) | KVM is allowed, and has never been run. No test can show what fails under it, since no machine that runs the tests has it |
 | [A plain restart of a daemon](bugs/daemon-restart-stalls.md) | Only `node reload` keeps within 500 ms. A stop and start held disks of 2 GiB for 656 ms, and the guarantees now exclude that, which is no fix. It is measured on request, and has no expected-to-fail test |
-| [A host that wakes late](bugs/woken-host-spoils-standby.md) | Its stale memory can replace a good standby, so that the next move sends more than `desktop ready` said. The audit showed it once, and no test has been written |
 
 ## Seen once, and not explained
 

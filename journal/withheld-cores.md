@@ -68,7 +68,7 @@ These are CI's plan and seed, on ten cores, with the detour's fix.
 
 | The host | Runs | Failed | Why |
 |---|---|---|---|
-| Calm | 5 | 1 | [A woken host spoiled a standby](bugs/woken-host-spoils-standby.md), which is open |
+| Calm | 5 | 1 | [A woken host spoiled a standby](bugs/woken-host-spoils-standby.md), which has since been mended |
 | Withholds 20% (5 ms in 25) | 5 | 1 | The change of gateway |
 | The same, with that fixed | 1 | 0 | Its longest wait that no fault explains was 468 ms, beside other tests on its cores. That began 240 ms before a pause, with no change of gateway, and is not explained |
 

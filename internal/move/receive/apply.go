@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
 	"github.com/driftdesk/driftdesk/internal/base/pace"
@@ -119,9 +120,9 @@ func (in *intake) applyBatch(ctx context.Context, b protocol.Batch, f *flight, u
 		switch {
 		case in.local:
 		case blocks != nil:
-			in.standby.PutPacked(blocks)
+			in.standby.PutPacked(blocks, time.Now())
 		default:
-			in.standby.Put(pages.Numbers, pages.Hashes, pages.Content)
+			in.standby.Put(pages.Numbers, pages.Hashes, pages.Content, time.Now())
 		}
 		page.Return(pages.Content)
 	}, err

@@ -32,6 +32,7 @@ type Parcel struct {
 
 // Read reads pages to be sent. Any number of calls may be under way, ahead of the Take of each.
 func (s *Source) Read(ctx context.Context, v protocol.Volume, numbers []page.Number) (*Parcel, error) {
+	s.shadow.reading()
 	hashes, content, err := s.read(ctx, v, numbers)
 	return (&Parcel{volume: v, numbers: numbers, hashes: hashes, content: content}).list(), err
 }

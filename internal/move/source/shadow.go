@@ -23,7 +23,13 @@ type shadow struct {
 	release func()
 	calls   sync.WaitGroup
 	stuck   atomic.Int32 // calls that were left behind
+	readAt  atomic.Int64 // when pages were last read to be sent, in Unix nanoseconds
 }
+
+// reading dates all that is put from now on. So a host that has stood still does not pass its memory off as newer than its successor's.
+func (s *shadow) reading() { s.readAt.Store(time.Now().UnixNano()) }
+
+func (s *shadow) asOf() time.Time { return time.Unix(0, s.readAt.Load()) }
 
 // do reports whether call has ended. If not, it may yet run.
 func (s *shadow) do(call func()) bool {
@@ -72,7 +78,7 @@ func (s *shadow) put(numbers []page.Number, hashes []page.Hash, content []byte) 
 	numbers, hashes, own := slices.Clone(numbers), slices.Clone(hashes), page.Borrow(len(numbers))
 	copy(own, content)
 	s.do(func() {
-		m.Put(numbers, hashes, own)
+		m.Put(numbers, hashes, own, s.asOf())
 		page.Return(own)
 	})
 }
@@ -108,7 +114,7 @@ func (s *shadow) putPacked(blocks []store.Block) {
 		}
 	}
 	s.do(func() {
-		m.PutPacked(own)
+		m.PutPacked(own, s.asOf())
 		page.Return(room)
 	})
 }

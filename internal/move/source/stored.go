@@ -12,6 +12,7 @@ import (
 // ReadStored is Read for a link that is faster than zstd. It has the pages only as a store keeps them, with no Content.
 // It works on the caller's goroutine alone.
 func (s *Source) ReadStored(ctx context.Context, v protocol.Volume, numbers []page.Number) (*Parcel, error) {
+	s.shadow.reading()
 	p := &Parcel{volume: v, numbers: numbers, hashes: make([]page.Hash, len(numbers)), packed: page.Borrow(len(numbers)), NoDiffs: v == protocol.Disk}
 	if v == protocol.Disk {
 		err := s.cfg.Site.ReadReplica(ctx, s.overlay, func(st *store.Store) (err error) {

@@ -30,7 +30,7 @@ func BenchmarkMendAtTrueSize(b *testing.B) {
 				_, _ = source.Read(page.At(content, i)[:1024])
 				numbers[i], hashes[i] = page.Number(n+i*stride), page.Sum(page.At(content, i))
 			}
-			m.Put(numbers, hashes, content)
+			m.Put(numbers, hashes, content, time.Now())
 		}
 	}
 	for b.Loop() {

@@ -2,6 +2,7 @@ package standby
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -29,7 +30,7 @@ func TestPagesInBulkOutlastTheirBuffersAndTakeBoundedRoom(t *testing.T) {
 			blocks[i].Number = page.Number(round%2*pages + i)
 			want[blocks[i].Number] = blocks[i].Hash
 		}
-		m.PutPacked(blocks)
+		m.PutPacked(blocks, time.Now())
 		m.mu.RLock()
 		rooms := len(m.fresh.rooms)
 		m.mu.RUnlock()

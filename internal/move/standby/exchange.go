@@ -29,7 +29,7 @@ const (
 
 // A mark orders the copies of one desktop's memory. A wrong order costs only bytes, since senders compare hashes.
 type mark struct {
-	// Version is the time of the last Put that changed the copy, or the copy that it was fetched from. It never falls.
+	// Version is the date of the last pages that changed the copy, or the copy that it was fetched from. It never falls.
 	Version uint64
 
 	// Pages tells apart copies that were stored without a version, and a whole copy from one that has lost pages.

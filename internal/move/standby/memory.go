@@ -123,9 +123,9 @@ func (m *Memory) Share(other *hashtree.Tree) {
 	chans.Signal(m.wake) // for the store's
 }
 
-// Put stores pages, whose content lies end to end.
-func (m *Memory) Put(numbers []page.Number, hashes []page.Hash, content []byte) {
-	left := m.overwrite(numbers, hashes, content)
+// Put stores pages, whose content lies end to end. They date the copy by when the desktop had them, which may be long ago if the node has stood still.
+func (m *Memory) Put(numbers []page.Number, hashes []page.Hash, content []byte, asOf time.Time) {
+	left := m.overwrite(numbers, hashes, content, asOf)
 	blocks := make([]store.Block, len(left))
 	_ = parallel.Chunks(len(left), packChunk, func(from, to int) error {
 		room := page.Borrow(store.PackRoom / page.Size)
@@ -137,12 +137,12 @@ func (m *Memory) Put(numbers []page.Number, hashes []page.Hash, content []byte) 
 		}
 		return nil
 	})
-	m.change(blocks, nil)
+	m.change(blocks, nil, asOf)
 }
 
 // overwrite takes the pages that a hurried copy is given again, and returns the indexes of the others.
 // They will come many more times, so they are not packed until they are stored.
-func (m *Memory) overwrite(numbers []page.Number, hashes []page.Hash, content []byte) (left []int) {
+func (m *Memory) overwrite(numbers []page.Number, hashes []page.Hash, content []byte, asOf time.Time) (left []int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	changed := false
@@ -154,12 +154,12 @@ func (m *Memory) overwrite(numbers []page.Number, hashes []page.Hash, content []
 		}
 		changed = m.put(cached{store.Block{Number: n, Hash: hashes[i], Data: append(b.Data[:0], page.At(content, i)...)}, true}) || changed
 	}
-	m.touch(changed)
+	m.touch(changed, asOf)
 	return left
 }
 
 // PutPacked is Put for blocks that the caller has checked. It keeps no reference to their data.
-func (m *Memory) PutPacked(packed []store.Block) {
+func (m *Memory) PutPacked(packed []store.Block, asOf time.Time) {
 	var size int64
 	for _, b := range packed {
 		size += int64(len(b.Data))
@@ -171,7 +171,7 @@ func (m *Memory) PutPacked(packed []store.Block) {
 			return slices.Clip(room[len(room)-len(b.Data):])
 		})
 	}
-	m.change(blocks, room)
+	m.change(blocks, room, asOf)
 }
 
 // own returns a page as the copy keeps it, and asks for its data only if that needs any.
@@ -194,7 +194,7 @@ func (m *Memory) needsData(h page.Hash) bool {
 }
 
 // change takes over blocks, and any borrowed room that they lie in.
-func (m *Memory) change(blocks []store.Block, room []byte) {
+func (m *Memory) change(blocks []store.Block, room []byte, asOf time.Time) {
 	m.awaitRoom()
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -203,7 +203,7 @@ func (m *Memory) change(blocks []store.Block, room []byte) {
 		changed = m.put(cached{Block: b}) || changed
 	}
 	m.lodge(room, len(blocks))
-	m.touch(changed)
+	m.touch(changed, asOf)
 }
 
 // lodge keeps the room of so many pages that have just been put, until they are stored. The caller holds mu.
@@ -215,9 +215,9 @@ func (m *Memory) lodge(room []byte, pages int) {
 }
 
 // touch notes that pages have come, and gives the copy a new version if any was news. The caller holds mu.
-func (m *Memory) touch(changed bool) {
+func (m *Memory) touch(changed bool, asOf time.Time) {
 	if m.changed = time.Now(); changed {
-		m.version = max(m.version+1, uint64(m.changed.UnixNano()))
+		m.version = max(m.version+1, uint64(asOf.UnixNano()))
 	}
 }
 

@@ -73,7 +73,7 @@ func testImage(t testing.TB) *image.Image {
 
 func put(m *Memory, n page.Number, v version) {
 	content := v.content()
-	m.Put([]page.Number{n}, []page.Hash{hashOf(content)}, content)
+	m.Put([]page.Number{n}, []page.Hash{hashOf(content)}, content, time.Now())
 }
 
 // get fails the test unless the page is true to the hash that comes with it.

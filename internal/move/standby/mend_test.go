@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"maps"
 	"net"
 	"os"
 	"slices"
@@ -125,6 +126,11 @@ func newLAN(t *testing.T, nodes ...cluster.Node) *lan {
 
 // place tells the shelves of a record whose host and heir are the first two replicas.
 func (l *lan) place(presence ledger.Presence, moveTo cluster.Node, replicas ...cluster.Node) {
+	l.tell(presence, moveTo, replicas, slices.Collect(maps.Values(l.shelves))...)
+}
+
+// tell is place for some of the shelves.
+func (l *lan) tell(presence ledger.Presence, moveTo cluster.Node, replicas []cluster.Node, shelves ...*Shelf) {
 	d := &ledger.Desktop{Name: "ann", Spec: spec, Presence: presence, Host: cluster.Member{Node: replicas[0]}, Staffing: ledger.Staffing{Heir: replicas[1]}}
 	if d.Standbys = []cluster.Site{"b"}; moveTo != "" {
 		d.Moves = []ledger.Move{{To: "a", ToNode: moveTo}}
@@ -136,7 +142,7 @@ func (l *lan) place(presence ledger.Presence, moveTo cluster.Node, replicas ...c
 			d.Former = append(d.Former, node)
 		}
 	}
-	for _, s := range l.shelves {
+	for _, s := range shelves {
 		s.Changed(l.state, d)
 	}
 }
@@ -211,6 +217,28 @@ func TestAKeeperFetchesACopyThatWasOutOfReachWhenItBegan(t *testing.T) {
 	release()
 	l.cut.Store(cluster.Node(""))
 	l.heldBy(text, "a/2", "a/3")
+}
+
+func TestAHostThatStoodStillDoesNotReplaceALaterCopy(t *testing.T) {
+	t.Parallel()
+	l := newLAN(t, "a/1", "a/2", "a/3")
+	l.place(ledger.Resident, "", "a/1", "a/2", "a/3")
+	stale, wake := take(t, l.shelves["a/1"], spec, l.img)
+	read := time.Now()
+
+	l.cut.Store(cluster.Node("a/1"))
+	for _, node := range []cluster.Node{"a/2", "a/3"} {
+		l.tell(ledger.Away, "", []cluster.Node{"a/2", "a/3", "a/1"}, l.shelves[node])
+	}
+	later, release := take(t, l.shelves["a/2"], spec, l.img)
+	put(later, last, noise)
+	release()
+
+	stale.Put([]page.Number{last}, []page.Hash{hashOf(text.content())}, text.content(), read)
+	wake()
+	l.cut.Store(cluster.Node(""))
+	l.place(ledger.Away, "", "a/2", "a/3", "a/1")
+	l.heldBy(noise, "a/2", "a/3")
 }
 
 func TestAMoveInsideTheSiteKeepsTheBaseForDiffs(t *testing.T) {

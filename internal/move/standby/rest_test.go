@@ -42,7 +42,7 @@ func TestACopyAtRestHoldsNoCacheAndNoHashesOfItsOwn(t *testing.T) {
 			blocks = append(blocks, store.Block{Number: n, Hash: page.Zero})
 		}
 		for batch := range slices.Chunk(blocks, leastCached) {
-			m.change(batch, nil)
+			m.change(batch, nil, time.Now())
 			synctest.Wait()
 		}
 		time.Sleep(2 * quiet)
