@@ -8894,6 +8894,10 @@ components:
           type: boolean
           title: doubted
           description: A site that lists it has been restored, and may have forgotten its revocation. It is handed on to no further desktop meanwhile.
+        suspended:
+          type: boolean
+          title: suspended
+          description: A site that lists it lets nobody in with it until ConfirmRestore. Its state stays live, since it still counts and can be revoked.
       title: Token
       additionalProperties: false
       description: A user's token, without its secret.

@@ -110,15 +110,18 @@ func (s *server) ListTokens(ctx context.Context, q *apiv1.ListTokensRequest) (*a
 func (s *server) recordedTokens(user string) (tokens []*apiv1.Token) {
 	var users ledger.Users
 	var doubted bool
+	var suspicion ledger.Suspicion
 	s.Site.Do(func() {
-		doubted = s.Site.Agent.State().MayHaveForgotten()
+		doubted, suspicion = s.Site.Agent.State().MayHaveForgotten(), s.Site.Agent.State().Suspicion
 		if users = (ledger.Users{user: s.Site.Agent.State().Users[user]}); user == "" {
 			users = maps.Clone(s.Site.Agent.State().Users)
 		}
 	})
 	for user, record := range users {
 		for _, t := range record {
-			tokens = append(tokens, describe.Token(user, t, doubted))
+			token := describe.Token(user, t, doubted)
+			token.Suspended = suspicion.Covers(t.ID)
+			tokens = append(tokens, token)
 		}
 	}
 	return tokens
@@ -133,6 +136,7 @@ func tokensOf(desktops []*apiv1.Desktop, recorded ...*apiv1.Token) (tokens []*ap
 			seen[key], tokens = t, append(tokens, t)
 		}
 		seen[key].State, seen[key].Doubted = max(seen[key].GetState(), t.GetState()), seen[key].GetDoubted() || t.GetDoubted()
+		seen[key].Suspended = seen[key].GetSuspended() || t.GetSuspended()
 		seen[key].UserGeneration = max(seen[key].GetUserGeneration(), t.GetUserGeneration()) // a site in protocol version 4 keeps none
 		return seen[key]
 	}

@@ -18,3 +18,10 @@ func TestATokenThatAnyDesktopHasAsRevokedIsListedSo(t *testing.T) {
 	require.Equal(t, revoked, tokens[0].GetState())
 	require.Equal(t, []string{"a", "b"}, tokens[0].GetDesktops())
 }
+
+func TestATokenThatAnySiteHasSuspendedIsListedSo(t *testing.T) {
+	for _, sites := range [][2]bool{{false, false}, {false, true}, {true, false}} {
+		tokens := tokensOf(nil, &apiv1.Token{Id: "t", Suspended: sites[0]}, &apiv1.Token{Id: "t", Suspended: sites[1]})
+		require.Equal(t, sites[0] || sites[1], tokens[0].GetSuspended(), sites)
+	}
+}

@@ -79,8 +79,9 @@ func newTokenListCommand() *cobra.Command {
 func printTokens(w io.Writer, tokens []*apiv1.Token) {
 	rows := [][]string{{"ID", "USER", "STATE", "ISSUED", "BY", "EXPIRES", "DESKTOPS"}}
 	for _, t := range tokens {
+		suspended := t.GetSuspended() && t.GetState() == apiv1.TokenState_TOKEN_STATE_LIVE
 		rows = append(rows, []string{
-			t.GetId(), t.GetUser(), show.State(t.GetState()), show.Time(t.GetIssued()), t.GetIssuedBy(),
+			t.GetId(), t.GetUser(), either(suspended, "suspended", show.State(t.GetState())), show.Time(t.GetIssued()), t.GetIssuedBy(),
 			show.Time(t.GetExpires()), strings.Join(t.GetDesktops(), " "),
 		})
 	}

@@ -3172,7 +3172,9 @@ type Token struct {
 	// As in IssueTokenRequest.
 	Endorsement []byte `protobuf:"bytes,12,opt,name=endorsement,proto3" json:"endorsement,omitempty"`
 	// A site that lists it has been restored, and may have forgotten its revocation. It is handed on to no further desktop meanwhile.
-	Doubted       bool `protobuf:"varint,370,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	Doubted bool `protobuf:"varint,370,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	// A site that lists it lets nobody in with it until ConfirmRestore. Its state stays live, since it still counts and can be revoked.
+	Suspended     bool `protobuf:"varint,371,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3273,6 +3275,13 @@ func (x *Token) GetEndorsement() []byte {
 func (x *Token) GetDoubted() bool {
 	if x != nil {
 		return x.Doubted
+	}
+	return false
+}
+
+func (x *Token) GetSuspended() bool {
+	if x != nil {
+		return x.Suspended
 	}
 	return false
 }
@@ -18948,7 +18957,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x03Pin\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x120\n" +
-	"\x05since\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\xe4\x02\n" +
+	"\x05since\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\x83\x03\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12.\n" +
@@ -18959,7 +18968,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\bdesktops\x18\a \x03(\tR\bdesktops\x12'\n" +
 	"\x0fuser_generation\x18\b \x01(\x04R\x0euserGeneration\x12 \n" +
 	"\vendorsement\x18\f \x01(\fR\vendorsement\x12\x19\n" +
-	"\adoubted\x18\xf2\x02 \x01(\bR\adoubted\"\xdf\x01\n" +
+	"\adoubted\x18\xf2\x02 \x01(\bR\adoubted\x12\x1d\n" +
+	"\tsuspended\x18\xf3\x02 \x01(\bR\tsuspended\"\xdf\x01\n" +
 	"\x05Stall\x120\n" +
 	"\x05ended\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05ended\x121\n" +
 	"\x06length\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06length\x12\x14\n" +

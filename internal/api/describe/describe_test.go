@@ -9,6 +9,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/move/send"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
 func TestAMoveIsFullyHashedOnlyOnceItIsVerified(t *testing.T) {
@@ -22,6 +23,14 @@ func TestAListDoesNotSayThatADesktopRunsWhileItsLedgerRecordsNothing(t *testing.
 	v := View{Desktop: resident(), HostLive: true, Stuck: true}
 	v.Started = true
 	require.Equal(t, apiv1.DesktopState_DESKTOP_STATE_UNKNOWN, v.State())
+}
+
+func TestOnlyATokenFromBeforeASuspectedRestoreIsSuspended(t *testing.T) {
+	old, renewed := pki.TokenID{1}, pki.TokenID{2}
+	v := View{Desktop: resident(), suspicion: ledger.Suspicion{Tokens: []pki.TokenID{old}}}
+	v.Tokens = []ledger.Token{{ID: old}, {ID: renewed}}
+	tokens := v.Describe(send.Progress{}).GetTokens()
+	require.Equal(t, []bool{true, false}, []bool{tokens[0].GetSuspended(), tokens[1].GetSuspended()})
 }
 
 var one, two, three = cluster.Member{Node: "a/1", Incarnation: 1}, cluster.Member{Node: "a/2", Incarnation: 1}, cluster.Member{Node: "a/3", Incarnation: 1}

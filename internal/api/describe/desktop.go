@@ -105,7 +105,9 @@ func (v View) Describe(p send.Progress) *apiv1.Desktop {
 	}
 	for _, t := range v.Tokens {
 		t.Generation = v.Generation
-		d.Tokens = append(d.Tokens, Token(v.User, t, v.restored, v.Name))
+		token := Token(v.User, t, v.restored, v.Name)
+		token.Suspended = v.suspicion.Covers(t.ID)
+		d.Tokens = append(d.Tokens, token)
 	}
 	for _, site := range v.LikelySites() {
 		d.LikelySites = append(d.LikelySites, string(site))

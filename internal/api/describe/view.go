@@ -50,13 +50,14 @@ type View struct {
 	Twinned  bool // see ledger.State.UsableTwin
 	restored bool // see ledger.State.MayHaveForgotten
 
+	suspicion   ledger.Suspicion
 	offsiteGoal recovery.Goal
 }
 
 // Of is called on the loop.
 func (s *Viewer) Of(state *ledger.State, d *ledger.Desktop) View {
 	_, twinned := state.UsableTwin(d)
-	return View{d, state.Live(d.Host), failsOver(state, d, s.Site.Agent.FailoverAfter()), s.Site.Agent.InDoubt(d.Name, verdictWithin), s.Site.Agent.Hosting(d.Name), s.DueWithin(), s.Scale, errIfUnproven(state, d), false, state.Lost(), s.Site.Agent.ShutsOut(d), twinned, state.MayHaveForgotten(), recovery.GoalOf(state, s.Roster, s.Scale.OffsiteGoal(s.Site.Agent.OffsiteGoal()))}
+	return View{d, state.Live(d.Host), failsOver(state, d, s.Site.Agent.FailoverAfter()), s.Site.Agent.InDoubt(d.Name, verdictWithin), s.Site.Agent.Hosting(d.Name), s.DueWithin(), s.Scale, errIfUnproven(state, d), false, state.Lost(), s.Site.Agent.ShutsOut(d), twinned, state.MayHaveForgotten(), state.Suspicion, recovery.GoalOf(state, s.Roster, s.Scale.OffsiteGoal(s.Site.Agent.OffsiteGoal()))}
 }
 
 // HeldUp falls back on the host's own word, since the ledger may be waiting for the same disks as the desktop.

@@ -11,7 +11,7 @@ import (
 
 // Suspends reports whether the desktop lists the token as live, and lost entries may have ended it.
 func (s *State) Suspends(d *Desktop, id pki.TokenID) bool {
-	return (s.MayBeStale(d) && !s.reissued(id) || s.Suspicion.covers(id)) && d.Standing(id) == Welcome
+	return (s.MayBeStale(d) && !s.reissued(id) || s.Suspicion.Covers(id)) && d.Standing(id) == Welcome
 }
 
 // NeedsSiteLease reports whether a token opens a resident only under the lease between sites, since others may have revoked it (R13).

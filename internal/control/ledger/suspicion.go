@@ -28,14 +28,15 @@ var ErrSuspected = errors.New("may have been restored, and waits for 'driftdesk 
 // Suspected reports whether a sign of a restore waits for an operator's word.
 func (s *State) Suspected() bool { return !s.Suspicion.Since.IsZero() }
 
-func (s *Suspicion) covers(id pki.TokenID) bool {
+// Covers reports whether the token is one of those that are suspended.
+func (s *Suspicion) Covers(id pki.TokenID) bool {
 	_, found := slices.BinarySearchFunc(s.Tokens, id, compareTokens)
 	return found
 }
 
 // ErrIfSuspended says why a desktop may not go to another site, if any of its tokens is suspended.
 func (s *State) ErrIfSuspended(d *Desktop) error {
-	if slices.ContainsFunc(d.Tokens, func(token Token) bool { return !token.Revoked && s.Suspicion.covers(token.ID) }) {
+	if slices.ContainsFunc(d.Tokens, func(token Token) bool { return !token.Revoked && s.Suspicion.Covers(token.ID) }) {
 		return fmt.Errorf("site %s %w", s.Site, ErrSuspected)
 	}
 	return nil
@@ -77,7 +78,7 @@ func (c Confirm) apply(t *txn) error {
 		t.revokeAll(was.Tokens)
 	default: // the sites that it has found since know of revocations, and their desktops were not restored
 		t.editAll(func(d *Desktop) bool { return t.ErrIfSuspended(d) != nil }, func(d *Desktop) {
-			d.Tokens = slices.DeleteFunc(d.Tokens, func(token Token) bool { return was.covers(token.ID) })
+			d.Tokens = slices.DeleteFunc(d.Tokens, func(token Token) bool { return was.Covers(token.ID) })
 		})
 	}
 	t.Suspicion = Suspicion{}
