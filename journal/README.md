@@ -274,12 +274,13 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [promise-check-of-the-core](promise-check-of-the-core.md) | The check of snapshots, off-site copies, moves ahead, patches and settings, once merged |
 | [costs-of-the-fixes](costs-of-the-fixes.md) | Writes and freezes, before and after |
 | [tests-without-their-fixes](tests-without-their-fixes.md) | Undoing each fix, to see that its test fails |
-| [tests-read-again](tests-read-again.md) | Which tests of 044f7a6 have changed, and which had become weaker |
+| [tests-read-again](tests-read-again.md) | Which tests have changed since 044f7a6, and which had become weaker |
 | [tests-that-the-core-changed](tests-that-the-core-changed.md) | Which older tests the core had loosened, and what became of each |
 | [guests-and-snapshots-in-use](guests-and-snapshots-in-use.md) | UEFI guests, snapshots and settings used by the manual, and a second reading of the changed tests |
 | [costs-of-version-5](costs-of-version-5.md) | What the fixes since 044f7a6 cost |
 | [costs-of-version-6](costs-of-version-6.md) | A rush before and after the rules of version 6 |
 | [rush-with-the-core](rush-with-the-core.md) | A rush before and after the merge of the core, and whose its disk waits are |
+| [last-figures](last-figures.md) | The last runs of release 6, beside 7abad894 and QEMU, and what got worse |
 | [freezes-tried](freezes-tried.md) | The check of the memory, the pages and the clock, tried by a second person |
 | [open-bugs](open-bugs.md) | The open bugs that have no test yet |
 | [set-aside-work](set-aside-work.md) | Unreleased features in the history, and the fixes that were taken from them |

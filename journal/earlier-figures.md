@@ -719,3 +719,18 @@ These are `whole-rush.toml`, simulated at commit d8f6248 as [the manual](../docs
 | 0.7 wrong hints for each move | 98.7 (98.7) | 98 | 99.0 | 7 s |
 | Waiting users' screens take 1,000 kbit/s | 98.4 (98.3) | 98 | 99 | 7 s |
 | The same, with commuters × 1.25 | 93.0 (91.3) | 92 | 98 | 14 s |
+
+## Faults and overload in release 2
+
+These are of release 2 or shortly before, and mostly three runs each on small machines.
+
+| Scenario | Result | Goal |
+|---|---|---|
+| The four day files | 80.5 to 97.7% on time. All met their goals, except one run of day-lifelike.toml at **85.9%**. With 1.5 times the assumed load, **79.6%** | 95% for that file |
+| rush-wiped.toml, rush-killed.toml | 98.3 to 100% on time, but **17 and 58%** on five cores | 98% |
+| faults.toml, sick-disks.toml | No violation, and no freeze over 276 ms. A disk that is capped at 60 operations a second makes writes wait **3.9 s** | 500 ms |
+| stampede.toml | 1,500 moves that were requested at once arrived within 102 s. On five cores there were **5** violations | 180 s, and none |
+| freeze.toml, at 80 ms and 1% loss | The freeze's p99 was 233 to **275** ms, and the move's 6.5 to **8.8** s | 250 ms, 8 s |
+| [The audit](../tools/audit/README.md) | 10,087 moves under 663 faults had no violation | None |
+
+real-desktop.toml and capacity.toml also **missed** goals when they were last run.

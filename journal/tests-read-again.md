@@ -68,3 +68,23 @@ Other models read these from their diffs alone.
 | [PREPARED is repeated to date a pause](bugs/stalled-host-overstates-freeze.md#two-stops-of-the-source) | Approved. A repeat's arrival less its age is never sooner than the first could have come, so no freeze is understated by more than before. Traps spring once, on the first. 7abad894 ignores the new field, and already got repeats. There is one for each 50 ms until the last delta, which may be more than two |
 | `impairedRound` waits until no node is on probation, after seed 973 | Approved. The round is about one impairment, and its set-up did not ensure that. The limit of 8 s stays, and probation must now end within a minute. No round times a move beside a node on probation any longer |
 | `TestTrap14PollMeetsRelease` has 120 plays, and not 24 | Approved. The same 24 and 96 more must each keep the memory. Only its check that it has seen both verdicts is easier to meet |
+
+## The cut of the API, and changes after a6f23d43
+
+A model that wrote none of these read them from their diffs, and ran none. For the cut, each function of the changed test files was compared before and after, without letter case and qualifiers. All 111 tests remain, with their build tags.
+
+| Change | Verdict |
+|---|---|
+| The tests that the cut moved | As strict. Only names and set-up differ, with the one exception below |
+| `TestAListDoesNotSayThatADesktopRunsWhileItsLedgerRecordsNothing` | As strict. It is given `Stuck`, and both of its assertions on `neverApplied` are in `TestALedgerIsStuckOnlyIfItRecordsNothing` |
+| e2e/waiver_test waits for the other sites' promises | Follows the new refusal, which has a unit test. No assertion changed |
+| e2e/witnesses_test and recovery/word_test give `--others-wait` | Follows, since a forced ledger now refuses `--not-lost`. No real cluster now takes `--not-restored` and `--not-lost` in one order |
+| turn/turn_test | Follows: a starved host is on trial for a minute more, and the tests assert that wait |
+| `lateOpen` in e2e/cutover_test | As strict. OPEN is held for at least as long, and the step must still come. Those cases excused a long freeze before too |
+| `TestMovesOverLinksThatOutrunZstd` has 16 MiB, and not 2 | As strict about what it names, since a return with no standby still sends over half. It would miss a return that sent a few MiB too much |
+| `TestAUsersConnectionWakesAGuestThatHasSuspendedItself` takes the card down | The same assertion, and only the product can wake the guest. Slightly narrower: it no longer shows that a card which stayed up works after that waking. The test's first half still does |
+| `TestStepsAndTerseFlowsHardlyChangeTheAnswer`, from 1% to 1.5% | Weaker, and reverted together with the change that needed it |
+| The score's count of moves from a connected user (79921c93) | A narrower checker. It leaves out a user whom one cut has kept from the desktop ever since they sat down. That is sound, and three cases beside it must still count. Counts from before it do not compare |
+| pace/urgent_test, sim/outage_test, tools/ci's runner_test | Renames and wiring |
+
+The two tests of the serial line in `tools/versus` now have QEMU listen. Their assertions are the same, but their author is this reader.
