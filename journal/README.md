@@ -242,6 +242,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [first-use](first-use.md) | What went wrong for a newcomer who followed the manual |
 | [docs](docs.md) | What a newcomer misread in the manual, and how it was rewritten |
 | [last-check](last-check.md) | Following every runbook with the package under systemd, and what a release records |
+| [last-reading](last-reading.md) | A second reading of the last changes, the waiver as an operator, and suspended tokens in the list |
 | [rebalancing](rebalancing.md) | Keeping a site level |
 | [fleet](fleet.md) | A hundred sites, with one always down |
 | [fleet-again](fleet-again.md) | Three runs of 50,000 desktops with a disk for each site, and whose each wait was |

@@ -29,7 +29,7 @@ The first guest took eleven minutes to boot, and its move froze it for 1.5 s, si
 ## Seen, and left
 
 - `driftdesk node reload` by hand, as the daemon's user and under systemd, leaves a daemon outside the unit, which then restarts in vain until that one ends. Its help says to use `systemctl`, and the manual now does.
-- `token list` calls a suspended token `live`.
+- `token list` called a suspended token `live`, which has [since been mended](last-reading.md#a-suspended-token-was-listed-as-live).
 - After a whole site's restore, another site set aside a checkpoint that was 14 minutes older than the backup, as one that "may be later". That costs an alarm and some disk.
 
 ## Links
