@@ -1,9 +1,31 @@
 # What Driftdesk promises in protocol version 6
 
-A model that wrote none of the product took these from the customer's brief, the README, the changelog and docs/. P177 to P219 are new in this version, and P220 to P249 came with the core that had been set aside. Older rows were brought up to date from the changelog and guarantees.md, and not every page was read again.
+A model that wrote none of the product took these from the customer's brief, the README, the changelog and docs/. P177 to P219 are new in this version, P220 to P249 came with the core that had been set aside, and P250 to P266 after it. Older rows were brought up to date from the changelog and guarantees.md, and not every page was read again.
 Rows marked **brief** give the brief's own version of a promise that the documents weaken. "The assumptions" are those of [guarantees.md](../docs/guarantees.md#assumptions). Labels such as D1 are rules of [ownership.md](../docs/dev/ownership.md).
 
-The results are model-labelled. Those from P220 on are of [the check of the core](promise-check-of-the-core.md), which also says what it found of the older rows. The others are of [an earlier check](promise-check-in-version-6.md). Both had crowded cores. "Held" means that a rule covers at least part of the row and no case failed, and many such rows rest on one case. "Failed" means that the cause may be the crowding.
+The results are model-labelled. Those from P250 on are of [the last check](promise-check-of-release-6.md), whose table also overrides the older results. P220 to P249 are of [the check of the core](promise-check-of-the-core.md), which also says what it found of the older rows. The others are of [an earlier check](promise-check-in-version-6.md). Both had crowded cores. "Held" means that a rule covers at least part of the row and no case failed, and many such rows rest on one case. "Failed" means that the cause may be the crowding.
+
+## Last: sleep, reloads and the browser
+
+| Id | Promise | Conditions | Where | Result |
+|---|---|---|---|---|
+| P250 | A sleeper wakes with its memory, also after moves, the loss of a node or a power cut. | P8 holds, and the site is not lost or restored. | guarantees, sleep | Held |
+| P251 | Saved memory is used once, and only on its own disk. After a forced stop, a rollback, a deletion or a site's loss, it never runs again. |  | sleep | Held |
+| P252 | Two nodes have a sleeper's memory, it has no process, and an erasure leaves no save. | A cancelled move leaves two more: a known issue. | sleep | Held |
+| P253 | Any connection wakes a sleeper, and one that is open outlasts a sleep. A move, a snapshot or an export does not wake it. |  | sleep | Held |
+| P254 | An idle desktop sleeps after `sleep_after`. | Every node of its site is upgraded. | sleep | Held |
+| P255 | It stays awake while it has an outward connection, uses over 20% of a core, is in its patch window or was told to. |  | sleep | Not reached |
+| P256 | A snapshot or an off-site copy of a sleeper is its disk, as a power cut would have left it. |  | sleep | Held |
+| P257 | `node reload` replaces a daemon, also one of 7abad894, and reboots no desktop. |  | upkeep, README | Held |
+| P258 | Desktops wait about 100 ms for a reload. If the new daemon cannot start, the old one goes on. |  | upkeep, install | Not reached |
+| P259 | `--not-lost` is refused unless every other site has promised to wait a waiver out. | Not with `--others-wait`. | lost-site | Not reached |
+| P260 | A user needs only a link and a browser, and no UDP. | The nodes have `[page]`. | browser, page | Not reached |
+| P261 | What is typed in the page during an outage of under five minutes arrives once. |  | browser | Not reached |
+| P262 | The page shows when an operator is connected, and who. |  | browser | Not reached |
+| P263 | The user's key stays in the browser, and no other origin may open a WebSocket. |  | page | Not reached |
+| P264 | Text of up to 96 KB crosses the clipboard both ways. | The guest has the agent. | browser | Not reached |
+| P265 | A certificate for the page that is bad or half written never replaces a good one. |  | page | Not reached |
+| P266 | A desktop that has gone ahead on a wrong guess comes back in seconds, to the standby that it left. | The link is up. | ahead | Not reached |
 
 ## With the core: snapshots
 
@@ -44,7 +66,7 @@ The results are model-labelled. Those from P220 on are of [the check of the core
 
 | Id | Promise | Conditions | Where | Result |
 |---|---|---|---|---|
-| P239 | A site with no lease goes on after `site recover --not-lost`, for one `site_lease`, through restarts of its daemons. | The word is true. | lost-site | Held |
+| P239 | A site with no lease goes on after `site recover --not-lost`, for as long as its shortest lease lasted, through restarts of its daemons. | The word is true. See P259. | lost-site | Held |
 | P240 | Nothing else waives the lease, and a power cut ends a waiver. |  | lost-site, CHANGELOG | Held |
 | P241 | A site that is cut off keeps its lease when all its daemons restart. | Its machines stay up. | lost-site | Held |
 | P242 | A recovery waits for the longest lease that a site may hold, counted from the declaration, also after `site_lease` was shortened. | Not with `--switched-off`. | lost-site, settings | Not reached |
@@ -391,5 +413,5 @@ The results are model-labelled. Those from P220 on are of [the check of the core
 | Id | Promise | Conditions | Where | Result |
 |---|---|---|---|---|
 | P90 | **brief** 40 sites and 12,000 desktops of 8 GB make 1,500 moves an hour on 100 Mbit/s links; only overlay and memory cross the link. | None. The documents show it only simulated or scaled down: see P175. | brief, README, performance, sizing | Not reached |
-| P175 | With 525 commuters on one 100 Mbit/s uplink, 98.7% of moves end within 15 minutes. Over a month with patches and outages 85% of trips do, against a goal of 97%. | Simulated. | README, performance | Not reached |
+| P175 | Over a month with patches and outages, the share of trips that end within 15 minutes is the README's. | Simulated. | README, performance | Not reached |
 | P176 | A real 2 GiB desktop makes a first visit in 12 to 14 s and returns in 1 to 1.4 s, with freezes under 250 ms. | Medians, at cf2d4c0 or earlier. | README, performance | Not reached |
