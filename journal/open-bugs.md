@@ -15,6 +15,7 @@ The [known issues](../docs/known-issues.md) are those with a test.
 - Three of about 25 audits that shared their cores, on a host that took up to a third of some, had a user wait 514 to 589 ms with no fault on the path. [Withheld cores](withheld-cores.md) alone make such waits, and so did [a detour](bugs/detour-outlasts-its-cut.md), but those records are gone.
 - On crowded cores, a move stopped a busy emulated guest for 643 ms.
 - Under random faults, two stops were listed 0.6 and 1.4 s too short, and on crowded cores one move arrived 66 s after the last fault.
+- In [the last outside check](promise-check-of-release-6.md), two stops beside a node of 7abad894 were listed too short, and one at a site with no quorum was blamed on a cut.
 - A reboot of 9.1 s was listed as 7.5 s, and a slow reader of a guest's port stalled for 18 s and was reset. Both were at 044f7a6.
 - `TestElectionTakesUnderASecond` fails for about one seed in 400 when the leader is cut off inwards. `TestRandomRestoresLoseNoLaterCheckpoint` once had a site that was not back in 30 s, on a tree that was never merged.
 - At seeds outside CI's, `TestAWaitForTheNewHostsLeaseCountsInTheReportedFreeze` fails in about 6% of plays, as it did at 7abad894: the desktop runs where the script expects it to stand still.
