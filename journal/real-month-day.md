@@ -76,7 +76,7 @@ Now all three steps, and the last rounds at both ends, count as **awaited** if s
 
 That is a gain on three seeds of four, with much noise. No promise was broken after the kill. Two cores are too few for the set-up, in which the two sides had 52 and 32 long waits for a disk.
 Three earlier pairs, with other sizes and a baseline that also opened attempts early, had medians of 3.3, 8.6 and 26.9 s for 3.4, 12.3 and 30.1, and more such waits: 173 for 117. One of those pairs collapsed on both sides.
-**The whole day has not been run with the change.**
+The whole day was [played later, on a machine of its own](real-lived-day.md#the-runs-after-the-changes), and had 87.3% for a simulated 90.1.
 
 ### Both directions full
 
