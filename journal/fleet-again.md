@@ -15,3 +15,5 @@ The second run asks whether a poll for users ends the stalls that the first had 
 The third asks whether the waits beside mass reboots, and the slow moves, remain on machines that have cores to spare. The two sites that lose nodes get eight cores a node, and the other offices six a site, which makes 312 cores.
 Before it starts, every machine burns its cores for 15 s, and those whose host takes over a quarter are replaced, once.
 The simulation of 200 sites outgrew 12 GB on the shared machine after 40 minutes, so it gets a machine of its own beside that run.
+
+The third was spoiled by starved machines, and only the first was valid, so the code that ships has had no valid run. The fourth and last has seed 66104, and asks the third's question again with four cores for each ordinary site. That makes 486 cores.
