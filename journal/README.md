@@ -245,7 +245,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [last-reading](last-reading.md) | A second reading of the last changes, the waiver as an operator, and suspended tokens in the list |
 | [rebalancing](rebalancing.md) | Keeping a site level |
 | [fleet](fleet.md) | A hundred sites, with one always down |
-| [fleet-again](fleet-again.md) | Three runs of 50,000 desktops with a disk for each site, and whose each wait was |
+| [fleet-again](fleet-again.md) | Four runs of 50,000 desktops with a disk for each site, and whose each wait was |
 | [first-desktop](first-desktop.md) | From nothing to a desktop in a browser |
 
 ## Checking the promises

@@ -6,6 +6,8 @@ The [known issues](../docs/known-issues.md) are those with a test.
 |---|---|
 | [kvm-unguarded](bugs/kvm-unguarded.md) | KVM is allowed, and has never been run. No test can show what fails under it, since no machine that runs the tests has it |
 | [A plain restart of a daemon](bugs/daemon-restart-stalls.md) | Only `node reload` keeps within 500 ms. A stop and start held disks of 2 GiB for 656 ms, and the guarantees now exclude that, which is no fix. It is measured on request, and has no expected-to-fail test |
+| [A starved site keeps failing over](bugs/starved-site-keeps-failing-over.md) | Its desktops reboot again and again for minutes. It was seen at four sites of one large run, and has not been reproduced |
+| [Arrivals queue at a starved node](bugs/arrivals-queue-at-a-starved-node.md) | It only makes moves late. It was seen in one large run, and has not been reproduced |
 
 ## Seen once, and not explained
 

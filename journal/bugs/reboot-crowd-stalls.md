@@ -2,7 +2,7 @@
 
 **Open.**
 
-**Found by** a run of 50,000 desktops, which had 195 waits and a freeze of 900 ms from such crowds. Those were never reproduced.
+**Found by** a run of 50,000 desktops, which had 195 waits and a freeze of 900 ms from such crowds. [Later runs](../fleet-again.md#whose-each-violation-was), with a disk for each of those nodes, had 72 and 109 on two or three cores a node, and 2 on eight.
 
 **Cause.** Reboots wait only for each other's processes to be made, eight at a time, and not for the disk. A failover makes its processes while the revoked lease runs out, and they then all start together. Reads are not paced.
 

@@ -5,7 +5,7 @@
 **Cause.** A token, like a new desktop with a user, needs every site's word on that user. Each took several rounds of calls to all 99 others, mostly on new connections, and slow calls were hedged to further nodes.
 [The set-aside work](../fleet.md#a-crowd-of-creates-was-a-crowd-of-connections) had polled for users, but the merge kept only the polls for names and tokens.
 
-**Fix.** With over eight sites, a site is polled first, and called only if its ledger mentions the user in any way. The 84 were then connected in 3 s and in 7, against 21.
+**Fix.** With over eight sites, a site is polled first, and called only if its ledger mentions the user in any way. The 84 were then connected in 3, 7 and 3 s, against 21.
 
 **Cost.** A site that does know the user answers one round trip later. Any node can ask whether a site knows a user's name, as it can for a desktop's.
 
