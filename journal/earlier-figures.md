@@ -734,3 +734,34 @@ These are of release 2 or shortly before, and mostly three runs each on small ma
 | [The audit](../tools/audit/README.md) | 10,087 moves under 663 faults had no violation | None |
 
 real-desktop.toml and capacity.toml also **missed** goals when they were last run.
+
+## Against QEMU at 06566f3, in short
+
+`go run ./tools/versus` moves a real 2 GiB office desktop and its overlay over 100 Mbit/s, under software emulation. QEMU 10.0.2 has the quickest settings that were found. These are medians of two or three runs of commit 06566f3, on a busy large machine, by [this method](../tools/versus/README.md).
+
+| Link | Move | Driftdesk: time, freeze | QEMU: time, freeze | Times as fast | Goal |
+|---|---|---|---|---|---|
+| 20 ms | First visit | 12.1 s, 116 ms | 37.4 s, 257 ms | **3.1** | 3.5 |
+| | Return | 0.99 s, 118 ms | 34.3 s, 239 ms | 35 | 20 |
+| 80 ms, 1% loss | First visit | 13.9 s, 216 ms | 43.2 s, 668 ms | **3.1** | 3.5 |
+| | Return | 1.36 s, 199 ms | 40.4 s, 2,664 ms | 30 | 20 |
+
+QEMU wins between moves, when it sends nothing and keeps no memory elsewhere. Driftdesk copied 4 to 13 MB ahead in the minute before each return.
+
+## The rush hour at bf041814
+
+`rush-hour.toml` has 60 commuters, and needs about 24 GB of memory and 35 GB of disk. It ran on an idle large machine, and all runs were valid. The two commits were **not paired**: bf041814 had seeds 73101 to 73103, and 7abad894 had 63101 to 63103 on another such machine.
+
+| | bf041814 | 7abad894 | Goal |
+|---|---|---|---|
+| On time, % | 99.2, 100, 100 | 99.2, 99.2, 99.2 | 98 |
+| Regulars' wait, p50, s | 0.87, 0.71, 0.80 | 0.56, 0.77, 0.92 | 1 |
+| Its p99 | 3.4, 2.8, 2.9 | 2.2, **5.3, 6.9** | 3.75 |
+| Freeze, p50, ms | 68, 66, 71 | 105, 113, 101 | |
+| The longest, with the set-up's moves | 155, 148, 176 | 246, 262, 262 | 500 |
+| Violations | 0, **8**, 0 | 0, 0, **70** | 0 |
+| Sent between sites after the set-up, GB | 2.6, 2.6, 2.6 | 2.4, 2.3, 2.3 | |
+| The machine's CPU, s | 3,035, 2,464, 2,672 | 3,574, 3,071, 3,499 | |
+
+The violations are waits of over 500 ms for the one disk that all nodes share. Those of bf041814 lasted up to 811 ms, in a run where the lab's own sync of one block took up to 392.
+Neither cores nor disk limit the rushes, and the morning fills the link. [The journal](../journal/rush-with-the-core.md) says where the time goes.

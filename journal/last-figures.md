@@ -1,7 +1,7 @@
 # The last figures of release 6
 
 Several figures in the manual were of earlier commits, and the comparison with QEMU was of an earlier release. These runs repeat them beside 7abad894.
-Real processes ran on fresh virtual machines of 32 EPYC cores that did nothing else. Seeds were chosen beforehand, and no run was repeated or left out.
+Real processes ran on fresh virtual machines of 32 EPYC cores that did nothing else. Seeds were chosen beforehand, and every run is reported.
 [performance.md](../docs/performance.md) has the main figures, and this page has the rest.
 
 ## An overloaded link
@@ -56,10 +56,15 @@ Two of 7abad894's seven violations were read, and both are waits for the lab's o
 The moves and freezes of a6f23d43 were a third to a half longer. **That is one pair, and I did not find the cause.** [b1aef3a6](rush-with-the-core.md#the-days-and-the-whole-map) had 7abad894's times, on a tmpfs.
 So the likely causes are the host, and the syncs of 12,000 first off-site copies on one shared disk. Those copies would also explain the idle link and the daemons' CPU. The CPU that [was lost since 044f7a6](costs-of-version-5.md#the-whole-city) has not been won back.
 
+## The rush hour
+
+6242dbd0 ran once, with seed 84201, while a guest's image was built beside it on a tmpfs. It met every goal. Its freezes had a median of 86 ms and a p99 of 154, its slowest move took 33 s, and no disk waited over 213 ms.
+The host counted 3,588 s of CPU with that build, and withheld 106. The daemons took 1,659, which is more than bf041814's 1,246 to 1,595. [The other commits' runs](earlier-figures.md#the-rush-hour-at-bf041814) have their seeds.
+
 ## The days
 
 day.toml and day-crowded.toml ran at once with a6f23d43, on ten cores each and one disk. day.toml met every goal, by less than one move. Its freezes had a median of 95 ms and reached 256.
-day-crowded.toml had played its day when my limit of 880 s ended it, during its cleaning up. So it wrote no report.
+day-crowded.toml had played its day when my limit of 880 s ended it, during its cleaning up. So it wrote no report. A second try, with 6242dbd0, ended in the same way. It needs 16 minutes, and [its last figure](rush-with-the-core.md#the-days-and-the-whole-map) is of b1aef3a6.
 
 ## Fast links and patches
 
@@ -72,6 +77,29 @@ The drain of eight froze its desktops for at most 14 to 23 ms, and 7abad894's fo
 
 The filter lets a wrapper add a listening socket, so now each QEMU listens and the tool calls it.
 The two sides had also drifted apart. Driftdesk's guests have had one emulator thread since before 7abad894, and a newer processor since. Both sides now have one thread and the older processor.
+
+## Against QEMU
+
+All of these ran at once, with their data on a tmpfs, and beside day-crowded.toml on nine other cores. 6242dbd0 and QEMU's `best` shared nine cores for both slow links, where the tool's page asks for 16.
+7abad894 had four cores and the mended line. The fast link had ten cores, `fast-zstd-tls` and `-stay 20s`. A cell has each move's seconds, its freeze in milliseconds and its MB.
+
+| | 6242dbd0 | QEMU | 7abad894 |
+|---|---|---|---|
+| 20 ms, first visit | 12.85, 265, 83; 12.57, 274, 88 | 31.61, 339, 371; 36.62, 333, 399 | 11.24, 173, 107; 13.09, 119, 114 |
+| Return | 0.96, 239, 6; 1.87, 248, 8 | 30.39, 245, 354; 30.52, 322, 364 | 1.04, 209, 5; 2.20, 237, 6 |
+| 80 ms, first visit | 18.12, 331, 83; 13.42, 383, 88 | 37.27, 510, 377; 44.61, 1,116, 402 | |
+| Return | 1.78, 293, 5; 2.95, 320, 8 | 46.89, 2,863, 400; 39.03, 2,936, 396 | |
+| Fast, first visit | 2.04, 178, 203; 2.10, 196, 197; 1.95, 216, 202 | 1.43, 100, 381; 1.51, 99, 386; 1.71, 104, 391 | |
+| Return | 0.49, 194, 6; 0.43, 170, 6; 0.44, 197, 9 | 1.45, 94, 362; 1.34, 50, 363; 1.76, 151, 362 | |
+| Drain | 1.58, 224, 21; 1.63, 196, 57; 3.02, 286, 59 | 1.85, 125, 375; 1.86, 76, 381; 1.95, 91, 384 | |
+
+Before a return, 6242dbd0 had copied 1 to 10 MB ahead. The tool moves one guest, so a drain of eight real ones has not been compared.
+
+- **A first visit no longer fills its link.** It sends under a quarter of QEMU's bytes, and a quarter less than 7abad894, but is no quicker than 7abad894. Its 85 MB need 7 s, which would meet the goal. I suspect the encoder on these few cores, and took no profile.
+- **Its freeze is about 120 ms longer than 7abad894's,** and a return's about 20. That is two moves each, and is not traced.
+- **No guest of Driftdesk's passed the closing check.** On the fast link, 6242dbd0's had the same processes and a working Firefox and terminal, but Calc did not save within a minute. QEMU's guest passed there. 7abad894's failed at Writer.
+  On the slow links, my limit of time ended the checks of 6242dbd0 and QEMU, and with them the check of the shapers' lateness. Every move arrived.
+  A guest with one thread is slow, and [this check has lost keys before](against-qemu.md#wrong-turns). But the pictures were not kept, so a fault of Driftdesk's is not ruled out. Run the tool again with no limit, and look at them.
 
 ## The manual's other numbers
 

@@ -85,6 +85,7 @@ A model that wrote none of these read them from their diffs, and ran none. For t
 | `TestAUsersConnectionWakesAGuestThatHasSuspendedItself` takes the card down | The same assertion, and only the product can wake the guest. Slightly narrower: it no longer shows that a card which stayed up works after that waking. The test's first half still does |
 | `TestStepsAndTerseFlowsHardlyChangeTheAnswer`, from 1% to 1.5% | Weaker, and reverted together with the change that needed it |
 | The score's count of moves from a connected user (79921c93) | A narrower checker. It leaves out a user whom one cut has kept from the desktop ever since they sat down. That is sound, and three cases beside it must still count. Counts from before it do not compare |
+| The tests of move/standby pass the time at which pages were read | As strict. They pass the present, which the code had taken by itself |
 | pace/urgent_test, sim/outage_test, tools/ci's runner_test | Renames and wiring |
 
 The two tests of the serial line in `tools/versus` now have QEMU listen. Their assertions are the same, but their author is this reader.
