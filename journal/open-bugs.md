@@ -11,6 +11,8 @@ The [known issues](../docs/known-issues.md) are those with a test.
 
 ## Seen once, and not explained
 
+- [One cutover of the lived day had two different hashes](bugs/lived-day-state-differs.md).
+- After Driftdesk's moves in `tools/versus`, [an application failed the closing check](last-figures.md#against-qemu), with this release and with 7abad894. QEMU's guest passed it.
 - At a load of 300, a new guest showed its prompt and then did not answer its first command for five minutes. [Over 700 more boots](merging-the-core.md#failures-in-whole-runs-of-ci) did not show it.
 - At the same load, a guest's memory differed after it was poured into a new process for a retry inside its site, and was sent again. The move arrived whole.
 - In [the audit's long cut](long-cut-in-ci.md), one reply took 740 ms just after a dead node had started again, while the same desktop answered others.

@@ -89,3 +89,7 @@ A model that wrote none of these read them from their diffs, and ran none. For t
 | pace/urgent_test, sim/outage_test, tools/ci's runner_test | Renames and wiring |
 
 The two tests of the serial line in `tools/versus` now have QEMU listen. Their assertions are the same, but their author is this reader.
+
+## The line of tools/versus
+
+`TestTheLineFollowsTheGuestFromProcessToProcess` and `TestAFoldersNameStaysText` were read by a model that did not change them. QEMU now listens and the tool calls it, so the first swaps the two ends, and the second expects the new arguments. Both assert what they did.
