@@ -100,6 +100,14 @@ The queue could do nothing for the audit, which was running. But it had also kep
 
 The trial lasts for twice as long as the theft did, up to a minute, at 40% of the cores. So a theft of one second costs about ten more. It is tested on a simulated host only, since a real one cannot be made to steal.
 
+| Commit | The machine | Took | Waits for idle cores, and for the host |
+|---|---|---|---|
+| f8606f2d | Shared with an audit and the outside check, and four minutes' patience | 32 min 57 s | 3 min 15 s, and 45 s |
+| 6242dbd0 | Quiet, but for one core. For twelve minutes the host stole about a fifth of what was asked | 38 min 31 s | 6 min 48 s, and 10 min 4 s |
+
+Both passed whole. The second misses the goal of 30 minutes by about what it waited for the host. Whether its tests would have passed without that wait is not known.
+Beside the first, CI's audit passed seven times in a row with [the woken host's fix](bugs/woken-host-spoils-standby.md).
+
 ## The queue's rules as they stand
 
 These passages were taken from the manual for release 6.
