@@ -944,7 +944,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [site-restore-goes-back](bugs/site-restore-goes-back.md) | A restored disk booted though another site had a later checkpoint |
 | [skew-lists-private-layers](bugs/skew-lists-private-layers.md) | `image skew` said that every other site lacked an imported desktop's layer |
 | [sleep-unknown-to-senders](bugs/sleep-unknown-to-senders.md) | Senders forgot their standbys at each sleep, and the policy never heard of one |
-| [lived-day-state-differs](bugs/lived-day-state-differs.md) | Open: one cutover of the lived day had two different hashes |
+| [lived-day-state-differs](bugs/lived-day-state-differs.md) | Open: one cutover of the lived day had two different hashes, probably by a false alarm of the checker |
 | [sleeping-guest-unreachable](bugs/sleeping-guest-unreachable.md) | Connections to a suspended guest hung, with no word |
 | [save-read-misaligned](bugs/save-read-misaligned.md) | Direct reads of sound saves failed, for a buffer that a move had returned |
 | [slow-disk-called-damaged](bugs/slow-disk-called-damaged.md) | A slow disk was said to have lost acknowledged writes |
