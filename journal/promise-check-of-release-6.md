@@ -6,7 +6,7 @@ A model that wrote none of the product recorded what real clients sent and got b
 
 | Commit | Arrived moves | Faults | Of those, beside 7abad894 |
 |---|---|---|---|
-| f8606f2d, on which the release's code closed | 1,758 | 559 | 586 and 226 |
+| f8606f2d, two small fixes before the release's final code | 1,758 | 559 | 586 and 226 |
 | a6f23d43, where the check began | 2,203 | 558 | 483 and 73 |
 | Four commits between them | 1,376 | 375 | 167 and 76 |
 | All | 5,337 | 1,492 | 1,236 and 375 |
@@ -126,3 +126,14 @@ A mixed run had four or five of its nine or ten nodes on 7abad894. Writes are th
 | `machines` | f8606f2d | 948005 | 11 | 3 | 0 | 91% | recovery 1 |
 | `sprint` | f8606f2d | 948006 | 272 | 109 | 12,747 | 88% | P24 2 |
 | `sprint`, mixed | f8606f2d | 948007 | 307 | 105 | 12,590 | 87% | P24 1, P85-length 3 |
+
+## The audit on the final code
+
+6242dbd0 adds two fixes to f8606f2d: the date of a host's copy of memory, and the listing of suspended tokens. `tools/audit` ran on it twice, each time on eight cores and a tmpfs, with no long cut, and ending with a lost site.
+
+| Seed | Stages | Arrived moves | Faults | Longest reported freeze | Violations |
+|---|---|---|---|---|---|
+| 950001 | With a virtual machine. Half of the nodes on 7abad894 for 3 minutes, then 2 of single faults and 1.5 of overlapping ones | 757 | 49 | 464 ms | **1** |
+| 950002 | 3 minutes of single faults, and 4 of overlapping ones | 902 | 51 | 296 ms | 0 |
+
+The violation is of the rule `reports`. In the mixed stage, no alarm named a starved node within 15 s. It was not traced.
