@@ -23,6 +23,7 @@ const (
 	Version4 = 4
 	Version5 = 5
 	Version6 = 6
+	Version7 = 7
 )
 
 // foundingFormat begins a node's first join of a new site whose founders all speak its version. The ledger takes that

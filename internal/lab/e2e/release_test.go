@@ -16,7 +16,7 @@ import (
 )
 
 // lastRelease holds the source of the release from which an upgrade must work. See docs/dev/testing.md for how it is made.
-const lastRelease = "testdata/release/7abad894.tar.gz"
+const lastRelease = "testdata/release/9656ac03.tar.gz"
 
 var upgradeFrom = flag.String("upgrade-from", "", "the `binary` of the last release, which is otherwise built from "+lastRelease)
 

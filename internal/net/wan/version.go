@@ -19,7 +19,7 @@ import (
 // Version is the version of the protocol between nodes. A release also speaks the version before its own,
 // so two nodes work together if theirs differ by at most one. What a version adds may be sent only
 // where [Conn.Version] or [Transport.Agreed] has reached it.
-const Version = 6
+const Version = 7
 
 const (
 	// A connection's ALPN name is "driftdesk/VERSION/PURPOSE", so agreeing on both takes no round trip beyond TLS's own.
