@@ -42,9 +42,7 @@ func (s *server) fitBoard(ctx context.Context, spec *ledger.Spec, sized bool) er
 	}
 	settings.Firmware = cmp.Or(settings.Firmware, needed)
 	settings.FreshTPM = settings.IsUEFI() && (settings.FreshTPM || brought && !spec.Private) // an imported desktop keeps its own, and those of an image never share one
-	if settings.Processor == "" && !s.BesideOlder(ctx) {
-		settings.Processor = qemu.V3
-	}
+	settings.Processor = cmp.Or(settings.Processor, qemu.V3)
 	if !sized && settings.IsUEFI() {
 		spec.MemoryBytes = uefiMemory
 	}

@@ -68,9 +68,6 @@ type Config struct {
 	// Dial connects to another node's API.
 	Dial client.Dialer
 
-	// BesideOlder reports whether some node of the cluster speaks the protocol version before this one's.
-	BesideOlder func(context.Context) bool
-
 	// Speaks returns the protocol version that a node was last heard to speak, or zero.
 	Speaks func(cluster.Node) int
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
-	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/host/machine"
 )
@@ -40,10 +39,4 @@ func (n *node) awaitStragglers(ctx context.Context) error {
 		}
 	})
 	return nil
-}
-
-// besideOlder reports whether a guest may yet have to run on the release before. Until its ledger is upgraded, any node of this site may go back to that.
-func (n *node) besideOlder(ctx context.Context) (older bool) {
-	n.site.Read(func(state *ledger.State) { older = state.Version < ledger.Version6 })
-	return older || n.mail.transport.AnyOlder(ctx)
 }

@@ -191,7 +191,7 @@ func (n *node) run(ctx context.Context) error {
 		}),
 		qemu.Command: qemu.NewDriver(qemu.Options{
 			Dir: filepath.Join(n.cfg.RunDir, qemuFolder), DiskSocket: diskSocket, OutwardSocket: outwardSocket, Node: n.cfg.Name,
-			Program: n.cfg.QEMU, Accelerator: n.cfg.QEMUAccel, Tracker: n.cfg.Tracker, Log: n.log, BesideOlder: n.besideOlder,
+			Program: n.cfg.QEMU, Accelerator: n.cfg.QEMUAccel, Tracker: n.cfg.Tracker, Log: n.log,
 		}),
 	}
 	n.presence = presence.NewTracker(policy.Scale(n.cfg.TimeScale).Clock(policy.UseGap), policy.Scale(n.cfg.TimeScale).Clock(policy.SilentFor))
@@ -277,7 +277,7 @@ func (n *node) run(ctx context.Context) error {
 	g.Go(func() error { return n.serveOutward(ctx, outward) })
 	g.Go(func() error {
 		return api.Serve(ctx, clients, api.Config{
-			Notes: n.notes(), RunDir: n.cfg.RunDir, KeysDoubted: n.keys.doubted, BesideOlder: n.besideOlder, Speaks: n.mail.transport.Speaks,
+			Notes: n.notes(), RunDir: n.cfg.RunDir, KeysDoubted: n.keys.doubted, Speaks: n.mail.transport.Speaks,
 			Gateway: n.mail.gateway, Page: n.cfg.Page,
 			Site: n.site.At(loop.Low), Roster: n.roster, Members: n.mail.members, Identity: n.identity, Depot: n.depot, Guests: n.drivers, Log: n.log,
 			Progress: n.mover.Progress, FullHash: n.mover.FullHash, DryRun: dryrun.Forecaster{Config: transfers, Streams: streams, Read: n.mover.Read, FlowTo: n.mover.FlowTo}.Run, AttachDisk: n.disks.Attach, Uplink: n.mail.link.Settings,

@@ -21,9 +21,6 @@ type Config struct {
 
 	Outbox *outbox.Outbox
 
-	// Older reports whether a node runs a release that has no settings in its ledger.
-	Older func(cluster.Node) bool
-
 	// Changed is called once the daemon has joined its site, and whenever the settings in force have changed.
 	Changed func(config.Agreed)
 }

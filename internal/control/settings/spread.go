@@ -65,10 +65,9 @@ func (k *Keeper) spread() { k.cfg.Outbox.Post(subject, k.letters) }
 
 func (k *Keeper) letters() (letters []outbox.Letter) {
 	state := k.node.State()
-	mayAnswer := func(n cluster.Node) bool { return !k.cfg.Older(n) }
 	k.renewal.In(compareEvery / 4)
 	for _, site := range ledger.Except(state.Directory.Sites, state.Site) {
-		if t := k.told[site]; (t.digest != k.digest || k.node.Now() >= t.until) && slices.ContainsFunc(k.node.Roster.Nodes(site), mayAnswer) {
+		if t := k.told[site]; t.digest != k.digest || k.node.Now() >= t.until {
 			letters = append(letters, outbox.Letter{To: site, About: k.digest, Message: Compare{k.digest}})
 		}
 	}
@@ -83,7 +82,7 @@ func (k *Keeper) Receive(from cluster.Node, msg any) {
 	}
 	switch msg := msg.(type) {
 	case directory.ListNames: // its site has just been founded or has restarted, and so may lack any order
-		if len(state.Settings.Orders) > 0 && !k.cfg.Older(from) {
+		if len(state.Settings.Orders) > 0 {
 			k.node.Send(from, Compare{k.digest})
 		}
 	case Compare:

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/driftdesk/driftdesk/internal/base/cluster"
-	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/settings"
 	"github.com/driftdesk/driftdesk/internal/control/snapshots"
 	"github.com/driftdesk/driftdesk/internal/net/config"
@@ -15,7 +13,6 @@ import (
 func newSettingsKeeper(a *Agent) *settings.Keeper {
 	return settings.NewKeeper(a.node, settings.Config{
 		Own: a.cfg.Settings, Stated: a.cfg.Stated, Outbox: a.outbox,
-		Older: func(n cluster.Node) bool { return a.cfg.Speaks != nil && a.cfg.Speaks(n) == ledger.Version6-1 },
 		Changed: func(now config.Agreed) {
 			a.siteLeases.SetLength(time.Duration(now.SiteLease))
 			a.shelf.SetSchedule(a.schedule())

@@ -17,7 +17,7 @@ const (
 
 // Fastest implements guest.Accelerated.
 func (d *Driver) Fastest() guest.Accelerator {
-	a, _ := d.forBoot(false) // the start reports it
+	a, _ := d.forBoot() // the start reports it
 	return a
 }
 
@@ -27,18 +27,17 @@ func (d *Driver) Match(booted guest.Accelerator) error {
 	return err
 }
 
-func (d *Driver) choose(c guest.Config, besideOlder bool) (guest.Accelerator, error) {
+func (d *Driver) choose(c guest.Config) (guest.Accelerator, error) {
 	if c.Arriving {
 		return d.forArrival(c.Accelerator)
 	}
-	return d.forBoot(besideOlder)
+	return d.forBoot()
 }
 
-// forBoot leaves KVM alone beside nodes of protocol version 5, which go by their setting, and could not take the guest.
-func (d *Driver) forBoot(besideOlder bool) (guest.Accelerator, error) {
+func (d *Driver) forBoot() (guest.Accelerator, error) {
 	switch d.options.Accelerator {
 	case AutoKVM:
-		if kvm, err := d.kvm.verdict(); err == nil && !besideOlder {
+		if kvm, err := d.kvm.verdict(); err == nil {
 			return kvm, nil
 		}
 		return guest.Emulation, nil
@@ -55,7 +54,7 @@ func (d *Driver) forBoot(besideOlder bool) (guest.Accelerator, error) {
 func (d *Driver) forArrival(booted guest.Accelerator) (guest.Accelerator, error) {
 	switch booted {
 	case "": // its release had one setting throughout a cluster
-		return d.forBoot(true)
+		return d.forBoot()
 	case guest.Emulation:
 		return booted, nil
 	}

@@ -36,19 +36,17 @@ func nodeWith(setting string, kvm guest.Accelerator) *Driver {
 
 func TestAGuestBootsUnderKVMWhereThatWorks(t *testing.T) {
 	for _, c := range []struct {
-		setting     string
-		kvm         guest.Accelerator
-		besideOlder bool
-		want        guest.Accelerator
+		setting string
+		kvm     guest.Accelerator
+		want    guest.Accelerator
 	}{
-		{AutoKVM, intel, false, intel},
-		{AutoKVM, none, false, guest.Emulation},
-		{AutoKVM, intel, true, guest.Emulation},
-		{OnlyKVM, amd, true, amd},
-		{"tcg", intel, false, guest.Emulation},
+		{AutoKVM, intel, intel},
+		{AutoKVM, none, guest.Emulation},
+		{OnlyKVM, amd, amd},
+		{"tcg", intel, guest.Emulation},
 	} {
 		d := nodeWith(c.setting, c.kvm)
-		got, err := d.choose(guest.Config{}, c.besideOlder)
+		got, err := d.choose(guest.Config{})
 		require.NoError(t, errors.Join(err, d.Unable()), c)
 		require.Equal(t, c.want, got, c)
 	}
@@ -74,7 +72,7 @@ func TestAnArrivingGuestKeepsItsAcceleratorOrIsRefused(t *testing.T) {
 		{AutoKVM, intel, "tcg,later=on", none, "this node has"},
 	} {
 		d := nodeWith(c.setting, c.kvm)
-		got, err := d.choose(guest.Config{Arriving: true, Accelerator: c.booted}, false)
+		got, err := d.choose(guest.Config{Arriving: true, Accelerator: c.booted})
 		require.Equal(t, c.want, got, c)
 		require.Equal(t, err, d.Match(c.booted), c)
 		if c.refusal == "" {

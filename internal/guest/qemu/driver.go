@@ -40,9 +40,6 @@ type Options struct {
 	Accelerator   string       // AutoKVM, OnlyKVM or guest.Emulation
 	Tracker       string       // empty for process.TrackAuto
 	Log           *slog.Logger `json:"-"`
-
-	// BesideOlder, unless it is nil, reports whether the cluster may still have nodes of the release before.
-	BesideOlder func(context.Context) bool `json:"-"`
 }
 
 // A Driver makes virtual machines, which are guest.Emulators. It implements guest.Accelerated.
@@ -107,7 +104,7 @@ func (d *Driver) installed() error {
 		return fmt.Errorf("%w: this node has no QEMU: install it, or name it with qemu in the node's settings: %w", guest.ErrNoEmulator, err)
 	}
 	if d.options.Accelerator == OnlyKVM {
-		_, err := d.forBoot(false)
+		_, err := d.forBoot()
 		return err
 	}
 	return nil
@@ -151,8 +148,7 @@ func (d *Driver) start(ctx context.Context, c guest.Config) (process.Guest, erro
 		return nil, err
 	}
 	s := spec{Options: d.options, Config: c, Settings: settings, Trial: strings.HasPrefix(c.ID, trialPrefix)}
-	s.BesideOlder = !c.Arriving && !s.Trial && d.options.BesideOlder != nil && d.options.BesideOlder(ctx)
-	if s.Config.Accelerator, err = d.choose(c, s.BesideOlder); err != nil {
+	if s.Config.Accelerator, err = d.choose(c); err != nil {
 		return nil, err
 	}
 	g, err := process.Create(d.options.Dir, c.ID, func(dir string) (process.Guest, error) {

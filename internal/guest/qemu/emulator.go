@@ -84,7 +84,7 @@ func startEmulator(s spec, ram, disk, card, agent *os.File, c *console, u *uefi,
 		return nil, err
 	}
 	e := &emulator{setter: setter, cmd: confined(s.Program, s.arguments()...), dir: s.Dir, cpus: s.Settings.CPUs, ended: make(chan struct{})}
-	e.disk, e.extras = s.disk(), s.extras(s.bootModel())
+	e.disk, e.extras = s.disk(), s.extras(latestModel)
 	e.cmd.Dir, e.cmd.Stdin, e.cmd.Stdout, e.cmd.Stderr = s.Dir, c.stdin, c.stdout, &e.complaint
 	e.cmd.ExtraFiles = []*os.File{ram, theirs, disk, card, agent, port}
 	var waits chan struct{}

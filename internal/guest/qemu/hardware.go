@@ -43,14 +43,6 @@ const (
 	latestModel = agentModel
 )
 
-// bootModel is the latest that every node can take over. The release before runs no UEFI guest at all.
-func (s spec) bootModel() model {
-	if s.BesideOlder && !s.Settings.IsUEFI() {
-		return tabletModel
-	}
-	return latestModel
-}
-
 // extras returns the devices that a model has beyond the first's. Each has a fixed slot, since an arriving
 // machine gets them only once its memory has told its model.
 func (s spec) extras(m model) []qmp.Args {
@@ -132,7 +124,7 @@ func (s spec) arguments() []string {
 			return arguments
 		}
 	}
-	for _, device := range s.extras(s.bootModel()) {
+	for _, device := range s.extras(latestModel) {
 		text, _ := json.Marshal(device) // of strings and numbers
 		arguments = append(arguments, "-device", string(text))
 	}

@@ -28,8 +28,6 @@ type spec struct {
 	Settings Settings
 	Trial    bool // it will never have a disk
 
-	// BesideOlder withholds from a guest that boots what a supervisor of the release before could not take over.
-	BesideOlder bool
 }
 
 // A supervisor's loop owns its state and the reserve. Its other goroutines only tell the loop, and end with the process.
@@ -234,7 +232,7 @@ func (v *supervisor) run(p process.Permit) error {
 		return errors.New("an arriving guest was resumed before it was restored")
 	}
 	if v.reserve.booted == 0 {
-		v.reserve.booted, v.reserve.model = p.Epoch, v.spec.bootModel()
+		v.reserve.booted, v.reserve.model = p.Epoch, latestModel
 		v.vitals.unstarted = true
 	}
 	v.reserve.ranOn = platformOf(v.spec.Config.Accelerator.Name())

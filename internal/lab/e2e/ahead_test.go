@@ -77,13 +77,9 @@ func TestIdleDesktopsGoAheadOfTheirUsers(t *testing.T) {
 	says(`\(ahead\) +north +south +refused .*turned off at site south`, "desktop", "show", "pinned")
 }
 
-func TestNothingGoesAheadToASiteOfTheLastRelease(t *testing.T) {
+func TestADesktopGoesAheadToASiteOfTheLastRelease(t *testing.T) {
 	w, install := onOldBinary(t, lastReleaseBinary(t))
 	d := w.give("ann", "ann", north)
-	require.Regexp(t, "upgrade|newer release", w.on(desk).run("booking", "add", "ann", "tomorrow", "--home").stderr)
-	sheet := w.write("staff.csv", []byte("name,home,work,days\nann,north,south,Mon\n"))
-	require.Contains(t, w.fails(failed, "desktop", "bulk-create", sheet), "no usual days until its site is upgraded")
-
 	install()
 	for _, node := range w.Nodes(north) {
 		w.hit(w.KillDaemon, node)()
@@ -93,9 +89,8 @@ func TestNothingGoesAheadToASiteOfTheLastRelease(t *testing.T) {
 	w.expectAtSouth("ann")
 	w.eventually(func(c *assert.CollectT) {
 		require.Len(c, d.show().GetMoves(), 1)
-		assert.Contains(c, d.show().GetMoves()[0].GetReason(), "needs a newer release")
+		assert.EqualValues(c, south, d.show().GetSite())
 	})
-	require.EqualValues(t, north, move(d, south).GetFrom())
 }
 
 func TestUsersAndDeskSystemsBook(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestTheAlarmsOfTheLastReleaseShowBesideThoseWithCodes(t *testing.T) {
+func TestTheAlarmsOfBothReleasesShowThroughEither(t *testing.T) {
 	w, install := onOldBinary(t, lastReleaseBinary(t))
 	install()
 	for _, node := range w.Nodes(north) {
@@ -21,6 +21,6 @@ func TestTheAlarmsOfTheLastReleaseShowBesideThoseWithCodes(t *testing.T) {
 	for _, through := range []shell{w.on("north/1"), w.on("south/1")} {
 		said := through.must("status")
 		require.Regexp(t, "ALARM north: moves are paused.*\n +moves-left-paused ", said)
-		require.Regexp(t, "ALARM south: moves are paused.*\n +uncoded ", said)
+		require.Regexp(t, "ALARM south: moves are paused.*\n +moves-left-paused ", said)
 	}
 }

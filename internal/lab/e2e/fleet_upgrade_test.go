@@ -15,7 +15,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/lab/testbed"
 )
 
-// With over eight sites nodes poll each other, and the last release answers no poll.
+// With over eight sites nodes poll each other.
 func TestTenSitesAreUpgradedWhileUsersComeAndGo(t *testing.T) {
 	var more []testbed.Site
 	for i := range 7 {

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/lab/smallguest"
@@ -48,22 +47,19 @@ func TestAVirtualMachineHasAllItsDevicesThroughoutAnUpgrade(t *testing.T) {
 	shell = reboot()
 	move(g.desktop, north)
 	require.True(t, hasTablet(shell))
-	require.False(t, hasAgentsPort(shell), "which north could not have given it")
+	require.True(t, hasAgentsPort(shell))
 	created := func(name string) string {
 		w.on("south/1").must("desktop", "create", name, "--image", "small", "--site", "south", "--memory", "160MiB")
 		return w.desktop(name).show().GetProcessor()
 	}
 	w.on("south/1").must("image", "push", "small", "--site", "south")
-	require.Equal(t, "x86-64-v2", created("early"))
+	require.Equal(t, "x86-64-v3", created("early"))
 	w.must("move", "early", "west")
 	w.must("desktop", "stop", "early", "--force")
 
 	for _, node := range append(w.Nodes(north), w.Nodes(west)...) {
 		w.restart(node)
 	}
-	w.eventually(func(c *assert.CollectT) { // once north's ledger is upgraded
-		assert.Empty(c, w.on(desk).run("desktop", "set", "early", "--processor", "x86-64-v3").stderr)
-	})
 	move(g.desktop, south)
 	shell = reboot()
 	move(g.desktop, north)

@@ -46,7 +46,7 @@ func TestAnOffsiteCopyThatIsEvictedIsReportedAndMadeElsewhere(t *testing.T) {
 	})
 }
 
-func TestOffsiteCopiesGoOnlyToSitesThatAreUpgraded(t *testing.T) {
+func TestOffsiteCopiesGoToASiteOfTheLastRelease(t *testing.T) {
 	w, install := onOldBinary(t, lastReleaseBinary(t))
 	w.idle("bob").open(baseImage(baseKey)).scribble()
 	install()
@@ -56,13 +56,9 @@ func TestOffsiteCopiesGoOnlyToSitesThatAreUpgraded(t *testing.T) {
 	w.eventually(func(c *assert.CollectT) {
 		assert.Contains(c, w.on("north/1").run("offsite", "goal", "10s").stdout, "10s")
 	})
-	w.alarm(north, "have no off-site copy.*bob")
-	for _, node := range w.Nodes(west) {
-		w.restart(node)
-	}
-	require.EqualValues(t, west, w.offsite(north, time.Now())["bob"].GetSite())
-	require.Subset(t, slices.Concat(w.Nodes(north), w.Nodes(west)), w.having("bob"))
-	require.NotContains(t, w.must("desktop", "standbys", "bob"), "south", "whose lease of a minute would then bind it")
+	site := cluster.Site(w.offsite(north, time.Now())["bob"].GetSite())
+	require.Contains(t, []cluster.Site{south, west}, site)
+	require.Subset(t, slices.Concat(w.Nodes(north), w.Nodes(site)), w.having("bob"))
 }
 
 func TestAnOffsiteCopyLeavesASiteThatIsDrainedOrSilent(t *testing.T) {

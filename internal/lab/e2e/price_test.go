@@ -103,7 +103,7 @@ func linkedList() (content []byte) {
 	return content
 }
 
-func TestAHeapGoesToTheLastReleaseAsThatCanReadIt(t *testing.T) {
+func TestAHeapGoesCodedToTheLastRelease(t *testing.T) {
 	w, install := onOldBinary(t, lastReleaseBinary(t))
 	install()
 	for _, node := range w.Nodes(north) {
@@ -113,6 +113,6 @@ func TestAHeapGoesToTheLastReleaseAsThatCanReadIt(t *testing.T) {
 	w.api = w.at("north/1")
 	w.copyAhead(false, north, south)
 	m := w.installs(linkedList())
-	require.Greater(t, move(m.desktop, south).GetBytesSent(), uint64(codedHeapBytes))
+	require.Less(t, move(m.desktop, south).GetBytesSent(), uint64(codedHeapBytes))
 	m.compare()
 }

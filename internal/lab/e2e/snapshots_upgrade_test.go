@@ -24,5 +24,6 @@ func TestSnapshotsAreReadWhileTheirDesktopIsAtASiteOfTheLastRelease(t *testing.T
 	require.Contains(t, here.must("snapshot", "list", "bob"), "before")
 	here.must("desktop", "export", "bob@before", out)
 	require.Equal(t, baseImage(baseKey), w.read(out))
-	require.Contains(t, w.on("south/1").run("desktop", "export", "bob@before", out+".2").stderr, "upgrade it")
+	w.on("south/1").must("desktop", "export", "bob@before", out+".2")
+	require.Equal(t, baseImage(baseKey), w.read(out+".2"))
 }

@@ -12,9 +12,9 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
-// The last node of south is never upgraded, and holds its site's ledger in version 4.
+// The last node of south is never upgraded, and holds its site's ledger in version 5.
 func TestARunningClusterIsNotUpgradedPastARelease(t *testing.T) {
-	older, last, built := releaseBinary(t, "testdata/release/044f7a6.tar.gz"), lastReleaseBinary(t), buildDriftdesk(t, repository)
+	older, last, built := releaseBinary(t, "testdata/release/7abad894.tar.gz"), lastReleaseBinary(t), buildDriftdesk(t, repository)
 	w, install := onBinary(t, older)
 	bob, eve := w.idle("bob").open(baseImage(baseKey)), w.idle("eve")
 	move(eve, south)
@@ -26,7 +26,7 @@ func TestARunningClusterIsNotUpgradedPastARelease(t *testing.T) {
 	w.eventually(func(c *assert.CollectT) {
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		require.ErrorContains(c, w.exits[host], "finish the upgrade to version 5 first")
+		require.ErrorContains(c, w.exits[host], "finish the upgrade to version 6 first")
 		delete(w.exits, host)
 	})
 
@@ -39,7 +39,7 @@ func TestARunningClusterIsNotUpgradedPastARelease(t *testing.T) {
 	for _, node := range w.Nodes(north) {
 		w.restart(node)
 	}
-	const cause = "the ledger of site south is older than protocol version 5"
+	const cause = "the ledger of site south is older than protocol version 6"
 	w.alarm(north, cause)
 	shell := w.on(w.Nodes(west)[0]) // which can speak to every node
 	for name, to := range map[string]string{"bob": "south", "eve": "north"} {

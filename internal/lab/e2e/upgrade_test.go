@@ -209,6 +209,7 @@ func TestANodeGoesBackToTheLastReleaseUntilItsSiteIsUpgraded(t *testing.T) {
 // The two cannot run side by side.
 func TestAClusterOfAReleaseBeforeTheLastIsUpgradedAllAtOnce(t *testing.T) {
 	t.Parallel()
+	t.Run("7abad894", func(t *testing.T) { upgradeAllAtOnce(t, "7abad894") })
 	t.Run("044f7a6", func(t *testing.T) { upgradeAllAtOnce(t, "044f7a6") })
 	t.Run("bd0bd81", func(t *testing.T) { upgradeAllAtOnce(t, "bd0bd81") })
 	t.Run("cf2d4c0", func(t *testing.T) { // whose admins have no keys yet

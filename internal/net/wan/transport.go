@@ -86,7 +86,6 @@ type Transport struct {
 	sounded     atomic.Int64 // likewise
 	warnings    rate.Sometimes
 	wanKnocks   *rate.Limiter
-	silent      silentNodes
 
 	ctx     context.Context // ends when Run stops
 	cancel  context.CancelFunc
