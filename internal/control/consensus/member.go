@@ -381,7 +381,7 @@ func (m *Member) step(from cluster.Node, raw Raft) {
 	}
 	if msg.GetType() == pb.MsgPreVote && msg.GetFrom() == m.lead { // it has stepped down, so there is nothing to wait for
 		_ = m.raft.ForgetLeader()
-		m.campaignAfter(0)
+		m.campaign = m.cfg.Loop.Now().Add(m.turnAfter(msg.GetFrom()))
 	}
 	_ = m.raft.Step(msg) // refused if from a node that has been removed
 	m.handleReady()
@@ -434,6 +434,16 @@ func (m *Member) postponeElection() {
 
 func (m *Member) campaignAfter(least time.Duration) {
 	m.campaign = m.cfg.Loop.Now().Add(least + time.Duration(m.cfg.Rand.Int64N(int64(spread))))
+}
+
+// turnAfter returns how long this voter waits once a leader has resigned. All hear that at one moment, and random waits would often split their votes.
+func (m *Member) turnAfter(resigned uint64) (wait time.Duration) {
+	for _, id := range m.conf.GetVoters() {
+		if id < m.id && id != resigned {
+			wait += spread - tick
+		}
+	}
+	return wait
 }
 
 // discountAbsence keeps the time for which this node was starved or stopped from counting as its leader's silence.

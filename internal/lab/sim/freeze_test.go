@@ -249,7 +249,8 @@ func TestAWaitForTheNewHostsLeaseCountsInTheReportedFreeze(t *testing.T) {
 				s.warmsUp, s.stormy = warmsUp, true
 				s.atStep(handoff.Opened{}, "b/1")
 				stop := s.node("b/1").pauseDaemon()
-				s.run(consensus.Lease)
+				host := s.node("b/1")
+				s.run(host.instant(host.clock().Add(consensus.Lease)) - s.now) // by its own clock, which may be slow
 				cuts := []*fault{s.cut("b/1", "b/2", bothWays), s.cut("b/1", "b/3", bothWays)}
 				stop.heal()
 				s.staysStopped(handoff.MaxFreeze)

@@ -120,7 +120,7 @@ func TestAnOffsiteCopyPausesNothingInACutDuringAnUpgrade(t *testing.T) {
 		s.siteLease = week
 		upgrade := func(site cluster.Site) {
 			for _, n := range s.site(site) {
-				n.speaks = 0
+				n.speaks = ledger.Version6
 				n.crashDaemon().heal()
 				s.run(soon)
 			}

@@ -415,10 +415,10 @@ func TestASnapshotThatWouldEatIntoTheMarginIsNotFetched(t *testing.T) {
 }
 
 func TestASiteOfTheReleaseBeforeIsNotMissedInAListOfSnapshots(t *testing.T) {
-	playOn(t, beforeTheUpgrade, *plays, func(s stage) {
+	playOn(t, inVersion5, *plays, func(s stage) {
 		s.tour("b", "c", "a")
-		s.upgrades(s.site("a")...)
-		s.upgrades(s.site("c")...)
+		s.upgradesTo(ledger.Version6, s.site("a")...)
+		s.upgradesTo(ledger.Version6, s.site("c")...)
 		s.net.listen(func(p packet) bool { _, asks := p.msg.(snapshots.Ask); return asks && p.to.site != "a" })
 		var found *snapshots.Catalog
 		s.d.atHost(func(shelf *snapshots.Shelf) {

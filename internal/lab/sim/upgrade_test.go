@@ -11,10 +11,15 @@ import (
 
 var beforeTheUpgrade = config{sites: []int{3, 3, 3}, failoverAfter: shortFailover, keepStandbys: true, version: ledger.OldestServed}
 
+// inVersion5 is upgraded to version 6, since no running cluster skips one.
+var inVersion5 = config{sites: []int{3, 3, 3}, failoverAfter: shortFailover, keepStandbys: true, version: ledger.Version5}
+
 // upgrades restarts the nodes' daemons on the newest version.
-func (s stage) upgrades(nodes ...*node) {
+func (s stage) upgrades(nodes ...*node) { s.upgradesTo(0, nodes...) }
+
+func (s stage) upgradesTo(version int, nodes ...*node) {
 	for _, n := range nodes {
-		s.stormy, n.speaks = true, 0
+		s.stormy, n.speaks = true, version
 		n.crashDaemon()
 		s.rest()
 	}

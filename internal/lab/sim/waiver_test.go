@@ -150,12 +150,12 @@ func TestAWaiverIsNoLongerThanTheOthersWait(t *testing.T) {
 }
 
 func TestASiteOfTheEarlierReleasePromisesNoWait(t *testing.T) {
-	playOn(t, beforeTheUpgrade, *plays, func(s stage) {
-		s.upgrades(slices.Concat(s.site("a"), s.site("b"))...)
+	playOn(t, inVersion5, *plays, func(s stage) {
+		s.upgradesTo(ledger.Version6, slices.Concat(s.site("a"), s.site("b"))...)
 		s.run(15 * time.Second)
 		require.Equal(s, []cluster.Site{"c"}, s.state("a").Unpromised())
 		require.Equal(s, []cluster.Site{"a", "b"}, s.state("c").Unpromised())
-		s.upgrades(s.site("c")...)
+		s.upgradesTo(ledger.Version6, s.site("c")...)
 		s.run(15 * time.Second)
 		require.Empty(s, s.state("a").Unpromised())
 	})

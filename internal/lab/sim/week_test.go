@@ -161,7 +161,7 @@ func TestNoRecoveryInAnUpgradeOutrunsALongerLease(t *testing.T) {
 			for _, site := range upgraded {
 				for _, n := range s.site(site) {
 					require.Equal(s, time.Minute, s.state(site).SiteLeases.Longest, "a site that may yet go back grants a long lease")
-					n.speaks = 0
+					n.speaks = ledger.Version6
 					n.crashDaemon().heal()
 					s.run(soon)
 				}
