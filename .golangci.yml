@@ -8,6 +8,7 @@ linters:
     - copyloopvar
     - errname
     - errorlint
+    - forbidigo
     - gocritic
     - intrange
     - misspell
@@ -19,8 +20,17 @@ linters:
     - unparam
     - usestdlibvars
     - usetesting
+  settings:
+    forbidigo:
+      forbid:
+        - pattern: ^context\.WithoutCancel$
+          msg: a stopping daemon waits for its calls, so use lifetime.Outlast
   exclusions:
     presets: [std-error-handling]
+    rules:
+      # These run in other processes than the daemon's, but for lifetime itself.
+      - linters: [forbidigo]
+        path: _test\.go$|^(experiments|tools)/|^internal/(cli|user|lab|guest|api/tunnel|base/lifetime)/
 formatters:
   enable: [gofmt, goimports]
   settings:

@@ -22,6 +22,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/images"
 	"github.com/driftdesk/driftdesk/internal/api/revision"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/lifetime"
 	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -36,9 +37,9 @@ const defaultMemory = 256 << 20
 // finishWithin is how long a creation goes on after its caller has given up, so that a desktop which has been made gets its user.
 const finishWithin = 20 * time.Second
 
-// outlasting returns a context that ends some time after ctx does.
+// outlasting returns a context that ends some time after ctx does, or with the daemon.
 func outlasting(ctx context.Context, by time.Duration) (context.Context, context.CancelFunc) {
-	later, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	later, cancel := lifetime.Outlast(ctx)
 	stop := context.AfterFunc(ctx, func() { time.AfterFunc(by, cancel) })
 	return later, func() { stop(); cancel() }
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/lobby"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/lifetime"
 	"github.com/driftdesk/driftdesk/internal/base/places"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/directory"
@@ -54,7 +55,7 @@ func (s *server) ListOwnDesktops(ctx context.Context, _ *apiv1.ListOwnDesktopsRe
 	if c.FromNode {
 		return s.openedHere(ctx, c.ID)
 	}
-	ctx, evict := context.WithCancel(context.WithoutCancel(ctx)) // hanging up must not free its place
+	ctx, evict := lifetime.Outlast(ctx) // hanging up must not free its place
 	defer evict()
 	leave, ok := s.rollCalls.line.Take(places.Neighbourhood(net.JoinHostPort(c.Address, "0")), evict)
 	defer leave()

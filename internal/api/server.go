@@ -30,6 +30,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/cork"
+	"github.com/driftdesk/driftdesk/internal/base/lifetime"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
@@ -151,15 +152,8 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	settings, inner := cfg.Identity.APIServerTLS(), lobby.NewInner()
 	handler = lobby.Handler(s.sockets(inner, s.withPage(settings, handler)))
 
-	var calls sync.RWMutex // read-held by each call, and held for good once Serve ends
 	web := &http.Server{
-		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if !calls.TryRLock() {
-				panic(http.ErrAbortHandler)
-			}
-			defer calls.RUnlock()
-			handler.ServeHTTP(w, r)
-		}),
+		Handler:           handler,
 		TLSConfig:         settings.Clone(),
 		MaxHeaderBytes:    maxHeaders,
 		ReadHeaderTimeout: 10 * time.Second,
@@ -167,12 +161,31 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 		ErrorLog:          slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),
 	}
 	lobby.Configure(web)
+	return serveCalls(ctx, web, func() error {
+		go web.Serve(tls.NewListener(inner, settings)) //nolint:errcheck // it ends only as web is closed
+		return web.ServeTLS(lobby.Listener(cork.Listener{Listener: listener}), "", "")
+	})
+}
+
+// serveCalls runs accept, which serves with web, until ctx ends. It returns once every call has, also one that took its connection over.
+// Calls are ended only after their connections are closed, so that a caller tries another node and is told no false refusal.
+func serveCalls(ctx context.Context, web *http.Server, accept func() error) error {
+	life, endCalls := context.WithCancel(context.Background())
+	var calls sync.RWMutex // read-held by each call, and held for good at the end
+	handler := web.Handler
+	web.BaseContext = func(net.Listener) context.Context { return lifetime.Begin(life) }
+	web.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !calls.TryRLock() {
+			panic(http.ErrAbortHandler)
+		}
+		defer calls.RUnlock()
+		handler.ServeHTTP(w, r)
+	})
 	defer calls.Lock()
+	defer endCalls()
 	defer web.Close()
 	defer context.AfterFunc(ctx, func() { web.Close() })()
-	go web.Serve(tls.NewListener(inner, settings)) //nolint:errcheck // it ends only as web is closed
-	err := web.ServeTLS(lobby.Listener(cork.Listener{Listener: listener}), "", "")
-	if ctx.Err() == nil {
+	if err := accept(); ctx.Err() == nil {
 		return fmt.Errorf("serve the API: %w", err)
 	}
 	return nil

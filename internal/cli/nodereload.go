@@ -6,12 +6,15 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"syscall"
 
 	"github.com/coreos/go-systemd/v22/daemon"
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"github.com/driftdesk/driftdesk/internal/net/config"
 	"github.com/driftdesk/driftdesk/internal/node"
@@ -32,7 +35,7 @@ func newNodeReloadCommand() *cobra.Command {
 The new daemon indexes the disks while the old one serves them, so desktops wait less than for a stop and a start.
 If it cannot get that far, the old one goes on. It outlives this command, and logs to its standard error.
 
-Under systemd use 'systemctl reload driftdesk', which runs this. Other service managers would lose track of the daemon.`,
+Under systemd use 'systemctl reload driftdesk', which runs this. By hand it is refused there. Other service managers would lose track of the daemon.`,
 		Example: "  driftdesk node reload --config /etc/driftdesk/node.toml",
 		Args:    takes(),
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -53,8 +56,15 @@ func reload(ctx context.Context, path string) (pid int, err error) {
 	if err != nil {
 		return 0, err
 	}
+	if path, err = filepath.Abs(path); err != nil {
+		return 0, err
+	}
+	// The daemon would keep the caller's folder mounted, and its locks and pipes open.
+	if err := unix.CloseRange(3, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC); err != nil {
+		return 0, err
+	}
 	successor := exec.Command(program, "node", "--"+successorFlag, "--config", path)
-	successor.Stderr, successor.SysProcAttr = os.Stderr, outliving()
+	successor.Dir, successor.Stderr, successor.SysProcAttr = "/", os.Stderr, outliving()
 	orders, err := successor.StdinPipe()
 	if err != nil {
 		return 0, err

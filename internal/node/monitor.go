@@ -18,6 +18,9 @@ import (
 // answerWithin is how long the site's loop may be busy before the daemon counts as stuck.
 const answerWithin = 5 * time.Second
 
+// bindEvery is how often metrics_listen is tried while it cannot be bound.
+const bindEvery = 10 * time.Second
+
 // monitor returns the handler of the node's metrics and health. It checks nobody's right to them.
 func (n *node) monitor(alarms func(context.Context) []alarm.Alarm) http.Handler {
 	mux := http.NewServeMux()
@@ -63,13 +66,20 @@ func (n *node) unready() error {
 	return nil
 }
 
-// serveMonitor serves plain HTTP at metrics_listen until ctx ends.
+// serveMonitor serves plain HTTP at metrics_listen until ctx ends. It waits for an address that is taken, which is worth no desktop's reboot.
 func (n *node) serveMonitor(ctx context.Context, monitor http.Handler) error {
-	listener, err := net.Listen("tcp", n.cfg.MetricsListen)
-	if err != nil {
-		return fmt.Errorf("metrics_listen: %w", err)
+	for {
+		listener, err := net.Listen("tcp", n.cfg.MetricsListen)
+		if err == nil {
+			return serveHTTP(ctx, listener, monitor)
+		}
+		n.log.Error("cannot serve metrics at metrics_listen, and will try again", "error", err)
+		select {
+		case <-time.After(bindEvery):
+		case <-ctx.Done():
+			return nil
+		}
 	}
-	return serveHTTP(ctx, listener, monitor)
 }
 
 func serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler) error {

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"path/filepath"
 	"time"
@@ -15,13 +16,17 @@ import (
 func (n *node) addressesPath() string { return filepath.Join(n.cfg.DataDir, "addresses.json") }
 
 // loadAddresses reads what host names stood for when the daemon last ran, and resolves any that it is to listen on.
-func (n *node) loadAddresses(ctx context.Context) (err error) {
+func (n *node) loadAddresses(ctx context.Context) error {
 	if err := resolve.System.Load(vfs.OS, n.addressesPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		n.log.Warn("cannot read the last known addresses of other nodes, so their names must be looked up", "error", err)
 	}
-	for _, address := range []*string{&n.cfg.Listen, &n.cfg.APIListen, &n.cfg.MetricsListen} {
-		if *address, err = resolve.System.Local(ctx, *address); err != nil {
-			return err
+	return n.resolveListens(ctx)
+}
+
+func (n *node) resolveListens(ctx context.Context) (err error) {
+	for _, l := range n.listens() {
+		if *l.address, err = resolve.System.Local(ctx, *l.address); err != nil {
+			return fmt.Errorf("%s: %w", l.key, err)
 		}
 	}
 	return nil

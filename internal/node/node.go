@@ -138,7 +138,7 @@ func runOnce(ctx context.Context, cfg config.Node, log *slog.Logger, hook Hook, 
 	}
 	n.reserve = reserve.New(filepath.Join(cfg.DataDir, reserveFile))
 
-	running, fail := context.WithCancelCause(context.WithoutCancel(ctx))
+	running, fail := context.WithCancelCause(context.WithoutCancel(ctx)) //nolint:forbidigo // this is the daemon's own, and outlasts its cutovers
 	defer fail(nil)
 	defer context.AfterFunc(ctx, func() { n.finishCutovers(running); fail(nil) })()
 	n.fail = fail

@@ -83,10 +83,15 @@ func (n *node) checkOwners(self string) error {
 	case owner != "" && owner != self:
 		return fmt.Errorf("%s is the data folder of %s, and this is %s: %s", data, owner, self, advice)
 	}
-	if owner := readOwner(filepath.Join(run, ownerFile)); owner != "" && owner != self && (hasEntries(run, standinFolder) || hasEntries(run, qemuFolder)) {
+	if owner := readOwner(filepath.Join(run, ownerFile)); owner != "" && owner != self && n.hosting() {
 		return fmt.Errorf("%s holds the desktops of %s, and this is %s: give each node a run_dir of its own, or reboot if that node is gone", run, owner, self)
 	}
 	return nil
+}
+
+// hosting reports whether run_dir has any desktop's process.
+func (n *node) hosting() bool {
+	return hasEntries(n.cfg.RunDir, standinFolder) || hasEntries(n.cfg.RunDir, qemuFolder)
 }
 
 func hasEntries(dir, folder string) bool {

@@ -66,6 +66,9 @@ func Prepare(ctx context.Context, cfg config.Node, log *slog.Logger) (_ *Success
 	if s.running, err = socket.Owner(ctx, filepath.Join(cfg.RunDir, diskSocketName)); err != nil {
 		return nil, fmt.Errorf("find the running daemon of node %s: %w", cfg.Name, err)
 	}
+	if err := n.errIfUnfit(ctx, s.running); err != nil {
+		return nil, err
+	}
 	if s.start.layers, err = image.ViewLibrary(cfg.LayersDir(), cfg.SharedLayers...); err != nil {
 		return nil, err
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/api/lobby"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/lifetime"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -70,7 +71,9 @@ func (d *userAuth) check(ctx context.Context, request any) error {
 	if d.count(c.Address, 1) > maxChecks {
 		return fault.Unavailable("too many tokens from %s are being checked", c.Address)
 	}
-	return d.admit(context.WithoutCancel(ctx), named.GetName()) // it ends within seconds, and hanging up must not free its place
+	ctx, end := lifetime.Outlast(ctx) // the check ends within seconds, and hanging up must not free its place
+	defer end()
+	return d.admit(ctx, named.GetName())
 }
 
 func (d *userAuth) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {

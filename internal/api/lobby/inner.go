@@ -22,7 +22,7 @@ func NewInner() *Inner {
 	return &Inner{make(chan net.Conn), open.Done(), cancel}
 }
 
-// Serve returns once the connection has been closed.
+// Serve returns once the connection has been closed or ctx ends, which it must once the listener is closed.
 func (l *Inner) Serve(ctx context.Context, from netip.AddrPort, stream net.Conn) {
 	defer stream.Close()
 	ctx, cancel := context.WithCancel(ctx)

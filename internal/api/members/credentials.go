@@ -15,6 +15,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/api/revision"
+	"github.com/driftdesk/driftdesk/internal/base/lifetime"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/roster"
 )
@@ -78,7 +79,8 @@ func (s *Registry) RevokeCredentials(ctx context.Context, q *apiv1.RevokeCredent
 	} else if q.GetHereOnly() {
 		return s.bar(ctx, q)
 	}
-	ctx = context.WithoutCancel(ctx) // the caller's own credential may end long before all sites have heard
+	ctx, end := lifetime.Outlast(ctx) // the caller's own credential may end long before all sites have heard
+	defer end()
 	return fleet.AtSigner(ctx, s.Fleet, "", fleet.Peer.RevokeCredentials, q, func(signer roster.Signer) (*apiv1.RevokeCredentialsResponse, error) {
 		ended, err := signer.Revoke(q.GetOperator(), pki.CredentialID(q.GetId()), by, given)
 		if err != nil {

@@ -66,6 +66,29 @@ func LeavesOut(fs vfs.FS, path string, node cluster.Node) bool {
 	return log != nil && log.leavesOut(node)
 }
 
+// Replay applies the log at path to a new machine, and returns only the machine's error. A log that cannot be read applies nothing,
+// since a member would take another's in its place. It blocks.
+func Replay(fs vfs.FS, path string, to Machine) error {
+	var log *logImage
+	if existing, err := fs.Open(path); err == nil { // or readLog would make one
+		defer existing.Close()
+		var file *record.Log
+		if file, log, err = readLog(fs, path); err == nil {
+			defer file.Close()
+		}
+	}
+	if log == nil {
+		return nil
+	}
+	err := to.Restore(log.snapshot.GetData())
+	for _, e := range log.entries {
+		if err == nil && confChange(e) == nil && len(e.GetData()) > 0 {
+			err = to.Apply(e.GetIndex(), e.GetTerm(), e.GetData())
+		}
+	}
+	return err
+}
+
 // Bereft reports whether this member has lost its log, and no node that has answered has one with any entry. It then waits for one.
 func (m *Member) Bereft() bool {
 	if m.census == nil || m.raft != nil || !m.log.lost {

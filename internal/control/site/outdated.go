@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
+	"github.com/driftdesk/driftdesk/internal/control/consensus"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
@@ -33,7 +35,20 @@ func (a *Agent) refusesToStart() bool {
 	if len(a.cfg.Adopted) == 0 || a.ledger.Joined() != 0 || len(a.ledger.Nodes) == 0 || !a.ledger.Outdated() {
 		return false
 	}
-	a.cfg.Failed(fmt.Errorf("desktops run on this node, and the ledger of site %s is in protocol version %d, which this release only replays: "+
-		"put the previous release back, and finish the upgrade to version %d first, or else restart this machine", a.site(), a.ledger.Version, ledger.OldestServed))
+	a.cfg.Failed(errTooOld(a.ledger.State))
 	return true
+}
+
+// ErrIfUnservable says why a daemon of this release would refuse the ledger in a data folder, which a daemon may be using. It blocks.
+func ErrIfUnservable(fs vfs.FS, dir string, node cluster.Node, hosting bool) error {
+	l := ledger.New(ledger.Config{Self: cluster.Member{Node: node}, Changed: func([]string) {}})
+	if err := consensus.Replay(fs, LedgerPath(dir), l); err != nil || !hosting || len(l.Nodes) == 0 || !l.Outdated() {
+		return err
+	}
+	return errTooOld(l.State)
+}
+
+func errTooOld(s *ledger.State) error {
+	return fmt.Errorf("desktops run on this node, and the ledger of site %s is in protocol version %d, which this release only replays: "+
+		"put the previous release back, and finish the upgrade to version %d first, or else restart this machine", s.Site, s.Version, ledger.OldestServed)
 }

@@ -38,7 +38,7 @@ type Snapshot struct {
 // OpenSnapshot opens this node's copy of a snapshot. The caller closes it.
 func OpenSnapshot(ctx context.Context, h *site.Handle, layers *depot.Depot, of snapshots.Desktop, id snapshots.ID) (_ *Snapshot, err error) {
 	s := &Snapshot{desktop: of, id: id}
-	s.reader, err = loop.Await(context.WithoutCancel(ctx), h.Real, func(done func(*archive.Reader, error)) {
+	s.reader, err = loop.Await(context.WithoutCancel(ctx), h.Real, func(done func(*archive.Reader, error)) { //nolint:forbidigo // it ends with the loop, and the reader must be closed
 		s.Spec = h.Agent.Snapshots().Spec(of)
 		for _, held := range h.Agent.Snapshots().Held(of) {
 			if held.ID == id {

@@ -29,7 +29,7 @@ type path struct {
 	socket *Socket // nil for UDP
 }
 
-// Serve takes a client's datagrams until the socket fails or falls silent, or either ctx or Run ends. It closes the socket.
+// Serve takes a client's datagrams until the socket fails or falls silent, or ctx ends, which it must once Run has. It closes the socket.
 func (g *Gateway) Serve(ctx context.Context, socket Socket) {
 	defer socket.Close()
 	defer context.AfterFunc(ctx, func() { socket.Close() })()

@@ -76,7 +76,7 @@ func (s *Sleepers) Remove(k saves.Key, done func(error)) {
 // Bed stores the save of a sleeper that is moving to the standby which this node keeps in the term, and returns once two of the site's nodes have it.
 func (s *Sleepers) Bed(ctx context.Context, k saves.Key, term store.Term, from save.Pages) error {
 	if d := s.site.Record(k.Name); saves.KeyOf(d) != k || !slices.Contains(d.Bed.Holders, s.site.Agent.Self()) {
-		err := s.site.Wait(context.WithoutCancel(ctx), func(done func(error)) { // since the pages are the caller's
+		err := s.site.Wait(context.WithoutCancel(ctx), func(done func(error)) { //nolint:forbidigo // it ends with the loop, and the pages are the caller's
 			s.site.Agent.Saves().Add(k.Name, func(written func(saves.Key, ledger.Command, error)) {
 				s.store(k.ID, func() error {
 					return inTurn(ctx, s.writes, func() error { return s.cfg.Store.Write(ctx, save.Key(k), from) })

@@ -5,22 +5,27 @@ package e2e
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"flag"
 	"fmt"
 	"net"
 	"os"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/probe"
 	"github.com/driftdesk/driftdesk/internal/lab/check"
 	"github.com/driftdesk/driftdesk/internal/lab/testbed"
 	"github.com/driftdesk/driftdesk/internal/net/config"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/user/gateway"
 )
 
@@ -89,11 +94,39 @@ func TestAPlannedRestartOrReloadHoldsNoWriteAndNoConnection(t *testing.T) {
 		}
 	}
 
+	t.Log("A stranger's sign-in is always under way, since each is refused only after a second.")
+	ctx, stop := context.WithCancel(t.Context())
+	var strangers sync.WaitGroup
+	defer strangers.Wait()
+	defer stop()
+	for _, node := range o.Nodes(north) {
+		settings := o.on(desk).through(node).client
+		settings.Token, _ = pki.NewUserToken(time.Now().Add(time.Hour))
+		strangers.Go(func() {
+			stranger := client.New(settings)
+			defer stranger.Close()
+			for clock.Sleep(ctx, poll) == nil {
+				_, _ = stranger.ListOwnDesktops(ctx, new(apiv1.ListOwnDesktopsRequest))
+			}
+		})
+	}
+	for _, node := range o.Nodes(north) {
+		disk, connection := o.waitsIn(func() { o.plainly(o.ReloadDaemon, node) })
+		assert.LessOrEqual(t, max(disk, connection), check.Limit, "%s: the disk waited %v", node, disk)
+	}
+
+	taken, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer taken.Close()
 	settings := config.LocalNodePath(o.dir+"/lab-cluster", "north/1")
-	require.NoError(t, os.WriteFile(settings, append([]byte("no_such_setting = 1\n"), o.read(settings)...), 0o600))
-	_, err := o.ReloadDaemon("north/1")
-	require.Error(t, err)
-	require.Contains(t, o.log("north/1"), "no_such_setting")
+	sound := o.read(settings)
+	for _, key := range []string{"no_such_setting", "metrics_listen"} {
+		require.NoError(t, os.WriteFile(settings, append(fmt.Appendf(nil, "%s = %q\n", key, taken.Addr()), sound...), 0o600))
+		_, err := o.ReloadDaemon("north/1")
+		require.Error(t, err)
+		require.Contains(t, o.log("north/1"), key)
+	}
+	o.plainly(o.StopDaemon, "north/1") // which goes without metrics for now
 	for _, d := range desktops {
 		d.writes()
 		d.judge()

@@ -22,6 +22,10 @@ func TestARunningClusterIsNotUpgradedPastARelease(t *testing.T) {
 
 	host := cluster.Node(bob.show().GetHost())
 	install(built)
+	_, err := w.ReloadDaemon(host)
+	require.Error(t, err)
+	require.Contains(t, w.log(host), "finish the upgrade to version 6 first")
+	bob.scribble() // the old daemon goes on
 	w.hit(w.StopDaemon, host)()
 	w.eventually(func(c *assert.CollectT) {
 		w.mu.Lock()
