@@ -112,6 +112,8 @@ func overlaps(a netip.AddrPort) func(netip.AddrPort) bool {
 }
 
 // holdsAlone reports whether the daemon has a socket in the address's way, and no other process has.
+//
+//nolint:staticcheck // the tables in /proc are slower than netlink, which is nothing to a reload
 func holdsAlone(daemon procfs.Proc, network string, address netip.AddrPort) (holds bool) {
 	proc, _ := procfs.NewDefaultFS()         // where the daemon was found
 	own, _ := daemon.FileDescriptorTargets() // none, if it has ended
