@@ -67,25 +67,22 @@ The runs' logs were gone, so these come from the code and from reproductions.
 
 A late `token issue` or `operator issue` lists a token that nobody holds, since its only copy was in the command that gave up. `declare-lost`, `site recover` and `expel` have no later order to undo.
 
-## Which order refuses which
+## Release 7: an order with no guard does not compile
 
-These passages were taken from the manual for release 6.
+Release 6 added eight orders and put two of them in the switch that gave each its aspect. The switch's default left no mark, so a late deletion erased a desktop after a rollback, and late bookings undid later ones.
+A test that gives every pair of 25 orders in the wrong order failed on 22 pairs. The test before it listed 22 cases by hand, and passed.
 
-| The late order | Is refused, with exit code 3, after |
+| Option | Why not, or why |
 |---|---|
-| `desktop create`, `import` | Another desktop has had the name, and has been erased |
-| `delete`, `restore`, `erase` | Any order but `prepare` and `token issue` |
-| `stop` | `delete`, `restore`, `start`, `assign` or `move` |
-| `start` | `delete`, `restore` or `stop` |
-| `snapshot rollback` | `delete`, `restore`, `assign` or another rollback |
-| `set` | `delete`, `restore` or another `set` |
-| `assign`, `prepare`, `token issue`, `move` | `delete`, `restore` or `assign`. `token issue` is also refused after `token revoke` of all that user's tokens |
-| `pin`, `unpin`, a new commute, `move cancel` | `delete`, `restore`, `assign`, or another order of its own kind |
-| `moves pause`, `moves resume` | Another of these. If no site answered both commands within a second, the pause wins, or else is refused to its command |
-| `drain`, `undrain`, `node remove` | Another of these for the same node or site |
-| `operator issue` | `operator revoke` of that operator |
-| `site uplink`, `roster readdress` | Another for the same site or node |
-| `settings set`, `settings unset` | Another for the same key and site |
-| `image import`, `stack`, `push`, `rm` | Another of these for that name at that site. An import counts from when it began |
+| Add the cases to the switch | The next order would be forgotten in the same way. |
+| Every order depends on every aspect | That is the single counter again, and a user's client would make operators' orders fail at random. |
+| A method on the command, which `local.Change` requires | Built. A deletion depends on all aspects but three, so a new aspect protects its desktop unasked. The manual's table is made from these methods. |
 
-A late `move` ends as superseded after a later one. Of two that cross, so that neither command saw the other, the second to arrive does.
+- **One order, one mark.** `stay-awake` also wakes, and at first it was to mark the power too. Letting the orders that cut power depend on its aspect says the same, and a repeat still has one mark to look at.
+- **Snapshots are in no ledger,** so a take and a deletion write an entry that is only a mark. They have an aspect each. With one, two takes at once would have refused each other.
+- **A trap:** the mark of a take first had the snapshot's name. The ledger takes an order with the same words for a repeat and lets it pass, which is harmless only when the ledger is what acts. A late `take s` would have passed as a repeat of the later `take s`. The mark has the ID.
+- **A user's start of a desktop that runs** has to call off their own late `sleep`. As a mark of the power it would have let a user call off an operator's `stop`, which waits a minute for the guest. It has an aspect on which only sleep depends.
+- **`site confirm`** cannot go by the ledger's index alone, since the next restore sets that back. Its revision has the date of the sign that it answers.
+- **`desktop choose`** reads its revision from the site that is chosen, since a look by name may find the twin.
+
+The price is one entry for each named snapshot and deletion, which also wait for a cutover to end, and up to eight more marks in a record. Of two bookings for one desktop that cross, the second is now refused.

@@ -3370,6 +3370,9 @@ components:
           type: string
           title: site
           description: Whose copy goes on. It may be a lost site, for which the desktop had left.
+        seen:
+          type: string
+          title: seen
       title: ChooseCopyRequest
       additionalProperties: false
     driftdesk.v1.ChooseCopyResponse:
@@ -3409,6 +3412,7 @@ components:
         snapshot:
           type: string
           title: snapshot
+          description: Its name, or better its ID, by which a call that is held up cannot reach a later one.
         sameUser:
           type: boolean
           title: same_user
@@ -3443,6 +3447,9 @@ components:
             - "null"
           title: restored
           description: It must be set.
+        seen:
+          type: string
+          title: seen
       title: ConfirmRestoreRequest
       additionalProperties: false
     driftdesk.v1.ConfirmRestoreResponse:
@@ -4793,6 +4800,15 @@ components:
       oneOf:
         - type: object
           properties:
+            choice:
+              title: choice
+              description: For ChooseCopy.
+              $ref: '#/components/schemas/driftdesk.v1.ChooseCopyRequest'
+          title: choice
+          required:
+            - choice
+        - type: object
+          properties:
             desktopName:
               type: string
               title: desktop_name
@@ -4841,7 +4857,7 @@ components:
             site:
               type: string
               title: site
-              description: For StartDrain, EndDrain, SetUplink, ImportImage and StackImage. Empty means the site of the node that takes the call.
+              description: For StartDrain, EndDrain, SetUplink, ConfirmRestore, ImportImage and StackImage. Empty means the site of the node that takes the call.
           title: site
           required:
             - site

@@ -135,7 +135,7 @@ func (s *server) latestRecord(ctx context.Context, name string) (*ledger.Desktop
 
 // erase applies a command that ends a desktop, and returns the copies that are still left after a while.
 // The site goes on telling a registrar that is cut off, and the name is taken until then.
-func (s *server) erase(ctx context.Context, q removal, d *ledger.Desktop, c ledger.Command) (*apiv1.EraseDesktopResponse, error) {
+func (s *server) erase(ctx context.Context, q removal, d *ledger.Desktop, c ledger.DesktopOrder) (*apiv1.EraseDesktopResponse, error) {
 	name, id := d.Name, d.Spec.ID
 	if _, onlyIfDeleted := c.(ledger.Erase); d.Deletion != nil || !onlyIfDeleted { // or the ledger has a better reason to refuse
 		if err := s.errIfUnrecordable(ctx, q, d); err != nil {

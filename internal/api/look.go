@@ -40,6 +40,8 @@ func (s *server) GetRevision(ctx context.Context, q *apiv1.GetRevisionRequest) (
 		return s.tokensRevision(ctx, s.fleet.Sites(), subject.User)
 	case *apiv1.GetRevisionRequest_Settings:
 		return s.settingsRevision(ctx), nil
+	case *apiv1.GetRevisionRequest_Choice:
+		return s.rescue.ChoiceRevision(ctx, q)
 	case *apiv1.GetRevisionRequest_Recovery:
 		return s.rescue.Revision(ctx)
 	case *apiv1.GetRevisionRequest_Roster:
@@ -71,6 +73,7 @@ func (s *server) countAt(ctx context.Context, site cluster.Site, q *apiv1.GetRev
 		if r.Counts[key], err = count(state); q.GetSite() != "" {
 			r.At = state.AfterPauses(r.At)
 			r.AddPauses(state.KnownPauses())
+			r.AddSuspicion(state.Suspicion.Since)
 		}
 	})
 	return r.Answer(), cmp.Or(failed, err)

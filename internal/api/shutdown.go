@@ -90,8 +90,11 @@ func (s *server) powerOn(ctx context.Context, q *apiv1.StartDesktopRequest) erro
 	if v.Asleep() || v.Dozing() {
 		return s.local.Change(ctx, q, ledger.Rouse{Name: v.Name, Why: "by its user"})
 	}
-	if !v.PoweredOff { // which spares the log
-		return v.ErrIfStoppedByOperator()
+	if !v.PoweredOff {
+		if err := v.ErrIfStoppedByOperator(); err != nil {
+			return err
+		}
+		return s.local.Mark(ctx, q, ledger.MarkAwake{})
 	}
 	return s.local.Change(ctx, q, ledger.Wake{Name: v.Name})
 }

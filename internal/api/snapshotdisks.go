@@ -196,7 +196,7 @@ func (s *server) clone(ctx context.Context, id string, q *apiv1.CloneSnapshotReq
 	if err := cmp.Or(err, s.errIfNamesake(ctx, q, from.Tenant)); err != nil {
 		return err
 	}
-	s.local.Note(ctx, "desktop.copy", q.GetSource(), fmt.Sprintf("its snapshot %s, as %s", q.GetSnapshot(), q.GetName()))
+	s.local.Note(ctx, "desktop.copy", q.GetSource(), fmt.Sprintf("its snapshot %s, as %s", from.Name, q.GetName()))
 	spec := ledger.Spec{ID: id, Guest: old.Guest, Args: args, MemoryBytes: old.MemoryBytes, DiskBytes: old.DiskBytes, Image: cluster.ImportName(client.NewID()), Private: true}
 	parent := old.Layers
 	if old.Private || len(parent) >= field.MaxLayers {

@@ -168,11 +168,11 @@ func (s *server) TakeSnapshot(ctx context.Context, q *apiv1.TakeSnapshotRequest)
 	}
 	name, id := q.GetName(), snapshots.ID(xxhash.Sum64String(q.GetSnapshot()+"/"+q.GetRequestId())|1)
 	return fleet.AtDesktop(ctx, s.fleet, fleet.Peer.TakeSnapshot, q, func() (*apiv1.TakeSnapshotResponse, error) {
-		v, err := s.views.Hosted(name)
+		_, err := s.views.Hosted(name)
 		if err != nil {
 			return nil, err
 		}
-		if err := revision.ErrIfAnother(q, v.Desktop); err != nil {
+		if err := s.local.Mark(ctx, q, ledger.MarkTake{Snapshot: id.String()}); err != nil {
 			return nil, err
 		}
 		snap := snapshots.Snapshot{ID: id, Name: q.GetSnapshot(), By: s.local.Order(ctx, ledger.Barrier{}, name).Event.By}
@@ -219,7 +219,7 @@ func (s *server) DeleteSnapshot(ctx context.Context, q *apiv1.DeleteSnapshotRequ
 	name := q.GetName()
 	return fleet.AtDesktop(ctx, s.fleet, fleet.Peer.DeleteSnapshot, q, func() (*apiv1.DeleteSnapshotResponse, error) {
 		l, err := s.listSnapshots(ctx, name)
-		if err = cmp.Or(err, revision.ErrIfAnother(q, s.Site.Record(name))); err != nil {
+		if err = cmp.Or(err, revision.ErrIfAnother(q, s.Site.Record(name)), s.local.ErrIfRenamed(q, parseSnapshotID(q.GetSnapshot()))); err != nil {
 			return nil, err
 		}
 		id := parseSnapshotID(q.GetSnapshot())
@@ -232,6 +232,9 @@ func (s *server) DeleteSnapshot(ctx context.Context, q *apiv1.DeleteSnapshotRequ
 				return nil, fault.Errorf(connect.CodePermissionDenied, "only an admin can delete snapshot %s, since its user did not take it", snap.GetName())
 			}
 			id = parseSnapshotID(snap.GetId())
+			if err := s.local.Mark(ctx, q, ledger.MarkDiscard{Snapshot: snap.GetId()}); err != nil {
+				return nil, err
+			}
 			if err := s.Site.Wait(ctx, func(done func(error)) { s.Site.Agent.Snapshots().Delete(name, id, done) }); err != nil {
 				return nil, err
 			}
@@ -254,8 +257,11 @@ func (s *server) RollBackDesktop(ctx context.Context, q *apiv1.RollBackDesktopRe
 			return nil, err
 		}
 		c := ledger.RollBack{Name: name, To: uint64(parseSnapshotID(to.GetId())), ToName: to.GetName(), Token: auth.CallerOf(ctx).ID}
-		if err := s.local.Change(ctx, q, c); err != nil {
-			return nil, err
+		// The ledger knows a repeat by its snapshot's name, which has gone if the snapshot has.
+		if id := uint64(parseSnapshotID(q.GetSnapshot())); c.To != 0 || id == 0 || id != s.Site.Record(name).Rollback.To {
+			if err := s.local.Change(ctx, q, c); err != nil {
+				return nil, err
+			}
 		}
 		var v describe.View
 		err = s.local.Until(ctx, name, func() (_ bool, err error) {
@@ -296,7 +302,8 @@ func (s *server) prepareRollback(ctx context.Context, q *apiv1.RollBackDesktopRe
 	if _, seen, _ := revision.SeenDesktop(q); v.RolledBackSince(seen) {
 		return s.recallSnapshot(ctx, v.Name, q.GetSnapshot())
 	}
-	if err = v.ErrIfDeleted(); err == nil && auth.CallerOf(ctx).IsUser() && !v.RollingBack() {
+	late := cmp.Or(s.local.ErrIfOvertaken(ctx, q, ledger.RollBack{}), s.local.ErrIfRenamed(q, parseSnapshotID(q.GetSnapshot())))
+	if err = cmp.Or(v.ErrIfDeleted(), late); err == nil && auth.CallerOf(ctx).IsUser() && !v.RollingBack() {
 		err = v.ErrIfStoppedByOperator()
 	}
 	if err != nil {

@@ -33,7 +33,11 @@ Without --user, no token opens it. A virtual machine has no outward network unti
 		if err := who.settle(cmd.Context(), api, *user); err != nil {
 			return err
 		}
-		answer, err := api.CloneSnapshot(cmd.Context(), &apiv1.CloneSnapshotRequest{RequestId: client.NewID(), Source: args[0], Snapshot: args[1], Name: args[2], User: *user, SameUser: who.same})
+		id, err := api.SnapshotID(cmd.Context(), args[0], args[1])
+		if err != nil {
+			return err
+		}
+		answer, err := api.CloneSnapshot(cmd.Context(), &apiv1.CloneSnapshotRequest{RequestId: client.NewID(), Source: args[0], Snapshot: id, Name: args[2], User: *user, SameUser: who.same})
 		if err != nil {
 			return err
 		}

@@ -43,7 +43,9 @@ func Subject(order Order) *apiv1.GetRevisionRequest {
 	case *apiv1.StartDrainRequest, *apiv1.EndDrainRequest:
 		target := order.(interface{ GetTarget() string }).GetTarget()
 		q.Subject = &apiv1.GetRevisionRequest_Site{Site: string(cluster.Node(target).Site())}
-	case *apiv1.SetUplinkRequest, *apiv1.StackImageRequest:
+	case *apiv1.ChooseCopyRequest:
+		q.Subject = &apiv1.GetRevisionRequest_Choice{Choice: &apiv1.ChooseCopyRequest{Name: order.GetName(), Site: order.GetSite()}}
+	case *apiv1.SetUplinkRequest, *apiv1.StackImageRequest, *apiv1.ConfirmRestoreRequest:
 		q.Subject = &apiv1.GetRevisionRequest_Site{Site: order.(interface{ GetSite() string }).GetSite()}
 	case *apiv1.SetSettingRequest:
 		q.Subject = &apiv1.GetRevisionRequest_Settings{Settings: true}
@@ -79,7 +81,7 @@ func Subject(order Order) *apiv1.GetRevisionRequest {
 }
 
 // Bind gives an order the present revision of its subject, unless it has one.
-// It leaves the order unbound if its giver may not read that revision.
+// It leaves the order unbound if its giver may not read that revision, or a node of protocol version 6 knows of none.
 func Bind(ctx context.Context, api Finder, order Order) (err error) {
 	var answer interface{ GetRevision() string }
 	switch named, _ := order.(DesktopOrder); {
@@ -87,7 +89,7 @@ func Bind(ctx context.Context, api Finder, order Order) (err error) {
 		return nil
 	case Subject(order) != nil:
 		answer, err = api.GetRevision(ctx, Subject(order))
-		if connect.CodeOf(err) == connect.CodePermissionDenied {
+		if code := connect.CodeOf(err); code == connect.CodePermissionDenied || code == connect.CodeInvalidArgument && Subject(order).GetChoice() != nil {
 			return nil
 		}
 	case named != nil && named.GetName() != "":

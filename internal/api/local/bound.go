@@ -1,13 +1,16 @@
 package local
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/revision"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/snapshots"
 )
 
 // SettingOrder wraps a command for this site with what its sender saw of that.
@@ -28,7 +31,7 @@ func (l *Ledger) Set(ctx context.Context, q client.Order, c ledger.Command, subj
 }
 
 // boundOrder wraps a command with what the sender of q saw, and returns its desktop's record too.
-func (l *Ledger) boundOrder(ctx context.Context, q client.DesktopOrder, c ledger.Command) (o ledger.Order, d *ledger.Desktop, err error) {
+func (l *Ledger) boundOrder(ctx context.Context, q client.DesktopOrder, c ledger.DesktopOrder) (o ledger.Order, d *ledger.Desktop, err error) {
 	o, d = l.Order(ctx, c, q.GetName()), l.Site.Record(q.GetName())
 	if o.DesktopID, o.Seen, err = revision.SeenDesktop(q); o.Seen == nil {
 		o.DesktopID = d.Spec.ID
@@ -37,7 +40,7 @@ func (l *Ledger) boundOrder(ctx context.Context, q client.DesktopOrder, c ledger
 }
 
 // ErrIfOvertaken is for a handler that acts before it changes the ledger. It fails if the ledger would refuse the command as late.
-func (l *Ledger) ErrIfOvertaken(ctx context.Context, q client.DesktopOrder, c ledger.Command) error {
+func (l *Ledger) ErrIfOvertaken(ctx context.Context, q client.DesktopOrder, c ledger.DesktopOrder) error {
 	o, d, err := l.boundOrder(ctx, q, c)
 	if err != nil {
 		return err
@@ -46,7 +49,7 @@ func (l *Ledger) ErrIfOvertaken(ctx context.Context, q client.DesktopOrder, c le
 }
 
 // Change applies the command that carries an order out. It spares the log one that an open attempt, or a limit on the user, would make it refuse.
-func (l *Ledger) Change(ctx context.Context, q client.DesktopOrder, c ledger.Command) error {
+func (l *Ledger) Change(ctx context.Context, q client.DesktopOrder, c ledger.DesktopOrder) error {
 	o, d, err := l.boundOrder(ctx, q, c)
 	switch {
 	case err != nil:
@@ -62,4 +65,21 @@ func (l *Ledger) Change(ctx context.Context, q client.DesktopOrder, c ledger.Com
 		}
 	}
 	return l.Give(ctx, o)
+}
+
+// Mark is Change for an order that is carried out outside the ledger. A site that is being upgraded keeps no mark of it.
+func (l *Ledger) Mark(ctx context.Context, q client.DesktopOrder, c ledger.DesktopOrder) error {
+	if err := l.Change(ctx, q, c); !errors.Is(err, ledger.ErrTooNew) {
+		return err
+	}
+	return l.ErrIfOvertaken(ctx, q, c)
+}
+
+// ErrIfRenamed refuses an order that gives no ID for its snapshot, if the name that it gives may be another's by now.
+func (l *Ledger) ErrIfRenamed(q client.DesktopOrder, id snapshots.ID) error {
+	if id != 0 {
+		return nil
+	}
+	_, seen, err := revision.SeenDesktop(q)
+	return cmp.Or(err, l.Site.Record(q.GetName()).ErrIfSnapshotReplaced(seen))
 }

@@ -56,6 +56,12 @@ func describeOrder(c ledger.Command) ledger.Event {
 		return event("desktop.set", prose.Either(c.After == 0, "never to sleep by itself", fmt.Sprint("to sleep after ", c.After)))
 	case ledger.RollBack:
 		return event("desktop.rollback", "to "+c.ToName)
+	case ledger.MarkTake:
+		return event("snapshot.take", c.Snapshot)
+	case ledger.MarkDiscard:
+		return event("snapshot.delete", c.Snapshot)
+	case ledger.MarkAwake:
+		return event("desktop.start", "")
 	case ledger.Trash:
 		return event("desktop.delete", fmt.Sprint("to be kept for ", c.For))
 	case ledger.Undelete:

@@ -1,6 +1,7 @@
 package rescue
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/api/fleet"
+	"github.com/driftdesk/driftdesk/internal/api/revision"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -17,19 +19,10 @@ import (
 
 // ChooseCopy is carried out by the site that is chosen. For a lost one, that is by the site whose copy gives way.
 func (s *Rescuer) ChooseCopy(ctx context.Context, q *apiv1.ChooseCopyRequest) (*apiv1.ChooseCopyResponse, error) {
-	name := q.GetName()
-	if err := field.CheckName("desktop", name); err != nil {
-		return nil, err
-	}
-	chosen, err := field.ParseSite(s.Roster, q.GetSite())
+	name, chosen := q.GetName(), cluster.Site(q.GetSite())
+	at, err := s.chooser(ctx, q)
 	if err != nil {
 		return nil, err
-	}
-	at := chosen
-	if !slices.Contains(s.Fleet.Sites(), chosen) {
-		if at, err = s.holderOf(ctx, name); err != nil {
-			return nil, err
-		}
 	}
 	if at != s.Self.Site() {
 		return fleet.AtSite(ctx, s.Fleet, at, fleet.NoHedge, fleet.Peer.ChooseCopy, q)
@@ -38,15 +31,48 @@ func (s *Rescuer) ChooseCopy(ctx context.Context, q *apiv1.ChooseCopyRequest) (*
 		return nil, err
 	}
 	if d := s.Site.Record(name); d.Presence != ledger.Resident {
-		return nil, fmt.Errorf("desktop %s at site %s %w: this site does not have it", name, at, ledger.ErrNoRival)
+		return nil, errNotHeld(name, at)
 	} else if chosen == at && !d.Held && len(d.Twins) == 0 { // as for a repeat
 		return &apiv1.ChooseCopyResponse{NoUser: d.User == ""}, nil
 	}
-	if err := s.Ledger.Give(ctx, s.Ledger.Order(ctx, ledger.Choose{Name: name, Site: chosen}, name)); err != nil {
+	if err := s.Ledger.Change(ctx, q, ledger.Choose{Name: name, Site: chosen}); err != nil {
 		return nil, err
 	}
 	waiting := s.awaitSole(ctx, name)
 	return &apiv1.ChooseCopyResponse{Recover: chosen != at, Waiting: waiting, NoUser: chosen == at && s.Site.Record(name).User == ""}, nil
+}
+
+// chooser returns the site that carries a choice out.
+func (s *Rescuer) chooser(ctx context.Context, q *apiv1.ChooseCopyRequest) (cluster.Site, error) {
+	if err := field.CheckName("desktop", q.GetName()); err != nil {
+		return "", err
+	}
+	chosen, err := field.ParseSite(s.Roster, q.GetSite())
+	if err != nil || slices.Contains(s.Fleet.Sites(), chosen) {
+		return chosen, err
+	}
+	return s.holderOf(ctx, q.GetName())
+}
+
+// ChoiceRevision binds a choice to the copy at that site. Looking the desktop up by its name might find the other.
+func (s *Rescuer) ChoiceRevision(ctx context.Context, q *apiv1.GetRevisionRequest) (*apiv1.GetRevisionResponse, error) {
+	at, err := s.chooser(ctx, q.GetChoice())
+	if err != nil {
+		return nil, err
+	} else if at != s.Self.Site() {
+		return fleet.AtSite(ctx, s.Fleet, at, fleet.HedgeAfter, fleet.Peer.GetRevision, q)
+	} else if err := s.Ledger.CatchUp(ctx); err != nil {
+		return nil, err
+	}
+	d := s.Site.Record(q.GetChoice().GetName())
+	if d.Presence != ledger.Resident {
+		return nil, errNotHeld(d.Name, at)
+	}
+	return &apiv1.GetRevisionResponse{Revision: revision.Of(d)}, nil
+}
+
+func errNotHeld(name string, at cluster.Site) error {
+	return fmt.Errorf("desktop %s at site %s %w: this site does not have it", name, at, ledger.ErrNoRival)
 }
 
 // holderOf returns a site that has the desktop, and is not lost.
@@ -99,8 +125,11 @@ func (s *Rescuer) ConfirmRestore(ctx context.Context, q *apiv1.ConfirmRestoreReq
 	if err := s.Ledger.CatchUp(ctx); err != nil {
 		return nil, err
 	}
-	if err := s.Ledger.Read(func(state *ledger.State) { answer.Tokens = int64(len(state.Suspicion.Tokens)) }); err != nil {
+	unread := s.Ledger.Read(func(state *ledger.State) {
+		answer.Tokens, err = int64(len(state.Suspicion.Tokens)), revision.ErrIfSuspectedAnew(q, state)
+	})
+	if err := cmp.Or(unread, err); err != nil {
 		return nil, err
 	}
-	return answer, s.Ledger.Give(ctx, s.Ledger.Order(ctx, ledger.Confirm{Restored: q.GetRestored()}, string(site)))
+	return answer, s.Ledger.Set(ctx, q, ledger.Confirm{Restored: q.GetRestored()}, string(site))
 }

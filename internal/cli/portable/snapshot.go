@@ -103,7 +103,11 @@ The disk as it was is first kept as a snapshot of its own: roll back to that one
 	other := cmd.Flags().Bool("other-user", false, "as an admin, go back to an earlier user's time, and so give their files to the present one")
 	output := JSONFlag(cmd)
 	return Remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
-		answer, err := api.RollBackDesktop(cmd.Context(), &apiv1.RollBackDesktopRequest{Name: args[0], Snapshot: args[1], OtherUser: *other})
+		id, err := api.SnapshotID(cmd.Context(), args[0], args[1])
+		if err != nil {
+			return err
+		}
+		answer, err := api.RollBackDesktop(cmd.Context(), &apiv1.RollBackDesktopRequest{Name: args[0], Snapshot: id, OtherUser: *other})
 		if err != nil {
 			return err
 		}
@@ -127,7 +131,7 @@ If a site does not answer, the command ends with code 4. That site drops its cop
 		Args:    Takes("NAME", "SNAPSHOT"),
 	}
 	return Remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
-		id, err := api.SnapshotID(cmd.Context(), args[0], args[1]) // so that a repeat of the call cannot reach a later one of the name
+		id, err := api.SnapshotID(cmd.Context(), args[0], args[1])
 		if err != nil {
 			return err
 		}

@@ -18,6 +18,7 @@ var commands = wire.NewUnion(map[byte]any{
 	85: SetUnable{}, 86: FailBoot{}, 87: NoteStandstills{},
 	90: SetCommute{}, 91: Confront{}, 92: Choose{}, 93: Confirm{},
 	100: NoteEra{}, 101: RelyOn{}, 102: WantSerial{}, 103: Assure{},
+	104: MarkTake{}, 105: MarkDiscard{}, 106: MarkAwake{},
 	110: AddSites{}, 111: SetSetting{}, 112: NoteNodeFile{}, 113: CarrySetting{},
 	120: Trash{}, 121: Undelete{}, 122: Attest{}, 123: Erase{}, 124: Purge{}, 125: Purged{}, 126: Erased{}, 127: CountDown{},
 	130: Adopt{}, 131: Recover{}, 132: Reregister{}, 133: LoseSilentNode{}, 134: LoseSilentSite{}, 135: EndDoubt{}, 136: Permit{},

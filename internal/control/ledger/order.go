@@ -41,22 +41,6 @@ func (s *Seen) Undated() *Seen {
 	return &Seen{Revision: s.Revision}
 }
 
-// An aspect is a part of a desktop that orders change. The numbers are part of the ledger's format.
-type aspect uint8
-
-const (
-	aspectDeletion aspect = iota + 1
-	aspectPower
-	aspectUser
-	aspectPin
-	aspectCommute
-	aspectMove
-	aspectHardware
-	aspectTokens // marked by a revocation of all its user's tokens
-	aspectHost   // marked by a change of host, on which no order depends
-	aspectDisk
-)
-
 // A mark is the latest order that changed an aspect or a setting.
 type mark struct {
 	Revision uint64    `cbor:"1,keyasint"` // that it gave the desktop or the site
@@ -106,34 +90,6 @@ func (m mark) refusal(subject string) error {
 	return fmt.Errorf("%s %w, by a %s: look at it again before you repeat the order", subject, ErrOvertaken, m.Action)
 }
 
-// aspects returns the aspect that a command changes, if any, and those that it depends on.
-func aspects(c Command) (changes aspect, dependsOn []aspect) {
-	switch c := c.(type) {
-	case Trash, Undelete, Erase, Delete:
-		return aspectDeletion, []aspect{aspectDeletion, aspectPower, aspectUser, aspectPin, aspectCommute, aspectMove, aspectHardware}
-	case SetPower:
-		if c.On {
-			return aspectPower, []aspect{aspectDeletion, aspectPower}
-		}
-		return aspectPower, []aspect{aspectDeletion, aspectPower, aspectUser, aspectMove}
-	case SetHardware:
-		return aspectHardware, []aspect{aspectDeletion, aspectHardware}
-	case Wake, PowerCycle, Sleep:
-		return aspectPower, []aspect{aspectDeletion, aspectPower, aspectUser}
-	case RollBack:
-		return aspectDisk, []aspect{aspectDeletion, aspectUser, aspectDisk}
-	case SetUser:
-		return aspectUser, []aspect{aspectDeletion, aspectUser}
-	case SetPin:
-		return aspectPin, []aspect{aspectDeletion, aspectUser, aspectPin}
-	case SetCommute:
-		return aspectCommute, []aspect{aspectDeletion, aspectUser, aspectCommute}
-	case RequestMove, EndMove:
-		return aspectMove, []aspect{aspectDeletion, aspectUser, aspectMove}
-	}
-	return 0, []aspect{aspectDeletion, aspectUser}
-}
-
 // Revision counts the orders that have changed the desktop, and its changes of host.
 func (h *History) Revision() (revision uint64) {
 	for _, m := range h.Marks {
@@ -148,9 +104,8 @@ func (h *History) Discontinued(since *Seen) bool {
 }
 
 // overtaker returns the first aspect that the order depends on and that has changed since the sender looked, if any.
-func (o Order) overtaker(d *Desktop) aspect {
-	_, dependsOn := aspects(o.Command)
-	for _, a := range dependsOn {
+func (o Order) overtaker(d *Desktop, g guard) aspect {
+	for _, a := range g.dependsOn {
 		// Dates, where a stored entry has them, rank requests for moves that cross.
 		if o.yields(d.Marks[a], a == aspectMove) {
 			return a
@@ -160,31 +115,34 @@ func (o Order) overtaker(d *Desktop) aspect {
 }
 
 // Overtaken returns an error that wraps ErrOvertaken if the order comes too late for the desktop. A repeat does not.
-func (o Order) Overtaken(d *Desktop) error {
+func (o Order) Overtaken(d *Desktop) error { return o.overtaken(d, guardOf(o.Command, Version7)) }
+
+func (o Order) overtaken(d *Desktop, g guard) error {
 	if o.DesktopID != "" && o.DesktopID != d.Spec.ID {
 		return fmt.Errorf("desktop %s %w: the name now belongs to another desktop", d.Name, ErrOvertaken)
 	}
-	if changes, _ := aspects(o.Command); o.Seen == nil || o.repeats(d.Marks[changes]) {
+	if o.Seen == nil || o.repeats(d.Marks[g.changes]) {
 		return nil
 	}
-	if a := o.overtaker(d); a != 0 {
+	if a := o.overtaker(d, g); a != 0 {
 		return d.Marks[a].refusal("desktop " + d.Name)
 	}
 	return nil
 }
 
 func (o Order) apply(t *txn) error {
-	if setting := settingOf(o.Command, t.Site); setting != "" {
+	if setting := t.settingOf(o.Command); setting != "" {
 		return o.applyToSetting(t, setting)
 	}
-	d := t.Desktop(o.Event.Subject)
+	d, g := t.Desktop(o.Event.Subject), guardOf(o.Command, t.Version)
+	_, isBare := o.Command.(interface{ leavesOnlyAMark() })
 	if t.Version < revisionsSince || d.Presence != Resident || d.Attempt != nil { // a desktop that may be elsewhere refuses the command itself
 		o.Seen = nil
 	} else if t.Version >= Version6 {
 		o.Seen = o.Seen.Undated()
 	}
-	if err := o.Overtaken(d); err != nil {
-		if request, ok := o.Command.(RequestMove); ok && o.DesktopID == d.Spec.ID && o.overtaker(d) == aspectMove {
+	if err := o.overtaken(d, g); err != nil {
+		if request, ok := o.Command.(RequestMove); ok && o.DesktopID == d.Spec.ID && o.overtaker(d, g) == aspectMove {
 			return t.obey(lateMove(request), o.Event)
 		}
 		return err
@@ -192,14 +150,18 @@ func (o Order) apply(t *txn) error {
 	if _, issues := o.Command.(AddToken); issues && t.Guarded() && o.Seen != nil && o.yields(d.Marks[aspectTokens], false) {
 		return d.Marks[aspectTokens].refusal("desktop " + d.Name)
 	}
-	changes, _ := aspects(o.Command)
+	changes := g.changes
 	if o.Seen != nil && o.repeats(d.Marks[changes]) {
 		return nil
 	}
-	if err := t.obey(o.Command, o.Event); err != nil {
+	if isBare {
+		if err := d.errIfUnsettled(); err != nil {
+			return err
+		}
+	} else if err := t.obey(o.Command, o.Event); err != nil {
 		return err
 	}
-	if changes != 0 && o.Seen != nil {
+	if changes != unmarked && o.Seen != nil {
 		m := o.mark(d.Revision() + 1)
 		m.Saw, m.Counted = o.Seen.Revision, changes == aspectMove
 		if now, was := t.Desktop(d.Name), d.Marks[changes]; now.Epoch == d.Epoch && (now.Deletion == nil) == (d.Deletion == nil) {

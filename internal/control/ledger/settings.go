@@ -20,7 +20,8 @@ const (
 )
 
 // settingOf returns the setting of the site that a command changes, if any.
-func settingOf(c Command, site cluster.Site) setting {
+func (s *State) settingOf(c Command) setting {
+	site := s.Site
 	drain := func(node cluster.Node) setting { return setting("the drain of " + cmp.Or(string(node), string(site))) }
 	switch c := c.(type) {
 	case SetPause:
@@ -29,6 +30,10 @@ func settingOf(c Command, site cluster.Site) setting {
 		}
 	case SetUplink:
 		return "the uplink"
+	case Confirm:
+		if s.Version >= Version7 {
+			return "the word on a restore"
+		}
 	case StartDrain:
 		return drain(c.Node)
 	case EndDrain:
@@ -43,7 +48,7 @@ func settingOf(c Command, site cluster.Site) setting {
 
 // Overtaken returns an error that wraps ErrOvertaken if an order comes too late for one of the site's settings. A repeat does not.
 func (s *State) Overtaken(o Order) error {
-	setting := settingOf(o.Command, s.Site)
+	setting := s.settingOf(o.Command)
 	m, ok := s.Marks[setting]
 	if o.Seen == nil || ok && o.repeats(m) {
 		return nil

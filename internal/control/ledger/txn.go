@@ -62,14 +62,21 @@ func (t *txn) edit(name string, change func(*Desktop) error) error {
 // editSettled is edit for a resident that has no attempt open.
 func (t *txn) editSettled(name string, change func(*Desktop) error) error {
 	return t.edit(name, func(d *Desktop) error {
-		switch {
-		case d.Attempt != nil:
-			return fmt.Errorf("desktop %s is %w", name, ErrBusy)
-		case d.Presence != Resident:
-			return fmt.Errorf("desktop %s is %w", name, ErrNotHere)
+		if err := d.errIfUnsettled(); err != nil {
+			return err
 		}
 		return change(d)
 	})
+}
+
+func (d *Desktop) errIfUnsettled() error {
+	switch {
+	case d.Attempt != nil:
+		return fmt.Errorf("desktop %s is %w", d.Name, ErrBusy)
+	case d.Presence != Resident:
+		return fmt.Errorf("desktop %s is %w", d.Name, ErrNotHere)
+	}
+	return nil
 }
 
 // editInUse is editSettled for a desktop that has not been deleted.

@@ -23,6 +23,8 @@ type Snapshot struct {
 	// Spec is the desktop's latest that this node knows of, but for the size of its disk.
 	Spec ledger.Spec
 
+	Name string
+
 	// Tenant is the person whose desktop it was.
 	Tenant ledger.Tenant
 
@@ -42,6 +44,7 @@ func OpenSnapshot(ctx context.Context, h *site.Handle, layers *depot.Depot, of s
 		s.Spec = h.Agent.Snapshots().Spec(of)
 		for _, held := range h.Agent.Snapshots().Held(of) {
 			if held.ID == id {
+				s.Name = held.Name
 				s.Tenant = held.Tenant()
 			}
 		}
