@@ -47,7 +47,7 @@ func (c *Client) NewTokenFor(ctx context.Context, user string, life time.Duratio
 		}
 		answer.Token.Desktops, answer.UnreachableSites = slices.Concat(desktops, more), plan.GetUnreachableSites()
 	}
-	return config.Client{API: answer.GetAddresses(), Authority: c.route.transport.authority, Token: token, Via: c.via, Link: config.Link(answer.GetPage(), token)}, answer, nil
+	return config.Client{API: answer.GetAddresses(), Authority: c.route.transport.authority, Token: token, Via: c.via, Link: answer.GetPage()}, answer, nil
 }
 
 func (c *Client) planToken(ctx context.Context, user string, id pki.TokenID) (*apiv1.IssueTokenResponse, error) {

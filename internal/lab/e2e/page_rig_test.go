@@ -43,14 +43,32 @@ func startTrustingChromium(t *testing.T) context.Context {
 	return startChromium(t, chromedp.IgnoreCertErrors)
 }
 
-// signInFile issues a user a token, and returns its file and the link in that.
-func (w *world) signInFile(user string) (path, link string) {
-	path = filepath.Join(w.t.TempDir(), "client.toml")
+// A signIn is what a user is sent: a file, or the link and the code in it.
+type signIn struct{ file, link, code string }
+
+func (w *world) newSignIn(user string) signIn {
+	path := filepath.Join(w.t.TempDir(), "client.toml")
 	w.must("token", "issue", user, "--out", path)
-	return path, regexp.MustCompile(`https://[^'"]+`).FindString(string(w.read(path)))
+	settings, err := config.LoadClient(path)
+	require.NoError(w.t, err)
+	return signIn{path, regexp.MustCompile(`https://[^'"]+`).FindString(string(w.read(path))), settings.Token}
 }
 
-// sitDown boots the small guest, and has its user open it by a link. It is pinned, since on loopback only noise tells the sites apart.
+// signedIn opens the link in a new tab, and gives the code.
+func (w *world) signedIn(browser context.Context, s signIn) tab {
+	b := w.openTab(browser, s.link)
+	b.giveCode(s.code)
+	return b
+}
+
+func (b tab) giveCode(code string) {
+	b.t.Helper()
+	b.reads("sign-in", "Paste the sign-in code")
+	b.fill("code", code)
+	b.push("#sign-in .primary")
+}
+
+// sitDown boots the small guest, and has its user open it. It is pinned, since on loopback only noise tells the sites apart.
 func sitDown(t *testing.T, change ...func(*testbed.Options)) (*linux, func() tab) {
 	takeTurn(t)
 	options := withPage(t)
@@ -59,10 +77,10 @@ func sitDown(t *testing.T, change ...func(*testbed.Options)) (*linux, func() tab
 	}
 	g := emptyWorld(t).bootLinux(options)
 	g.must("desktop", "pin", g.name)
-	_, link := g.signInFile("ann")
+	anns := g.newSignIn("ann")
 	browser := startTrustingChromium(t)
 	return g, func() tab {
-		b := g.openTab(browser, link)
+		b := g.signedIn(browser, anns)
 		b.reads("desktops", `^anns\s+Running at north`)
 		b.push("#desktops a")
 		b.reads("status", "^At north")

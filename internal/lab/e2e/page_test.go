@@ -22,13 +22,18 @@ func TestThePageSignsInOnlyWhomItShould(t *testing.T) {
 	w.importBase(north)
 	anns := w.give("ann", "anns", north)
 	w.give("bob", "bobs", north)
-	_, annsLink := w.signInFile("ann")
-	bobsFile, bobsLink := w.signInFile("bob")
+	ann, bob := w.newSignIn("ann"), w.newSignIn("bob")
 	browser, address := startTrustingChromium(t), options.Page.Address
 
-	b := w.openTab(browser, annsLink)
+	require.Equal(t, address, ann.link, "browsers keep addresses")
+	b := w.openTab(browser, address+"/#token="+ann.code) // as release 6 sent them
+	b.reads("sign-in-trouble", "A link no longer signs you in")
+	b.giveCode(address + "/#token=" + ann.code)
+	b.reads("sign-in-trouble", "That is a link")
+	evaluate[bool](t, b, "(window.written = [], navigator.clipboard.writeText = async text => { written.push(text) }, true)")
+	b.giveCode(ann.code)
 	b.reads("desktops", `^anns\s+Running at north\s+Open[^b]*$`)
-	b.yields("`${location}${document.cookie} ${localStorage.length}`", address+"/ 0") // the token is left nowhere
+	b.yields("`${location}${document.cookie} ${code.value} ${JSON.stringify(written)} ${Object.keys(localStorage)}`", address+`/  [""] seal`) // the token is left nowhere
 	b.screenshot("home")
 	b.push("#desktops .book")
 	b.reads("book-title", "Where")
@@ -40,31 +45,40 @@ func TestThePageSignsInOnlyWhomItShould(t *testing.T) {
 	require.Len(t, booked, 1)
 	require.Equal(t, "south", booked[0].GetSite())
 	require.WithinDuration(t, time.Now().Add(12*time.Hour), booked[0].GetBegins().AsTime(), 13*time.Hour)
-	b.push("#remember-later")
 	away := b
-	away.do(chromedp.Navigate("about:blank"))
 
-	b = w.openTab(browser, bobsLink)
+	b = w.signedIn(browser, bob)
+	b.reads("desktops", `^bobs\s+Running`)
+	away.push("#remember-later")
+	const stored = "JSON.stringify([{ ...localStorage }, { ...sessionStorage }])"
+	require.NotContains(t, evaluate[string](t, away, stored), ann.code)
+	away.do(chromedp.Navigate("about:blank"))
+	b.do(chromedp.Navigate(address))
 	b.reads("desktops", `^bobs\s+Running`)
 	b.yields("document.getElementById('remember-later').checked", "false")
 	b.push("#desktops a")
 	b.reads("notice", "has no screen")
-	b.close()
+	bobsTab := b
 
 	b = w.openTab(browser, address)
 	b.reads("desktops", `^anns\s`) // since she ticked the box, and he did not
+	evaluate[bool](t, b, "(navigator.clipboard.writeText = async text => { window.name = `wrote '${text}'` }, true)")
 	b.push("#home [data-do=signOut]")
-	b.reads("sign-in", "Paste the sign-in link")
+	b.reads("sign-in", "Paste the sign-in code")
+	b.yields("window.name", "wrote ''")
 	b.screenshot("sign-in")
+	bobsTab.reads("sign-in", "Paste the sign-in code")
+	bobsTab.close()
 	away.do(chromedp.Navigate(address))
-	away.reads("sign-in", "Paste the sign-in link") // though it was not there to hear her sign out
+	away.reads("sign-in", "Paste the sign-in code") // though it was not there to hear her sign out
+	away.giveCode(ann.code)
+	away.reads("desktops", `^anns\s`)
 	away.close()
 	w.must("token", "revoke", "ann")
-	b.fill("link", annsLink)
-	b.push("#sign-in .primary")
+	b.giveCode(ann.code)
 	b.reads("sign-in-trouble", "does not open any desktop")
-	require.NoError(t, os.WriteFile(bobsFile, []byte("\uFEFF"+strings.ReplaceAll(string(w.read(bobsFile)), "\n", "\r\n")), 0o600))
-	b.do(chromedp.SetUploadFiles("#file", []string{bobsFile}))
+	require.NoError(t, os.WriteFile(bob.file, []byte("\uFEFF"+strings.ReplaceAll(string(w.read(bob.file)), "\n", "\r\n")), 0o600))
+	b.do(chromedp.SetUploadFiles("#file", []string{bob.file}))
 	b.reads("desktops", `^bobs\s+Running`)
 	b.close()
 

@@ -73,7 +73,7 @@ func TestAUserWithOnlyALinkTypesThroughMovesAt80ms(t *testing.T) {
 		said, err := w.patiently(desk, "move", "anns", to)
 		t.Log(said, err)
 	}
-	_, link := w.signInFile("ann")
+	anns := w.newSignIn("ann")
 
 	u := &typist{server: s, env: append(os.Environ(), "LANG=C.UTF-8", "HOME="+t.TempDir())}
 	display := u.launch("Xvfb", "-displayfd", "1", "-nolisten", "unix", "-noreset", "-screen", "0", "1280x800x24")
@@ -86,7 +86,7 @@ func TestAUserWithOnlyALinkTypesThroughMovesAt80ms(t *testing.T) {
 			own := *s
 			own.desktop = &desktop{world: &world{w.stage, t}, name: s.name}
 			browser, layout, _ := strings.Cut(name, ":")
-			(&typist{&own, u.env}).work(browser, layout, link, authority)
+			(&typist{&own, u.env}).work(browser, layout, authority, anns)
 		})
 	}
 }
@@ -158,15 +158,16 @@ user_pref("network.connectivity-service.enabled", false);`), 0o600))
 	u.launch("firefox-esr", "--no-remote", "--profile", profile, "--kiosk", link)
 }
 
-func (u *typist) work(browser, layout, link, authority string) {
+func (u *typist) work(browser, layout, authority string, s signIn) {
 	t, file := u.t, browser+"-"+layout
 	u.do("setxkbmap", layout)
 	u.run(`export DISPLAY=:0; setxkbmap ` + layout + `; setsid -f xfce4-terminal --disable-server --fullscreen -x sh -c 'cat >>` + file + `' >/dev/null 2>&1 </dev/null; until [ -e ` + file + ` ]; do sleep 1; done`)
-	u.open(browser, link, authority)
+	u.open(browser, s.link, authority)
 	typed := func() string { return u.run("cat " + file) }
 	defer u.photograph("end")
 	// A person would see when the button and then the screen are there.
 	require.Eventually(t, func() bool {
+		u.do("xdotool", "type", "--args", "1", s.code, "key", "Return", "sleep", "2")
 		u.do("xdotool", "mousemove", "375", "278", "click", "1", "sleep", "2", "key", "x", "Return")
 		return typed() != ""
 	}, 3*patience, time.Second)

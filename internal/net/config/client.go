@@ -18,7 +18,7 @@ type Client struct {
 	Authority *pki.Trust `toml:"authority,multiline"` // its APIClientTLS checks the node that answers
 	Token     string     `toml:"token"`               // a pki.Key, or a bearer token
 
-	// Link signs a user in at the users' page. It is for people to read, and is written as a comment.
+	// Link is the address of the users' page. It is for people to read, and is written as a comment. It holds no key, since browsers keep addresses.
 	Link string `toml:"link,omitempty,commented"`
 
 	// Via maps nodes' own addresses to those at which this client reaches them, as through forwarded ports.

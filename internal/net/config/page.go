@@ -11,17 +11,6 @@ import (
 // DefaultPageFiles is where the package puts the users' page.
 const DefaultPageFiles = "/usr/share/driftdesk/page"
 
-// LinkMark comes before the token in a Link. A browser sends what follows it to no server.
-const LinkMark = "#token="
-
-// Link returns the URL that signs a user in at the page, or nothing if the cluster has no page.
-func Link(page, token string) string {
-	if page == "" {
-		return ""
-	}
-	return page + "/" + LinkMark + url.QueryEscape(token)
-}
-
 // A Page is a node's settings for the users' page.
 type Page struct {
 	Address     string `toml:"address"`         // that users open, the same on every node; once loaded, exactly a browser's Origin

@@ -20,14 +20,14 @@ func TestATokenIsFoundInWhatPeopleAreSent(t *testing.T) {
 	token, _ := pki.NewUserToken(time.Now().Add(time.Hour))
 	admins, err := own.NewOperatorToken(pki.Operator{Name: "ada", Role: pki.Admin, Expires: time.Now().Add(time.Hour)})
 	require.NoError(t, err)
-	link := config.Link("https://desk.example.com", token)
+	link := "https://desk.example.com/#token=" + token // as release 6 wrote it
 	file := func(a *pki.Authority, token string) string {
 		text, err := toml.Marshal(config.Client{API: []string{"a:1"}, Authority: a.Trust(), Token: token, Link: link})
 		require.NoError(t, err)
 		return string(text)
 	}
 	for _, text := range []string{
-		token, link, " <" + link + ">.\n", "# link = '" + link + "'", link[:50] + "\r\n " + link[50:],
+		token, " <" + token + ">.\n", "token = '" + token + "'", token[:30] + "\r\n " + token[30:],
 		file(own, token), "\uFEFF" + strings.ReplaceAll(file(own, token), "\n", "\r\n"),
 	} {
 		found, err := TokenIn(text, own.Trust())
@@ -35,7 +35,7 @@ func TestATokenIsFoundInWhatPeopleAreSent(t *testing.T) {
 		require.Equal(t, token, found)
 	}
 	for text, reason := range map[string]string{
-		"": "not a user's", "https://desk.example.com": "not a user's", file(own, admins): "not a user's",
+		"": "not a user's", "https://desk.example.com": "is a link", link: "is a link", file(own, admins): "not a user's",
 		file(other, token): "another Driftdesk", file(own, token)[:200]: "not a sign-in file",
 	} {
 		_, err := TokenIn(text, own.Trust())

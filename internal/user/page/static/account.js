@@ -1,72 +1,80 @@
 // @ts-check
-// Signing in and out. The token stays in this browser: for as long as the tab is open, or if the user asks until they sign out.
+// Signing in and out. The token is never in an address, which a browser would keep. It stays in the vault.
 
-import { ask, Failure } from './client.js'
+import { ask, Failure, stop } from './client.js'
 import { field, find, say, showView, sleep } from './dom.js'
+import * as vault from './vault.js'
 import { whyNotFound, whySignedOut } from './words.js'
 
-const key = 'token', longestFile = 64 << 10
+const longestFile = 64 << 10
 
-/** The tick belongs to one token, so that nobody inherits it from the person before. */
-export const isRemembered = () => localStorage.getItem(key) === sessionStorage.getItem(key)
+const session = new AbortController()
 
-/** @param {boolean} wanted */
-export function remember(wanted) {
-  if (wanted) localStorage.setItem(key, sessionStorage.getItem(key) ?? '')
-  else if (isRemembered()) localStorage.removeItem(key)
-}
-
-// A tab that is closed, unloaded or at another address hears nothing, and yet keeps its storage. So a token is noted with the last sign-out before it.
-const signedOut = 'signed out'
-const lastSignOut = () => localStorage.getItem(signedOut) ?? ''
+/** Is aborted once the user has signed out, in any tab. */
+export const signedOut = session.signal
 
 const tabs = new BroadcastChannel('sign out')
 tabs.onmessage = leave
 
-function leave() {
-  sessionStorage.clear()
-  location.replace('/')
+// A page that the browser has put aside, for its Back button, may have heard nothing.
+addEventListener('pageshow', ({ persisted }) => persisted && vault.emptied() && leave())
+
+/** Takes away what the page shows and holds at once, since it may be long before a new page can be loaded. */
+async function leave() {
+  if (signedOut.aborted) return
+  vault.shut()
+  session.abort()
+  showView('signed-out')
+  for (const shown of ['#screen', '#desktops']) find(shown).replaceChildren()
+  history.replaceState(null, '', '/')
+  await stop()
+  while (!await reachable()) await sleep(2)
+  location.reload()
 }
 
+function reachable() {
+  const image = new Image()
+  image.src = `/page/icon.svg?${Math.random()}`
+  return new Promise(resolve => ['load', 'error'].forEach(type => image.addEventListener(type, () => resolve(type === 'load'))))
+}
+
+/** The next person could paste whatever is there. A browser allows this only just after a click or a key. */
+const emptyClipboard = () => navigator.clipboard.writeText('').catch(() => {})
+
 export function signOut() {
-  localStorage.removeItem(key)
-  localStorage.setItem(signedOut, String(Math.random()))
+  emptyClipboard()
+  vault.empty()
   tabs.postMessage(null)
   leave()
 }
 
 /** Returns what the user has, once the cluster has taken their token. */
 export async function signIn() {
-  if (sessionStorage.getItem(signedOut) !== lastSignOut()) sessionStorage.clear()
-  let offered = sessionStorage.getItem(key) ?? localStorage.getItem(key)
   if (location.hash.startsWith('#token=')) {
-    offered = location.href
     history.replaceState(null, '', '/')
+    say('#sign-in-trouble', 'A link no longer signs you in, since browsers keep links. Use your sign-in code or file, or ask your help desk for one.')
   }
-  for (; ; offered = null) {
+  for (let offered = await vault.take(); ; offered = undefined) {
     try {
-      const token = await ask('signIn', offered ?? await prompt())
-      sessionStorage.setItem(key, token)
-      sessionStorage.setItem(signedOut, lastSignOut())
+      await vault.keep(await ask('signIn', offered ?? await prompt()))
       const own = await list()
-      if (field('#remember').checked) remember(true)
+      if (field('#remember').checked) vault.remember(true)
       return own
     } catch (error) {
       const failure = Failure.of(error)
       if (!failure.shutOut) throw failure
-      if (localStorage.getItem(key) === offered) localStorage.removeItem(key)
-      sessionStorage.removeItem(key)
+      vault.drop()
       say('#sign-in-trouble', whySignedOut(failure))
     }
   }
 }
 
-/** @returns {Promise<string>} a link, or a file's text */
+/** @returns {Promise<string>} a token, or a file's text */
 function prompt() {
   showView('sign-in')
-  const file = field('#file'), link = field('#link')
-  file.value = link.value = ''
+  const file = field('#file'), code = field('#code')
   field('#remember').checked = false
+  code.focus()
   find('#choose').onclick = () => file.click()
   return new Promise(resolve => {
     /** @param {FileList | null | undefined} files */
@@ -79,9 +87,10 @@ function prompt() {
     }
     find('#sign-in-form').onsubmit = event => {
       event.preventDefault()
-      resolve(link.value)
+      emptyClipboard()
+      resolve(code.value)
     }
-  })
+  }).finally(() => { file.value = code.value = '' })
 }
 
 async function list() {

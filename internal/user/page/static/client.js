@@ -29,6 +29,10 @@ const worker = new Worker(policy?.createScriptURL('') ?? script, { type: 'module
 const pending = new Map()
 let requests = 0
 
+const farewellWithin = 1000
+/** @type {Promise<unknown> | undefined} the end of the latest visit */
+let visited
+
 /** @param {number} id */
 const answerTo = id => new Promise((resolve, reject) => pending.set(id, { resolve, reject }))
 
@@ -54,5 +58,13 @@ export const running = started.then(() => answerTo(0))
 export async function ask(method, body, ...transferred) {
   await started
   worker.postMessage({ id: ++requests, method, body }, transferred)
-  return answerTo(requests)
+  const answer = answerTo(requests)
+  if (method === 'visit') visited = answer.catch(() => {})
+  return answer
+}
+
+/** Ends the worker, which holds the token, once a visit that has been left has had time to say so. */
+export async function stop() {
+  await Promise.race([visited, new Promise(resolve => setTimeout(resolve, farewellWithin))])
+  worker.terminate()
 }

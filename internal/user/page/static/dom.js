@@ -20,8 +20,9 @@ export function say(selector, text, within = document) {
   return element
 }
 
-/** @param {'waiting' | 'sign-in' | 'home' | 'visit'} id */
+/** @param {'waiting' | 'sign-in' | 'home' | 'visit' | 'signed-out'} id */
 export function showView(id, title = '') {
+  if (!find('#signed-out').hidden) return // which only a new page ends
   document.querySelectorAll('main').forEach(view => { view.hidden = view.id !== id })
   document.querySelectorAll('dialog').forEach(dialog => dialog.close())
   document.title = title ? `${title} · Driftdesk` : 'Driftdesk'

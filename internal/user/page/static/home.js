@@ -1,10 +1,10 @@
 // @ts-check
 // The list of a user's desktops.
 
-import { isRemembered, remember } from './account.js'
 import { ask, Failure } from './client.js'
 import { field, find, say, showView, sleep } from './dom.js'
 import { book, plans, restart, stayAwake } from './orders.js'
+import { isRemembered, remember } from './vault.js'
 import { condition, explain, keptOut, wakefulness } from './words.js'
 
 const lookEvery = 3

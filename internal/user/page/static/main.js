@@ -1,7 +1,7 @@
 // @ts-check
 // Signs the user in, and then shows what the address names: #/NAME is a desktop, and all else the list.
 
-import { signIn, signOut } from './account.js'
+import { signedOut, signIn, signOut } from './account.js'
 import { Failure, running } from './client.js'
 import { find, say, showView } from './dom.js'
 import { showHome } from './home.js'
@@ -26,12 +26,14 @@ async function main() {
   let view = new AbortController()
   const route = () => {
     view.abort()
+    if (signedOut.aborted) return
     view = new AbortController()
     const desktop = own.desktops.find(({ name }) => location.hash === `#/${encodeURIComponent(name)}`)
     if (desktop) act = showVisit(desktop.name, own.sites, view.signal)
     else showHome(own, view.signal)
   }
   addEventListener('hashchange', route)
+  signedOut.onabort = route
   route()
 }
 

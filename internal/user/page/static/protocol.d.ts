@@ -24,7 +24,7 @@ export interface Own { desktops: { name: string, user: string }[], sites: string
 
 /** Each request's body and result. */
 export interface Methods {
-  /** Takes a link, a client file's text or a token, and gives the token. */
+  /** Takes a client file's text or a token, and gives the token. */
   signIn: [string, string]
   /** Posts each Happening to the port until it is sent null. Dead are the sessions of tabs that have closed. */
   visit: [{ desktop: string, port: MessagePort, dead: string[] }, null]

@@ -15,7 +15,7 @@ export function explain({ code, message }) {
 /** @param {import('./client').Failure} failure that shuts the user out */
 export function whySignedOut(failure) {
   if (failure.code === 'invalid_argument') return explain(failure)
-  if (failure.message.includes('malformed')) return 'That link is incomplete. Copy the whole of it, and try again.'
+  if (failure.message.includes('malformed')) return 'That code is incomplete. Copy the whole of it, and try again.'
   if (failure.message.includes('clock')) return 'This device’s date or time is wrong. Put it right, and sign in again.'
   const fate = failure.message.includes('expired') ? 'has expired' : 'does not open any desktop now'
   return `Your sign-in ${fate}. Ask your help desk for a new one.`
