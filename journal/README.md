@@ -145,6 +145,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [whole-copies](whole-copies.md) | A copy as its blocks, its checkpoint and its layers |
 | [lineage](lineage.md) | Telling a copy of the past from one that a restore undid |
 | [without-proof](without-proof.md) | What a node does with a mere sign of a restore |
+| [proof-of-erasure](proof-of-erasure.md) | Every path that removes a copy, and what proves that it may |
 | [twins](twins.md) | Why a desktop that restores have left at two sites waits for an operator |
 | [restores-by-the-runbook](restores-by-the-runbook.md) | What held and what broke when the runbooks for restores and power cuts were followed on real daemons |
 | [layer-copies](layer-copies.md) | Who knows where the layers are |
@@ -946,6 +947,9 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [skew-lists-private-layers](bugs/skew-lists-private-layers.md) | `image skew` said that every other site lacked an imported desktop's layer |
 | [sleep-unknown-to-senders](bugs/sleep-unknown-to-senders.md) | Senders forgot their standbys at each sleep, and the policy never heard of one |
 | [lived-day-state-differs](bugs/lived-day-state-differs.md) | Open: one cutover of the lived day had two different hashes, probably by a false alarm of the checker |
+| [old-request-reuses-erased-id](bugs/old-request-reuses-erased-id.md) | An old call made a second desktop with an erased one's ID |
+| [one-restore-erases-desktops](bugs/one-restore-erases-desktops.md) | One site's restore erased desktops that nobody had deleted |
+| [restore-erases-moved-desktop](bugs/restore-erases-moved-desktop.md) | A restore of two sites erased a desktop that nobody had deleted |
 | [sleeping-guest-unreachable](bugs/sleeping-guest-unreachable.md) | Connections to a suspended guest hung, with no word |
 | [save-read-misaligned](bugs/save-read-misaligned.md) | Direct reads of sound saves failed, for a buffer that a move had returned |
 | [slow-disk-called-damaged](bugs/slow-disk-called-damaged.md) | A slow disk was said to have lost acknowledged writes |

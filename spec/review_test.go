@@ -40,6 +40,7 @@ func TestEachRuleOfARumourIsNeeded(t *testing.T) {
 	eachRuleIsNeeded(t, rumour, []counterexample{
 		{"a third site's word is enough", "", "3"},
 		{"a copy goes on without a grant", "", "1"},
+		{"news with no claim is given back as an erasure", "", "3"},
 	})
 }
 

@@ -18,6 +18,7 @@ bit disowned;                     /* b has been restored too, and has said that 
 bit told;                         /* the registrar has heard that */
 bit rumour, nowhere;              /* what a has heard: that it is at b, and that it is lost */
 bit toA, toC;                     /* the registrar's grants */
+bit standby = 1;                  /* the third site's, which nobody orders erased */
 
 #define CLAIM(c, p)         assert(c && (p))
 #define STEP(guard, action) :: d_step { (guard) -> action; CLAIM(1, atA + atB + atC <= 1) }
@@ -29,6 +30,8 @@ end:
   do
   STEP(atB, atB = 0)
   STEP(!atB && !disowned, disowned = 1)
+  /* N12: b hears that the desktop is there, and has no claim. It seeks the desktop, which ends in the step above. */
+  STEP(!atB && !disowned && BREAK == 3, standby = 0; CLAIM(3, standby))
   STEP(disowned && !told, told = 1)
   STEP(!rumour, rumour = 1)
   STEP(held && rumour && (atB || BREAK == 1), GIVE_UP)

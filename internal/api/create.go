@@ -138,6 +138,10 @@ func (s *server) create(ctx context.Context, givenUp func() error, spec ledger.S
 		return err
 	}
 	name, id := q.GetName(), spec.ID
+	var spent error
+	if err := s.local.Read(func(state *ledger.State) { spent = state.ErrIfSpent(name, id) }); err != nil || spent != nil {
+		return cmp.Or(err, spent)
+	}
 	if err := s.rescue.ErrIfRecoverable(ctx, name); err != nil {
 		return err
 	}
@@ -168,7 +172,7 @@ func (s *server) create(ctx context.Context, givenUp func() error, spec ledger.S
 		var claimed bool
 		var registrar cluster.Site
 		err := s.local.Read(func(state *ledger.State) {
-			d, claimed, registrar = state.Desktop(name), state.Claims[name].ID == id, state.Registrar(name)
+			d, claimed, registrar, spent = state.Desktop(name), state.Claims[name].ID == id, state.Registrar(name), state.ErrIfSpent(name, id)
 		})
 		switch {
 		case err != nil:
@@ -177,12 +181,10 @@ func (s *server) create(ctx context.Context, givenUp func() error, spec ledger.S
 			return false, fault.Unavailable("desktop %s will be created once site %s has granted its name and site %s has room", name, registrar, s.self.Site())
 		case claimed:
 			return false, nil
-		case d.Spec.ID != id:
+		case spent == nil && d.Spec.ID != id:
 			return false, fmt.Errorf("desktop %s %w", name, ledger.ErrExists)
-		case d.Presence == ledger.Deleted:
-			return false, fmt.Errorf("the name %s %w: its desktop has been erased, and only a new order creates another", name, ledger.ErrOvertaken)
 		}
-		return true, nil
+		return spent == nil, spent
 	})
 }
 

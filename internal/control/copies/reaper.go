@@ -23,7 +23,7 @@ const (
 	maxErasing = 8
 )
 
-var errLater = errors.New("it has a later checkpoint, which a sweep has yet to set aside")
+var errDoubted = errors.New("its folder is in doubt, and a sweep has yet to set it aside")
 
 // The messages by which a deletion reaches the sites that may hold a standby. Any node answers for its site.
 type (
@@ -190,10 +190,11 @@ func (s *reaper) erase(e ledger.Erasure, c *chore) {
 		e.Layer = page.Absent // which that copy needs, whether or not it has a label to say so
 	}
 	var err error
+	doubt := s.node.State().Doubts(s.node.Self.Node, e.Name, e.ID)
 	s.folders.removing[dir] = true
 	s.node.Loop.Go(func() {
-		if s.folders.holdsLater(rec, dir) {
-			err = errLater
+		if left, _ := s.folders.cfg.FS.List(dir); doubt != "" && len(left) > 0 || s.folders.holdsLater(rec, dir) {
+			err = errDoubted
 		} else if err = s.folders.removeFolder(dir); err == nil {
 			err = s.folders.cfg.Erase(e)
 		}

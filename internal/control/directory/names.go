@@ -18,7 +18,7 @@ type (
 	Taken struct{ Claim }
 
 	// Notice tells a site where a desktop is, or that it has been deleted.
-	// One that places the desktop at that very site grants its claim.
+	// One that places the desktop at that very site grants its claim, or else tells it of a desktop that it has forgotten (N12).
 	Notice struct{ ledger.Sighting }
 
 	// Noticed confirms it.
@@ -32,13 +32,16 @@ func (d *Directory) noticed(from cluster.Node, n Notice) {
 			d.node.Send(from, Noticed(n))
 		}
 	}
-	switch {
-	case d.node.State().Knows(n.Name, n.Epoch):
+	grant := ledger.Grant{Name: n.Name, ID: n.ID, Epoch: n.Epoch, By: from.Site(), HandedOver: n.HandedOver, Trashed: n.Trashed}
+	switch state := d.node.State(); {
+	case state.Knows(n.Name, n.Epoch):
 		confirm(nil)
-	case n.Site == d.node.Site() && !n.Deleted:
-		port.ProposeOnce(d.node, ledger.Grant{Name: n.Name, ID: n.ID, Epoch: n.Epoch, By: from.Site(), HandedOver: n.HandedOver, Trashed: n.Trashed}, confirm)
-	default:
+	case n.Site != d.node.Site() || n.Deleted:
 		port.ProposeOnce(d.node, ledger.Learn(n), confirm)
+	case state.Version >= ledger.Version7 || grant.Asked(state):
+		port.ProposeOnce(d.node, grant, confirm)
+	default: // an earlier version's ledger would erase the desktop
+		d.overtaken(Overtaken(n))
 	}
 }
 

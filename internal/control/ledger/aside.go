@@ -85,7 +85,7 @@ func (t *txn) eraseAside(name, id string) {
 func (s *State) Ended(name, id string) bool {
 	d := s.Desktop(name)
 	e, _ := s.Erasure(name, id)
-	return d.Spec.ID == id && d.Presence == Deleted || d.Spec.ID != id && slices.Contains(d.Buried, id) || e.Deleted || e.Ended
+	return id != "" && (d.Spec.ID == id && d.Presence == Deleted || d.Spec.ID != id && slices.Contains(d.Buried, id) || e.Deleted || e.Ended)
 }
 
 // MustEraseAside reports whether the news that a desktop has ended is yet to be recorded by EraseAside.

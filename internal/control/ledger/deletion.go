@@ -224,7 +224,7 @@ func (c Delete) apply(t *txn) error {
 	})
 }
 
-// bury frees the name, and has every copy erased.
+// bury frees the name, and has every copy of the desktop with the record's ID erased. Only an operator's order leads here (D7).
 func (t *txn) bury(d *Desktop) {
 	was := *d
 	d.become(Spec{ID: d.Spec.ID})

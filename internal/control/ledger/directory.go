@@ -73,7 +73,7 @@ func (c Register) apply(t *txn) error {
 		return ErrStale
 	}
 	return t.edit(c.Name, func(d *Desktop) error {
-		if !t.Exists(d) && d.Attempt == nil && d.Spec.ID != c.ID {
+		if !t.Exists(d) && d.Attempt == nil && d.Spec.ID != c.ID && (t.Version < Version7 || t.ErrIfSpent(c.Name, c.ID) == nil) {
 			d.become(Spec{ID: c.ID})
 			d.Highest++
 			d.Presence, d.Site, d.Epoch = Away, c.Site, d.Highest

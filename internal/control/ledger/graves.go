@@ -11,8 +11,11 @@ import (
 // keptGraves bounds the record of a name that is used again and again. The disk of a desktop that is older than them all is set aside.
 const keptGraves = 64
 
-// keepGrave remembers an erasure, as its name goes to another desktop.
+// keepGrave remembers a desktop's ID, and its erasure, as its name goes to another.
 func (t *txn) keepGrave(old, d *Desktop) {
+	if old.Spec.ID != d.Spec.ID {
+		t.spend(d.Name, old.Spec.ID)
+	}
 	if d.Graves = old.Graves; t.Version >= Version5 && old.Presence == Deleted && old.Spec.ID != "" && old.Spec.ID != d.Spec.ID {
 		d.Graves = keepLast(append(slices.Clip(d.Graves), old.Sighting()), keptGraves)
 	}

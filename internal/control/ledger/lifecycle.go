@@ -43,6 +43,9 @@ func (c Create) apply(t *txn) error {
 	if d.Spec.ID == c.Spec.ID && d.Presence != Unknown {
 		return nil
 	}
+	if err := t.ErrIfSpent(c.Name, c.Spec.ID); err != nil && t.Version >= Version7 {
+		return err
+	}
 	claim, claimed := t.Claims[c.Name]
 	if d.Presence == Resident || d.Attempt != nil || claimed && claim.ID != c.Spec.ID {
 		return fmt.Errorf("desktop %s %w", c.Name, ErrExists)
@@ -87,7 +90,7 @@ func (t *txn) claim(c Create, e Event) error {
 }
 
 // Grant is the registrar's answer to a claim: the desktop's first epoch, or zero if the name is taken.
-// A name that is granted after its claim has been dropped, or later than that expected, is given back, as if its desktop had been deleted.
+// A name that is granted after its claim has been dropped, or later than that expected, is given back. One that the site has no record of asking for is sought (N12).
 type Grant struct {
 	Name, ID string
 	Epoch    cluster.Epoch
@@ -109,7 +112,12 @@ func (c Grant) apply(t *txn) error {
 		return nil
 	}
 	claim, claimed := t.Claims[c.Name]
-	if claimed = claimed && claim.ID == c.ID; claimed {
+	switch claimed = claimed && claim.ID == c.ID; {
+	case t.Version >= Version7 && c.Epoch != 0 && !c.Asked(t.State):
+		return t.seekUnasked(c.Sighting(t.Site))
+	case t.Version >= Version7 && c.Epoch != 0 && claimed && t.Unconfirmed(): // it may have been granted before, in entries that are lost
+		return ErrBusy
+	case claimed:
 		t.countClaim(claim, -1)
 	}
 	err := t.edit(c.Name, func(d *Desktop) error {
@@ -121,8 +129,7 @@ func (c Grant) apply(t *txn) error {
 		case d.Presence == Resident || d.Attempt != nil:
 			return ErrBusy
 		case !claimed, claim.Expected != 0 && c.Epoch > claim.Expected:
-			d.Spec.ID, d.Highest = c.ID, max(d.Highest, c.Epoch)
-			t.bury(d)
+			t.giveBack(d, c)
 			return nil
 		}
 		d.become(claim.Spec)
@@ -140,6 +147,7 @@ func (c Grant) apply(t *txn) error {
 	})
 	switch {
 	case claimed && err == nil:
+		t.noteRefusal(c)
 		if delete(t.Claims, c.Name); claim.Order != nil && t.Desktop(c.Name).InUse() && t.Desktop(c.Name).Spec.ID == c.ID {
 			t.record(&t.Events.Orders, keptOrders, *claim.Order)
 		}

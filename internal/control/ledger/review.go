@@ -75,6 +75,7 @@ func (t *txn) suspect() {
 	})
 	t.editAll(func(d *Desktop) bool { return len(t.Witnessing.Witnesses) > 0 && t.leavingFor(d) != "" }, t.withhold) // a copy of the ledger may go on from the same serial
 	t.beginEra()
+	t.Refused = nil // any of them may have been claimed again
 	r := &t.Directory.Review
 	r.Round, r.Vouched, r.OperatorSaidNotRestored, r.Seeking = max(t.Index, r.Round+1), false, false, false
 	for _, name := range t.matching(t.misplaced) {

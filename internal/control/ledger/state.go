@@ -66,6 +66,9 @@ type State struct {
 
 	Settings Settings `cbor:",omitzero"`
 
+	Refused  map[string]string   `cbor:",omitempty"` // for each name, the ID in its last claim, if the registrar refused that
+	SpentIDs map[string][]string `cbor:",omitempty"` // for each name, those of all its earlier desktops
+
 	Leavers []Leaver `cbor:",omitempty"` // the latest, oldest first
 
 	Generations map[string]uint64 `cbor:",omitempty"` // the latest that the site has heard of, for each user's name

@@ -13,11 +13,12 @@ func (s *State) Concerns(by cluster.Site, seen Sighting) bool {
 	if _, missing := s.Directory.Review.Missing[seen.Name]; missing || d.Unproven != 0 && seen.Epoch > d.Unproven || s.doubles(by, seen) || s.doublesArrival(by, seen) || s.rivals(by, seen) || s.undead(by, seen) || s.forgotStandby(by, seen) {
 		return true
 	}
-	return s.forgotHandover(seen) || s.missedHandover(seen) || s.unheardLoss(by, seen) || seen.Epoch > d.Epoch && (d.Presence != Unknown || seen.Site == s.Site || slices.Contains(s.Registrars(seen.Name), s.Site))
+	return s.outlivesClaim(seen) || s.forgotHandover(seen) || s.missedHandover(seen) || s.unheardLoss(by, seen) || seen.Epoch > d.Epoch && (d.Presence != Unknown || seen.Site == s.Site || slices.Contains(s.Registrars(seen.Name), s.Site))
 }
 
 func (t *txn) weighAll(c Enrol) (err error) {
 	for _, seen := range c.Roll {
+		t.recallGrant(seen)
 		if t.recallDeletion(seen); !t.weigh(c.Site, seen) || t.forgotHandover(seen) && !t.recallHandover(seen.HandedOver) {
 			err = fmt.Errorf("desktop %s is %w", seen.Name, ErrBusy)
 		} else if t.forgotStandby(c.Site, seen) {
