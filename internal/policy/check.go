@@ -12,10 +12,13 @@ const (
 	// LongestCheck is the most that a pause has room for.
 	LongestCheck = readyBudget - fixedWork
 
+	// LongestRescue bounds a pause that waits for its check. It has room for 8 GiB on a fifth of one slow core.
+	LongestRescue = 10 * time.Second
+
 	// coresPatience is how long a move waits for a rehearsal that fits.
 	coresPatience = time.Minute
 
-	// A move that may do without a check does so once so many have been late.
+	// A move that may do without a check, or wait for one, does so once so many have been late.
 	mostLateChecks = 2
 
 	// While a pause is near, rehearsals take at most a part of the time, and are at least so far apart.
@@ -26,7 +29,8 @@ const (
 type Checks struct {
 	Took     time.Duration // the last rehearsal, or a check that has been late since
 	Late     int           // checks that their pauses had no room for
-	Waivable bool          // the move is a rescue, or an operator lets it go unverified
+	Waivable bool          // an operator lets the move go unverified
+	Rescue   bool          // the desktop would otherwise reboot, which is worse than a long freeze
 }
 
 // RestAfterRehearsal returns the time until the next.
@@ -46,14 +50,19 @@ func (f *forecast) checked() time.Duration {
 	return before + f.Checks.Took
 }
 
-// Waives reports whether a pause now would go without a check.
-func (f *forecast) Waives() bool {
-	return f.Checks.Waivable && (f.checked() > readyBudget || f.Checks.Late >= mostLateChecks)
+func (f *forecast) overruns() bool {
+	return f.checked() > readyBudget || f.Checks.Late >= mostLateChecks
 }
+
+// Waives reports whether a pause now would go without a check.
+func (f *forecast) Waives() bool { return f.Checks.Waivable && f.overruns() }
+
+// Outwaits reports whether a pause now would last as long as its check.
+func (f *forecast) Outwaits() bool { return f.Checks.Rescue && !f.Checks.Waivable && f.overruns() }
 
 // ShortOfCores says why the desktop cannot be paused now, if that is its check.
 func (f *forecast) ShortOfCores() error {
-	if f.checked() <= readyBudget || f.Checks.Waivable {
+	if f.checked() <= readyBudget || f.Checks.Waivable || f.Checks.Rescue {
 		return nil
 	}
 	return fmt.Errorf("its host takes %v to read all of its memory, and a pause has room for %v: the host needs more idle cores, or move_unverified = true",

@@ -19,9 +19,12 @@ func TestNoPauseGoesWithoutACheckUnlessThatIsWaived(t *testing.T) {
 		"the longest":                  {Checks{Took: LongestCheck}, true, false, 230 * ms},
 		"too long":                     {Checks{Took: LongestCheck + ms}, false, false, 231 * ms},
 		"late again and again":         {Checks{Late: 10}, true, false, 70 * ms},
-		"a rescue that has room":       {Checks{Took: 100 * ms, Late: 1, Waivable: true}, true, false, 130 * ms},
-		"a rescue that has none":       {Checks{Took: 300 * ms, Waivable: true}, true, true, 70 * ms},
-		"a rescue that was late twice": {Checks{Late: 2, Waivable: true}, true, true, 70 * ms},
+		"a rescue that has room":       {Checks{Took: 100 * ms, Late: 1, Rescue: true}, true, false, 130 * ms},
+		"a rescue that has none":       {Checks{Took: 3000 * ms, Rescue: true}, true, false, 3030 * ms},
+		"a rescue that was late twice": {Checks{Late: 2, Rescue: true}, true, false, 70 * ms},
+		"a waiver that has room":       {Checks{Took: 100 * ms, Late: 1, Waivable: true}, true, false, 130 * ms},
+		"a waiver that has none":       {Checks{Took: 300 * ms, Waivable: true}, true, true, 70 * ms},
+		"a waiver that was late twice": {Checks{Late: 2, Waivable: true}, true, true, 70 * ms},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var m Move
@@ -35,6 +38,7 @@ func TestNoPauseGoesWithoutACheckUnlessThatIsWaived(t *testing.T) {
 			}
 			require.Equal(t, c.pauses, paused)
 			require.Equal(t, c.waives, m.Waives())
+			require.Equal(t, c.checks.Rescue && c.checks.Late != 1, m.Outwaits())
 			require.Equal(t, c.freeze, m.Freeze())
 		})
 	}

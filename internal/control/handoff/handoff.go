@@ -24,6 +24,9 @@ const (
 	// ReadyDeadline is how long after the pause the source may still release (M5).
 	ReadyDeadline = policy.ReadyDeadline
 
+	// LongestRescue takes its place for a patient pause.
+	LongestRescue = policy.LongestRescue
+
 	// OpenDeadline is how long a peer waits for OPEN after RELEASE (M7).
 	OpenDeadline = 50 * time.Millisecond
 

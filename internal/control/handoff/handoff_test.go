@@ -89,11 +89,11 @@ func checkingSource(t *testing.T) (*Source, *port) {
 	p := &port{}
 	s := NewSource(0, p, host.Node, Prepare{ID: id})
 	s.Tick(0)
-	require.False(t, s.Pause(0, 0))
+	require.False(t, s.Pause(0, Terms{}))
 	s.Receive(ms(80), host, Prepared{ID: id, Replicas: replicas})
 	s.Vouch(ms(80)) // of a running desktop, which counts for nothing
-	require.True(t, s.Pause(ms(100), 80*time.Millisecond))
-	require.False(t, s.Pause(ms(100), 0))
+	require.True(t, s.Pause(ms(100), Terms{Trip: 80 * time.Millisecond}))
+	require.False(t, s.Pause(ms(100), Terms{}))
 	p.did(t, "Prepare to b/1", "prepared", "pause")
 	return s, p
 }

@@ -32,6 +32,10 @@ func (e *task) settle(leading bool) {
 		s.hurried = a.Index < e.agent.joined && (a.From.Node == e.agent.cfg.Self.Node || a.To == e.agent.cfg.Self.Node)
 	}
 	id := handoff.ID{Desktop: e.name, Epoch: a.Epoch}
+	due := s.due
+	if a.Inbound() && a.From.Node.Site() == e.agent.site() && e.agent.ledger.Rescues(e.record) { // whose pause may wait for its check
+		due = due.Add(handoff.LongestRescue)
+	}
 	// The source's other replicas ask too, a little later, since the leader may be the one node that has lost its way there.
 	seconds := !a.Inbound() && !e.agent.ledger.Stranded(e.record) && slices.Contains(e.record.Replicas, e.agent.cfg.Self)
 	switch late := s.due.Add(handoff.SettleAfter / 2); {
@@ -40,8 +44,8 @@ func (e *task) settle(leading bool) {
 	case !leading && !s.hurried && e.agent.now() < late:
 		e.alarm.By(late)
 		return
-	case e.agent.now() < s.due && !s.hurried && !a.Revoked && !e.record.Revoked:
-		e.alarm.By(s.due)
+	case e.agent.now() < due && !s.hurried && !a.Revoked && !e.record.Revoked:
+		e.alarm.By(min(due, max(s.due, e.agent.now().Add(port.Repeat)))) // the rescue may be called off
 		return
 	case !leading && !e.agent.Current(): // no verdict could be committed
 	case a.Inbound():

@@ -120,7 +120,7 @@ func TestARescueGoesOnThoughItsChecksAreLate(t *testing.T) {
 	d.leaves(host)
 	d.writes()
 	free()
-	require.Positive(t, checks.Load(), "it tries a check first")
+	require.Greater(t, checks.Load(), int32(2), "the pause that follows two late checks has one too")
 	require.Zero(t, d.reboots())
 }
 

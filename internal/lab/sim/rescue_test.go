@@ -10,6 +10,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
+	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
@@ -39,6 +40,30 @@ func (s stage) isRescued() {
 	s.until("the desktop leaves", s.failoverAfter+soon, func() bool { return s.d.record.Host.Node != "a/1" })
 	s.keepsWriting(2 * soon)
 	s.neverRebooted()
+}
+
+// A large memory on few cores takes longer to read than an ordinary attempt is left open.
+func TestARescuesPauseLastsAsLongAsItsCheck(t *testing.T) {
+	for name, first := range map[string]struct {
+		takes  time.Duration
+		missed bool
+	}{"which passes": {2 * handoff.SettleAfter, false}, "which finds a write": {time.Second, true}, "which never ends": {time.Hour, false}} {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, config{sites: []int{3}, failoverAfter: defaultFailover}, *plays, func(s stage) {
+				checks := 0
+				s.stormy, s.patient, s.check = true, true, func() (time.Duration, bool) {
+					if checks++; checks == 1 {
+						return first.takes, first.missed
+					}
+					return 2 * handoff.SettleAfter, false
+				}
+				s.fillHost(0)
+				s.isRescued()
+				require.Equal(s, first.takes != 2*handoff.SettleAfter, checks > 1)
+				require.GreaterOrEqual(s, s.record("a/2").Move("").Report.Freeze, 2*handoff.SettleAfter*9/10)
+			})
+		})
+	}
 }
 
 func TestAFullHostIsDrained(t *testing.T) {

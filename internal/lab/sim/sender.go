@@ -7,6 +7,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
 	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/saves"
 	"github.com/driftdesk/driftdesk/internal/control/site"
@@ -168,7 +169,7 @@ func (c *cutover) pause() {
 	if c.over {
 		return
 	}
-	c.departure.Pause(0, func(paused bool) {
+	c.departure.Pause(handoff.Terms{Patient: c.w.patient}, func(paused bool) {
 		if paused {
 			c.After(0, c.drain)
 		}

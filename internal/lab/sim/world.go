@@ -50,6 +50,9 @@ type world struct {
 	// check says how long a pause's check of the memory takes, and whether the tracker has missed a write. Nil is at once, and no.
 	check func() (takes time.Duration, missed bool)
 
+	// patient has every pause last as long as its check, as a rescue's may.
+	patient bool
+
 	config
 	rand   *rand.Rand
 	trace  io.Writer // may be nil

@@ -302,7 +302,7 @@ func (r *run) rehearse(ctx context.Context) (err error) {
 		return nil
 	}
 	defer pace.Wide()()
-	c.Waivable = r.source.MayLeaveUnverified()
+	*c = r.source.Allowances(*c)
 	for try := 0; try < tries && err == nil && (try == 0 || c.Took > policy.LongestCheck/2); try++ {
 		c.Took, err = guest.Rehearse(ctx)
 	}

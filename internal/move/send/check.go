@@ -84,8 +84,10 @@ func (c *checker) close() {
 // checks returns what the policy needs to know of them.
 func (m *migration) checks() policy.Checks {
 	c := policy.Checks{Took: time.Duration(m.checker.took.Load()), Late: m.checker.late}
-	c.Waivable = c != policy.Checks{} && m.transfer.sender.source.MayLeaveUnverified()
-	return c
+	if c == (policy.Checks{}) {
+		return c
+	}
+	return m.transfer.sender.source.Allowances(c)
 }
 
 // explainWait puts a wait for cores into the move's progress. It keeps the first figures, since a watcher prints each new reason.

@@ -136,11 +136,11 @@ func (s *Source) Close() {
 // Guest returns the desktop's process, or nil if it is stopped.
 func (s *Source) Guest() *machine.Machine { return s.guest }
 
-// MayLeaveUnverified reports whether the desktop may move although no pause has room to read all of its memory.
-func (s *Source) MayLeaveUnverified() bool {
-	may := s.cfg.MayMoveUnverified
-	s.cfg.Site.Read(func(state *ledger.State) { may = may || state.Rescues(state.Desktop(s.Record.Name)) })
-	return may
+// Allowances returns the checks with what the move may do if no pause has room to read all of the memory.
+func (s *Source) Allowances(c policy.Checks) policy.Checks {
+	c.Waivable = s.cfg.MayMoveUnverified
+	s.cfg.Site.Read(func(state *ledger.State) { c.Rescue = state.Rescues(state.Desktop(s.Record.Name)) })
+	return c
 }
 
 // Hurry says whether a move is near its end, when the same pages are sent again and again.
