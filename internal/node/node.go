@@ -402,9 +402,9 @@ func (n *node) changed(d *ledger.Desktop) {
 	n.shelf.Changed(n.site.Agent.State(), d)
 }
 
-func (n *node) remaining(name string) (int64, bool) {
+func (n *node) remaining(name string) (bytes int64, session int, ok bool) {
 	p, ok := n.mover.Progress(name)
-	return p.BytesLeft, ok && p.BytesSent > 0
+	return p.BytesLeft, p.Session, ok && p.BytesSent > 0
 }
 
 func (n *node) stuck(name string) bool {

@@ -100,8 +100,8 @@ type Config struct {
 	// Rest, unless it is nil, returns how long to hold back after a piece of repair or compaction that took so long.
 	Rest func(took time.Duration) time.Duration
 
-	// Remaining, unless it is nil, returns the bytes that a desktop's move has yet to send, once it is under way.
-	Remaining func(name string) (bytes int64, ok bool)
+	// Remaining, unless it is nil, returns the bytes that a desktop's move has yet to send, and the number of its session, once it is under way.
+	Remaining func(name string) (bytes int64, session int, ok bool)
 
 	// Lull is how long the site must be calm before this node, as its leader, rebalances it unasked. Zero means never.
 	Lull time.Duration

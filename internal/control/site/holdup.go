@@ -29,8 +29,7 @@ type holdup struct {
 	heldSince     clock.Time // zero while nothing waits
 	troubledSince clock.Time // zero while its guest has no trouble
 	shortAt       clock.Time // when a peer was last seen not to be up, without which no drain begins
-	move          string     // of a drain
-	least         int64      // that it has had left to send
+	headway       headway
 }
 
 // ownDiskFails reports whether requests wait for this node's disk, which a move or a failover would end.
@@ -123,14 +122,43 @@ func (a *Agent) LedgerStuck() bool {
 	return min(a.ledger.Waiting(), a.leasedFor()) >= stuckAfter
 }
 
-// noteProgress counts a move that has less left than ever, unless it is a drain's that has been tried at both peers already.
+// mostSessions is how often one move may begin its transfer again, as after a reload at its destination, and count as progress.
+const mostSessions = 3
+
+// headway is how far one drain has got with a desktop. The history counts earlier drains' tries too, and so cannot say.
+type headway struct {
+	since  time.Time // the drain's
+	rescue bool      // which has its tries anew
+
+	tries, sessions int    // of the drain, and of its present move
+	move            string // that one
+	session         int
+	least           int64 // that the session has had left to send
+}
+
+// noteProgress counts a transfer that has less left than ever, unless the drain has tried both peers already.
 func (d *desktop) noteProgress() {
-	m := d.record.Pending()
-	if m == nil || m.Drain >= ledger.Replication || d.agent.cfg.Remaining == nil {
+	a, m, h := d.agent, d.record.Pending(), &d.headway
+	if m == nil || a.cfg.Remaining == nil {
 		return
 	}
-	if left, ok := d.agent.cfg.Remaining(d.name); ok && (m.ID != d.move || left < d.least) {
-		d.move, d.least, d.agent.holdups.progressed = m.ID, left, d.agent.now()
+	left, session, ok := a.cfg.Remaining(d.name)
+	if !ok {
+		return
+	}
+	if since, rescue := a.ledger.Drains[a.cfg.Self.Node].Since, a.ledger.Rescues(d.record); !since.Equal(h.since) || rescue && !h.rescue {
+		*h = headway{since: since, rescue: rescue}
+	}
+	switch {
+	case m.ID != h.move:
+		h.tries, h.sessions = h.tries+1, 1
+	case session != h.session:
+		h.sessions++
+	case left >= h.least:
+		return
+	}
+	if h.move, h.session, h.least = m.ID, session, left; h.tries < ledger.Replication && h.sessions <= mostSessions {
+		a.holdups.progressed = a.now()
 	}
 }
 

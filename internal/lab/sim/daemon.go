@@ -98,9 +98,9 @@ func (w *world) speaks(name cluster.Node) int {
 	return 0
 }
 
-func (d *daemon) remaining(name string) (int64, bool) {
+func (d *daemon) remaining(name string) (bytes int64, session int, ok bool) {
 	if d.w.remaining == nil {
-		return 0, false
+		return 0, 0, false
 	}
 	return d.w.remaining(name)
 }

@@ -106,26 +106,53 @@ func TestTheHostWhoseDiskReturnsLastFromASharedFaultKeepsItsDesktop(t *testing.T
 }
 
 func TestAHostWaitsForItsDrainOnlyWhileThatMakesProgress(t *testing.T) {
-	slowDrain := func(s stage, left func() int64) (end func()) {
-		s.remaining = func(string) (int64, bool) { return left(), true }
+	slowDrain := func(s stage, left func() (bytes int64, session int)) (end func()) {
+		s.remaining = func(string) (int64, int, bool) { bytes, session := left(); return bytes, session, true }
 		stop := lose[round](s).stop
 		s.hangs()
 		return stop
 	}
-	t.Run("slow", func(t *testing.T) {
-		playOn(t, smallSpills, *plays, func(s stage) {
-			end := slowDrain(s, func() int64 { return int64(never - s.now) })
-			s.run(3 * s.failoverAfter)
-			end()
-			s.until("it leaves", 2*soon, func() bool { return s.d.record.Host.Node != "a/1" })
-			s.neverRebooted()
+	for name, prepare := range map[string]func(stage) (left func() (int64, int)){
+		"slow": func(s stage) func() (int64, int) { return func() (int64, int) { return int64(never - s.now), 1 } },
+		"slow, and begun again": func(s stage) func() (int64, int) {
+			began, length := s.now, 2*s.failoverAfter-soon
+			return func() (int64, int) { return int64(never - (s.now-began)%length), int((s.now - began) / length) }
+		},
+		"slow, after drains that were called off": func(s stage) func() (int64, int) {
+			rounds := lose[round](s)
+			defer rounds.stop()
+			for range ledger.Replication {
+				s.command("a", ledger.StartDrain{Node: "a/1"})
+				s.until("the drain asks for a move", soon, func() bool { return s.record("a/1").Pending() != nil })
+				s.command("a", ledger.EndDrain{Node: "a/1"})
+				s.until("that is cancelled", soon, func() bool { return s.record("a/1").Pending() == nil })
+			}
+			return func() (int64, int) { return int64(never - s.now), 1 }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, smallSpills, *plays, func(s stage) {
+				end := slowDrain(s, prepare(s))
+				s.run(3 * s.failoverAfter)
+				end()
+				s.until("it leaves", 2*soon, func() bool { return s.d.record.Host.Node != "a/1" })
+				s.neverRebooted()
+			})
 		})
-	})
+	}
 	t.Run("stuck", func(t *testing.T) {
 		playOn(t, smallSpills, *plays, func(s stage) {
 			defer s.node("a/1").afflict()()
-			slowDrain(s, func() int64 { return 1 })
+			slowDrain(s, func() (int64, int) { return 1, 1 })
 			s.run(soon)
+			require.NotEqual(s, s.node("a/1"), s.failsOver("a"))
+		})
+	})
+	t.Run("for ever beginning again", func(t *testing.T) {
+		playOn(t, smallSpills, *plays, func(s stage) {
+			defer s.node("a/1").afflict()()
+			slowDrain(s, func() (int64, int) { return 1, int(s.now / (soon / 4)) })
+			s.run(2 * soon)
 			require.NotEqual(s, s.node("a/1"), s.failsOver("a"))
 		})
 	})

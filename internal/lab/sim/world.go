@@ -42,10 +42,10 @@ type config struct {
 }
 
 type world struct {
-	remaining   func(name string) (int64, bool) // what each move says that it has yet to send; may be nil
-	unchecked   bool                            // no pause has room to read all of the memory, and an operator allows that
-	warmsUp     bool                            // a guest that arrives has to get going
-	longestSave time.Duration                   // for which a move has stopped its guest before the pause
+	remaining   func(name string) (bytes int64, session int, ok bool) // what each move says that it has yet to send; may be nil
+	unchecked   bool                                                  // no pause has room to read all of the memory, and an operator allows that
+	warmsUp     bool                                                  // a guest that arrives has to get going
+	longestSave time.Duration                                         // for which a move has stopped its guest before the pause
 
 	// check says how long a pause's check of the memory takes, and whether the tracker has missed a write. Nil is at once, and no.
 	check func() (takes time.Duration, missed bool)

@@ -56,7 +56,7 @@ func (m *migration) run(ctx, turn context.Context) error {
 		}
 	}
 	s.retries.Lacks(t.plan.lacking)
-	s.tracker.copying(t.replicas, m.whole())
+	s.tracker.copying(t.replicas, m.whole(), t.plan.lacking)
 	defer s.source.Hurry(false)
 	full := s.mover.hashes.expect(s.source.Record.Name, t.goal.move)
 	defer full.settle(nil)

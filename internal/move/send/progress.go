@@ -28,6 +28,7 @@ type Progress struct {
 	Reason string // what last held it up
 	Stuck  bool   // on that, and not on its turn for the link
 
+	Session   int // counts those that the move has had
 	Round     int
 	Pauses    int
 	BytesLeft int64 // before encoding
@@ -129,9 +130,10 @@ func (t *tracker) broke(reason string) {
 }
 
 // copying notes that the move has a session.
-func (t *tracker) copying(destination []cluster.Node, whole int64) {
+func (t *tracker) copying(destination []cluster.Node, whole int64, lacking int) {
 	t.update(func(p *Progress) {
 		p.Stage, p.Reason, p.Destination, p.Whole, t.stuck = Copying, "", destination, whole, false
+		p.Session, p.BytesLeft = p.Session+1, int64(lacking)*page.Size
 	})
 }
 

@@ -74,7 +74,7 @@ func TestAMoveThatWaitsForItsReceiverForecastsNoArrival(t *testing.T) {
 	tracker.follow(tr.flow)
 	require.Zero(t, tracker.describe("").Arrival)
 	require.True(t, tracker.describe("").Stuck)
-	tracker.copying(nil, 1)
+	tracker.copying(nil, 1, 0)
 	require.False(t, tracker.describe("").Stuck)
 	require.Empty(t, tracker.describe("").Reason)
 }
