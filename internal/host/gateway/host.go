@@ -154,7 +154,7 @@ func (g *Gateway) deliver(m relay) {
 		}
 	}
 	if farewell || label != nil {
-		g.cfg.Heard(time.Now(), presence.Sign{Desktop: m.desktop, Session: session.IDOf(m.body), Site: m.gateway.Site(), Operator: m.token.IsOperator(), Farewell: farewell})
+		g.cfg.Heard(time.Now(), presence.Sign{Desktop: m.desktop, Session: session.IDOf(m.body), Channel: uint64(m.channel), Site: m.gateway.Site(), Operator: m.token.IsOperator(), Farewell: farewell})
 	}
 	route := encodeRoute(m.channel, m.gateway)
 	for _, machine := range guests {

@@ -35,6 +35,7 @@ const (
 type Sign struct {
 	Desktop  string
 	Session  uint64
+	Channel  uint64       // which carries one session at a time; zero if it is not known
 	Site     cluster.Site // of the client's gateway
 	Operator bool         // who holds the desktop where it is, but shows nothing of its user's habits
 	Farewell bool
@@ -83,6 +84,11 @@ func (t *Tracker) Hear(now time.Time, s Sign) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	d, from := t.desk(s.Desktop), now
+	for i, v := range slices.Backward(d.visits) {
+		if v.Channel == s.Channel && s.Channel != 0 && v.Session != s.Session && !s.Farewell { // a reboot has ended that one
+			d.end(i)
+		}
+	}
 	i := slices.IndexFunc(d.visits, func(v visit) bool { return v.Session == s.Session || v.Session == inherited && !s.Operator })
 	switch {
 	case i >= 0 && d.visits[i].Sign == s:

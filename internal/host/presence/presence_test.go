@@ -62,6 +62,17 @@ func TestAUserIsConnectedUntilTheLastFarewell(t *testing.T) {
 	require.Equal(t, ledger.Agenda{Uses: []travel.Use{use("a", time.Minute, 4*time.Minute)}}, r.record.Agenda)
 }
 
+func TestASessionEndsWhenItsClientBeginsAnother(t *testing.T) {
+	r := newRig()
+	r.hear(0, Sign{Session: 1, Channel: 7, Site: "a"})
+	r.hear(time.Second, Sign{Session: 2, Channel: 7, Site: "a"})
+	r.hear(time.Second, Sign{Session: 3, Channel: 8, Site: "a"})
+	r.hear(2*time.Second, Sign{Session: 2, Channel: 7, Site: "a", Farewell: true})
+	require.True(t, r.state(t, 2*time.Second).Connected)
+	r.hear(3*time.Second, Sign{Session: 3, Channel: 8, Site: "a", Farewell: true})
+	require.False(t, r.state(t, 3*time.Second).Connected)
+}
+
 func TestASilentUserIsWaitedForButTheirUseEndsWithTheLastPacket(t *testing.T) {
 	r := newRig()
 	r.hear(0, Sign{Session: 1, Site: "a"})
