@@ -76,7 +76,9 @@ func (s *server) CreateDesktop(ctx context.Context, q *apiv1.CreateDesktopReques
 		defer end()
 		defer s.outlastCaller(ctx, q.GetName(), id)
 		if err := s.create(ctx, caller.Err, spec, q); errors.Is(err, ledger.ErrExists) {
-			return nil, cmp.Or(s.nameKept(ctx, q.GetName()), err)
+			if found, _ := s.fleet.Locate(ctx, q.GetName()); found.ID != id { // or else an earlier try has made it at another site
+				return nil, cmp.Or(s.nameKept(ctx, q.GetName()), err)
+			}
 		} else if err != nil {
 			return nil, err
 		}

@@ -17,7 +17,9 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
+	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
 const (
@@ -59,6 +61,11 @@ func (f *Fleet) Find(ctx context.Context, name string) (cluster.Node, error) {
 		return found.Node, nil
 	}
 	return loop.Await(ctx, f.Site.Real, func(done func(cluster.Node, error)) { f.Site.Agent.Directory().Find(name, done) })
+}
+
+// Locate returns the latest that the sites know of a name.
+func (f *Fleet) Locate(ctx context.Context, name string) (directory.Located, error) {
+	return loop.Await(ctx, f.Site.Real, func(done func(directory.Located, error)) { f.Site.Agent.Directory().Vouch(name, pki.TokenID{}, done) })
 }
 
 // Route calls here if this node answers for the desktop, and otherwise there with the node that does.

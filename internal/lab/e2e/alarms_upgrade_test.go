@@ -19,8 +19,6 @@ func TestTheAlarmsOfBothReleasesShowThroughEither(t *testing.T) {
 		w.must("moves", "pause", "--site", site)
 	}
 	for _, through := range []shell{w.on("north/1"), w.on("south/1")} {
-		said := through.must("status")
-		require.Regexp(t, "ALARM north: moves are paused.*\n +moves-left-paused ", said)
-		require.Regexp(t, "ALARM south: moves are paused.*\n +moves-left-paused ", said)
+		require.Regexp(t, "ALARM north: moves are paused.*\nALARM south: moves are paused.*\n +moves-left-paused ", through.must("status"))
 	}
 }

@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"math"
 	"net/http"
 	"slices"
 	"testing"
@@ -11,12 +12,43 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
+
+func TestARepeatOfACreateSucceedsAtEverySite(t *testing.T) {
+	w := onLoopback(t)
+	w.must("image", "push", "base")
+	for _, name := range []string{"ann", "bob", "cy", "dee"} { // whose registrars differ
+		for _, node := range []cluster.Node{"north/1", "south/1", "west/1"} {
+			q := &apiv1.CreateDesktopRequest{Name: name, Image: "base", MemoryBytes: 16 * mib, RequestId: "once"}
+			made, err := w.Client(node).CreateDesktop(w.soon(), q)
+			require.NoError(t, err, node)
+			require.EqualValues(t, north, made.GetDesktop().GetSite())
+		}
+	}
+}
+
+func TestAHelpdeskRemovesNoUser(t *testing.T) {
+	w := onLoopback(t)
+	w.give("ann", "anns", north)
+	user, _ := w.issue("ann", desk)
+	credential, _, err := w.api.NewCredential(w.soon(), "hana", pki.Helpdesk, time.Hour)
+	require.NoError(t, err)
+	helpdesk := w.on(desk)
+	helpdesk.client.Token = credential.Token
+	require.Contains(t, helpdesk.fails(refused, "user", "remove", "ann"), "only an admin")
+	api := client.New(helpdesk.client)
+	defer api.Close()
+	_, err = api.RecordRevocation(w.soon(), &apiv1.RecordRevocationRequest{User: "ann", Before: timestamppb.Now(), Successor: math.MaxUint32})
+	require.Equal(t, connect.CodePermissionDenied, connect.CodeOf(err))
+	user.must("desktop", "show", "anns")
+	w.issue("ann", desk)
+}
 
 func TestAUserListsAndRestartsOnlyTheirOwnDesktops(t *testing.T) {
 	w := onLoopback(t)
