@@ -200,6 +200,8 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [notes-page](notes-page.md) | Why the notes page stopped merging texts |
 | [viewer-input](viewer-input.md) | What a viewer's keys and pointer become |
 | [firmware](firmware.md) | UEFI, a TPM, and a processor for each desktop |
+| [firmware-follows-the-disk](firmware-follows-the-disk.md) | Keeping what the firmware and the TPM confirm |
+| [secure-boot-keys](secure-boot-keys.md) | Which desktops have Secure Boot, and with which keys |
 | [kvm](kvm.md) | KVM, on machines that cannot run it |
 | [bringing-the-guest-back](bringing-the-guest-back.md) | UEFI under Landlock, guests beside the last release, and whose TPM a clone has |
 

@@ -14,7 +14,7 @@ Losing either can lock a user out of an encrypted disk, so they need every promi
 | **The disk's last 2 MiB, which QEMU is not shown** | Chosen. Nothing outside the driver knows. An export carries it, so an imported desktop opens its sealed key |
 
 The price is that a disk which grows leaves the area behind. The next boot brings it to the end, from the former sizes that the guest's settings list. That also serves a rollback to a snapshot of a smaller disk.
-A desktop that is exported after it has grown, and before it has booted, is imported with a new TPM. Its old state is still in the file.
+That list proved too weak, and [the area is now found from the disk itself](firmware-follows-the-disk.md).
 
 ## Three things that QEMU does
 
@@ -27,7 +27,7 @@ A desktop that is exported after it has grown, and before it has booted, is impo
 ## Which firmware
 
 Secure Boot for every UEFI disk would hang those with an unsigned loader, which is the same silent failure again. Reading the loader's signature takes a FAT parser inside the daemon, on files from anywhere.
-Searching the system partition for the names of the two authorities is bounded and cannot crash. It errs if a signed loader lies beside the unsigned one that boots, and `--firmware` then overrides it.
+Searching the system partition for the names of the two authorities is bounded and cannot crash. It errs if a signed loader lies beside the unsigned one that boots, and `--firmware` then overrides it. It did err, so [the FAT is now read](secure-boot-keys.md).
 
 ## Wrong guesses
 
@@ -47,4 +47,4 @@ KVM is as it was: a node's setting, which no move compares. No Windows was boote
 
 ## When the firmware's state is durable
 
-The TPM answers only once two nodes have synced what it changed. A variable is synced within moments, and before any later write to the disk.
+The TPM answers only once two nodes have synced what it changed. A variable is synced before any later write to the disk, and [before any later output](firmware-follows-the-disk.md#when-a-change-may-be-heard-of).

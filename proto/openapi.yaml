@@ -3889,7 +3889,7 @@ components:
         firmware:
           type: string
           title: firmware
-          description: 'Of a qemu guest: bios, uefi or secure-boot. Neither this nor the next counts in guest_args_digest.'
+          description: 'Of a qemu guest: bios, uefi or secure-boot. GetDesktop goes by its variables, and other calls by what it was made with. Neither this nor the next counts in guest_args_digest.'
         processor:
           type: string
           title: processor

@@ -49,35 +49,40 @@ func (s *server) CopyCheckpoint(ctx context.Context, q *apiv1.CopyCheckpointRequ
 		return nil, err
 	}
 	create := &apiv1.CreateDesktopRequest{Site: string(s.self.Site()), Image: name, PrivateImage: true, Guest: spec.Guest, MemoryBytes: uint64(spec.MemoryBytes)}
-	if create.GuestArgs, err = s.argsOfCopy(spec, false); err != nil {
-		return nil, err
-	}
 	s.local.Note(ctx, "desktop.copy", c.GetDesktop(), "from its checkpoint on "+string(s.self))
-	return &apiv1.CopyCheckpointResponse{Create: create}, s.imageOfCheckpoint(ctx, name, spec, checkpoint)
+	layers, err := s.imageOfCheckpoint(ctx, name, spec, checkpoint)
+	if err == nil {
+		create.GuestArgs, err = s.argsOfCopy(ctx, spec, layers, false)
+	}
+	return &apiv1.CopyCheckpointResponse{Create: create}, err
 }
 
 // argsOfCopy gives a virtual machine no outward network, since its original may be running with the same keys and jobs.
-func (s *server) argsOfCopy(original ledger.Spec, freshTPM bool) (string, error) {
+// The layers are those of the copy's disk. A clone's Args are final, and another copy's go through fitBoard.
+func (s *server) argsOfCopy(ctx context.Context, original ledger.Spec, layers []page.Hash, clone bool) (string, error) {
 	if original.Guest != qemu.Command {
 		return original.Args, nil
 	}
+	needs, err := needsOf(ctx, s.images, layers)
+	if err != nil {
+		return "", err
+	}
 	settings, err := qemu.ParseSettings(original.Args)
-	settings.NoOutward, settings.FreshTPM = true, freshTPM && settings.IsUEFI()
-	settings.Firmware, settings.Processor = cmp.Or(settings.Firmware, qemu.BIOS), cmp.Or(settings.Processor, qemu.V2) // or they would be chosen anew
+	settings.NoOutward, settings.Board = true, needs.FitCopy(settings.Board, clone)
 	return settings.Args(), cmp.Or(err, s.errIfTooNew(settings))
 }
 
 // imageOfCheckpoint leaves out a layer that is the original's own, since that is erased with it.
-func (s *server) imageOfCheckpoint(ctx context.Context, name string, spec ledger.Spec, checkpoint copies.Reading) error {
+func (s *server) imageOfCheckpoint(ctx context.Context, name string, spec ledger.Spec, checkpoint copies.Reading) ([]page.Hash, error) {
 	overlay, err := checkpoint.Open()
 	if err != nil {
-		return fmt.Errorf("node %s %w: %w", s.self, copies.ErrNoCheckpoint, err)
+		return nil, fmt.Errorf("node %s %w: %w", s.self, copies.ErrNoCheckpoint, err)
 	}
 	defer overlay.Close()
 	defer s.Depot.Hold(spec.Layers...)()
 	base, err := s.Depot.Image(ctx, spec.Layers)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	shared := spec.Layers
 	if spec.Private {
@@ -105,10 +110,10 @@ func (s *server) imageOfCheckpoint(ctx context.Context, name string, spec ledger
 		return nil
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := s.images.Spread(ctx, &apiv1.StackImageRequest{Name: name, Layers: field.Texts(stack.Layers)}); err != nil {
-		return err
+		return nil, err
 	}
-	return s.local.Apply(ctx, ledger.NameImage{Name: name, Image: stack}, name)
+	return stack.Layers, s.local.Apply(ctx, ledger.NameImage{Name: name, Image: stack}, name)
 }

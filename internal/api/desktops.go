@@ -37,7 +37,7 @@ func (s *server) GetDesktop(ctx context.Context, q *apiv1.GetDesktopRequest) (*a
 				d.OverlayBytes = uint64(r.Store().Bytes())
 			}
 		})
-		d.HeldFlows = s.heldElsewhere(v.Name)
+		d.HeldFlows, d.Firmware = s.heldElsewhere(v.Name), firmwareInForce(ctx, s.Site, s.Depot, v, d)
 		return &apiv1.GetDesktopResponse{Desktop: d, Revision: revision.Of(v.Desktop)}, nil
 	})
 }

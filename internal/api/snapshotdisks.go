@@ -190,14 +190,13 @@ func (s *server) errIfNamesake(ctx context.Context, q *apiv1.CloneSnapshotReques
 }
 
 // clone makes the snapshot a private layer, as an import would. So the new desktop is whole from its first moment, and needs nothing that is erased with the old one.
-func (s *server) clone(ctx context.Context, id string, q *apiv1.CloneSnapshotRequest, from *disk.Snapshot) error {
+func (s *server) clone(ctx context.Context, id string, q *apiv1.CloneSnapshotRequest, from *disk.Snapshot) (err error) {
 	old := from.Spec
-	args, err := s.argsOfCopy(old, true)
-	if err := cmp.Or(err, s.errIfNamesake(ctx, q, from.Tenant)); err != nil {
+	if err := s.errIfNamesake(ctx, q, from.Tenant); err != nil {
 		return err
 	}
 	s.local.Note(ctx, "desktop.copy", q.GetSource(), fmt.Sprintf("its snapshot %s, as %s", from.Name, q.GetName()))
-	spec := ledger.Spec{ID: id, Guest: old.Guest, Args: args, MemoryBytes: old.MemoryBytes, DiskBytes: old.DiskBytes, Image: cluster.ImportName(client.NewID()), Private: true}
+	spec := ledger.Spec{ID: id, Guest: old.Guest, MemoryBytes: old.MemoryBytes, DiskBytes: old.DiskBytes, Image: cluster.ImportName(client.NewID()), Private: true}
 	parent := old.Layers
 	if old.Private || len(parent) >= field.MaxLayers {
 		parent = parent[:len(parent)-1]
@@ -206,6 +205,9 @@ func (s *server) clone(ctx context.Context, id string, q *apiv1.CloneSnapshotReq
 	draft := s.images.Draft(spec.Image)
 	defer draft.End()
 	spec.Layers, err = draft.Store(ctx, spec.DiskBytes, parent, func(write func(int64, []byte) error) error { return from.Export(ctx, write) })
+	if err == nil {
+		spec.Args, err = s.argsOfCopy(ctx, old, spec.Layers, true)
+	}
 	if err != nil {
 		return err
 	}

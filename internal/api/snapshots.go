@@ -29,6 +29,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/snapshots"
+	"github.com/driftdesk/driftdesk/internal/guest/qemu"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
@@ -337,6 +338,10 @@ func errIfUnfit(ctx context.Context, q *apiv1.RollBackDesktopRequest, d *ledger.
 		return fault.Errorf(connect.CodePermissionDenied, "snapshot %s of desktop %s is %s, and may have files that its user must not see: only an admin can go back to it, with --other-user", to.GetName(), d.Name, whose)
 	case int64(to.GetDiskBytes()) > d.Spec.DiskBytes:
 		return fault.Errorf(connect.CodeFailedPrecondition, "snapshot %s is of a disk of %d bytes: first grow that of %s again, with 'driftdesk desktop set'", to.GetName(), to.GetDiskBytes(), d.Name)
+	}
+	settings, _ := qemu.ParseSettings(d.Spec.Args) // those of another guest name no firmware
+	if err := settings.ErrIfNoRollback(int64(to.GetDiskBytes()), d.Spec.DiskBytes); err != nil {
+		return fault.Errorf(connect.CodeFailedPrecondition, "%v: first grow that of %s, with 'driftdesk desktop set'", err, d.Name)
 	}
 	return nil
 }

@@ -36,6 +36,7 @@ type Config struct {
 	DesktopID   string // tells the desktop from others that have had its name
 	MemoryBytes int64
 	DiskBytes   int64
+	Grown       int64  `json:",omitempty"` // how much of the disk lies beyond its image
 	Args        string // read by the guest when it boots, like a kernel's command line
 	Arriving    bool   // its memory will be filled from another guest's, so it will not boot
 

@@ -2452,7 +2452,7 @@ type Desktop struct {
 	Deletion *Deletion `protobuf:"bytes,32,opt,name=deletion,proto3" json:"deletion,omitempty"`
 	// A virtual machine's processors.
 	Cpus uint32 `protobuf:"varint,50,opt,name=cpus,proto3" json:"cpus,omitempty"`
-	// Of a qemu guest: bios, uefi or secure-boot. Neither this nor the next counts in guest_args_digest.
+	// Of a qemu guest: bios, uefi or secure-boot. GetDesktop goes by its variables, and other calls by what it was made with. Neither this nor the next counts in guest_args_digest.
 	Firmware string `protobuf:"bytes,260,opt,name=firmware,proto3" json:"firmware,omitempty"`
 	// Of a qemu guest: x86-64-v2 or x86-64-v3.
 	Processor string `protobuf:"bytes,261,opt,name=processor,proto3" json:"processor,omitempty"`

@@ -40,6 +40,9 @@ func (s *State) unable(node cluster.Node, spec Spec) (why string, unable bool) {
 		return why, unable
 	}
 	for line := range strings.Lines(spec.Args) {
+		if s.Version >= Version7 && line == "firmware = 'bios'\n" { // which 9656ac03 wrote for its clones, and is the same as no key
+			continue
+		}
 		key, _, _ := strings.Cut(line, "=")
 		if why, unable = reasons[spec.Guest+" "+strings.TrimSpace(key)]; unable {
 			break

@@ -114,6 +114,12 @@ func TestOnlyTheGuestsThatNeedWhatANodeLacksAreKeptOffIt(t *testing.T) {
 	require.ElementsMatch(t, []cluster.Node{"a/3", "a/4"}, []cluster.Node{f.Desktop("ann").Host.Node, f.Desktop("ann").Heir})
 	require.Equal(t, "it has no swtpm", f.Inability("a/1", uefi))
 	require.True(t, f.CanRun("a/1", vmOf("bob")))
+	clone := vmOf("cat")
+	clone.Args = "cpus = 2\nfirmware = 'bios'\n"
+	require.False(t, f.CanRun("a/1", clone), "as 9656ac03 has it")
+	f.Version = Version7
+	require.True(t, f.CanRun("a/1", clone))
+	require.False(t, f.CanRun("a/1", uefi))
 	f.Version = Version5
 	require.True(t, f.CanRun("a/1", uefi), "nodes of the release before apply the same entries")
 }

@@ -213,9 +213,11 @@ func (s *Shelf) Sound(name string, ids []ID) (Desktop, bool) {
 	return Desktop{}, false
 }
 
-// Spec returns the desktop's latest that the node has stored with its snapshots.
+// Spec returns the desktop's latest that the site knows of, or else the one that the node has stored with its snapshots.
 func (s *Shelf) Spec(d Desktop) (spec ledger.Spec) {
-	if a := s.album(d); a != nil {
+	if known := s.node.State().Desktop(d.Name).Spec; known.ID == d.ID && known.MemoryBytes > 0 {
+		spec = known
+	} else if a := s.album(d); a != nil {
 		spec = a.note.Spec
 	}
 	return spec

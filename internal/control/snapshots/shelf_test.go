@@ -27,6 +27,15 @@ func TestSnapshotsNeedTheirLayersUntilTheirDesktopIsErased(t *testing.T) {
 	require.Empty(t, s.Layers())
 }
 
+func TestACloneGetsTheHardwareThatItsOriginalHasNow(t *testing.T) {
+	m, ann, was := new(member), Desktop{"ann", "1"}, ledger.Spec{ID: "1", MemoryBytes: 1 << 30}
+	s := &Shelf{node: &port.Node{Membership: m}, albums: map[string][]*album{"ann": {{Desktop: ann, note: note{Spec: was}}}}}
+	for now, want := range map[*ledger.Spec]int64{{ID: "1", MemoryBytes: 2 << 30}: 2 << 30, {ID: "1"}: 1 << 30, {ID: "2", MemoryBytes: 4 << 30}: 1 << 30} {
+		m.state.Desktops = map[string]*ledger.Desktop{"ann": {Name: "ann", Spec: *now}}
+		require.Equal(t, want, s.Spec(ann).MemoryBytes, now)
+	}
+}
+
 func TestOneUserCannotFillANodeWithSnapshots(t *testing.T) {
 	m, d := new(member), &ledger.Desktop{Name: "ann", Spec: ledger.Spec{ID: "1", DiskBytes: 60 << 30}}
 	m.state.Desktops = map[string]*ledger.Desktop{"ann": d}

@@ -1,101 +1,124 @@
 package choice
 
 import (
-	"bytes"
-	"encoding/binary"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/base/prose"
+	"github.com/driftdesk/driftdesk/internal/guest/efi"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu/firmware"
 )
 
-// A Disk is an image.
+// A Disk is an image. Beyond its size it has zeros.
 type Disk interface {
 	Size() int64
 	Read(first page.Number, dst []byte) error
+	Next(page.Number) (page.Number, bool) // that may not be zeros
 }
 
-const (
-	sector = 512
+// Needs are what a disk asks of a new desktop's board.
+type Needs struct {
+	Firmware qemu.Firmware
 
-	// Kinds of partition, as a GPT stores them.
-	systemPartition = "\x28\x73\x2a\xc1\x1f\xf8\xd2\x11\xba\x4b\x00\xa0\xc9\x3e\xc9\x3b"
-	biosPartition   = "Hah!IdontNeedEFI"
-	mbrSystem       = 0xef
-
-	// loadersWithin is how much of a system partition is searched for a signature. File systems fill it from the front.
-	loadersWithin = 64 << 20
-)
-
-// signers are the authorities that the firmware trusts at first. A loader that one has signed has its name.
-var signers = []string{"Microsoft Corporation UEFI CA 2011", "Microsoft Windows Production PCA 2011"}
-
-// Firmware returns what a disk needs to boot. One that a BIOS can boot gets that. Otherwise one with a
-// system partition gets UEFI, with Secure Boot if that partition has a signed loader.
-func Firmware(disk Disk) (qemu.Firmware, error) {
-	head, err := readAt(disk, 0, HeadBytes)
-	start, length := uefiOnly(head)
-	if err != nil || length == 0 {
-		return qemu.BIOS, err
-	}
-	const step = 1 << 20
-	for at := start; at < start+min(length, loadersWithin); at += step {
-		part, err := readAt(disk, at, min(step+page.Size, start+length-at))
-		if err != nil {
-			return "", err
-		}
-		if slices.ContainsFunc(signers, func(name string) bool { return bytes.Contains(part, []byte(name)) }) {
-			return qemu.SecureBoot, nil
-		}
-	}
-	return qemu.UEFI, nil
+	size    int64
+	areas   []int64 // the ends of the firmware's areas that it has brought, as an export does
+	settled bool    // those have variables, which decide whether there is Secure Boot
 }
 
-// HasFirmwareArea reports whether a disk ends in a desktop's variables and TPM, as an export does.
-func HasFirmwareArea(disk Disk) (bool, error) {
-	tail, err := readAt(disk, max(disk.Size()-firmware.AreaBytes, 0), firmware.AreaBytes)
-	return disk.Size() > firmware.AreaBytes && firmware.IsArea(tail), err
+// ReadNeeds goes by the variables that a disk has brought. Without any, a disk that a BIOS can boot gets that.
+// Otherwise one with a system partition gets UEFI, with Secure Boot if the loader that will run is signed.
+func ReadNeeds(ctx context.Context, disk Disk) (Needs, error) {
+	n := Needs{Firmware: qemu.BIOS, size: disk.Size()}
+	layout, err := efi.ReadLayout(bytesOf{disk})
+	if err != nil {
+		return n, err
+	}
+	used := sort.Search(page.Count(n.size), func(i int) bool { _, more := disk.Next(page.Number(i)); return !more })
+	if n.areas, err = firmware.Find(ctx, areaOf{disk}, 0, int64(used)*page.Size); err != nil {
+		return n, err
+	}
+	n.areas = slices.DeleteFunc(n.areas, func(end int64) bool { // one in a partition is part of some file
+		return end <= firmware.AreaBytes || end > n.size || end < n.size && end-firmware.AreaBytes < layout.End
+	})
+	var secure bool
+	switch {
+	case len(n.areas) > 0:
+		if secure, n.settled, err = firmware.SecureBoot(ctx, areaOf{disk}, n.areas...); errors.Is(err, firmware.ErrDamaged) {
+			err = nil // its boot says so, and its disk can still be served
+		}
+	case layout.BIOS || layout.Length == 0:
+		return n, nil
+	default:
+		var signatures []byte
+		signatures, err = efi.Signatures(bytesOf{disk})
+		secure = firmware.Trusts(signatures)
+	}
+	n.Firmware = qemu.WithUEFI(secure)
+	return n, err
 }
 
-// readAt returns less at the disk's end.
-func readAt(disk Disk, at, length int64) ([]byte, error) {
-	if length = min(length, disk.Size()-at); length <= 0 {
-		return nil, nil
+// FitNew fills in the board of a desktop that is made from an image, or else from a private disk, and returns by how much its disk must grow.
+// An error follows the image's name.
+func (n Needs) FitNew(b *qemu.Board, private bool) (grow int64, _ error) {
+	if slices.ContainsFunc(b.FormerDiskBytes, func(size int64) bool { return !private || size >= n.size }) {
+		return 0, errors.New("has had no former sizes: only a copy of a desktop's disk has, and those are smaller")
 	}
-	blocks := make([]byte, page.Count(at%page.Size+length)*page.Size)
-	return blocks[at%page.Size:][:length], disk.Read(page.Number(at/page.Size), blocks)
+	if b.IsUEFI() && n.settled && b.Firmware != n.Firmware {
+		return 0, fmt.Errorf("has the firmware's variables of the desktop that it was exported from, in which Secure Boot is %s, so its firmware is %s and not %s: "+
+			"leave --firmware out, or export a desktop that has the other", prose.Either(n.Firmware == qemu.SecureBoot, "on", "off"), n.Firmware, b.Firmware)
+	}
+	brought := len(n.areas) > 0 || b.FormerDiskBytes != nil
+	if b.Firmware == "" && brought && n.Firmware == qemu.BIOS {
+		b.Firmware = qemu.UEFI
+	}
+	b.Firmware = cmp.Or(b.Firmware, n.Firmware)
+	b.FreshTPM = b.IsUEFI() && (b.FreshTPM || brought && !private) // an imported desktop keeps its own, and those of an image never share one
+	if !brought || slices.ContainsFunc(n.areas, func(end int64) bool { return end < n.size && end > n.size-firmware.AreaBytes }) {
+		grow = b.Hidden()
+	}
+	n.locate(b, n.size+grow)
+	return grow, nil
 }
 
-// uefiOnly returns where a disk's system partition lies, unless it has none, or a BIOS can boot it too.
-func uefiOnly(head []byte) (start, length int64) {
-	if len(head) < 2*sector || string(head[510:512]) != "\x55\xaa" {
-		return 0, 0
+// FitCopy returns a desktop's board as it suits a copy of its disk, which may be from any earlier time.
+// A clone's is final, and has a fresh TPM. Another's goes through FitNew, and leaves that nothing to choose.
+func (n Needs) FitCopy(b qemu.Board, clone bool) qemu.Board {
+	if b.IsUEFI() && n.settled {
+		b.Firmware = n.Firmware
 	}
-	const mostSectors = 1 << 40
-	le, hasCode := binary.LittleEndian, slices.Max(head[:440]) != 0
-	if header := head[sector:]; string(header[:8]) == "EFI PART" {
-		entries, size := head[min(le.Uint64(header[72:]), uint64(len(head)/sector))*sector:], int64(max(le.Uint32(header[84:]), 128))
-		for i := int64(0); i < int64(le.Uint32(header[80:])) && (i+1)*size <= int64(len(entries)); i++ {
-			entry := entries[i*size:]
-			first, last, legacy := le.Uint64(entry[32:]), le.Uint64(entry[40:]), entry[48]&4 != 0
-			switch kind := string(entry[:16]); {
-			case hasCode && (kind == biosPartition || legacy):
-				return 0, 0
-			case kind == systemPartition && length == 0 && first <= last && last < mostSectors:
-				start, length = int64(first)*sector, int64(last-first+1)*sector
-			}
-		}
-		return start, length
+	b.FreshTPM = clone && b.IsUEFI()
+	if n.locate(&b, n.size); clone {
+		return b.Brief()
 	}
-	const active = 0x80
-	grub := bytes.Contains(head[:440], []byte("GRUB")) // which needs no active partition
-	for entry := range slices.Chunk(head[446:510], 16) {
-		if grub || hasCode && entry[0] == active {
-			return 0, 0
-		} else if entry[4] == mbrSystem {
-			start, length = int64(le.Uint32(entry[8:]))*sector, int64(le.Uint32(entry[12:]))*sector
-		}
+	b.Firmware, b.Processor = cmp.Or(b.Firmware, qemu.BIOS), cmp.Or(b.Processor, qemu.V2)
+	return b
+}
+
+func (n Needs) locate(b *qemu.Board, size int64) {
+	if b.IsUEFI() {
+		b.FormerDiskBytes = firmware.Former(size, slices.Concat(b.FormerDiskBytes, n.areas)...)
 	}
-	return start, length
+}
+
+// bytesOf is a Disk as an efi.Disk.
+type bytesOf struct{ Disk }
+
+func (d bytesOf) ReadAt(p []byte, off int64) (int, error) {
+	blocks := make([]byte, page.Count(off%page.Size+int64(len(p)))*page.Size)
+	err := d.Read(page.Number(off/page.Size), blocks)
+	return copy(p, blocks[off%page.Size:]), err
+}
+
+// areaOf is a Disk as a firmware.Reader.
+type areaOf struct{ Disk }
+
+func (d areaOf) ReadAt(ctx context.Context, p []byte, off int64) error {
+	_, err := bytesOf(d).ReadAt(p, off)
+	return cmp.Or(err, ctx.Err())
 }

@@ -18,6 +18,14 @@ const (
 	SecureBoot Firmware = "secure-boot" // with Microsoft's keys enrolled
 )
 
+// WithUEFI returns one of those two.
+func WithUEFI(secureBoot bool) Firmware {
+	if secureBoot {
+		return SecureBoot
+	}
+	return UEFI
+}
+
 // A Processor is a level of x86-64.
 type Processor string
 
@@ -94,6 +102,14 @@ func (b *Board) Grow(from, to int64) error {
 		return fmt.Errorf("a UEFI guest's disk grows at most %d times: export it, and import it again", maxGrowths)
 	default:
 		b.FormerDiskBytes = append(b.FormerDiskBytes, from)
+	}
+	return nil
+}
+
+// ErrIfNoRollback refuses a snapshot whose firmware's area would overlap the disk's own, so that no boot could move it safely.
+func (b Board) ErrIfNoRollback(snapshotBytes, diskBytes int64) error {
+	if more := diskBytes - snapshotBytes; more > 0 && more < b.Hidden() {
+		return fmt.Errorf("a UEFI guest's disk must have its snapshot's size, or at least %d MiB more", firmware.AreaBytes/mib)
 	}
 	return nil
 }

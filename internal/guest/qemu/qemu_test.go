@@ -49,6 +49,7 @@ type rig struct {
 	driver *Driver
 	epoch  cluster.Epoch
 	memory int64 // of each guest
+	args   string
 
 	stalled atomic.Bool
 	waiting atomic.Int64 // writes, for the stall to end
@@ -100,7 +101,7 @@ type vm struct {
 
 func (r *rig) create(arriving bool) vm {
 	r.epoch++
-	g, err := r.driver.Create(r.Context(), guest.Config{ID: fmt.Sprint(r.epoch), MemoryBytes: r.memory, DiskBytes: r.Size(), Arriving: arriving})
+	g, err := r.driver.Create(r.Context(), guest.Config{ID: fmt.Sprint(r.epoch), MemoryBytes: r.memory, DiskBytes: r.Size(), Args: r.args, Arriving: arriving})
 	require.NoError(r, err)
 	mapping, err := g.Memory().Map()
 	require.NoError(r, err)

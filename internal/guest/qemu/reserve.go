@@ -31,7 +31,8 @@ type reserve struct {
 	_         [5]byte
 	heldAt    reading // clock, when lan last noted its holders: a supervisor of the release before changes only clock
 	ranOn     platform
-	_         [page.Size - 88]byte
+	storedAt  reading // clock, when the disk last had all that the firmware and the TPM had confirmed
+	_         [page.Size - 104]byte
 
 	devices  devices
 	console  transcript

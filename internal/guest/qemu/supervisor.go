@@ -18,6 +18,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/guest/memory"
 	"github.com/driftdesk/driftdesk/internal/guest/nbd"
 	"github.com/driftdesk/driftdesk/internal/guest/process"
+	"github.com/driftdesk/driftdesk/internal/guest/qemu/firmware"
 	"github.com/driftdesk/driftdesk/internal/guest/socket"
 )
 
@@ -122,9 +123,10 @@ func newSupervisor(ctx context.Context, s spec, shell *process.Shell) (v *superv
 
 	runtime.LockOSThread() // for good, since its children die with it
 	if v.flash = flashSlotsIn(shell.Mapping.Bytes, s.Settings.Board); s.Settings.IsUEFI() {
-		if v.uefi, err = startUEFI(ctx, s, v.disk); err != nil {
+		if v.uefi, err = startUEFI(ctx, s, v.disk, v.wake.nudge); err != nil {
 			return nil, err
 		}
+		v.users.outbox = &firmware.Outbox{Store: &v.uefi.store}
 	}
 	v.qemu, err = startEmulator(s, shell.Region.File(), theirs, v.users.lan.Card.Theirs, v.users.agent.Theirs, v.users.console, v.uefi, func(pid int) error {
 		return shell.Track(s.Tracker, func() ([]memory.View, error) {
@@ -255,7 +257,11 @@ func (v *supervisor) run(p process.Permit) error {
 			return err
 		}
 	}
-	return v.qemu.resume()
+	err := v.qemu.resume()
+	if v.reserve.storedAt != v.reserve.clock {
+		v.uefi.inherit()
+	}
+	return err
 }
 
 // checkpoint halts the machine, unless that would take too long.
@@ -285,14 +291,18 @@ func (v *supervisor) halt() error {
 	v.vitals.noteRestart(v.qemu) // of which the next QEMU would know nothing
 	v.tellRestart()
 	v.reserve.clock = v.time.read(clock.Now(), time.Now())
+	v.users.outbox.Release()
 	v.users.lan.Drain()
+	v.users.outbox.Drop()
 	v.users.agent.TakeBack()
 	defer v.users.agent.Save()
 	v.reserve.heldAt, v.reserve.unstarted = v.reserve.clock, v.unstarted()
 	v.users.console.takeBack()
 	v.users.console.listen() // so that the serial port can finish what it was sending
 	defer v.users.console.listen()
-	v.unsaved = v.qemu.save(&v.reserve.devices, v.flash)
+	if v.unsaved = v.qemu.save(&v.reserve.devices, v.flash); !v.users.outbox.Holds() { // the save has waited for the TPM's last answer
+		v.reserve.storedAt = v.reserve.clock
+	}
 	return nil
 }
 

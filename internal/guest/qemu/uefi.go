@@ -57,11 +57,12 @@ type uefi struct {
 	busy sync.Mutex // held from the start of a command until its outcome is noted
 
 	halted  atomic.Bool  // so the disk may not change
+	written atomic.Bool  // the flash, since vitals last looked
 	command atomic.Int64 // when the TPM's present one began, as a clock.Time, or zero
 }
 
-// startUEFI starts swtpm, which dies with the calling thread.
-func startUEFI(ctx context.Context, s spec, d *disk) (*uefi, error) {
+// startUEFI starts swtpm, which dies with the calling thread. It calls synced, from any goroutine, when an Outbox may have something to release.
+func startUEFI(ctx context.Context, s spec, d *disk, synced func()) (*uefi, error) {
 	u := &uefi{asked: make(chan struct{}), failed: make(chan error, 2)}
 	u.halted.Store(true)
 	template, err := os.ReadFile(firstVariables[s.Settings.Firmware])
@@ -73,7 +74,7 @@ func startUEFI(ctx context.Context, s spec, d *disk) (*uefi, error) {
 	}
 	id := identityOf(s.Config)
 	u.store = firmware.Store{
-		Disk: wholeDisk{d, s.Config.DiskBytes, &u.halted}, FormerEnds: s.Settings.FormerDiskBytes,
+		Disk: wholeDisk{d, s.Config.DiskBytes, &u.halted}, Past: firmware.Past{Grown: s.Config.Grown, Ends: s.Settings.FormerDiskBytes},
 		Owner: firmware.Owner(id[:]), FreshTPM: s.Settings.FreshTPM,
 		Template: template, Changed: make(chan struct{}, 1),
 	}
@@ -122,6 +123,7 @@ func startUEFI(ctx context.Context, s spec, d *disk) (*uefi, error) {
 			if err := u.sync(); err != nil && !errors.Is(err, errLater) {
 				u.fail(fmt.Errorf("save the firmware's state: %w", err))
 			}
+			synced()
 		}
 	}()
 	d.before = u.sync
@@ -141,7 +143,8 @@ func (u *uefi) fail(err error) {
 
 func (u *uefi) sync() error { return u.store.Sync(context.Background()) }
 
-// execute answers without storing only if the machine has stopped. What it changed then moves with the devices, and is stored when that next runs.
+// execute answers without storing only if the machine has stopped. What it changed then moves with the devices, and is stored when that next runs,
+// before anything that the guest sends may leave.
 func (u *uefi) execute(command func() error) error {
 	u.busy.Lock()
 	u.command.Store(int64(clock.Now()))
@@ -149,12 +152,15 @@ func (u *uefi) execute(command func() error) error {
 	if u.command.Store(0); err == nil {
 		err = u.noteTPM()
 	}
-	if u.busy.Unlock(); err != nil || u.halted.Load() {
+	if u.busy.Unlock(); err != nil {
 		return err
 	}
-	if err := u.sync(); !errors.Is(err, errLater) {
-		return err
+	if !u.halted.Load() {
+		if err := u.sync(); !errors.Is(err, errLater) {
+			return err
+		}
 	}
+	u.store.Confirm()
 	return nil
 }
 
@@ -183,6 +189,25 @@ func (u *uefi) resume() {
 	chans.Signal(u.store.Changed)
 }
 
+// inherit is for a machine that has just been resumed with the devices of another, whose state may not all have been stored.
+func (u *uefi) inherit() {
+	if u != nil {
+		u.store.Confirm()
+	}
+}
+
+// restarted ends a machine whose new loader needs keys that only a boot can give it, so that it gets one.
+func (u *uefi) restarted() {
+	if u == nil {
+		return
+	}
+	go func() {
+		if outdated, _ := u.store.Outdated(context.Background()); outdated { // after an error, the guest is reported as starting no system
+			u.fail(errors.New("the guest's new boot loader needs Microsoft's keys of 2023, which the next boot enrols"))
+		}
+	}()
+}
+
 // halt is for a machine that has stopped. The disk's term bounds its wait.
 func (u *uefi) halt() {
 	if u != nil {
@@ -191,6 +216,9 @@ func (u *uefi) halt() {
 		_ = u.sync() // which only waits for any other
 	}
 }
+
+// working reports whether the firmware has written its flash since the last call.
+func (u *uefi) working() bool { return u != nil && u.written.Swap(false) }
 
 func (u *uefi) stoppable() error {
 	if u == nil {
@@ -212,8 +240,12 @@ func (u *uefi) ReadAt(_ context.Context, p []byte, off int64) error {
 	return err
 }
 
+// WriteAt is given the whole flash only by a QEMU that has arrived, and that is no news to its guest.
 func (u *uefi) WriteAt(_ context.Context, p []byte, off int64) error {
-	u.store.Write(p, off)
+	if u.store.Write(p, off); int64(len(p)) < u.Size() {
+		u.store.Confirm()
+		u.written.Store(true)
+	}
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package qemu
 
 import (
+	"bytes"
 	"net"
 	"sync/atomic"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/guest/port"
 	"github.com/driftdesk/driftdesk/internal/guest/process"
+	"github.com/driftdesk/driftdesk/internal/guest/qemu/firmware"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu/lan"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu/vdagent"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu/vnc"
@@ -52,6 +54,7 @@ type users struct {
 	display socket.Pin  // QEMU's, which cannot listen again if its folder is removed
 	agent   *vdagent.Agent
 	lan     *lan.LAN
+	outbox  *firmware.Outbox // nil with a BIOS. All that leaves the guest passes it, as a frame of its card or a packet of a session
 
 	server       *session.Server // from the first run here
 	served       clock.Time
@@ -72,13 +75,31 @@ func newUsers(s spec, r *reserve, shell *process.Shell, wake func()) (u *users, 
 	}
 	u.lan, err = lan.New(lan.Config{
 		State: &r.lan, MAC: identityOf(s.Config).mac(), Hostname: s.Config.Desktop, Search: resolve.SystemSettings().Search,
-		Guest: s.Config.ID, Daemon: s.OutwardSocket, Node: s.Node, Wake: wake,
+		Guest: s.Config.ID, Daemon: s.OutwardSocket, Node: s.Node, Wake: wake, Withhold: u.withhold,
 	})
 	return u, err
 }
 
-// send checks the lease for each packet, since the whole node may have been paused after its turn began.
+func (u *users) withhold(frame []byte, pass func([]byte)) bool {
+	holds := u.outbox.Holds()
+	if holds {
+		kept := bytes.Clone(frame)
+		u.outbox.Add(func() { pass(kept) })
+	}
+	return holds
+}
+
 func (u *users) send(route, packet []byte) {
+	if !u.outbox.Holds() {
+		u.sendNow(route, packet)
+		return
+	}
+	to, kept := bytes.Clone(route), bytes.Clone(packet)
+	u.outbox.Add(func() { u.sendNow(to, kept) })
+}
+
+// sendNow checks the lease for each packet, since the whole node may have been paused after its turn began.
+func (u *users) sendNow(route, packet []byte) {
 	if u.control.Permit().Leased() {
 		u.port.Send(route, packet)
 	}
@@ -106,6 +127,7 @@ func (u *users) resume(p process.Permit) {
 // serve does what is due while the guest runs, and returns how long to wait before the next call.
 func (u *users) serve(now clock.Time) time.Duration {
 	u.screenServed = !u.deaf.Load()
+	u.outbox.Release()
 	for _, l := range u.inbox.Collect() {
 		u.server.Receive(l.At, l.Route, l.Packet)
 	}

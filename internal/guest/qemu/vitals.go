@@ -67,7 +67,7 @@ func (v *supervisor) checkVitals(now clock.Time) (trouble string) {
 			w.checks++
 		}
 		v.control.SetWorked(v.qemu.worked())
-		if v.unstarted() && !w.overdue {
+		if v.unstarted() && !w.overdue && !v.uefi.working() { // it takes minutes to rewrite a full store
 			w.overdue = hadTimeToStart(time.Duration(w.checks)*checkEvery, threadsOf(v.qemu.cmd.Process.Pid))
 		}
 		// The taps end, or a guest with no network would never lock its screen.
@@ -92,6 +92,8 @@ func (v *supervisor) checkVitals(now clock.Time) (trouble string) {
 		return "its QEMU keeps halting it"
 	case w.restarts.loop(now):
 		return "its guest keeps restarting itself, as when it has too little memory or a broken kernel"
+	case v.unstarted() && w.overdue && v.spec.Settings.Firmware == SecureBoot:
+		return "its guest has started no operating system: its disk may have no boot loader, or one that Secure Boot refuses"
 	case v.unstarted() && w.overdue:
 		return "its guest has started no operating system: its disk may have no boot loader, or one for another firmware"
 	case ignored >= deadAfter && v.users.lan.HasSpoken():
@@ -121,6 +123,7 @@ func (v *supervisor) tellRestart() {
 		v.vitals.told = at
 		v.vitals.restarts.add(clock.Now())
 		v.users.screen.Restarted()
+		v.uefi.restarted()
 	}
 }
 

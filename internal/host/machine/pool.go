@@ -124,7 +124,7 @@ func (p *Pool) usesDisk(name string, spec ledger.Spec) bool {
 }
 
 func configOf(name string, spec ledger.Spec) guest.Config {
-	return guest.Config{Desktop: name, DesktopID: spec.ID, MemoryBytes: spec.MemoryBytes, DiskBytes: spec.DiskBytes, Args: spec.Args}
+	return guest.Config{Desktop: name, DesktopID: spec.ID, MemoryBytes: spec.MemoryBytes, DiskBytes: spec.DiskBytes, Grown: spec.Grown, Args: spec.Args}
 }
 
 func (p *Pool) add(g guest.Guest) *Machine {

@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/guest/qemu/firmware"
+	"github.com/driftdesk/driftdesk/internal/guest/qemu/firmware/flashtest"
 )
 
 func TestADesktopGetsTheGuestThatItsDiskIsFor(t *testing.T) {
@@ -86,4 +88,24 @@ func TestAVirtualMachineTakesADecimalSizeAndAUEFIDisk(t *testing.T) {
 		require.Equal(t, "uefi", w.desktop(name).show().GetFirmware())
 		w.must("desktop", "stop", name, "--force")
 	}
+}
+
+func TestSecureBootIsShownAsTheVariablesHaveIt(t *testing.T) {
+	w := onLoopback(t)
+	hardware := []string{"--site", "north", "--guest", "qemu", "--memory", "256MiB", "--firmware", "secure-boot"}
+	w.must(append([]string{"desktop", "create", "ann", "--image", "base"}, hardware...)...)
+	w.must("desktop", "stop", "ann", "--force")
+	ann := w.desktop("ann")
+	require.Equal(t, "secure-boot", ann.show().GetFirmware())
+
+	// This does what the guest can in the firmware's menu.
+	device := ann.open(nil).device
+	require.NoError(t, device.Zero(w.soon(), device.Size()-firmware.AreaBytes, firmware.AreaBytes))
+	_, _, err := (&firmware.Store{Disk: device, Template: flashtest.Flash()}).Boot(w.soon())
+	require.NoError(t, err)
+	w.eventually(func(c *assert.CollectT) { assert.Equal(c, "uefi", ann.show().GetFirmware()) }) // a slow disk is not waited for
+
+	file := filepath.Join(w.dir, "ann.raw")
+	w.must("desktop", "export", "ann", file)
+	require.Contains(t, w.fails(refused, append([]string{"desktop", "import", "bob", file, "--format", "raw"}, hardware...)...), "Secure Boot is off")
 }

@@ -35,7 +35,8 @@ const (
 	headerBytes = len(magic) + 16
 )
 
-var errDamaged = errors.New("the firmware's variables and the TPM's state are damaged")
+// ErrDamaged means that an area has been written, and that neither slot is whole.
+var ErrDamaged = errors.New("the firmware's variables and the TPM's state are damaged")
 
 var (
 	packer, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
@@ -50,11 +51,6 @@ type state struct {
 	serial         uint64
 	owner          Owner // of the TPM
 	variables, tpm []byte
-}
-
-// IsArea reports whether the last AreaBytes of a disk are such an area, as those of an exported desktop are.
-func IsArea(tail []byte) bool {
-	return len(tail) == AreaBytes && (bytes.HasPrefix(tail, []byte(magic)) || bytes.HasPrefix(tail[slotBytes:], []byte(magic)))
 }
 
 func sumOf(header, packed []byte) uint32 {
@@ -72,21 +68,23 @@ func (s state) write(ctx context.Context, disk nbd.Device, area int64) error {
 }
 
 // read returns the later of an area's states. Only the very first write can leave none that is whole.
-func read(ctx context.Context, disk nbd.Device, area int64) (state, error) {
+func read(ctx context.Context, disk Reader, area int64) (state, error) {
 	even, evenErr := readSlot(ctx, disk, area)
 	odd, oddErr := readSlot(ctx, disk, area+slotBytes)
 	for _, err := range []error{evenErr, oddErr} {
-		if err != nil && !errors.Is(err, errDamaged) {
+		if err != nil && !errors.Is(err, ErrDamaged) {
 			return state{}, err
 		}
 	}
-	if odd.serial > even.serial {
+	if even.serial%2 == 1 || odd.serial != 0 && odd.serial%2 == 0 { // the slot is of an area that overlaps this place
+		return state{}, nil
+	} else if odd.serial > even.serial {
 		return odd, nil
 	}
 	return even, evenErr
 }
 
-func readSlot(ctx context.Context, disk nbd.Device, at int64) (state, error) {
+func readSlot(ctx context.Context, disk Reader, at int64) (state, error) {
 	header := make([]byte, headerBytes)
 	if err := disk.ReadAt(ctx, header, at); err != nil || !bytes.HasPrefix(header, []byte(magic)) {
 		return state{}, err
@@ -94,21 +92,21 @@ func readSlot(ctx context.Context, disk nbd.Device, at int64) (state, error) {
 	numbers := header[len(magic):]
 	packed := make([]byte, min(int64(binary.BigEndian.Uint32(numbers[8:])), int64(slotBytes-headerBytes)))
 	if len(packed) == 0 {
-		return state{}, errDamaged
+		return state{}, ErrDamaged
 	}
 	if err := disk.ReadAt(ctx, packed, at+int64(headerBytes)); err != nil {
 		return state{}, err
 	}
 	if sumOf(header, packed) != binary.BigEndian.Uint32(numbers[12:]) {
-		return state{}, errDamaged
+		return state{}, ErrDamaged
 	}
 	content, err := unpacker.DecodeAll(packed, nil)
 	if err != nil || len(content) < len(Owner{})+4 {
-		return state{}, errDamaged
+		return state{}, ErrDamaged
 	}
 	owner, content := Owner(content), content[len(Owner{}):]
 	if int64(binary.BigEndian.Uint32(content)) > int64(len(content)-4) {
-		return state{}, errDamaged
+		return state{}, ErrDamaged
 	}
 	end := 4 + binary.BigEndian.Uint32(content)
 	return state{binary.BigEndian.Uint64(numbers), owner, content[4:end], content[end:]}, nil
@@ -116,21 +114,18 @@ func readSlot(ctx context.Context, disk nbd.Device, at int64) (state, error) {
 
 // load returns the state at the disk's end. If the disk has grown, it first brings that there from where the disk ended before.
 // Until the second write to the new place, the guest has not run, so a load that was cut short still clears the old one.
-func load(ctx context.Context, disk nbd.Device, formerEnds []int64, template []byte) (state, error) {
+func load(ctx context.Context, disk nbd.Device, past Past, template []byte) (state, error) {
 	area := disk.Size() - AreaBytes
 	s, err := read(ctx, disk, area)
 	if err != nil || s.serial > 1 {
 		return s, err
 	}
+	former, ends, err := past.search(ctx, disk)
+	if err != nil && (s.serial == 0 || !errors.Is(err, ErrDamaged)) { // as one is that has been copied, and cleared in part
+		return s, err
+	}
 	if s.serial == 0 {
-		for _, end := range slices.Backward(formerEnds) {
-			if s, err = read(ctx, disk, end-AreaBytes); err != nil {
-				return s, err
-			} else if s.serial != 0 {
-				break
-			}
-		}
-		if s.serial == 0 {
+		if s = former; s.serial == 0 {
 			s.variables = template
 		}
 		s.serial = 1
@@ -138,7 +133,7 @@ func load(ctx context.Context, disk nbd.Device, formerEnds []int64, template []b
 			return s, err
 		}
 	}
-	for _, end := range formerEnds {
+	for _, end := range ends {
 		if err := cmp.Or(clearSlot(ctx, disk, end-AreaBytes), clearSlot(ctx, disk, end-slotBytes)); err != nil {
 			return s, err
 		}

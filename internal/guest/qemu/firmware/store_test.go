@@ -52,7 +52,7 @@ func TestABootFindsWhatWasLastSyncedThroughPowerCutsAndGrowth(t *testing.T) {
 				former, disk.data = append(former, disk.Size()), space[:disk.Size()+AreaBytes]
 			}
 			disk.left = rapid.IntRange(0, 4).Draw(t, "changes")
-			s := &Store{Disk: disk, FormerEnds: former, Template: []byte{0, 0xff}}
+			s := &Store{Disk: disk, Past: Past{Ends: former}, Template: []byte{0, 0xff}}
 			variables, tpm, err := s.Boot(ctx)
 			if errors.Is(err, errCut) {
 				continue
@@ -82,11 +82,13 @@ func TestAMachineWhoseStateIsDamagedGetsNoNewOne(t *testing.T) {
 	for serial := range uint64(2) {
 		require.NoError(t, state{serial: serial + 1, variables: []byte{1}}.write(t.Context(), disk, 0))
 	}
-	require.True(t, IsArea(disk.data))
 	disk.data[headerBytes]++
 	disk.data[slotBytes+headerBytes]++
-	_, _, err := (&Store{Disk: disk, Template: []byte{0}}).Boot(t.Context())
-	require.ErrorIs(t, err, errDamaged)
+	ends, err := Find(t.Context(), disk, 0, disk.Size())
+	require.NoError(t, err)
+	require.Equal(t, []int64{AreaBytes}, ends)
+	_, _, err = (&Store{Disk: disk, Template: []byte{0}}).Boot(t.Context())
+	require.ErrorIs(t, err, ErrDamaged)
 }
 
 func TestAFreshTPMReplacesOnlyAnotherOwners(t *testing.T) {
@@ -114,7 +116,7 @@ func FuzzReadSlot(f *testing.F) {
 		clear(disk.data)
 		copy(disk.data, slot)
 		if _, err := readSlot(t.Context(), disk, 0); err != nil {
-			require.ErrorIs(t, err, errDamaged)
+			require.ErrorIs(t, err, ErrDamaged)
 		}
 	})
 }

@@ -64,6 +64,9 @@ type Config struct {
 
 	// Wake is called, from any goroutine, when Step has work.
 	Wake func()
+
+	// Withhold, unless it is nil, may take a frame that has come from the guest. It can call pass later, as if that were a method of the LAN.
+	Withhold func(frame []byte, pass func([]byte)) bool
 }
 
 // A LAN changes its State, and sends anything, only inside its methods. They are for one goroutine at a time.
@@ -135,7 +138,9 @@ func (l *LAN) listen(most int) (more bool) {
 			return false
 		}
 		l.knocks.first, l.knocks.spoken = time.Time{}, true
-		l.switchFrame(frame)
+		if l.cfg.Withhold == nil || !l.cfg.Withhold(frame, l.switchFrame) {
+			l.switchFrame(frame)
+		}
 	}
 	return true
 }
