@@ -13,6 +13,9 @@ var (
 	aRaceCluster = turn.Need{Cores: 2.2, Length: 20 * time.Second}
 	aPackage     = turn.Need{Cores: 4, Length: 15 * time.Second}
 
+	// Few desktops move in the audit's long cut, so it needs fewer cores than the rest of the audit. It starts first, and ends before the queue does.
+	aLongCut = turn.Need{Cores: 6, Length: 8 * time.Minute}
+
 	// These run only two at a time, so they start early.
 	aDiskCluster = turn.Need{Cores: 2, Length: time.Hour}
 )

@@ -134,13 +134,24 @@ func (w workshop) timedPackages(folders []string) (lanes []lane) {
 	for _, folder := range folders {
 		j := w.linked(folder, external, folder, apart, "-test.parallel", fmt.Sprint(min(runtime.NumCPU(), 12)))
 		if folder == audit {
-			// The long cut is run by hand until its late replies are explained: see journal/long-cut-in-ci.md.
-			j = w.linked(folder, external, folder, w.inMemory, "-test.artifacts", "-test.outputdir", w.kept, "-test.skip", "^TestASiteWorksOnThroughALongCut$")
+			j, lanes = w.audit(folder, "-test.skip"), append(lanes, lane{w.longCut()})
 		}
 		j.need = needOf(folder, aPackage)
 		lanes = append(lanes, lane{j})
 	}
 	return lanes
+}
+
+// audit runs its long cut alone, or all but that.
+func (w workshop) audit(name, choice string) job {
+	return w.linked(name, external, audit, w.inMemory, "-test.artifacts", "-test.outputdir", w.kept, choice, "^TestASiteWorksOnThroughALongCut$")
+}
+
+// longCut has a turn of its own, so that the audit's many cores are not held for its minutes.
+func (w workshop) longCut() job {
+	j := w.audit("the audit's long cut", "-test.run")
+	j.need = aLongCut
+	return j
 }
 
 // allWait lets every test of a package ask for its turn at once, so that the queue can order them.
