@@ -62,6 +62,10 @@ func TestSleepers(t *testing.T) {
 			a.saved()
 			s.load("b/1", 19_000).resume(21_000, 7).hash(probe.Arrived, 1, 2)
 		}, []string{Freeze}},
+		"a long cutover of one that is idle, which is abandoned": {func(s *story, a *actor) {
+			s.load("b/1", 19_000).die(22_000)
+			a.resume(21_000, 7)
+		}, []string{Freeze}},
 		"one that keeps its user waiting": {func(s *story, a *actor) {
 			a.saved()
 			s.visit(30_000, 40_010, 50_000)

@@ -115,11 +115,13 @@ func (c *checker) gaps() []stop {
 	var gaps []stop
 	for before, after := range c.successions() {
 		s := stop{what: "stopped", from: before.until, to: max(before.until, after.start.At), node: before.node, killed: before.stop == nil, gone: before.gone}
+		var awaited bool // by another process, as in a cutover that was abandoned
 		moved := after.process != before.process && !after.start.Booted
 		if s.paused = !s.killed && (moved || !before.stop.LeaseExpired); s.paused {
 			s.what = "was frozen"
 			for _, p := range c.processes {
 				if p == after.process || p.heldAt(s.from) {
+					awaited = awaited || p != after.process
 					s.sites = append(s.sites, before.node.Site(), p.node.Site())
 					if p.node.Site() == after.node.Site() && after.process != before.process {
 						s.heirs = append(s.heirs, p.node)
@@ -130,7 +132,7 @@ func (c *checker) gaps() []stop {
 		if s.rebooted = after.start.Booted; s.rebooted {
 			s.what = "lost its memory and was down"
 		}
-		s.asleep = s.paused && !after.heldAt(s.from) && c.maySleep(s.from) && (s.length() > Limit || after.process != before.process)
+		s.asleep = s.paused && !after.heldAt(s.from) && c.maySleep(s.from) && (s.length() > Limit && !awaited || after.process != before.process)
 		s.saved = before.departed != nil
 		gaps = append(gaps, s)
 	}

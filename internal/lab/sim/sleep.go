@@ -41,6 +41,9 @@ func memoryOf(root page.Hash) uint64 { return binary.BigEndian.Uint64(root[:]) }
 func (d *desktop) followSleep() {
 	rec, z := d.record, &d.slumber
 	z.dozed = z.dozed || rec.Doze.Epoch == d.epoch && rec.Doze.Failed.After(wall(d.stoppedAt)) || rec.Dozing() || rec.Save != nil
+	if d.running() != nil && !rec.Dozing() && rec.Save == nil { // the doze has ended before any pause
+		z.dozed = false
+	}
 	switch {
 	case rec.Save != nil && !rec.Dozing():
 		if z.saved, z.latest = memoryOf(rec.Save.Memory), rec.Epoch; z.saved != d.memory && !d.w.doubtful {
