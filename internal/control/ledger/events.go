@@ -129,7 +129,9 @@ func (t *txn) chronicle(old, d *Desktop) {
 	if n := len(d.Stalls); n > 0 && old.Presence == d.Presence && !slices.Contains(old.Stalls, d.Stalls[n-1]) {
 		s, action := d.Stalls[n-1], ActionStalled
 		if s.Rebooted {
-			action = ActionRebooted
+			if action = ActionRebooted; s.Slack > 0 && t.Version >= Version7 {
+				s.Cause += " (at least so long, since no node saw it begin)"
+			}
 		} else if s.Slack > 0 {
 			s.Cause += " (at least so long, since no node saw it end)"
 		}

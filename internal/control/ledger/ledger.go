@@ -102,6 +102,12 @@ type Ledger struct {
 type proposal struct {
 	command Command
 	done    func(error)
+	made    clock.Time
+}
+
+// A backdated command says how long ago something began. The ledger counts that from its batch's date, so its wait for a batch is added.
+type backdated interface {
+	after(wait time.Duration) Command
 }
 
 // New returns an empty ledger.
@@ -132,7 +138,7 @@ func (l *Ledger) Join(unbacked uint64, met ...cluster.Member) {
 // Propose applies c once, after this daemon's earlier commands, however long that takes.
 // Then, after Changed, it calls done unless that is nil.
 func (l *Ledger) Propose(c Command, done func(error)) {
-	l.queue = append(l.queue, proposal{c, done})
+	l.queue = append(l.queue, proposal{c, done, l.cfg.Loop.Now()})
 	if l.entry == nil {
 		l.alarm.In(0)
 	}
@@ -163,6 +169,9 @@ func (l *Ledger) Resubmit() {
 				if o.Seen != nil {
 					b.Seen[i] = o.Seen
 				}
+			}
+			if c, ok := p.command.(backdated); ok {
+				p.command = c.after(l.cfg.Loop.Now().Sub(p.made))
 			}
 			if version := l.needs(p.command); version != 0 {
 				b.Needs[i] = version

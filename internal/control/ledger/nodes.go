@@ -153,6 +153,8 @@ type SetHealth struct {
 	Term uint64
 }
 
+func (c SetHealth) after(wait time.Duration) Command { c.Silent += wait; return c }
+
 func (c SetHealth) apply(t *txn) error {
 	defer t.noteHealth(c.Node, t.Nodes[c.Node].Health)
 	if n := t.Nodes[c.Node]; c.Term != t.term || n.Joined != c.Joined || n.Health == Lost {

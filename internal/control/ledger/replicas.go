@@ -132,6 +132,8 @@ type Resign struct {
 	Isolated bool `cbor:",omitempty"`
 }
 
+func (c Resign) after(wait time.Duration) Command { c.For += wait; return c }
+
 func (c Resign) apply(t *txn) error {
 	return t.editHosted(c.Name, c.Epoch, func(d *Desktop) error {
 		if c.Isolated {

@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
@@ -26,6 +29,27 @@ func TestARebootAfterAPowerCutIsListedWithBoundsThatHold(t *testing.T) {
 			s.listsItsRebootTruly()
 		})
 	}
+}
+
+func TestARebootIsListedWholeThoughItsLeadersNewsWaited(t *testing.T) {
+	playOn(t, config{sites: []int{3}, failoverAfter: defaultFailover}, 4**plays, func(s stage) {
+		leader := s.leader("a")
+		host := s.site("a")[(slices.Index(s.site("a"), leader)+1)%3]
+		if s.record("a/1").Host.Node != host.name {
+			s.tour(string(host.name))
+		}
+		s.stormy = true
+		hung := leader.slowDisk(never)
+		off := host.crash()
+		leader.daemon.post(func() { leader.daemon.agent.Propose(ledger.Barrier{}, nil) }) // which cannot be committed
+		s.run(4 * soon)
+		hung.heal()
+		s.run(time.Second)
+		off.heal()
+		s.rest()
+		listed := s.d.record.Stalls[len(s.d.record.Stalls)-1]
+		require.InDelta(s, s.d.longest, listed.Length, float64(s.d.longest/20+bootBlur), "a clock may be 5% out")
+	})
 }
 
 func TestARebootAfterAQuickRestartIsListedWithBoundsThatHold(t *testing.T) {
@@ -72,5 +96,10 @@ func (s stage) listsItsRebootTruly() {
 	s.rest()
 	listed := s.d.record.Stalls[len(s.d.record.Stalls)-1]
 	require.Less(s, listed.Length, s.d.longest+bootBlur)
+	for e := range s.state(s.d.record.Site).Events.Backward {
+		if e.Action == ledger.ActionRebooted && e.Length == listed.Length {
+			require.Equal(s, listed.Slack > 0, strings.Contains(e.Detail, "at least"), e.Detail)
+		}
+	}
 	require.Greater(s, listed.Length+listed.Slack, s.d.longest-bootBlur)
 }
