@@ -44,7 +44,7 @@ Nothing is changed unless every row can be read.`,
 		note := func(format string, a ...any) {
 			show.Line(cmd.ErrOrStderr(), "%s: %s", args[0], fmt.Sprintf(format, a...))
 		}
-		rows, err := sheet.ReadBookings(f, sheet.Options{Ignore: *ignore, Ignored: func(heading string) { note("column %.80q is not read", heading) }})
+		rows, err := sheet.ReadBookings(f, sheet.Options{Ignore: *ignore, Today: time.Now(), Ignored: func(heading string) { note("column %.80q is not read", heading) }})
 		if err != nil {
 			return refuseSheet(cmd, args[0], err)
 		}

@@ -258,6 +258,8 @@ func (s step) checkExisting() error {
 		return differs("other SSH keys or user data", "these")
 	case w.profile != nil && guest.ArgsDigest(*w.profile) != d.GetGuestArgsDigest():
 		return differs("another workload", "this one")
+	case s.SleepAfter != nil && *s.SleepAfter != d.GetSleepAfter().AsDuration():
+		return fmt.Errorf("desktop %s exists, and differs from its row in when it sleeps: correct or empty the cell, or see 'desktop set --sleep-after'", s.Name)
 	case s.User != "" && s.User != d.GetUser() && !s.halfMade():
 		return fmt.Errorf("desktop %s exists, and is not user %s's: see 'desktop assign'", s.Name, s.User)
 	}
@@ -297,17 +299,13 @@ func (s step) sleepAfter() *durationpb.Duration {
 	return durationpb.New(*s.SleepAfter)
 }
 
-func (s step) changesSleep() bool {
-	return s.existing != nil && s.SleepAfter != nil && *s.SleepAfter != s.existing.GetSleepAfter().AsDuration()
-}
-
 func (s step) effect() string {
 	switch d, c := s.existing, s.commute(); {
 	case s.waits != nil:
 		return leftForLater
 	case d == nil:
 		return created
-	case s.halfMade(), s.changesSleep(), d.GetHomeSite() != s.Home || d.GetWorkSite() != s.Work || !proto.Equal(d.GetLeavesHome(), c.GetLeavesHome()) || !proto.Equal(d.GetLeavesWork(), c.GetLeavesWork()),
+	case s.halfMade(), d.GetHomeSite() != s.Home || d.GetWorkSite() != s.Work || !proto.Equal(d.GetLeavesHome(), c.GetLeavesHome()) || !proto.Equal(d.GetLeavesWork(), c.GetLeavesWork()),
 		!proto.Equal(d.GetUsualDays(), c.GetUsualDays()):
 		return updated
 	}
@@ -334,9 +332,6 @@ func (s step) apply(ctx context.Context, api *client.Client, same bool, notify f
 		defer func() { err = cmp.Or(err, errIfSleepless(made.GetDesktop(), s.sleepAfter())) }() // once it has its commute
 	case s.halfMade():
 		last, err = api.AssignDesktop(ctx, &apiv1.AssignDesktopRequest{Name: s.Name, User: s.User, SameUser: same, Seen: s.existing.GetRevision()})
-	}
-	if err == nil && s.changesSleep() {
-		last, err = api.SetSleepAfter(ctx, &apiv1.SetSleepAfterRequest{Name: s.Name, After: s.sleepAfter(), Seen: last.GetDesktop().GetRevision()})
 	}
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package cli
 import (
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -21,6 +22,15 @@ func TestASheetGivesAUserOnlyADesktopThatWasCreatedForThem(t *testing.T) {
 	s.existing = &apiv1.Desktop{IntendedUser: "jane"}
 	require.NoError(t, s.checkExisting())
 	require.Equal(t, updated, s.effect())
+}
+
+func TestASheetChangesNoDesktopsSleep(t *testing.T) {
+	s := step{existing: new(apiv1.Desktop)}
+	require.NoError(t, s.checkExisting())
+	s.SleepAfter = new(time.Duration(0))
+	require.NoError(t, s.checkExisting())
+	s.SleepAfter = new(time.Hour)
+	require.ErrorContains(t, s.checkExisting(), "when it sleeps")
 }
 
 func TestASheetCannotTakeTheNameOfADesktopThatMayBeRecovered(t *testing.T) {

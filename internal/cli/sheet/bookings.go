@@ -1,9 +1,11 @@
 package sheet
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -12,15 +14,17 @@ import (
 
 // The columns of a list of bookings, besides Name and User.
 const (
-	date   Column = "date"
-	site   Column = "site"
-	status Column = "status"
+	date      Column = "date"
+	site      Column = "site"
+	status    Column = "status"
+	cancelled Column = "cancelled"
 )
 
 var bookingHeadings = map[Column][]string{
-	date:   strings.Fields("date bookingdate bookeddate startdate"),
-	site:   strings.Fields("site location office where place building"),
-	status: strings.Fields("status state bookingstatus"),
+	date:      strings.Fields("date bookingdate bookeddate startdate"),
+	site:      strings.Fields("site location office where place building"),
+	status:    strings.Fields("status state bookingstatus"),
+	cancelled: strings.Fields("cancelled canceled iscancelled iscanceled deleted"),
 }
 
 // A Booking is one row of a list of them. Of its Row, it has the Line, and a Name or else a User.
@@ -43,7 +47,7 @@ func recognizeBooking(heading string) Column {
 	return ""
 }
 
-// ReadBookings is Read for a list of bookings. Of the options it uses Ignore and Ignored.
+// ReadBookings is Read for a list of bookings. Of the options it uses Ignore, Ignored and Today.
 func ReadBookings(r io.Reader, o Options) (bookings []Booking, _ error) {
 	t, err := readTable(r, []Column{"desktop", date, site}, func(heading string) bool { return recognizeBooking(heading) != "" })
 	if err != nil {
@@ -57,6 +61,9 @@ func ReadBookings(r io.Reader, o Options) (bookings []Booking, _ error) {
 	var faults []error
 	for _, record := range t.records {
 		b, err := t.booking(record, at, layouts)
+		if err == nil {
+			err = cmp.Or(b.errIfYearFirst(record.cell(at[date]), o.Today), t.errIfPassedOver(record, b, at, layouts, o))
+		}
 		bookings, faults = append(bookings, b), append(faults, err)
 	}
 	if len(bookings) == 0 {
@@ -98,7 +105,7 @@ func (t *table) booking(record record, at map[Column]int, layouts []string) (b B
 		return ""
 	}
 	b = Booking{Row: Row{Line: record.line, Name: cell(Name), User: cell(User)}, Site: cell(site)}
-	b.Cancelled = slices.Contains(strings.Fields("cancel cancelled canceled deleted declined"), plain(cell(status)))
+	b.Cancelled = slices.Contains(cancellations, plain(cell(status))) || !slices.Contains(denials, plain(cell(cancelled)))
 	switch b.Date, err = parseDate(cell(date), layouts); {
 	case t.errIfStray(record) != nil:
 		return b, t.errIfStray(record)
@@ -106,10 +113,48 @@ func (t *table) booking(record record, at map[Column]int, layouts []string) (b B
 		return b, b.Errorf("the row names no desktop or user")
 	case err != nil:
 		return b, b.Errorf("column date: %w", err)
+	case !slices.Contains(slices.Concat(denials, affirmations, cancellations), plain(cell(cancelled))):
+		return b, b.Errorf("column cancelled: %.40q is neither yes nor no", cell(cancelled))
 	case !b.Cancelled && !slices.Contains([]string{"", "booked", "confirmed", "active", "accepted", "approved", "reserved", "checkedin"}, plain(cell(status))):
 		return b, b.Errorf("column status: %.40q is neither booked nor cancelled", cell(status))
 	}
 	return b, nil
+}
+
+var (
+	cancellations = strings.Fields("cancel cancelled canceled deleted declined")
+	affirmations  = strings.Fields("yes y true 1 x")
+	denials       = append(strings.Fields("no n false 0 none"), "")
+
+	// Columns with these in their headings say whether a booking holds, or for how many days.
+	qualifies = regexp.MustCompile(`cancel|delet|declin|recur|repeat|series`)
+	counts    = regexp.MustCompile(`^(numberof)?days$`)
+)
+
+// errIfPassedOver refuses a row that has, in a column which is not read, what would change its booking.
+func (t *table) errIfPassedOver(record record, b Booking, at map[Column]int, layouts []string, o Options) error {
+	for i, heading := range t.header.cells {
+		if slices.Contains(slices.Collect(maps.Values(at)), i) || o.ignores(heading) || b.Cancelled {
+			continue
+		}
+		cell := record.cell(i)
+		other, err := parseDate(cell, layouts)
+		switch said := plain(cell); {
+		case err == nil && other.After(b.Date), counts.MatchString(plain(heading)) && said != "" && said != "1":
+			return b.Errorf("column %.80q may make this a booking of several days: give each day its own row, or give --ignore with that heading", heading)
+		case slices.Contains(cancellations, said), qualifies.MatchString(plain(heading)) && !slices.Contains(denials, said):
+			return b.Errorf("column %.80q may cancel or repeat this booking: say so in a column status or in more rows, or give --ignore with that heading", heading)
+		}
+	}
+	return nil
+}
+
+// errIfYearFirst refuses a date with a short year that would be nearer to today if that came first.
+func (b Booking) errIfYearFirst(cell string, today time.Time) error {
+	if other, err := parseDate(cell, []string{"06/1/2", "06-Jan-2"}); err == nil && other.Sub(today).Abs() < b.Date.Sub(today).Abs() {
+		return b.Errorf("column date: %.40q may have its year first or last: write it as YYYY-MM-DD", cell)
+	}
+	return nil
 }
 
 // dateLayouts returns the forms that a column's dates may have. Where those could have the day first or the month, the column must show which.

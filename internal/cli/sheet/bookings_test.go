@@ -29,7 +29,7 @@ func TestWeekdaysAsPeopleWriteThem(t *testing.T) {
 }
 
 func bookingsIn(text string) string {
-	bookings, err := ReadBookings(strings.NewReader(text), Options{Ignored: func(string) {}})
+	bookings, err := ReadBookings(strings.NewReader(text), Options{Ignore: []string{"Leaves"}, Ignored: func(string) {}, Today: time.Date(2027, 1, 10, 0, 0, 0, 0, time.UTC)})
 	if err != nil {
 		return err.Error()
 	}
@@ -55,6 +55,25 @@ func TestBookingsAreReadInOnlyOneWay(t *testing.T) {
 		"name,date,site,office\n":                                                            "there are two site columns",
 	} {
 		require.Contains(t, bookingsIn(text), want)
+	}
+}
+
+func TestNoColumnThatWouldChangeABookingIsPassedOver(t *testing.T) {
+	const booked, several, other = "ann/ 2027-03-04 x false", "several days", "may cancel or repeat"
+	for _, c := range []struct{ heading, cell, want string }{
+		{"End date", "2027-03-06", several}, {"Check-out", "5.3.2027 17:00", several}, {"Days", "3", several},
+		{"End date", "2027-03-04", booked}, {"End", "17:00", booked}, {"Created", "2027-02-01", booked}, {"Days", "1", booked},
+		{"Leaves", "2028-01-01", booked}, {"Desk", "4.12", booked}, {"Recurring", "No", booked},
+		{"Cancelled", "TRUE", "x true"}, {"Is canceled?", "", booked}, {"Cancelled", "FALSE", booked}, {"Cancelled", "maybe", "neither yes nor no"},
+		{"Cancelled on", "2027-02-01", other}, {"Outcome", "Cancelled", other}, {"Recurrence", "Weekly", other},
+	} {
+		require.Contains(t, bookingsIn("desktop,date,site,"+c.heading+"\nann,2027-03-04,x,"+c.cell), c.want, c)
+	}
+}
+
+func TestAShortYearIsReadOnlyWhereItIsLikely(t *testing.T) {
+	for cell, want := range map[string]string{"15/02/27": "2027-02-15", "28/02/27": "2027-02-28", "27/02/15": "year first or last", "27-Feb-15": "year first or last"} {
+		require.Contains(t, bookingsIn("desktop,date,site\nann,"+cell+",x"), want)
 	}
 }
 

@@ -49,6 +49,9 @@ type Options struct {
 
 	// Ignored is told of each other heading that is passed over, unless OnlyRequired is set.
 	Ignored func(heading string)
+
+	// Today tells which part of a short date is likely to be the year.
+	Today time.Time
 }
 
 func (o Options) ignores(heading string) bool {
