@@ -33,15 +33,20 @@ func TestAnExportHasItsNameOnlyOnceItIsWhole(t *testing.T) {
 }
 
 func TestAnExportReplacesNoFileThatAppearsMeanwhile(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "disk.raw")
-	for _, content := range []string{"first", "second"} {
-		require.NoError(t, os.WriteFile(path+content, []byte(content), 0o600))
+	lacking := func(string, string) error { return errors.ErrUnsupported }
+	for _, ways := range [][]func(from, to string) error{{renameToNew, os.Link}, {lacking, os.Link}, {lacking, lacking}} {
+		path := filepath.Join(t.TempDir(), "disk.raw")
+		for _, content := range []string{"first", "second"} {
+			require.NoError(t, os.WriteFile(path+content, []byte(content), 0o600))
+		}
+		require.NoError(t, publish(path+"first", path, ways...))
+		require.NoFileExists(t, path+"first")
+		require.ErrorContains(t, publish(path+"second", path, ways...), "already exists")
+		require.FileExists(t, path+"second")
+		kept, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, "first", string(kept))
 	}
-	require.NoError(t, publish(path+"first", path))
-	require.ErrorContains(t, publish(path+"second", path), "already exists")
-	kept, err := os.ReadFile(path)
-	require.NoError(t, err)
-	require.Equal(t, "first", string(kept))
 }
 
 func TestAWorkloadThatSaysNothingWritesOverNoImportedFileSystem(t *testing.T) {

@@ -22,28 +22,34 @@ func createWhole(path string, fill func(*os.File) error) error {
 	if err != nil {
 		return err
 	}
-	defer os.Remove(f.Name())
 	defer f.Close()
-	if err := fill(f); err != nil {
+	if err = fill(f); err == nil {
+		err = f.Sync()
+	}
+	if err != nil {
+		os.Remove(f.Name())
 		return err
 	}
-	if err := f.Sync(); err != nil {
-		return err
-	}
-	if err := publish(f.Name(), path); err != nil {
-		return err
+	if err := publish(f.Name(), path, renameToNew, os.Link); err != nil {
+		return fmt.Errorf("%w; the finished file is %s", err, f.Name())
 	}
 	return vfs.OS.SyncDir(filepath.Dir(path))
 }
 
-// publish gives a file a name that nothing has. A file system that cannot rename so, such as NFS, can link.
-func publish(draft, path string) error {
-	err := unix.Renameat2(unix.AT_FDCWD, draft, unix.AT_FDCWD, path, unix.RENAME_NOREPLACE)
-	if errors.Is(err, unix.EINVAL) {
-		err = os.Link(draft, path)
+func renameToNew(from, to string) error {
+	return unix.Renameat2(unix.AT_FDCWD, from, unix.AT_FDCWD, to, unix.RENAME_NOREPLACE)
+}
+
+// publish gives a file a name that nothing has, by the first of the ways that its file system has.
+// NFS can only link. A mounted bucket can do neither, so there a file that appears at that very instant is replaced.
+func publish(draft, path string, ways ...func(from, to string) error) error {
+	for _, way := range ways {
+		if way(draft, path) == nil {
+			return os.RemoveAll(draft) // which a link has left
+		}
 	}
-	if errors.Is(err, fs.ErrExist) {
-		return fmt.Errorf("%s already exists: it appeared during the export, and is untouched", path)
+	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(err, fmt.Errorf("%s already exists: it appeared during the export, and is untouched", path))
 	}
-	return err
+	return os.Rename(draft, path)
 }
