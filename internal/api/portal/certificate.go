@@ -3,6 +3,7 @@ package portal
 import (
 	"bytes"
 	"crypto/tls"
+	"encoding/pem"
 	"fmt"
 	"os"
 	"sync"
@@ -56,6 +57,9 @@ func (c *certificate) load() (tls.Certificate, error) {
 			return tls.Certificate{}, err
 		}
 		texts[i] = bytes.ReplaceAll(text, []byte("\uFEFF"), nil) // a chain may be several files joined, each with its mark
+		if isCut(texts[i]) {
+			return tls.Certificate{}, fmt.Errorf("%s has a block that is cut short or damaged", path)
+		}
 	}
 	return tls.X509KeyPair(texts[0], texts[1])
 }
@@ -73,4 +77,15 @@ func (c *certificate) judge(found *tls.Certificate, now time.Time) error {
 		}
 	}
 	return nil
+}
+
+// isCut reports whether a PEM file begins a block that cannot be read. The standard library passes over those, and so over the rest of a chain.
+func isCut(text []byte) bool {
+	unread := bytes.Count(text, []byte("-----BEGIN"))
+	block, rest := pem.Decode(text)
+	for ; block != nil; block, rest = pem.Decode(rest) {
+		unread--
+	}
+	rest = bytes.TrimSpace(rest)
+	return unread > 0 || len(rest) > 0 && bytes.HasPrefix([]byte("-----BEGIN"), rest)
 }

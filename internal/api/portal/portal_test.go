@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -102,4 +103,13 @@ func TestACertificateIsReplacedOnlyByAWholeAndGoodOne(t *testing.T) {
 		time.Sleep(early)
 		require.Equal(t, next, p.Certificate().Leaf.Raw)
 	})
+}
+
+func TestAChainIsWholeOnlyAtTheEndOfABlock(t *testing.T) {
+	block := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: make([]byte, 100)})
+	chain := slices.Repeat(block, 2)
+	for n := 1; n <= len(chain); n++ {
+		require.Equal(t, n%len(block) != 0 && (n+1)%len(block) != 0, isCut(chain[:n]), "%s", chain[:n])
+	}
+	require.False(t, isCut([]byte("subject=CN = desk\r\n"+strings.ReplaceAll(string(chain), "\n", "\r\n")+"# the end\r\n")))
 }
