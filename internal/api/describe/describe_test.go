@@ -33,6 +33,14 @@ func TestOnlyATokenFromBeforeASuspectedRestoreIsSuspended(t *testing.T) {
 	require.Equal(t, []bool{true, false}, []bool{tokens[0].GetSuspended(), tokens[1].GetSuspended()})
 }
 
+func TestARebalanceThatNobodyAskedForIsTheSitesOwn(t *testing.T) {
+	for by, want := range map[string]string{"": "site a", "ada": "ada"} {
+		v := View{Desktop: resident()}
+		v.Moves = []ledger.Move{{From: "a", To: "a", By: by, Rebalance: true}}
+		require.Equal(t, want, v.Describe(send.Progress{}).GetMoves()[0].GetBy())
+	}
+}
+
 var one, two, three = cluster.Member{Node: "a/1", Incarnation: 1}, cluster.Member{Node: "a/2", Incarnation: 1}, cluster.Member{Node: "a/3", Incarnation: 1}
 
 func resident() *ledger.Desktop {

@@ -115,7 +115,10 @@ func (v View) Describe(p send.Progress) *apiv1.Desktop {
 	moves := v.LatestMoves()
 	for i := range moves {
 		m := v.DescribeMove(&moves[i], p)
-		m.By, d.Moves = moves[i].By, append(d.Moves, m)
+		if m.By = moves[i].By; moves[i].Rebalance {
+			m.By = cmp.Or(m.GetBy(), "site "+string(moves[i].From)) // as for a drain that nobody has asked for
+		}
+		d.Moves = append(d.Moves, m)
 	}
 	for _, s := range v.Stalls {
 		d.Stalls = append(d.Stalls, describeStall(s))
