@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/host/outbound"
 	"github.com/driftdesk/driftdesk/internal/host/save"
 	"github.com/driftdesk/driftdesk/internal/host/sleep"
 	"github.com/driftdesk/driftdesk/internal/policy"
@@ -20,7 +21,7 @@ func (n *node) openSleepers(ctx context.Context) (*save.Store, error) {
 	})
 	n.sleepers = sleep.New(ctx, sleep.Config{
 		Store: store, Machines: n.machines, Presence: n.presence, Scale: policy.Scale(n.cfg.TimeScale), Log: n.log,
-		HasFlows:   func(desktop string) bool { return len(n.mail.exchange.FlowsOf(desktop)) > 0 },
+		Flows:      func(desktop string) []outbound.Held { return n.mail.exchange.FlowsOf(desktop) },
 		DiskIsOpen: func(desktop string) bool { return n.disks.Attached(desktop) },
 	})
 	return store, err

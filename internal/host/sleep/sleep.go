@@ -12,6 +12,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/host/machine"
+	"github.com/driftdesk/driftdesk/internal/host/outbound"
 	"github.com/driftdesk/driftdesk/internal/host/presence"
 	"github.com/driftdesk/driftdesk/internal/host/save"
 	"github.com/driftdesk/driftdesk/internal/policy"
@@ -28,8 +29,8 @@ type Config struct {
 	Scale    policy.Scale
 	Log      *slog.Logger
 
-	// HasFlows reports whether a desktop that runs here has an outward connection open.
-	HasFlows func(desktop string) bool
+	// Flows returns the outward flows of a desktop that runs here.
+	Flows func(desktop string) []outbound.Held
 
 	// DiskIsOpen reports whether an outside client has its disk.
 	DiskIsOpen func(desktop string) bool

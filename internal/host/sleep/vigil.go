@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -12,6 +13,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/host/machine"
+	"github.com/driftdesk/driftdesk/internal/host/outbound"
 	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
@@ -93,18 +95,21 @@ func (s *Sleepers) review(now time.Time, hosted []*ledger.Desktop, watches map[s
 func (s *Sleepers) vigil(now time.Time, d *ledger.Desktop, w *watch) policy.Vigil {
 	present := s.cfg.Presence.Of(now, d)
 	v := policy.Vigil{After: policy.DayTime(d.SleepAfter), Until: d.AwakeUntil, Booted: d.BootedAt}
-	v.Busy = present.Connected || s.cfg.HasFlows(d.Name) || s.cfg.DiskIsOpen(d.Name)
+	flows := s.cfg.Flows(d.Name) // of which UDP's only put sleep off, since a poll of a time server leaves one for a minute
+	v.Busy = present.Connected || slices.ContainsFunc(flows, isTCP) || s.cfg.DiskIsOpen(d.Name)
 	if window := min(max(s.cfg.Scale.Clock(v.After)/4, shortestWindow), longestWindow); now.Sub(w.sampled) >= window {
 		w.sample(now, func() (time.Duration, error) { return s.worked(d.Name) })
 	}
 	if v.Busy {
 		w.since = now
 	}
-	if v.Since, v.Busy = w.since, v.Busy || present.Unsure || !w.calm; d.Doze.Failed.After(v.Since) {
+	if v.Since, v.Busy = w.since, v.Busy || len(flows) > 0 || present.Unsure || !w.calm; d.Doze.Failed.After(v.Since) {
 		v.Since = d.Doze.Failed
 	}
 	return v
 }
+
+func isTCP(f outbound.Held) bool { return f.Protocol == syscall.IPPROTO_TCP }
 
 // sample ends a window. A guest that cannot say how much it has worked, as one whose process is of the last release, counts as busy.
 func (w *watch) sample(now time.Time, read func() (time.Duration, error)) {
