@@ -60,6 +60,7 @@ func TestThePackageWorksOutsideTheCheckout(t *testing.T) {
 	unit, err := os.ReadFile(filepath.Join(dir, "root/usr/lib/systemd/system/driftdesk.service"))
 	require.NoError(t, err)
 	require.Regexp(t, `(?ms)^KillMode=process$.*^RuntimeDirectoryPreserve=yes$`, string(unit), "or a restart would reboot every desktop")
+	require.Regexp(t, `(?m)^AmbientCapabilities=CAP_NET_BIND_SERVICE$`, string(unit), "the manual advises port 443")
 
 	keys := filepath.Join(dir, "etc/identity/node.key")
 	before, err := vfs.Identify(vfs.OS, keys)

@@ -13,10 +13,12 @@ import (
 	"path/filepath"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/coreos/go-systemd/v22/daemon"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/driftdesk/driftdesk/internal/api"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
@@ -104,6 +106,8 @@ func Run(ctx context.Context, cfg config.Node, log *slog.Logger, hook Hook) erro
 }
 
 func runFrom(ctx context.Context, cfg config.Node, log *slog.Logger, hook Hook, start headStart) error {
+	// Desktops get none of the unit's rights. A build with cgo cannot do this, and the package is none.
+	_, _, _ = syscall.AllThreadsSyscall6(unix.SYS_PRCTL, unix.PR_CAP_AMBIENT, unix.PR_CAP_AMBIENT_CLEAR_ALL, 0, 0, 0, 0)
 	for ; ; start = (headStart{started: start.started}) {
 		err := runOnce(ctx, cfg, log, hook, start)
 		if !errors.Is(err, errFolderReplaced) && !site.Reincarnates(err) {
