@@ -81,11 +81,12 @@ func (c *certificate) judge(found *tls.Certificate, now time.Time) error {
 
 // isCut reports whether a PEM file begins a block that cannot be read. The standard library passes over those, and so over the rest of a chain.
 func isCut(text []byte) bool {
-	unread := bytes.Count(text, []byte("-----BEGIN"))
+	begin := []byte("-----BEGIN")
+	unread := bytes.Count(text, begin)
 	block, rest := pem.Decode(text)
 	for ; block != nil; block, rest = pem.Decode(rest) {
 		unread--
 	}
 	rest = bytes.TrimSpace(rest)
-	return unread > 0 || len(rest) > 0 && bytes.HasPrefix([]byte("-----BEGIN"), rest)
+	return unread > 0 || len(rest) > 0 && bytes.HasPrefix(begin, rest)
 }
