@@ -7,3 +7,7 @@
 **Fix.** This release meets no running node of version 5, so the survey and its three branches are gone.
 
 **Test.** `TestAVirtualMachineHasAllItsDevicesThroughoutAnUpgrade`.
+
+## The same elsewhere
+
+A site knew another's ledger for too old only by an answer that named nobody, which is version 4's. It took leases and desktops from a ledger in version 5. It now goes by the promise to wait out waivers, which began with version 6. `TestARunningClusterIsNotUpgradedPastARelease` showed that, once it had been moved on by a release.

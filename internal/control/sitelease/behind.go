@@ -1,8 +1,18 @@
 package sitelease
 
-import "github.com/driftdesk/driftdesk/internal/base/cluster"
+import (
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/directory"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
 
-// Behind reports whether a site last answered as a release before this one does whose ledger is too old to record leases. That grants none.
+// Behind reports whether a site last answered from a ledger that is too old for this release. No lease is taken from that.
 func (h *Holder) Behind(site cluster.Site) bool {
 	return h.behind[site] && !h.node.State().LostSites[site]
+}
+
+// showsBehind reports whether an answer is from a ledger that records no leases, or from one before version 6, which waits out no waiver.
+func (h *Holder) showsBehind(answer directory.NotLost) bool {
+	_, speaks := h.node.State().Versions()
+	return answer.For == "" || !answer.Waits && speaks > ledger.Version6
 }

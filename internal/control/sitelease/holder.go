@@ -141,10 +141,11 @@ func (h *Holder) Receive(from cluster.Node, msg any) {
 	local := from.Site() == h.node.Site()
 	switch msg := msg.(type) {
 	case directory.NotLost:
+		behind := h.showsBehind(msg)
 		if _, ok := h.askedAt(msg.Nonce); ok {
-			h.behind[from.Site()] = msg.For == ""
+			h.behind[from.Site()] = behind
 		}
-		if !local && msg.For != "" {
+		if !local && !behind {
 			h.take(msg.Nonce, from.Site(), msg.Lease, 0, msg.Strangers, !msg.Owes)
 			h.hearPromise(from.Site(), msg)
 			if len(msg.Ended) == 0 && h.unnoted(from.Site()) {

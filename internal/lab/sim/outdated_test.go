@@ -101,7 +101,7 @@ func TestADaemonRefusesAnOldLedgerBesideRunningDesktops(t *testing.T) {
 }
 
 // A site of the last release answers so while its ledger is in the version before.
-func TestASiteThatRecordsNoLeasesIsSentNothingUntilItDoes(t *testing.T) {
+func TestASiteWhoseLedgerIsTooOldIsSentNothingUntilItIsUpgraded(t *testing.T) {
 	play(t, func(s stage) {
 		knowing := func() int {
 			return len(slices.DeleteFunc(s.site("a"), func(n *node) bool { return !n.serving() || n.daemon.agent.ErrIfOutdated("b") == nil }))
@@ -112,7 +112,7 @@ func TestASiteThatRecordsNoLeasesIsSentNothingUntilItDoes(t *testing.T) {
 				if q.For.Site() != "a" || p.from.Node.Site() != "a" || only != nil && q.For != only.name {
 					return false
 				}
-				p.to.daemon.send(q.For, directory.NotLost{Nonce: q.Nonce})
+				p.to.daemon.send(q.For, directory.NotLost{Nonce: q.Nonce, For: q.For, Lease: time.Minute})
 				return true
 			})
 		}
