@@ -231,8 +231,13 @@ func (c RequestMove) apply(t *txn) error {
 		if err := c.charge(d, t.now); err != nil {
 			return err
 		}
-		d.end(t.now, Superseded, "a later request sent it to "+string(c.To))
 		m := c.move(t)
+		later := "a later request sent it to " + string(c.To)
+		if t.awaitsRescue(d, &m) {
+			t.deferMove(d, m, later)
+			return t.forgetMoves(d)
+		}
+		d.end(t.now, Superseded, later)
 		if d.Awaits && c.To != t.Site {
 			// A user may come home and not connect. Only one who asks within a break's time was wrongly thought to have left.
 			if d.Awaits = false; t.Site != d.Commute.Home || t.now.Sub(d.Came) <= c.Gap {
@@ -324,7 +329,7 @@ func (t *txn) begin(d *Desktop, m Move) {
 // skipIfThere ends the pending move if the desktop is already where it leads.
 func (d *Desktop) skipIfThere(now time.Time) {
 	if m := d.Pending(); m != nil && m.To == d.Site && (m.ToNode == "" || m.ToNode == d.Host.Node) {
-		d.end(now, Skipped, "the desktop is already there")
+		d.end(now, Skipped, reasonThere)
 	}
 }
 

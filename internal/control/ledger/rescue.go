@@ -56,6 +56,8 @@ func (s *State) hindersRescue(d *Desktop, m *Move) bool {
 
 const reasonRescue = "the desktop must first leave a node whose disk is out, and the site then asks for this move again"
 
+const reasonThere = "the desktop is already there"
+
 // resumedAs begins the ID of a move that is asked for again. The rest is that of the rescue.
 const resumedAs = "after-"
 
@@ -65,6 +67,25 @@ func (d *Desktop) deferred() *Move {
 		return &d.Moves[n-2]
 	}
 	return nil
+}
+
+// awaitsRescue reports whether a new move would only end the rescue that is under way, which would then begin again from nothing.
+func (s *State) awaitsRescue(d *Desktop, m *Move) bool {
+	rescue := d.Pending()
+	return s.Version >= Version7 && rescue != nil && rescue.Drain > 0 && !s.hindersRescue(d, rescue) && s.hindersRescue(d, m)
+}
+
+// deferMove has such a move asked for once the rescue is over, in place of any other.
+func (t *txn) deferMove(d *Desktop, m Move, replacing string) {
+	if earlier := d.deferred(); earlier != nil {
+		earlier.Reason = replacing
+	}
+	m.Outcome, m.Reason, m.Ended = Superseded, reasonRescue, t.now
+	if m.To == t.Site && (m.ToNode == "" || m.ToNode == d.Host.Node) {
+		m.Outcome, m.Reason = Skipped, reasonThere
+	}
+	d.Moves = slices.Insert(d.Moves, len(d.Moves)-1, m)
+	t.noteEnd(d, &m, m.By)
 }
 
 // cancelMoves ends the deferred move and the pending one, where they match.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"syscall"
 	"testing"
@@ -132,6 +133,25 @@ func TestAMoveThatWaitsGivesWayToARescueAndThenGoesOn(t *testing.T) {
 		s.runsOn("b", 2*soon)
 		s.neverRebooted()
 	})
+}
+
+func TestRequestsLeaveARescueAloneAndTheLastIsCarriedOutAfterIt(t *testing.T) {
+	for _, last := range []cluster.Site{"a", "b"} {
+		playOn(t, smallSpills, *plays, func(s stage) {
+			rounds := lose[round](s)
+			s.stormy = true
+			s.fillHost(0)
+			s.until("a rescue begins", s.failoverAfter, func() bool { return s.state("a").Rescues(s.record("a/2")) && s.record("a/2").Pending() != nil })
+			rescue := s.record("a/2").Pending().ID
+			for i, to := range []cluster.Site{"b", "b", last} {
+				s.command("a", ledger.RequestMove{Name: s.d.name, ID: fmt.Sprint("trip", i), To: to})
+				require.Equal(s, rescue, s.record("a/2").Pending().ID)
+			}
+			rounds.stop()
+			s.isRescued()
+			s.runsOn(string(last), 2*soon)
+		})
+	}
 }
 
 func TestAMoveThatGaveWayToARescueCanBeCancelled(t *testing.T) {
