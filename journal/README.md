@@ -101,6 +101,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [registrars](registrars.md) | Finding a desktop, and keeping names unique without a master |
 | [scale](scale.md) | What grew with the number of desktops |
 | [late-orders](late-orders.md) | Commands that arrive after later ones |
+| [phases](phases.md) | A desktop's phase, and rollbacks that are whole or not at all |
 | [deletion](deletion.md) | Deleting, restoring and erasing |
 | [dead-connections](dead-connections.md) | Noticing that a connection between nodes is dead |
 | [cutting-the-control-plane](cutting-the-control-plane.md) | Cutting the control plane by subject |

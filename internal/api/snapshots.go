@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -273,9 +272,9 @@ func (s *server) RollBackDesktop(ctx context.Context, q *apiv1.RollBackDesktopRe
 		case err != nil:
 			return nil, err
 		case v.Rollback.Stage == ledger.Abandoned:
-			return nil, fault.Errorf(connect.CodeAborted, "desktop %s was not rolled back, since two nodes of its site could not keep both snapshots: its disk is as it was", name)
+			return nil, fault.Errorf(connect.CodeAborted, "desktop %s was not rolled back, since two nodes of its site lacked the disk space or a sound copy of the snapshot: its disk is as it was", name)
 		case v.Rollback.To != 0 && c.To != 0 && v.Rollback.To != c.To:
-			return nil, fmt.Errorf("desktop %s %w: it has been rolled back to another snapshot", name, ledger.ErrOvertaken)
+			return nil, fault.Errorf(connect.CodeAborted, "the rollback of desktop %s had begun, and a later order has taken it to another snapshot", name)
 		}
 		answer := &apiv1.RollBackDesktopResponse{To: to}
 		if l, err := s.listSnapshots(ctx, name); err == nil {
@@ -327,7 +326,10 @@ func (s *server) prepareRollback(ctx context.Context, q *apiv1.RollBackDesktopRe
 	if to, err = s.bringSnapshot(ctx, v.Name, to.GetId()); err != nil {
 		return nil, err
 	}
-	return to, errIfUnfit(ctx, q, v.Desktop, to) // it may have been assigned meanwhile
+	err = s.Site.Wait(ctx, func(done func(error)) {
+		s.Site.Agent.Snapshots().CheckRoom(v.Name, parseSnapshotID(to.GetId()), l.user, done)
+	})
+	return to, cmp.Or(errIfUnfit(ctx, q, v.Desktop, to), err) // it may have been assigned meanwhile
 }
 
 // errIfUnfit refuses a snapshot that a desktop may not go back to. One from another person's time hands over their files, which only an admin may.

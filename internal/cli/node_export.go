@@ -2,11 +2,14 @@ package cli
 
 import (
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/base/show"
+	"github.com/driftdesk/driftdesk/internal/control/copies"
+	"github.com/driftdesk/driftdesk/internal/control/snapshots"
 	"github.com/driftdesk/driftdesk/internal/net/config"
 	"github.com/driftdesk/driftdesk/internal/node"
 	"github.com/driftdesk/driftdesk/internal/storage/image/source"
@@ -74,6 +77,11 @@ It needs no cluster, and changes nothing there. Of a damaged copy it saves what 
 			}
 			if got.Zeroed > 0 {
 				show.Line(out, "%d blocks of its image had rotted, and are zeros: for those, give a good copy with --layers or --image", got.Zeroed)
+			}
+			if got.Undo != 0 {
+				return exitf(exitFailed, "the disk was being rolled back, so the file may be a mixture that the desktop never had: export the disk as it was before with --snapshot %v, "+
+					"from the folder %s of this or another node's data folder. If no node has that snapshot, the rollback had yet to write",
+					got.Undo, filepath.Join(snapshots.DirName, copies.Folder(got.Label.Name, got.Label.ID)))
 			}
 			return nil
 		},

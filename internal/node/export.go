@@ -58,6 +58,9 @@ type Exported struct {
 
 	// Snapshot does so too.
 	Snapshot *snapshots.Snapshot
+
+	// Undo, unless it is zero, means that a rollback may have rewritten only a part of the disk. It is the snapshot from just before.
+	Undo snapshots.ID
 }
 
 // To writes the disk to an empty raw file.
@@ -121,6 +124,9 @@ func (e Export) openCopy(got *Exported) (_ disk.Overlay, closeIt func(), err err
 		return nil, nil, err
 	}
 	got.Whole, got.Position, got.Checkpoint = c.Whole, c.Stamp().Position, c.Checkpoint
+	if l := got.Label; l != nil && c.Checkpoint == nil && l.Rollback.Mixes(got.Position) {
+		got.Undo = snapshots.ID(l.Rollback.Undo)
+	}
 	return c.Store, func() { _ = c.Close() }, nil // it was only read
 }
 

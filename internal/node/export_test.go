@@ -101,4 +101,12 @@ func TestAnExportPassesOverHoles(t *testing.T) {
 	got, err := os.ReadFile(saved.Name())
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(want, got))
+
+	label.Rollback.Undo = 9
+	text, err = json.Marshal(label)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(folder, "label"), text, 0o600))
+	found, err := Export{Folder: folder}.To(t.Context(), saved)
+	require.NoError(t, err)
+	require.EqualValues(t, 9, found.Undo, "a disk that is being rolled back names its undo")
 }

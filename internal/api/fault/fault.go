@@ -79,6 +79,7 @@ var codes = []struct {
 	{snapshots.ErrTooMany, connect.CodeResourceExhausted},
 	{snapshots.ErrTooLarge, connect.CodeResourceExhausted},
 	{snapshots.ErrPledged, connect.CodeResourceExhausted},
+	{snapshots.ErrDoesNotFit, connect.CodeResourceExhausted},
 	{snapshots.ErrNoRoom, connect.CodeResourceExhausted},
 	{snapshots.ErrUnsteady, connect.CodeUnavailable},
 	{ledger.ErrRollingBack, connect.CodeUnavailable},

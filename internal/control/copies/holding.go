@@ -50,6 +50,8 @@ type Holding struct {
 	unlisted    bool   // the ledger has been told that it is damaged
 	label       *Label // that its folder has been given
 	checkpoints checkpoints
+
+	labelledUndo uint64 // of the rollback that its folder is known to name
 }
 
 // Hold begins a holding, with no replica yet. A name has one at a time.
@@ -119,7 +121,9 @@ func (h *Holding) syncReplica() {
 }
 
 func (h *Holding) openReplica() {
-	h.replicaID, h.diskBytes = h.record.Spec.ID, h.record.Spec.DiskBytes
+	if h.replicaID, h.diskBytes = h.record.Spec.ID, h.record.Spec.DiskBytes; h.label == nil {
+		h.labelledUndo = 0
+	}
 	dir := h.folders.Dir(h.name, h.replicaID)
 	h.replica = h.desktop.OpenReplica(diskDir(dir), h.folders.spillDir(dir), h.folders.markPath(dir))
 }

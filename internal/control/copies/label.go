@@ -9,8 +9,10 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
 // labelFile, in a desktop's folder, holds its Label in JSON.
@@ -23,6 +25,46 @@ type Label struct {
 
 	// Standby means that the desktop is at another site, so that only a checkpoint here is a disk that it had.
 	Standby bool `json:",omitempty"`
+
+	Rollback Rewriting `json:",omitzero"`
+}
+
+// A Rewriting is the latest rollback of a disk. It stays on the label, since a replica may lag behind its end.
+type Rewriting struct {
+	Undo        uint64        // the snapshot of the disk as it was
+	From, Until cluster.Epoch // Until is zero while it is under way
+}
+
+// Mixes reports whether a disk at the position may be partly rolled back.
+func (r Rewriting) Mixes(at store.Position) bool {
+	return r.Undo != 0 && at.Term.Epoch >= r.From && (r.Until == 0 || at.Term.Epoch < r.Until)
+}
+
+// rewritingOf returns what follows was on the label of a replica that is at the position.
+func rewritingOf(rec *ledger.Desktop, was Rewriting, at store.Position) Rewriting {
+	r := Rewriting{rec.Rollback.Undo, rec.Rollback.From, rec.Rollback.Until}
+	switch {
+	case rec.Presence != ledger.Resident:
+		return Rewriting{}
+	case r.Until == 0 && !rec.RollingBack(): // a ledger in protocol version 6 keeps no epochs
+		if was.Undo != 0 && was.Until == 0 {
+			was.Until = rec.Epoch
+		}
+		return was
+	case was.Undo == r.Undo || was.Until != 0 && was.Mixes(at): // it has yet to get past the one before
+		r.From = min(r.From, was.From)
+	}
+	return r
+}
+
+// AwaitsLabel reports whether the replica must take no write yet, since its folder does not say that it is being rolled back.
+func (h *Holding) AwaitsLabel() bool {
+	return h.record.RollingBack() && h.labelled() && h.labelledUndo != h.record.Rollback.Undo
+}
+
+// labelled reports whether the replica's folder is to have a label. A new imprint on a copy would hide the restore from the next daemon (Q2).
+func (h *Holding) labelled() bool {
+	return h.replica != nil && h.replica.Usable() && h.replica.Err() == nil && h.Fits() && (!h.Copied() || slices.Contains(h.record.Replicas, h.node.Self))
 }
 
 // ReadLabel reads the label of a desktop's folder.
@@ -53,23 +95,20 @@ func (l Label) write(fs vfs.FS, dir string) error {
 // labelOf returns the label that follows was, which may be nil. The record of a desktop that has left has no user,
 // so its label keeps the one that it left with, until the site hears of another.
 func labelOf(rec *ledger.Desktop, was *Label) *Label {
-	l := &Label{rec.Name, rec.User, rec.Spec, rec.Presence != ledger.Resident}
+	l := &Label{Name: rec.Name, User: rec.User, Spec: rec.Spec, Standby: rec.Presence != ledger.Resident}
 	if heard := rec.HandedOver.Handover; l.Standby && was != nil && was.ID == l.ID && (heard.ID != l.ID || heard.User == was.User) {
 		l.User = was.User
 	}
 	return l
 }
 
-// syncLabel has the replica's folder labelled, and again when its spec, user or site has changed. Nothing waits for that.
+// syncLabel has the replica's folder labelled, and again when its spec, user or site has changed. Only a rollback waits for that.
 func (h *Holding) syncLabel() {
-	rec := h.record
-	if h.replica == nil || !h.replica.Usable() || h.replica.Err() != nil || !h.Fits() {
+	if !h.labelled() {
 		return
 	}
-	if h.Copied() && !slices.Contains(rec.Replicas, h.node.Self) {
-		return // a new imprint would hide the restore from the next daemon (Q2)
-	}
-	l := labelOf(rec, h.label)
+	l := labelOf(h.record, h.label)
+	l.Rollback = rewritingOf(h.record, cmp.Or(h.label, new(Label)).Rollback, h.replica.Stamp().Position)
 	if reflect.DeepEqual(l, h.label) {
 		return
 	}
@@ -87,6 +126,9 @@ func (f *Folders) writeLabels() {
 	f.node.Loop.Go(func() { err = cmp.Or(Imprint(f.cfg.FS, dir), l.write(f.cfg.FS, dir)) }, func() {
 		if h := f.holdings[l.Name]; err != nil && h != nil {
 			f.node.Loop.After(retryRemoval, func() { h.label = nil; h.desktop.Reconcile() })
+		} else if h != nil && h.label != nil && h.label.Rollback.Undo == l.Rollback.Undo && h.labelledUndo != l.Rollback.Undo {
+			h.labelledUndo = l.Rollback.Undo
+			f.node.Loop.After(0, h.desktop.Reconcile)
 		}
 		if f.unlabelled = f.unlabelled[1:]; len(f.unlabelled) > 0 {
 			f.writeLabels()

@@ -26,7 +26,7 @@ type Open struct {
 func (c Open) apply(t *txn) error {
 	return t.editSettled(c.Name, func(d *Desktop) error {
 		m := d.Pending()
-		if !d.HostedBy(t.by) || d.Epoch != c.Epoch || !d.Started || d.Provisional != nil || m == nil || m.ID != c.MoveID || d.Unwitnessed != 0 || d.RollingBack() {
+		if !d.HostedBy(t.by) || d.Epoch != c.Epoch || !d.Started || d.Provisional != nil || m == nil || m.ID != c.MoveID || d.Unwitnessed != 0 || !d.Phase().Whole() {
 			return ErrStale
 		}
 		if err := t.ErrIfPaused(d, c.To.Site()); err != nil {

@@ -73,16 +73,20 @@ func (c PowerCycle) apply(t *txn) error {
 
 // ErrIfStoppedByOperator says why Wake would be refused, if it would.
 func (d *Desktop) ErrIfStoppedByOperator() error {
-	if d.Halted != "" {
-		return fmt.Errorf("desktop %s %w: %s", d.Name, ErrHalted, d.Halted)
-	}
-	if d.RollingBack() {
-		return d.ErrIfRollingBack()
-	}
-	if d.Off() && !d.PoweredOff {
-		return fmt.Errorf("desktop %s %w", d.Name, ErrStoppedByOperator)
+	if d.Halted != "" { // which a recovery may have brought along, whatever the phase
+		return d.errHalted()
+	} else if bar := phases[d.Phase()].bar; bar != nil {
+		return bar(d)
 	}
 	return nil
+}
+
+func (d *Desktop) errHalted() error {
+	return fmt.Errorf("desktop %s %w: %s", d.Name, ErrHalted, d.Halted)
+}
+
+func (d *Desktop) errStoppedByOperator() error {
+	return fmt.Errorf("desktop %s %w", d.Name, ErrStoppedByOperator)
 }
 
 // power starts or stops a desktop, in a new epoch on the same host, unless it is so already. A host that cannot run it yields it (D6).

@@ -34,6 +34,10 @@ type Rollback struct {
 	By       Actor
 	Since    time.Time
 	Start    bool `cbor:",omitempty"` // the desktop, once it has ended
+
+	// From is its first epoch, and Until the first after it. A disk whose last write is between them may be a mixture.
+	// They are kept from Version7 on, and only a rollback that has them keeps its desktop's memory.
+	From, Until cluster.Epoch `cbor:",omitempty"`
 }
 
 // RollingBack reports whether a rollback has begun and not ended.
@@ -75,6 +79,9 @@ func (c RollBack) apply(t *txn) error {
 		if !d.RollingBack() {
 			undo := hashOf(fmt.Sprint(d.Spec.ID, d.Highest, t.now.UnixNano())) | 1
 			d.Rollback = Rollback{Stage: Saving, Undo: undo, Since: t.now, By: Actor{Name: t.actor, User: !c.Token.IsOperator()}, Start: !d.Off()}
+			if t.Version >= Version7 {
+				d.Rollback.From = d.Highest + 1
+			}
 		}
 		d.Rollback.To, d.Stopped = c.To, false // so that even a stopped desktop gets a new epoch, which ends all other writers
 		return t.power(d, false)
@@ -103,15 +110,30 @@ func (c AdvanceRollback) apply(t *txn) error {
 		if c.Stage == Abandoned {
 			event.Action, event.Detail = "desktop.rollback-failed", "the snapshot could not be had, and the disk is as it was"
 		}
+		if c.Stage == Abandoned && t.Version >= Version7 {
+			event.Detail = "the snapshot could not be had or did not fit, and the disk is as it was"
+		}
 		t.note(event)
-		d.renew(t.Index)
-		start = d.Rollback.Start
+		if d.renew(t.Index); t.Version >= Version7 {
+			t.endRollback(d)
+		} else {
+			start = d.Rollback.Start
+		}
 		return nil
 	})
 	if start {
 		_ = SetPower{Name: c.Name, On: true}.apply(t) // one that has been deleted, or has no room, stays stopped
 	}
 	return err
+}
+
+// endRollback boots a desktop that was running. As in rouse, its room has been held, and a host that lacks it after a failover yields it (D6).
+func (t *txn) endRollback(d *Desktop) {
+	d.Rollback.Until = d.Epoch
+	if d.Rollback.Start && d.Phase() == PhaseStopped {
+		d.Stopped = false
+		d.Crowded = !t.CanBoot(d.Host.Node, d)
+	}
 }
 
 // ErrIfNoSnapshots returns an error that wraps ErrTooNew while some node of the site could not keep one.

@@ -113,7 +113,7 @@ func (s *State) hold(at succession, memory pledge) {
 
 // memory returns what the desktop needs at this site, or will if it comes.
 func (d *Desktop) memory() int64 {
-	if d.Presence == Resident && d.Off() || d.Attempt.Inbound() && d.Attempt.Stopped && d.Save == nil && d.Attempt.History.Save == nil {
+	if !phases[d.Phase()].seated || d.Attempt.Inbound() && d.Attempt.Stopped && d.Save == nil && d.Attempt.History.Save == nil {
 		return 0
 	}
 	return d.Spec.MemoryBytes + d.Overhead

@@ -135,7 +135,7 @@ func (d *desktop) openReplica(dir, spillDir, markPath string) *replica.Replica {
 		},
 		Leaving: func() bool { return d.departure != nil && d.departure.frozen },
 		MayWrite: func(m cluster.Member, term store.Term) bool {
-			return d.held.Fits() && d.record.MayWrite(m, term)
+			return d.held.Fits() && !d.held.AwaitsLabel() && d.record.MayWrite(m, term)
 		},
 		Forfeited: func(rot store.RotError) bool { return d.record.Forfeited && d.record.Rot == rot },
 		Others: func() []cluster.Node {

@@ -63,10 +63,17 @@ func (p shelfPort) Find(name string, done func(cluster.Node, error)) { p.a.direc
 
 func (p shelfPort) Writer(name string) *replica.Writer {
 	d := p.a.desktops[name]
-	if d == nil || !d.record.HostedBy(p.a.cfg.Self) || d.record.Attempt != nil || !d.diskAnswers() {
+	if d == nil || !d.record.HostedBy(p.a.cfg.Self) || d.record.Attempt != nil || !d.diskAnswers() || d.held.AwaitsLabel() {
 		return nil
 	}
 	return d.writer()
+}
+
+func (p shelfPort) Cramped(name string) {
+	if d := p.a.desktops[name]; d != nil {
+		d.crampedUntil = p.a.now().Add(time.Second)
+		d.reconcile()
+	}
 }
 
 type holdingPort struct{ d *desktop }

@@ -43,7 +43,8 @@ func (d *desktop) resigning() bool {
 	}
 	resign := ledger.Resign{Name: d.name, Epoch: rec.Epoch}
 	switch {
-	case failing && d.agent.now().Sub(d.failingSince) >= d.agent.FailoverAfter() && !d.awaitsDrain():
+	case failing && d.agent.now().Sub(d.failingSince) >= d.agent.FailoverAfter() && !d.awaitsDrain(),
+		failing && rec.RollingBack() && d.cramped(): // it has no memory to lose, and no drain can move it
 		resign.For = d.agent.now().Sub(d.failingSince)
 	case !failing && d.shunnedSince != 0 && rec.Joining == "" && (len(rec.Shunned) >= ledger.Replication || d.alone()):
 		// Spares are as silent as the peers, or the peers hear each other, so the fault is most likely this node's.

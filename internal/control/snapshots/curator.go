@@ -50,6 +50,8 @@ type curator struct {
 	slot     int64 // the schedule's last that has been seen to
 	takes    int   // under way
 	rollback *rollback
+
+	writerless clock.Time // since when a rollback has waited for a writer
 }
 
 // A hearing is what a site had when it last answered.

@@ -1,13 +1,13 @@
 package snapshots
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
-	"github.com/driftdesk/driftdesk/internal/base/hashtree"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
@@ -20,7 +20,11 @@ const (
 	rollbackPoll   = 100 * time.Millisecond
 
 	// RollbackPatience is how long a host keeps a desktop stopped for a snapshot that it cannot get. It then leaves the disk as it was.
+	// The time begins again whenever another of its rollbacks gets on, since they all wait in the same queues.
 	RollbackPatience = time.Minute
+
+	// roomPatience lets nodes drop scheduled snapshots and standbys, before a rollback that has run out of room goes back.
+	roomPatience = 15 * time.Second
 )
 
 // ErrTooManyUndos refuses a rollback whose undo there is no place for.
@@ -57,18 +61,42 @@ type rollback struct {
 	giveUp clock.Time
 	from   ID
 	reader *archive.Reader // of that
+
+	left       difference // from that
+	wrote      clock.Time // last
+	weighed    bool       // it has tried to find that
+	retreating bool       // to the undo
 }
 
 // rollBack begins this node's part, if that is due.
 func (c *curator) rollBack() {
 	if c.rollback != nil || !c.record().RollingBack() {
+		c.writerless = 0
 		return
 	}
 	if w := c.port.Writer(c.Name); w == nil {
-		c.alarm.In(takePoll * 4)
+		c.awaitWriter()
 	} else {
 		c.rollback = &rollback{curator: c, epoch: c.record().Epoch, writer: w, giveUp: c.node.Now().Add(RollbackPatience)}
 		c.list(c.rollback.advance)
+	}
+}
+
+// awaitWriter gives up a rollback that has yet to write, if the disk long takes no writes. That needs only the ledger.
+func (c *curator) awaitWriter() {
+	rec, now := c.record(), c.node.Now()
+	c.alarm.In(takePoll * 4)
+	c.leaveIfFull()
+	if c.writerless = cmp.Or(c.writerless, now); rec.Rollback.Stage == ledger.Saving && now.Sub(max(c.writerless, c.advanced)) > RollbackPatience {
+		c.writerless = now
+		c.node.Propose(ledger.AdvanceRollback{Name: c.Name, Epoch: rec.Epoch, Stage: ledger.Abandoned}, nil)
+	}
+}
+
+// leaveIfFull lets another replica finish the rollback. No move can take a disk that is a mixture.
+func (c *curator) leaveIfFull() {
+	if c.space.Short() {
+		c.port.Cramped(c.Name)
 	}
 }
 
@@ -101,19 +129,23 @@ func (r *rollback) advance(found *Catalog) {
 	if !r.current() {
 		return
 	}
-	plan, late := r.record().Rollback, r.node.Now() > r.giveUp
+	r.leaveIfFull()
+	plan, late := r.record().Rollback, r.node.Now() > max(r.giveUp, r.advanced.Add(RollbackPatience))
 	to, undo := ID(plan.To), ID(plan.Undo)
 	twice := func(id ID) bool { return len(found.Sound(id, r.node.Site())) >= 2 }
 	own := func(id ID) bool { return slices.Contains(found.Sound(id, r.node.Site()), r.node.Self.Node) }
 	switch _, saved := found.Find(undo); {
+	case plan.Stage == ledger.Rewriting && (r.retreating || late && !own(to)) && r.Holds(r.Desktop, undo):
+		r.retreating = true
+		r.open(undo, r.write)
 	case plan.Stage == ledger.Rewriting && own(to):
-		r.open(to, ledger.RolledBack)
-	case plan.Stage == ledger.Rewriting && late && r.Holds(r.Desktop, undo):
-		r.open(undo, ledger.Abandoned)
+		r.retreating = to == undo
+		r.open(to, r.write)
 	case plan.Stage == ledger.Rewriting:
 		r.again()
-	case twice(undo) && twice(to) && own(to):
-		r.reach(ledger.Rewriting)
+	case twice(undo) && twice(to) && own(to) && (!late || !r.weighed):
+		r.weighed = true
+		r.open(to, r.begin)
 	case late:
 		r.reach(ledger.Abandoned)
 	case !saved:
@@ -126,54 +158,84 @@ func (r *rollback) advance(found *Catalog) {
 func (r *rollback) reach(stage ledger.RollbackStage) {
 	r.closeReader()
 	r.node.Propose(ledger.AdvanceRollback{Name: r.Name, Epoch: r.epoch, Stage: stage}, func(error) {
-		r.giveUp = r.node.Now().Add(RollbackPatience)
+		if r.giveUp = r.node.Now().Add(RollbackPatience); stage != ledger.Abandoned {
+			r.advanced = r.node.Now()
+		}
 		r.list(r.advance)
 	})
 }
 
-// open finds the blocks in which the disk differs from a snapshot. A disk that has grown since keeps its size.
-func (r *rollback) open(id ID, end ledger.RollbackStage) {
+// open finds the blocks in which the disk differs from a snapshot.
+func (r *rollback) open(id ID, then func()) {
 	own := r.cfg.Folders.Replica(r.Name)
 	if !own.Idle() || !r.writer.Drained() {
 		r.again()
 		return
 	}
-	disk := own.Tree()
+	disk := own.Tree().Clone()
 	r.Read(r.Desktop, id, func(reader *archive.Reader, err error) {
 		if r.from, r.reader = id, reader; err != nil {
 			r.again()
 			return
 		}
-		var differing []page.Number
-		r.node.Loop.Go(func() {
-			differing = slices.Collect(hashtree.Diff(disk, archive.Resized(reader.Tree(), disk.Pages())))
-		}, func() { r.write(differing, end) })
+		var d difference
+		r.node.Loop.Go(func() { d = differ(disk, reader) }, func() {
+			if r.left, r.wrote = d, r.node.Now(); r.current() {
+				then()
+			}
+		})
 	})
 }
 
-func (r *rollback) write(left []page.Number, end ledger.RollbackStage) {
+// begin is the last look at the room while the disk is as it was. Other rollbacks may have taken it since the order.
+func (r *rollback) begin() {
+	if r.errIfUnfitting(r.left.bytes(), false) == nil {
+		r.reach(ledger.Rewriting)
+	} else {
+		r.left = difference{}
+		r.reach(ledger.Abandoned)
+	}
+}
+
+// write makes the holes last, since going back would have to fill them again. Going back, it makes them first, which frees room.
+func (r *rollback) write() {
 	switch {
 	case !r.current():
-		return
-	case len(left) == 0:
-		r.reach(end)
-		return
-	case r.space.Short(): // as for any other write
-		r.node.Loop.After(rollbackPoll, func() { r.write(left, end) })
-		return
+	case len(r.left.holes) > 0 && (r.retreating || len(r.left.data) == 0):
+		r.put(&r.left.holes)
+	case len(r.left.data) == 0 && r.from != ID(r.record().Rollback.To):
+		r.reach(ledger.Abandoned)
+	case len(r.left.data) == 0:
+		r.reach(ledger.RolledBack)
+	case r.hasRoom():
+		r.spend(int64(min(len(r.left.data), rollbackBlocks)) * page.Size)
+		r.put(&r.left.data)
+	case !r.retreating && r.node.Now().Sub(r.wrote) > roomPatience && r.Holds(r.Desktop, ID(r.record().Rollback.Undo)):
+		r.node.Log.Warn("a rollback has run out of disk space, and puts the disk back as it was", "desktop", r.Name)
+		r.retreating = true
+		r.again()
+	default:
+		r.leaveIfFull()
+		r.node.Loop.After(rollbackPoll, r.write)
 	}
+}
+
+// put writes the first of some blocks, and takes them off their list.
+func (r *rollback) put(list *[]page.Number) {
 	var blocks []store.Block
 	var err error
-	r.node.Loop.Go(func() { blocks, err = r.reader.Get(left[:min(len(left), rollbackBlocks)]) }, func() {
+	numbers, reader := (*list)[:min(len(*list), rollbackBlocks)], r.reader
+	r.node.Loop.Go(func() { blocks, err = reader.Get(numbers) }, func() {
 		if r.Failed(r.Desktop, r.from, err); err != nil {
 			r.again()
 		} else if r.current() {
 			r.writer.Write(blocks, false, func(err error) {
 				if err != nil {
 					r.again()
-				} else {
-					r.node.Loop.After(0, func() { r.write(left[len(blocks):], end) })
+					return
 				}
+				*list, r.wrote = (*list)[len(blocks):], r.node.Now()
+				r.node.Loop.After(0, r.write)
 			})
 		}
 	})

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/base/page"
@@ -29,6 +30,9 @@ var ErrNoSnapshot = archive.ErrNoMoment
 type Port interface {
 	// Writer returns that of a desktop which this node hosts, under a lease and with no attempt open, once it has had a write acknowledged.
 	Writer(name string) *replica.Writer
+
+	// Cramped says that a rollback waits for room on this node's disk. It holds for a second.
+	Cramped(name string)
 
 	// Find calls done with the node that answers for a desktop.
 	Find(name string, done func(cluster.Node, error))
@@ -70,6 +74,9 @@ type Shelf struct {
 	lostSites int
 	space     space
 	sent      int64 // bytes of parts, to other sites
+
+	spent    map[cluster.Node]spending
+	advanced clock.Time // when a rollback last reached a stage on its way
 }
 
 // Open lists the node's albums. It blocks.
@@ -77,7 +84,7 @@ func Open(node *port.Node, p Port, cfg Config) (*Shelf, error) {
 	s := &Shelf{
 		node: node, port: p, cfg: cfg,
 		albums: map[string][]*album{}, curators: map[string]*curator{}, surveys: map[uint64]*survey{}, loans: map[loanKey]*loan{}, fetching: map[pool]int{},
-		space: space{thinned: map[Desktop]int64{}},
+		space: space{thinned: map[Desktop]int64{}}, spent: map[cluster.Node]spending{},
 	}
 	s.alarm = loop.NewAlarm(node.Loop, s.tend)
 	folders, err := cfg.FS.List(s.dir())

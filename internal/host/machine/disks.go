@@ -120,7 +120,7 @@ func errIfUnsettled(r *ledger.Desktop, owned cluster.Epoch) error {
 	switch {
 	case owned == 0:
 		return fmt.Errorf("desktop %s is %w", r.Name, ledger.ErrNotHere)
-	case r.Epoch != owned || r.Presence != ledger.Resident || r.RollingBack():
+	case r.Epoch != owned || r.Presence != ledger.Resident || !r.Phase().Whole():
 		return fmt.Errorf("desktop %s is %w", r.Name, ledger.ErrBusy)
 	}
 	return nil

@@ -59,7 +59,7 @@ func (m *Mirror) ReadMoment(ctx context.Context, limit int, partly bool) ([]stor
 	}
 	var moment *ledger.Checkpoint
 	s.cfg.Site.Do(func() { // a replica that another host has begun to mend is a mixture, and one without a lease may be far behind
-		if agent := s.cfg.Site.Agent; agent.Current() && agent.Hosting(s.Record.Name).Epoch == s.Record.Epoch && !s.Record.RollingBack() {
+		if agent := s.cfg.Site.Agent; agent.Current() && agent.Hosting(s.Record.Name).Epoch == s.Record.Epoch && s.Record.Phase().Whole() {
 			if moment = new(agent.Copies().Moment(s.Record.Name, at)); len(blocks) < limit {
 				agent.Snapshots().Checkpointing(s.Record.Name)
 			}
