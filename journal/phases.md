@@ -27,6 +27,9 @@ A rollback keeps its seat only if it has its epochs, which a ledger stores from 
 | Leave a host as soon as the rest would not fit there | Each node knows its peers' space only to a sixteenth, so two could pass the desktop to and fro. A host leaves only at its floor, which the ledger always hears of. |
 | Let a move take the half-written disk | The destination would need the rollback's state and both snapshots. A failover has all that already. |
 
+Two things failed only on real disks. A rollback writes some 300 MB/s, so with figures a second old it still filled two nodes to the last byte when other files grew meanwhile. The host now measures after each write.
+And a host that resigned the moment it was full went through 37 epochs in three seconds, most likely since it was a write ahead of its peers and so was chosen again. It now waits 2 s in each epoch.
+
 Going back is not in the ledger. The next host tries forward again, which is as good, and either end is recorded only by a writer that has just made the disk equal to that snapshot.
 
 ## Telling a folder that it is a mixture

@@ -45,7 +45,7 @@ func (s *server) atSnapshots(ctx context.Context, name string, which []string, h
 	var nodes []string
 	var suspect bool
 	for i, one := range which {
-		snap, err := pickSnapshot(list.GetSnapshots(), name, one)
+		snap, err := pickSnapshot(list, name, one)
 		if err != nil {
 			return err
 		}

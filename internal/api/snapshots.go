@@ -89,13 +89,16 @@ func (s *server) listingOf(ctx context.Context, d *ledger.Desktop, found *snapsh
 	return l
 }
 
-// pickSnapshot returns the one with an ID or a name.
-func pickSnapshot(from []*apiv1.Snapshot, desktop, which string) (*apiv1.Snapshot, error) {
+// pickSnapshot returns the one with an ID or a name. It says that there is none only if every site that may have it has answered.
+func pickSnapshot(from *apiv1.ListSnapshotsResponse, desktop, which string) (*apiv1.Snapshot, error) {
 	if err := field.CheckName("snapshot", which); err != nil {
 		return nil, err
 	}
-	switch found := slices.DeleteFunc(slices.Clone(from), func(s *apiv1.Snapshot) bool { return s.GetId() != which && s.GetName() != which }); len(found) {
+	switch found := slices.DeleteFunc(slices.Clone(from.GetSnapshots()), func(s *apiv1.Snapshot) bool { return s.GetId() != which && s.GetName() != which }); len(found) {
 	case 0:
+		if silent := from.GetUnreachableSites(); len(silent) > 0 {
+			return nil, fault.Unavailable("snapshot %s of desktop %s may be at %s, which did not answer", which, desktop, prose.Enumerate(silent))
+		}
 		return nil, fault.Errorf(connect.CodeNotFound, "no node that answers has a snapshot %s of desktop %s: see 'driftdesk snapshot list %[2]s'", which, desktop)
 	case 1:
 		return found[0], nil
@@ -181,7 +184,7 @@ func (s *server) TakeSnapshot(ctx context.Context, q *apiv1.TakeSnapshotRequest)
 		}
 		answer := new(apiv1.TakeSnapshotResponse)
 		err = s.awaitSnapshots(ctx, name, func(l listing, waited time.Duration) (_ bool, err error) {
-			switch answer.Snapshot, err = pickSnapshot(l.shown, name, id.String()); {
+			switch answer.Snapshot, err = pickSnapshot(l.response(), name, id.String()); {
 			case err != nil || len(l.Nodes(id)) >= 2:
 				return len(answer.GetSnapshot().GetSites()) >= min(len(l.Takers()), 2) || waited > offsiteWithin, err
 			case waited > fleet.SettleWithin:
@@ -224,7 +227,7 @@ func (s *server) DeleteSnapshot(ctx context.Context, q *apiv1.DeleteSnapshotRequ
 		}
 		id := parseSnapshotID(q.GetSnapshot())
 		if !l.Deleted(id) {
-			snap, err := pickSnapshot(l.shown, name, q.GetSnapshot())
+			snap, err := pickSnapshot(l.response(), name, q.GetSnapshot())
 			if err != nil {
 				return nil, err
 			}
@@ -278,7 +281,7 @@ func (s *server) RollBackDesktop(ctx context.Context, q *apiv1.RollBackDesktopRe
 		}
 		answer := &apiv1.RollBackDesktopResponse{To: to}
 		if l, err := s.listSnapshots(ctx, name); err == nil {
-			answer.Undo, _ = pickSnapshot(l.shown, name, snapshots.ID(v.Rollback.Undo).String())
+			answer.Undo, _ = pickSnapshot(l.response(), name, snapshots.ID(v.Rollback.Undo).String())
 		}
 		d, err := s.Booted(ctx, name)
 		if errors.Is(err, ledger.ErrDeleted) {
@@ -313,7 +316,7 @@ func (s *server) prepareRollback(ctx context.Context, q *apiv1.RollBackDesktopRe
 	if err != nil {
 		return nil, err
 	}
-	to, err := pickSnapshot(l.shown, v.Name, q.GetSnapshot())
+	to, err := pickSnapshot(l.response(), v.Name, q.GetSnapshot())
 	if err != nil {
 		return nil, err
 	}
@@ -354,8 +357,8 @@ func (s *server) recallSnapshot(ctx context.Context, name, which string) (*apiv1
 	if err != nil {
 		return nil, err
 	}
-	snap, err := pickSnapshot(l.shown, name, which)
-	if connect.CodeOf(err) == connect.CodeNotFound {
+	snap, err := pickSnapshot(l.response(), name, which)
+	if code := connect.CodeOf(err); code == connect.CodeNotFound || code == connect.CodeUnavailable {
 		return &apiv1.Snapshot{Name: which}, nil
 	}
 	return snap, err
@@ -364,7 +367,7 @@ func (s *server) recallSnapshot(ctx context.Context, name, which string) (*apiv1
 // bringSnapshot returns once this node, which hosts the desktop, and another of its site have the snapshot.
 func (s *server) bringSnapshot(ctx context.Context, name, which string) (snap *apiv1.Snapshot, _ error) {
 	err := s.awaitSnapshots(ctx, name, func(l listing, waited time.Duration) (_ bool, err error) {
-		if snap, err = pickSnapshot(l.shown, name, which); err != nil {
+		if snap, err = pickSnapshot(l.response(), name, which); err != nil {
 			return false, err
 		}
 		id := parseSnapshotID(snap.GetId())

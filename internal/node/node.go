@@ -339,7 +339,7 @@ func (n *node) open(ctx context.Context) error {
 		Intact: n.witness.intact, Adopted: adopted, Prereads: n.start.stores, Stragglers: n.machines.Stragglers(), Send: n.mail.send, Changed: n.changed, Failed: n.fail, Saves: n.sleepers,
 		Boot:    func(d *ledger.Desktop, done func(guest.Control, error)) { n.boot(ctx, d, done) },
 		Storing: n.cohort.Store,
-		PutBack: n.witness.putBack, Served: n.hasServed(), Admitted: n.admitted, Rest: pace.RestAfter, Remaining: n.remaining, Stuck: n.stuck, Lull: n.cfg.Lull(), Schedule: n.schedule, Ship: n.ship, ScrubEvery: time.Duration(n.cfg.ScrubEvery),
+		PutBack: n.witness.putBack, Served: n.hasServed(), Admitted: n.admitted, Rest: pace.RestAfter, Remaining: n.remaining, Stuck: n.stuck, Lull: n.cfg.Lull(), Schedule: n.schedule, Ship: n.ship, Measure: vfs.Space, ScrubEvery: time.Duration(n.cfg.ScrubEvery),
 		Erase:     func(e ledger.Erasure) error { return n.erase(ctx, e) },
 		Stays:     func(d *ledger.Desktop) error { return n.mover.ErrIfStays(d) },
 		Speaks:    func(node cluster.Node) int { return n.mail.transport.Speaks(node) },

@@ -6,7 +6,7 @@
 
 **Cause.** No move takes a disk that is being rolled back, so the drain waited. Only a guest's write that waits for room made a host resign, and the rollback's patience began only once it had a writer.
 
-**Fix.** A full host resigns a desktop that is rolling back at once, since it has no memory to lose. A rollback that has yet to write is given up after a minute with no writer.
+**Fix.** A full host resigns a desktop that is rolling back after 2 s, since it has no memory to lose. A rollback that has yet to write is given up after a minute with no writer.
 
 **Cost.** The next host waits out a lease.
 

@@ -91,6 +91,9 @@ type Config struct {
 	// Ship, unless it is nil, takes Send's place for the parts of snapshots that go to other sites.
 	Ship snapshots.Ship
 
+	// Measure, unless it is nil, returns the size and the free space of a folder's file system. It blocks.
+	Measure func(dir string) (size, free int64, _ error)
+
 	// ScrubEvery is how often the node reads each desktop's snapshots through for rot. Zero means never.
 	ScrubEvery time.Duration
 

@@ -45,7 +45,9 @@ func (d *desktop) resigning() bool {
 	switch {
 	case failing && d.agent.now().Sub(d.failingSince) >= d.agent.FailoverAfter() && !d.awaitsDrain(),
 		failing && rec.RollingBack() && d.cramped(): // it has no memory to lose, and no drain can move it
-		resign.For = d.agent.now().Sub(d.failingSince)
+		if resign.For = d.agent.now().Sub(d.failingSince); rec.RollingBack() {
+			d.crampedUntil = 0 // or it would resign the next epoch too, should that come back here
+		}
 	case !failing && d.shunnedSince != 0 && rec.Joining == "" && (len(rec.Shunned) >= ledger.Replication || d.alone()):
 		// Spares are as silent as the peers, or the peers hear each other, so the fault is most likely this node's.
 		resign.For, resign.Isolated = d.agent.now().Sub(d.shunnedSince)+d.agent.FailoverAfter(), true

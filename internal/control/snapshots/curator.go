@@ -51,7 +51,9 @@ type curator struct {
 	takes    int   // under way
 	rollback *rollback
 
-	writerless clock.Time // since when a rollback has waited for a writer
+	writerless clock.Time    // since when a rollback has waited for a writer
+	fullIn     cluster.Epoch // of a rollback that has found this node full
+	fullSince  clock.Time
 }
 
 // A hearing is what a site had when it last answered.

@@ -25,6 +25,9 @@ const (
 
 	// roomPatience lets nodes drop scheduled snapshots and standbys, before a rollback that has run out of room goes back.
 	roomPatience = 15 * time.Second
+
+	// leaveAfter lets a full host hear of peers that filled with it, and bring them level. The failover would choose a host that is ahead again.
+	leaveAfter = 2 * time.Second
 )
 
 // ErrTooManyUndos refuses a rollback whose undo there is no place for.
@@ -95,7 +98,12 @@ func (c *curator) awaitWriter() {
 
 // leaveIfFull lets another replica finish the rollback. No move can take a disk that is a mixture.
 func (c *curator) leaveIfFull() {
-	if c.space.Short() {
+	switch epoch := c.record().Epoch; {
+	case !c.space.Short():
+		c.fullIn = 0
+	case c.fullIn != epoch:
+		c.fullIn, c.fullSince = epoch, c.node.Now()
+	case c.node.Now().Sub(c.fullSince) >= leaveAfter:
 		c.port.Cramped(c.Name)
 	}
 }
@@ -235,7 +243,7 @@ func (r *rollback) put(list *[]page.Number) {
 					return
 				}
 				*list, r.wrote = (*list)[len(blocks):], r.node.Now()
-				r.node.Loop.After(0, r.write)
+				r.measure(r.write)
 			})
 		}
 	})

@@ -138,3 +138,18 @@ func (r *rollback) hasRoom() bool {
 	self := r.node.Self.Node
 	return r.roomAt(self) && slices.ContainsFunc(r.record().Replicas, func(m cluster.Member) bool { return m.Node != self && r.roomAt(m.Node) })
 }
+
+// measure looks at this node's own space after each write, as is done for a guest's. Others may be filling the disk too.
+func (s *Shelf) measure(then func()) {
+	var now ledger.Space
+	s.node.Loop.Go(func() {
+		if s.cfg.Measure != nil {
+			now.Size, now.Free, _ = s.cfg.Measure(s.cfg.Dir) // a disk that fails is reported by those who write to it
+		}
+	}, func() {
+		if now.Size > 0 {
+			s.space.Free = now.Free
+		}
+		then()
+	})
+}

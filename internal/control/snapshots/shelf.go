@@ -46,6 +46,9 @@ type Config struct {
 	Schedule Schedule
 	Ship     Ship // may be nil
 
+	// Measure, unless it is nil, returns the size and the free space of a folder's file system. It blocks.
+	Measure func(dir string) (size, free int64, _ error)
+
 	// ScrubEvery is how often each album is read through for rot. Zero means never.
 	ScrubEvery time.Duration
 

@@ -95,7 +95,7 @@ func TestARollbackLeavesAHostThatIsFull(t *testing.T) {
 			} else {
 				s.atRewriting(first, fill)
 			}
-			s.until("it is rolled back", soon+failoverWithin, func() bool { return s.d.record.Rollback.Stage == ledger.RolledBack })
+			s.until("it is rolled back", 2*soon+failoverWithin, func() bool { return s.d.record.Rollback.Stage == ledger.RolledBack })
 			require.NotEqual(s, host.name, s.d.record.Host.Node)
 			s.hasFree(host, 32<<30)
 			s.d.idle = false
