@@ -6,7 +6,7 @@
 //	index   a CRC-32C, and then the chain and the list of files in CBOR; replacing it commits a change
 //	N       a map, a hard link to one of the store's segments, or a pack, which is blocks' data end to end
 //
-// So adding a moment that the store has copies no data. Links alone would in time cost a whole disk for each moment,
+// So adding a moment that the store has copies no data, unless the two are on different volumes. Links alone would in time cost a whole disk for each moment,
 // since compaction moves the blocks that have not changed to new segments. Settle therefore points the maps to those,
 // and packs only what the store no longer has. An archive needs nothing from its store's folder, and outlives it.
 package archive
@@ -174,7 +174,10 @@ func (a *Archive) Contents() Contents {
 }
 
 // Amend drops moments, whose space is freed by Settle, and replaces the note, which is the owner's own.
-func (a *Archive) Amend(drop []ID, note []byte) error {
+func (a *Archive) Amend(drop []ID, note []byte) error { return a.AmendOn(a.fs, drop, note) }
+
+// AmendOn is Amend, but writes the index through another view of the archive's file system.
+func (a *Archive) AmendOn(fs vfs.FS, drop []ID, note []byte) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	x := a.index.clone()
@@ -186,7 +189,7 @@ func (a *Archive) Amend(drop []ID, note []byte) error {
 	if x.Note = note; !slices.ContainsFunc(x.Chain, func(s step) bool { return s.ID != 0 }) {
 		x.Chain, x.Files = nil, nil
 	}
-	return a.commit(x)
+	return a.commitOn(fs, x)
 }
 
 // Quarantine follows an error that has shown damage. The next moment will need no block of the earlier ones,
@@ -221,14 +224,16 @@ func (a *Archive) Remove() error {
 }
 
 // commit makes x the index, and removes the files that nothing names. The caller holds mu, and has synced each new file.
-func (a *Archive) commit(x index) error {
+func (a *Archive) commit(x index) error { return a.commitOn(a.fs, x) }
+
+func (a *Archive) commitOn(fs vfs.FS, x index) error {
 	if err := a.ensureDir(); err != nil {
 		return err
 	}
 	if err := a.fs.SyncDir(a.dir); err != nil {
 		return err
 	}
-	if err := vfs.WriteFile(a.fs, path.Join(a.dir, IndexName), checked(wire.Append(make([]byte, crc32.Size), x))); err != nil {
+	if err := vfs.WriteFile(fs, path.Join(a.dir, IndexName), checked(wire.Append(make([]byte, crc32.Size), x))); err != nil {
 		return err
 	}
 	if a.index = x; a.tip != nil && (len(x.Chain) == 0 || x.Chain[len(x.Chain)-1].Root != a.tip.Root()) {

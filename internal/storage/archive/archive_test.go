@@ -310,3 +310,29 @@ func FuzzDecodeMap(f *testing.F) {
 		}
 	})
 }
+
+func TestAnArchiveOnAVolumeOfItsOwnCopiesWhatItCannotLink(t *testing.T) {
+	fs := memfs.New()
+	r := newRig(t, fs, "/d", 24, 1)
+	for range 4 {
+		fs.SetHook(func(op memfs.Op, _ string) error {
+			if op == memfs.OpLink {
+				return syscall.EXDEV
+			}
+			return nil
+		})
+		for range 12 {
+			r.write(r.block(r.rand.IntN(r.pages)))
+		}
+		id, err := r.take(func() {})
+		require.NoError(t, err)
+		require.NoError(t, r.fetch(func() {}))
+		delete(r.moments, id)
+		require.NoError(t, errors.Join(r.archive.Amend([]ID{id}, nil), r.archive.Settle(r.store, true)))
+		_, err = r.take(func() {})
+		require.NoError(t, err)
+		fs.Crash(r.rand)
+		r.open()
+		r.check()
+	}
+}

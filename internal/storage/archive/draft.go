@@ -6,6 +6,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
 	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/storage/record"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
@@ -93,6 +94,12 @@ func (d *Draft) gather(view *store.View) (entries []entry, lacking []page.Number
 		return nil, nil, err
 	}
 	d.links = map[string]serial{}
+	segments := map[string]vfs.File{} // that cannot be linked
+	defer func() {
+		for _, f := range segments {
+			f.Close()
+		}
+	}()
 	pages := max(tip.Pages(), d.tree.Pages())
 	if tip = Resized(tip, pages); d.afresh {
 		for n := range d.tree.All() {
@@ -104,7 +111,7 @@ func (d *Draft) gather(view *store.View) (entries []entry, lacking []page.Number
 		switch {
 		case e.length > 0 || !hasData(e.hash):
 		case view != nil && view.Tree.Get(n) == e.hash:
-			if e.extent, err = d.link(view.Locate(n)); err != nil {
+			if e.extent, err = d.take(view.Locate(n), segments); err != nil {
 				return nil, nil, err
 			}
 		default:
@@ -112,5 +119,5 @@ func (d *Draft) gather(view *store.View) (entries []entry, lacking []page.Number
 		}
 		entries = append(entries, e)
 	}
-	return entries, lacking, nil
+	return entries, lacking, d.flush()
 }

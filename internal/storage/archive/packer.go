@@ -5,6 +5,7 @@ import (
 	"os"
 	"path"
 	"slices"
+	"syscall"
 
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
@@ -37,6 +38,26 @@ func (p *packer) link(at store.Location) (extent, error) {
 		n, p.links[at.Path], p.files = f.Serial, f.Serial, append(p.files, f)
 	}
 	return extent{n, at.Offset, at.Checksum, at.Length}, nil
+}
+
+// take is link, but copies the block if the folder is on another volume than the store. It is durable after flush.
+func (p *packer) take(at store.Location, segments map[string]vfs.File) (extent, error) {
+	if segments[at.Path] == nil {
+		e, err := p.link(at)
+		if !errors.Is(err, syscall.EXDEV) {
+			return e, err
+		}
+		f, err := p.fs.Open(at.Path)
+		if err != nil {
+			return extent{}, err
+		}
+		segments[at.Path] = f
+	}
+	data := make([]byte, at.Length)
+	if _, err := segments[at.Path].ReadAt(data, int64(at.Offset)); err != nil {
+		return extent{}, err
+	}
+	return p.put(data, at.Checksum)
 }
 
 func (p *packer) linkSegment(segment string) (file, error) {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"syscall"
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
@@ -156,13 +157,17 @@ func (w *settling) repoint(s *store.Store) error {
 		return err
 	}
 	defer view.Close()
-	return w.move(func(file) bool { return true }, func(e entry) (extent, error) {
+	err = w.move(func(file) bool { return true }, func(e entry) (extent, error) {
 		// The checksums differ if the store has only a stand-in for a block that has rotted.
 		if at := view.Locate(e.number); view.Tree.Get(e.number) == e.hash && at.Checksum == e.checksum {
 			return w.link(at)
 		}
 		return e.extent, nil
 	})
+	if errors.Is(err, syscall.EXDEV) { // the folder has a volume of its own, and can share nothing
+		return nil
+	}
+	return err
 }
 
 // repack copies what is still needed out of the files that hold much else, the emptiest first. A rotten block stays rotten.
