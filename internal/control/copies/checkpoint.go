@@ -60,6 +60,7 @@ type checkpoints struct {
 	mark   *store.Mark // of wanted's disk, once the replica has had that
 
 	vetting     *vetting // the keeper's latest
+	second      second
 	borrowing   *borrowing
 	borrowAgain clock.Time
 

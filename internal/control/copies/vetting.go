@@ -70,6 +70,7 @@ func (f *Folders) dispatchStandby(from cluster.Node, msg any) {
 			f.node.Send(from, kept)
 		}
 	case Kept:
+		f.secondCame(from, msg)
 		if h := f.holdings[msg.Desktop]; h != nil && h.checkpoints.vetting != nil {
 			h.checkpoints.vetting.heard(from, msg)
 		}

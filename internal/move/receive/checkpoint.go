@@ -13,16 +13,19 @@ import (
 
 const keptWithin, keptPoll = 10 * time.Second, 10 * time.Millisecond
 
-// checkpoint has the standby keep its disk as a step has left it.
+// checkpoint has the standby keep its disk as a step has left it. One that is to count as the off-site copy must be on a second node too, with its layers.
 func (in *intake) checkpoint(ctx context.Context, st protocol.Step) error {
 	in.Site.Do(func() { in.Site.Agent.KeepCheckpoint(in.name, in.term, *st.Checkpoint) })
 	if !st.Durable {
 		return nil
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, keptWithin, errors.New("it could not keep the checkpoint"))
+	if err := in.awaitSecondLayers(ctx); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, keptWithin, errors.New("two nodes could not keep the checkpoint"))
 	defer cancel()
 	for {
-		if kept, _ := in.kept(); kept.Root == st.Checkpoint.Root && kept.At.Equal(st.Checkpoint.At) {
+		if kept, _ := in.kept(); kept.Root == st.Checkpoint.Root && kept.At.Equal(st.Checkpoint.At) && in.seconded(*st.Checkpoint) {
 			return nil
 		}
 		if clock.Sleep(ctx, keptPoll) != nil {
@@ -34,6 +37,11 @@ func (in *intake) checkpoint(ctx context.Context, st protocol.Step) error {
 func (in *intake) kept() (c ledger.Checkpoint, ok bool) {
 	in.Site.Do(func() { c, ok = in.Site.Agent.Copies().Checkpoint(in.name, in.hello.Spec.ID) })
 	return c, ok
+}
+
+func (in *intake) seconded(c ledger.Checkpoint) (yes bool) {
+	in.Site.Do(func() { yes = in.Site.Agent.Copies().Seconded(in.name, in.hello.Spec.ID, c) })
+	return yes
 }
 
 // bare reports whether the standby has nothing of the disk.

@@ -198,8 +198,10 @@ func (in *intake) wouldKeep(keep ledger.Keep) bool {
 func (in *intake) open(ctx context.Context) (err error) {
 	defer reassure(ctx, func() bool { return !in.Site.DiskHangs() }, in.write)()
 	if in.hello.DiskOnly {
-		in.image, err = in.Depot.ImageIdly(ctx, in.hello.Spec.Layers, in.from.Site())
-		return err
+		if in.image, err = in.Depot.ImageIdly(ctx, in.hello.Spec.Layers, in.from.Site()); err != nil {
+			return err
+		}
+		return in.awaitSecondLayers(ctx)
 	}
 	if err := in.getLayers(ctx); err != nil {
 		return err

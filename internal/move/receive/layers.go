@@ -4,11 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/host/depot"
 	"github.com/driftdesk/driftdesk/internal/move/protocol"
 	"github.com/driftdesk/driftdesk/internal/storage/image"
 )
+
+// Other nodes go on copying layers after a session has given up on them.
+const secondWithin, secondPoll = 2 * time.Minute, 250 * time.Millisecond
 
 // getLayers checks this node's copies of the desktop's layers, and fetches those that it lacks.
 func (in *intake) getLayers(ctx context.Context) (err error) {
@@ -36,5 +41,19 @@ func (in *intake) secondLayers(ctx context.Context) error {
 		return protocol.Refuse("%v", err)
 	default:
 		return protocol.Refusal{Reason: fmt.Sprintf("only one node of site %s has yet got the desktop's layers", in.Self.Site()), Held: true, Copying: true}
+	}
+}
+
+// awaitSecondLayers is secondLayers for an off-site copy, which nobody waits for.
+func (in *intake) awaitSecondLayers(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, secondWithin)
+	defer cancel()
+	for {
+		err := in.Depot.SecondFor(ctx, in.Site, in.name, in.hello.Spec.Layers)
+		if errors.Is(err, depot.ErrNoSecond) {
+			return protocol.Refuse("%v", err)
+		} else if err == nil || clock.Sleep(ctx, secondPoll) != nil {
+			return err
+		}
 	}
 }
