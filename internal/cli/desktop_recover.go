@@ -194,6 +194,12 @@ func printRecoveryPlan(w io.Writer, lost []*apiv1.LostDesktop, discard bool) {
 		if c := bestCheckpoint(d); c.GetEarlierUser() != "" && !discard {
 			show.Line(w, "%s goes back to before it was given to %s, and then has the files of its earlier user %s. That takes --other-user.", d.GetName(), c.GetUser(), c.GetEarlierUser())
 		}
+		if d.GetSnapshot() != nil && discard {
+			show.Line(w, "%s has snapshots, of which the latest is %s: see 'driftdesk snapshot list %[1]s'.", d.GetName(), d.GetSnapshot().GetName())
+		}
+		if nodes := d.GetUnheardNodes(); len(nodes) > 0 {
+			show.Line(w, "%s may have a later checkpoint or snapshot on %s, which did not answer.", d.GetName(), strings.Join(nodes, ", "))
+		}
 		if nodes := d.GetAsideNodes(); len(nodes) > 0 {
 			show.Line(w, "%s has a disk set aside on %s, which may be later: see 'driftdesk node export'.%s", d.GetName(), strings.Join(nodes, ", "),
 				either(discard, " It cannot be discarded until those folders are gone.", ""))

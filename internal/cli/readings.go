@@ -90,10 +90,15 @@ func momentOf(d *apiv1.LostDesktop) string {
 
 func rootOf(d *apiv1.LostDesktop) string { return "disk " + bestCheckpoint(d).GetRoot() }
 
+// snapshotOf returns nothing for a desktop that has none.
+func snapshotOf(d *apiv1.LostDesktop) string {
+	return either(d.GetSnapshot() == nil, "", "snapshot "+d.GetSnapshot().GetId())
+}
+
 func (r lostReading) keep(lost []*apiv1.LostDesktop) {
 	ids := []string{"none"} // so that an empty list is kept too
 	for _, d := range lost {
-		r.put(r.desktop(d), momentOf(d), rootOf(d))
+		r.put(r.desktop(d), momentOf(d), rootOf(d), snapshotOf(d))
 		ids = append(ids, d.GetId())
 	}
 	if r.all {
@@ -101,13 +106,14 @@ func (r lostReading) keep(lost []*apiv1.LostDesktop) {
 	}
 }
 
-// worse names the desktops that were not shown, or that would go back further than was shown, or whose discarding would erase a later checkpoint.
+// worse names the desktops that were not shown, or that would go back further than was shown, or whose discarding would erase a later checkpoint or another snapshot.
 func (r lostReading) worse(lost []*apiv1.LostDesktop, discard bool) (names []string) {
 	listed := r.get(r.list())
 	for _, d := range lost {
 		read := r.get(r.desktop(d))
 		unread := len(read) == 0 || r.all && len(listed) > 0 && !slices.Contains(listed, d.GetId())
-		if bestCheckpoint(d) != nil && (unread || !slices.Contains(read, rootOf(d)) && discard == (momentOf(d) > read[0])) {
+		erasesUnseen := discard && d.GetSnapshot() != nil && !slices.Contains(read, snapshotOf(d))
+		if erasesUnseen || bestCheckpoint(d) != nil && (unread || !slices.Contains(read, rootOf(d)) && discard == (momentOf(d) > read[0])) {
 			names = append(names, d.GetName())
 		}
 	}
@@ -118,7 +124,7 @@ func (r lostReading) worse(lost []*apiv1.LostDesktop, discard bool) (names []str
 func planOf(lost []*apiv1.LostDesktop, discard bool) string {
 	var lines []string
 	for _, d := range lost {
-		lines = append(lines, d.GetId()+" "+rootOf(d))
+		lines = append(lines, d.GetId()+" "+rootOf(d)+either(discard, snapshotOf(d), ""))
 	}
 	return planID(either(discard, "desktop recover --discard", "desktop recover"), lines)
 }

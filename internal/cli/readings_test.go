@@ -213,3 +213,24 @@ func TestALostDesktopWithNoCheckpointIsNotShownAsNobodys(t *testing.T) {
 	n.set(func() { n.lost = []*apiv1.LostDesktop{lostAsOf("ann", 20), lostAsOf("cy", 0)} })
 	require.Regexp(t, `(?s)ann +- +airport.*cy +\(unknown\) +airport`, succeed(t, "desktop recover"))
 }
+
+func TestADiscardErasesNoSnapshotThatWasNotShown(t *testing.T) {
+	n := newBereavedNode(t)
+	has := func(id string) {
+		d := lostAsOf("ann", 0)
+		d.Snapshot = &apiv1.Snapshot{Id: id, Name: "monday"}
+		n.set(func() { n.lost = []*apiv1.LostDesktop{d} })
+	}
+	has("1")
+	o := invoke(t.Context(), "desktop recover ann --discard --yes")
+	require.Equal(t, exitRefused, o.code)
+	require.Contains(t, o.stdout, "ann has snapshots, of which the latest is monday")
+
+	has("2")
+	shown := strings.Fields(o.stdout)
+	require.Equal(t, exitRefused, invoke(t.Context(), "desktop recover ann --discard --yes --plan "+shown[len(shown)-1]).code)
+	require.Equal(t, exitRefused, invoke(t.Context(), "desktop recover ann --discard --yes").code)
+	require.Nil(t, n.request())
+	succeed(t, "desktop recover ann --discard --yes")
+	require.NotNil(t, n.request())
+}
