@@ -31,6 +31,11 @@ func (l loss) weigh(f prose.Findings, r Risks, state *ledger.State, d *ledger.De
 	if a := d.Attempt; a.Inbound() && slices.ContainsFunc(a.Replicas, isGone) {
 		risk("these cutovers are settled by the other replicas, and may go back to the moment of the pause")
 	}
+	saved := slices.ContainsFunc(d.Bed.Holders, func(m cluster.Member) bool { return !isGone(m) && !state.LockedOut(m.Node) })
+	if d.Presence == ledger.Resident && d.Save != nil && !saved && slices.ContainsFunc(d.Bed.Holders, isGone) {
+		f.Add("these are asleep, and lose every copy of their saved memory", d.Name)
+		r.Add(RiskMemory, d.Spec.ID)
+	}
 	if d.Presence != ledger.Resident || !slices.ContainsFunc(d.Replicas, isGone) {
 		return
 	}
@@ -52,6 +57,8 @@ func (l loss) weigh(f prose.Findings, r Risks, state *ledger.State, d *ledger.De
 		f.Add("these keep their hosts, and have fewer replicas", d.Name)
 	case hostStays:
 		risk("these keep their hosts, and may lose acknowledged writes, if the silent nodes took them over meanwhile")
+	case whole && d.Asleep() && saved && !l.majority:
+		f.Add("these are asleep, and wake on another node with their memory", d.Name)
 	case whole:
 		f.Add("these lose their memory, and boot on another node with every acknowledged write", d.Name)
 	case held >= len(d.Replicas)-1:
@@ -123,6 +130,7 @@ func PlanSiteLoss(state *ledger.State, lost cluster.Site, off bool) (p Plan, ref
 		p.Say("%s", waits)
 	}
 	p.Say("every desktop at %s loses its memory; 'driftdesk desktop recover' can then boot those that have a checkpoint, as their disks were at that time", lost)
+	p.Say("any desktop loses the snapshots that only %s has, which 'driftdesk snapshot list' no longer shows", lost)
 	p.Say("a desktop that has a standby or snapshots keeps its name until it is recovered or discarded, and any other is lost for good")
 	return p, refusal
 }

@@ -23,6 +23,7 @@ const (
 	RiskDisk   = "disk"   // of a node: the site goes on without it
 	RiskWrites = "writes" // of a desktop, by its ID
 	RiskAside  = "aside"  // a desktop's disk that a node has set aside
+	RiskMemory = "memory" // that a sleeper has saved
 	RiskCopies = "copies" // all of a desktop's
 )
 

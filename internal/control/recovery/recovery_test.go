@@ -98,3 +98,13 @@ func TestThePlanOfASecondLossSaysThatTheLostSitesMustBeOff(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, strings.Join(p.Consequences, "\n"), "b must be switched off")
 }
+
+func TestAPlanSaysWhatBecomesOfSavedMemory(t *testing.T) {
+	for holders, want := range map[int]string{1: "lose every copy of their saved memory", 2: "wake on another node with their memory"} {
+		d, found, risks := resident(), prose.Findings{}, Risks{}
+		d.Stopped, d.Save, d.Bed.Holders = true, new(ledger.Save), d.Replicas[1:][:holders]
+		loss{gone: []cluster.Node{"a/2"}, present: func(cluster.Member) bool { return true }}.weigh(found, risks, ledger.NewState("a"), d)
+		require.Contains(t, strings.Join(found.Sentences(), "\n"), want)
+		require.Equal(t, holders == 1, risks.Has(RiskMemory, d.Spec.ID))
+	}
+}
